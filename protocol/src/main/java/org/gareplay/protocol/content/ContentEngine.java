@@ -1,0 +1,38 @@
+package org.gareplay.protocol.content;
+
+import java.util.List;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.KeyChain;
+import org.gareplay.protocol.record.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All computation on video bytes and signatures that a phone or an edge performs. One instance
+ * serves one node.
+ *
+ * <p>An encoded symbol is an int32 symbol identifier, then an explicit coefficient vector if the
+ * identifier is {@link #RECODED_SYMBOL_ID}, then the payload. An identifier below the symbol count
+ * selects that source symbol; a larger one seeds a dense coefficient vector.
+ */
+public interface ContentEngine extends KeyChain.SignatureVerifier {
+  int RECODED_SYMBOL_ID = -1;
+
+  GenerationBuffer createBuffer(GenerationInfo generation);
+
+  /** Creates an encoder for a complete, verified generation. */
+  SymbolEncoder createEncoder(GenerationInfo generation, byte[] content);
+
+  /**
+   * Returns the source's segment, or null if it does not hash to {@code manifest.sha256()}.
+   *
+   * @param contents the content of each of the manifest's generations, in index order
+   */
+  byte @Nullable [] assembleSegment(Manifest manifest, List<byte[]> contents);
+
+  /**
+   * Returns the key layer, or null if it does not hash to {@code manifest.keySha256()}.
+   *
+   * @param contents the content of each key-layer generation, in index order
+   */
+  byte @Nullable [] assembleKeyLayer(Manifest manifest, List<byte[]> contents);
+}

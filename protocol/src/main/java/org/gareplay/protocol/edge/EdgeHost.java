@@ -1,0 +1,15 @@
+package org.gareplay.protocol.edge;
+
+import org.gareplay.protocol.record.SegmentId;
+
+/** The facilities that an {@link EdgeNode} uses. No method blocks or calls back. */
+public interface EdgeHost {
+  /** Sends a message in order; it is lost silently if the connection is down. */
+  void sendToPhone(int connectionId, byte[] message);
+
+  /** Asks the origin for a saved segment. The answer may never come; the edge retries. */
+  void fetchSegment(SegmentId segment);
+
+  /** Reports that a head lost its role, in a planned handover or because it appeared to fail. */
+  default void onHeadRemoved(int phoneId, boolean planned) {}
+}

@@ -1,0 +1,39 @@
+package org.gareplay.protocol.edge;
+
+import java.util.List;
+import org.gareplay.protocol.record.SignedRecord;
+
+/**
+ * An edge as a state machine without I/O. The driver serialises all calls, passes the venue's
+ * server time (microseconds since the epoch, shared with the origin) as {@code nowUs}, and reads
+ * {@link #getNextTimerUs} after each call. Byte arrays are immutable and may be retained.
+ */
+public interface EdgeNode {
+  /** Handles a message from a phone. {@code connectionId} is any value unique to the connection. */
+  void onPhoneMessage(long nowUs, int connectionId, byte[] message);
+
+  /** Reports a closed connection. Silent failures are detected without this call. */
+  void onPhoneDisconnected(long nowUs, int connectionId);
+
+  /** Handles a live generation whose segment may not be published yet. Duplicates are harmless. */
+  void onGeneration(long nowUs, SignedRecord announcement, byte[] content);
+
+  /**
+   * Handles a manifest, directory, clip entry or key rotation. After each (re)connection the origin
+   * feed repeats all rotations, the directory, the clip entries and the live manifests of the last
+   * 10 s (at least the latest of each stream). The edge fetches generations that it missed.
+   */
+  void onRecord(long nowUs, SignedRecord record);
+
+  /** Answers {@link EdgeHost#fetchSegment}; {@code contents} follows the manifest's order. */
+  void onStoredSegment(long nowUs, SignedRecord manifest, List<byte[]> contents);
+
+  void onTimer(long nowUs);
+
+  long getNextTimerUs();
+
+  /** Applies the operator's new radio or tower settings. */
+  void setCapacity(long nowUs, EdgeConfig.Capacity capacity);
+
+  EdgeStatus getStatus(long nowUs);
+}

@@ -1,0 +1,31 @@
+package org.gareplay.protocol.edge;
+
+import java.util.List;
+import java.util.Map;
+import org.gareplay.protocol.phone.Outcome;
+
+/**
+ * A snapshot for metrics and the operator dashboard.
+ *
+ * @param unicastMbps the downlink rate that serving each viewer separately would need
+ * @param counters cumulative counts by name, including {@code downlink_bytes}
+ */
+public record EdgeStatus(
+    int edgeId, double unicastMbps, List<Cluster> clusters, Map<String, Long> counters) {
+  /**
+   * One cluster that this edge serves.
+   *
+   * @param redundancy proactive transmissions per source symbol
+   * @param airtimeDemand airtime that the watched streams need over the airtime available; above 1,
+   *     dependent layers are shed
+   * @param outcomeCounts cumulative outcomes that the cluster's phones reported
+   */
+  public record Cluster(
+      int block,
+      int phoneCount,
+      List<Integer> headPhoneIds,
+      int rateMbps,
+      double redundancy,
+      double airtimeDemand,
+      Map<Outcome, Long> outcomeCounts) {}
+}

@@ -1,0 +1,34 @@
+package org.gareplay.protocol.phone;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A phone as a state machine without I/O. The driver serialises all calls, passes the phone's own
+ * monotonic clock as {@code nowUs}, and reads {@link #getNextTimerUs} after each call. Byte arrays
+ * that cross this interface in either direction are immutable and may be retained.
+ */
+public interface PhoneNode {
+  void start(long nowUs);
+
+  void onRadioFrame(long nowUs, byte[] frame, float rssiDbm);
+
+  void onTowerMessage(long nowUs, int edgeId, byte[] message);
+
+  void onTimer(long nowUs);
+
+  /** Returns when {@link #onTimer} is next due. An early or extra call is harmless. */
+  long getNextTimerUs();
+
+  /** Starts watching a live stream, which need not exist yet. Null stops watching. */
+  void subscribeStream(long nowUs, @Nullable String stream);
+
+  /** Asks for saved segments {@code first..last} of a live stream; retried until delivered. */
+  void requestSegments(long nowUs, String stream, int first, int last);
+
+  /** Asks for all segments of a clip, which need not be in the catalogue yet. */
+  void requestClip(long nowUs, String clip);
+
+  void setDutyLimits(long nowUs, DutyLimits limits);
+
+  PhoneStatus getStatus(long nowUs);
+}

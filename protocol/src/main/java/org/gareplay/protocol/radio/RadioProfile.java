@@ -1,0 +1,42 @@
+package org.gareplay.protocol.radio;
+
+/** The channel settings that a radio driver reports to the protocol. */
+public record RadioProfile(int widthMhz, Rate maxRate, int maxPowerDbm) {
+  public static final int MAX_FRAME_BYTES = 1472;
+  public static final int LINK_HEADER_BYTES = 64;
+
+  /** DIFS plus the mean DCF backoff. */
+  public static final int MEAN_ACCESS_DELAY_US = 102;
+
+  /** Returns how many frames one transmission may aggregate; also the data rate multiplier. */
+  public int getAggregation() {
+    return widthMhz / 20;
+  }
+
+  /** Returns the duration of one transmission of {@code psduBytes}, link headers included. */
+  public int getAirtimeUs(Rate rate, int psduBytes) {
+    int bitsPerSymbol = 4 * rate.getMbps() * getAggregation();
+    return 20 + 4 * ((22 + 8 * psduBytes + bitsPerSymbol - 1) / bitsPerSymbol);
+  }
+
+  /** Returns the mean interval between the full-size transmissions of a saturated sender. */
+  public int getTransmissionIntervalUs(Rate rate) {
+    int psduBytes = getAggregation() * (MAX_FRAME_BYTES + LINK_HEADER_BYTES);
+    return getAirtimeUs(rate, psduBytes) + MEAN_ACCESS_DELAY_US;
+  }
+
+  /** Returns how many full-size frames a saturated sender transmits per second. */
+  public double getFramesPerSecond(Rate rate) {
+    return 1e6 * getAggregation() / getTransmissionIntervalUs(rate);
+  }
+
+  /** Returns the data-sheet noise floor of a receiver at this channel width. */
+  public double getNoiseDbm() {
+    return -94 + 10 * Math.log10(getAggregation());
+  }
+
+  /** Returns {@code rate}, lowered to {@link #maxRate} if necessary. */
+  public Rate limitRate(Rate rate) {
+    return rate.compareTo(maxRate) <= 0 ? rate : maxRate;
+  }
+}

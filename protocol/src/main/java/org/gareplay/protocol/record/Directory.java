@@ -1,0 +1,62 @@
+package org.gareplay.protocol.record;
+
+import java.util.List;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The list of live streams, most important first.
+ *
+ * @param version increases with each change, also between matches: {@code max(previous + 1, now)}
+ * @param matchId random identifier of the origin's data set; scopes the clip catalogue
+ */
+public record Directory(long version, long matchId, int playoutDelayMs, List<Entry> streams)
+    implements RecordBody {
+  public static final int MAX_STREAM_COUNT = 16;
+  public static final int MAX_NAME_BYTES = 48;
+  static final int TYPE_CODE = 3;
+
+  /**
+   * One live stream.
+   *
+   * @param streamId random and non-zero, so that records of an earlier match cannot be replayed
+   * @param stopped whether an operator stopped it; phones then neither play nor relay it
+   */
+  public record Entry(int streamId, String name, boolean stopped) {}
+
+  public @Nullable Entry findStream(String name) {
+    return streams.stream().filter(entry -> entry.name.equals(name)).findFirst().orElse(null);
+  }
+
+  /** Returns the position of the stream in {@link #streams}, or -1 if it is not a live stream. */
+  public int getRank(int streamId) {
+    for (int rank = 0; rank < streams.size(); rank++) {
+      if (streams.get(rank).streamId == streamId) {
+        return rank;
+      }
+    }
+    return -1;
+  }
+
+  public boolean isStopped(int streamId) {
+    int rank = getRank(streamId);
+    return rank >= 0 && streams.get(rank).stopped;
+  }
+
+  static Directory readFrom(WireReader reader) {
+    return new Directory(reader.readInt64(), reader.readInt64(), reader.readInt32(),
+        reader.readList(MAX_STREAM_COUNT, in -> new Entry(in.readInt32(), in.readString(), in.readBoolean())));
+  }
+
+  @Override
+  public int getTypeCode() {
+    return TYPE_CODE;
+  }
+
+  @Override
+  public void writeTo(WireWriter writer) {
+    writer.writeInt64(version).writeInt64(matchId).writeInt32(playoutDelayMs);
+    writer.writeList(streams, (out, entry) -> out.writeInt32(entry.streamId).writeString(entry.name).writeBoolean(entry.stopped));
+  }
+}

@@ -1,0 +1,25 @@
+package org.gareplay.protocol.record;
+
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+
+/** Authenticates a generation that leaves the origin before its segment is published. */
+public record GenerationAnnouncement(GenerationInfo generation) implements RecordBody {
+  static final int TYPE_CODE = 1;
+
+  static GenerationAnnouncement readFrom(WireReader reader) {
+    SegmentId segment = SegmentId.readFrom(reader);
+    int index = WireReader.checkRange("generation index", reader.readUint8(), 0, Manifest.MAX_GENERATION_COUNT - 1);
+    return new GenerationAnnouncement(GenerationInfo.readFrom(reader, segment, index));
+  }
+
+  @Override
+  public int getTypeCode() {
+    return TYPE_CODE;
+  }
+
+  @Override
+  public void writeTo(WireWriter writer) {
+    generation.writeTo(generation.segment().writeTo(writer).writeInt8(generation.index()));
+  }
+}

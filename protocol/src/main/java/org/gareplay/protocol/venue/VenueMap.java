@@ -1,0 +1,33 @@
+package org.gareplay.protocol.venue;
+
+import java.util.List;
+
+/**
+ * The public seating plan: one block per cluster. Edge {@code i} of sector {@code s} has the
+ * identifier {@code s * edgesPerSector + i}.
+ */
+public record VenueMap(List<Block> blocks, int edgesPerSector) {
+  public static final int MAX_BLOCK_COUNT = 4096;
+
+  /** The centre of a seat block, and the tower sector that covers it. */
+  public record Block(double xM, double yM, int sector) {
+    public double getDistanceM(Block other) {
+      double deltaX = xM - other.xM;
+      double deltaY = yM - other.yM;
+      return Math.sqrt(deltaX * deltaX + deltaY * deltaY);
+    }
+  }
+
+  /** Returns the edge that phones of {@code block} use after {@code failureCount} timeouts. */
+  public int getEdgeId(int block, int failureCount) {
+    return blocks.get(block).sector() * edgesPerSector + (block + failureCount) % edgesPerSector;
+  }
+
+  /**
+   * Returns the size at which the origin closes a live generation. Small venues favour latency;
+   * venues with spatial reuse need long generations to average out reception between turns.
+   */
+  public int getGenerationTargetBytes() {
+    return blocks.size() <= 30 ? 60_000 : 220_000;
+  }
+}
