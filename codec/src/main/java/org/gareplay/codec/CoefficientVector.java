@@ -1,0 +1,62 @@
+package org.gareplay.codec;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A reusable buffer for the coefficient vector of one symbol. */
+final class CoefficientVector {
+  private final byte[] elements = new byte[SymbolFormat.MAX_SYMBOL_COUNT];
+  private final ByteBuffer view = ByteBuffer.wrap(elements).order(ByteOrder.LITTLE_ENDIAN);
+
+  /**
+   * Loads the vector that the non-negative {@code symbolId} implies. A dense vector is the
+   * little-endian output of SplitMix64 seeded with the identifier, with each 0 replaced by 1. This
+   * mapping is part of the wire format.
+   */
+  void loadImplicit(int symbolId, int symbolCount) {
+    if (symbolId < symbolCount) {
+      Arrays.fill(elements, (byte) 0);
+      elements[symbolId] = 1;
+      return;
+    }
+    long state = symbolId;
+    for (int offset = 0; offset < symbolCount; offset += 8) {
+      state += 0x9e3779b97f4a7c15L;
+      long word = (state ^ (state >>> 30)) * 0xbf58476d1ce4e5b9L;
+      word = (word ^ (word >>> 27)) * 0x94d049bb133111ebL;
+      word ^= word >>> 31;
+      long nonZeroFlags = ((word & 0x7f7f7f7f7f7f7f7fL) + 0x7f7f7f7f7f7f7f7fL) | word;
+      view.putLong(offset, word | ((~nonZeroFlags >>> 7) & 0x0101010101010101L));
+    }
+  }
+
+  /** Loads the vector of the encoded symbol at {@code offset}. */
+  void loadEncoded(byte[] bytes, int offset, int symbolCount) {
+    int symbolId = SymbolFormat.readSymbolId(bytes, offset);
+    if (symbolId == SymbolFormat.RECODED_SYMBOL_ID) {
+      System.arraycopy(bytes, offset + SymbolFormat.ID_BYTES, elements, 0, symbolCount);
+    } else {
+      loadImplicit(symbolId, symbolCount);
+    }
+  }
+
+  /** Returns eight packed elements. Elements beyond the symbol count are unspecified. */
+  long getWord(int wordIndex) {
+    return view.getLong(8 * wordIndex);
+  }
+
+  /** Packs the elements at the first {@code columnCount} of {@code columns} into a matrix row. */
+  void gatherColumns(int[] columns, int columnCount, Matrix matrix, int row) {
+    long word = 0;
+    for (int index = 0; index < columnCount; index++) {
+      word = (word >>> 8) | ((long) elements[columns[index]] << 56);
+      if ((index & 7) == 7) {
+        matrix.setWord(row, index >> 3, word);
+      }
+    }
+    if ((columnCount & 7) != 0) {
+      matrix.setWord(row, columnCount >> 3, word >>> (64 - 8 * (columnCount & 7)));
+    }
+  }
+}

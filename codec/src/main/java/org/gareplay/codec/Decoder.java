@@ -1,0 +1,185 @@
+package org.gareplay.codec;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Collects encoded symbols of one generation in any order. The rank is available at any time, and a
+ * {@link Recoder} can combine the symbols before they have full rank.
+ *
+ * <p>Adding a symbol stores only a reference. Elimination is deferred until a result is requested,
+ * and reads each payload once. Held symbols are never modified, so decoding can be repeated with
+ * some of them excluded. They are indexed in order of addition. Not thread-safe.
+ */
+public final class Decoder extends CoefficientSource {
+  static final int MAX_HELD_COUNT = computeCapacity(SymbolFormat.MAX_SYMBOL_COUNT);
+
+  private final byte[][] arrays;
+
+  /** Per symbol, the identifier in the high half and the array offset in the low half. */
+  private final long[] descriptors;
+
+  private int heldCount;
+
+  public Decoder(SymbolFormat format) {
+    super(format);
+    arrays = new byte[computeCapacity(format.symbolCount())][];
+    descriptors = new long[arrays.length];
+  }
+
+  static int computeCapacity(int symbolCount) {
+    return 2 * symbolCount + 32;
+  }
+
+  /** Returns the limit on held symbols. The surplus serves to locate wrong symbols. */
+  public int getCapacity() {
+    return arrays.length;
+  }
+
+  @Override
+  public int getHeldCount() {
+    return heldCount;
+  }
+
+  /**
+   * Adds an encoded symbol and retains {@code bytes}, which must never change. Returns false, with
+   * no effect, if the symbol is malformed or the decoder is at its capacity.
+   */
+  public boolean addSymbol(byte[] bytes, int offset, int length) {
+    if (heldCount == arrays.length || !format.isWellFormed(bytes, offset, length)) {
+      return false;
+    }
+    arrays[heldCount] = bytes;
+    descriptors[heldCount++] = ((long) SymbolFormat.readSymbolId(bytes, offset) << 32) | offset;
+    return true;
+  }
+
+  /** Removes a symbol and decrements the index of each later one. */
+  public void removeSymbol(int index) {
+    System.arraycopy(arrays, index + 1, arrays, index, heldCount - index - 1);
+    System.arraycopy(descriptors, index + 1, descriptors, index, heldCount - index - 1);
+    heldCount--;
+  }
+
+  /** Returns a copy of a held encoded symbol. */
+  public byte[] copySymbol(int index) {
+    int offset = (int) descriptors[index];
+    return Arrays.copyOfRange(
+        arrays[index], offset, offset + format.getEncodedLength(getSymbolId(index)));
+  }
+
+  /** Returns whether a held symbol equals the well-formed encoded symbol at {@code offset}. */
+  public boolean matchesSymbol(int index, byte[] bytes, int offset) {
+    byte[] heldBytes = arrays[index];
+    int heldOffset = (int) descriptors[index];
+    int length = format.getEncodedLength(getSymbolId(index));
+    for (int position = 0; position < length; position++) {
+      if (heldBytes[heldOffset + position] != bytes[offset + position]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the indices of a largest set of symbols whose removal preserves the rank. */
+  public BitSet findDependentSymbols() {
+    Elimination elimination = Workspace.getCurrent().elimination;
+    elimination.computeRank(this);
+    return elimination.getDependentSymbols();
+  }
+
+  /** Fills {@code content} and returns true if the held symbols have full rank. */
+  public boolean decodeContent(byte[] content) {
+    return decodeContent(content, Elimination.NO_SYMBOLS);
+  }
+
+  /** Fills {@code content} and returns true if the symbols not in {@code excluded} suffice. */
+  public boolean decodeContent(byte[] content, BitSet excluded) {
+    format.checkContentLength(content.length);
+    Workspace workspace = Workspace.getCurrent();
+    Elimination elimination = workspace.elimination;
+    if (!elimination.invertMatrix(this, excluded)) {
+      return false;
+    }
+    for (int known = 0; known < elimination.knownCount; known++) {
+      int column = elimination.knownColumns[known];
+      int index = elimination.getSourceIndex(column);
+      int start = Math.min(column * format.symbolBytes(), content.length);
+      int length = format.countContentBytes(column, content.length);
+      System.arraycopy(arrays[index], getPayloadOffset(index), content, start, length);
+    }
+    if (elimination.missingCount > 0) {
+      decodeMissingSymbols(workspace, content);
+    }
+    return true;
+  }
+
+  private void decodeMissingSymbols(Workspace workspace, byte[] content) {
+    Elimination elimination = workspace.elimination;
+    int missingCount = elimination.missingCount;
+    int wordCount = format.symbolBytes() / 8;
+    long[][] coded = subtractKnownSymbols(workspace, missingCount, wordCount);
+    long[][] decoded = workspace.sourcePool.reserveZeroRows(missingCount, wordCount);
+    elimination.copyTransform(0, missingCount, workspace.coefficients);
+    workspace.multiplier.addProduct(
+        workspace.coefficients, coded, missingCount, decoded, wordCount);
+    for (int row = 0; row < missingCount; row++) {
+      int column = elimination.missingColumns[row];
+      int length = format.countContentBytes(column, content.length);
+      workspace.packer.unpackWords(decoded[row], 0, content, column * format.symbolBytes(), length);
+    }
+  }
+
+  /**
+   * Returns the first {@code rowCount} coded symbols of the latest elimination, without the terms
+   * of the held source symbols. See {@link #loadRow} for {@code wordCount}.
+   */
+  long[][] subtractKnownSymbols(Workspace workspace, int rowCount, int wordCount) {
+    Elimination elimination = workspace.elimination;
+    int knownCount = elimination.knownCount;
+    long[][] known = workspace.sourcePool.reserveRows(knownCount);
+    for (int row = 0; row < knownCount; row++) {
+      int index = elimination.getSourceIndex(elimination.knownColumns[row]);
+      loadRow(workspace, index, known[row], wordCount);
+    }
+    long[][] coded = workspace.codedPool.reserveRows(rowCount);
+    Matrix coefficients = workspace.coefficients;
+    coefficients.resetSize(rowCount, Gf256.countWords(knownCount));
+    for (int row = 0; row < rowCount; row++) {
+      int index = elimination.getCodedIndex(row);
+      loadRow(workspace, index, coded[row], wordCount);
+      loadVector(index, workspace.vector);
+      workspace.vector.gatherColumns(elimination.knownColumns, knownCount, coefficients, row);
+    }
+    workspace.multiplier.addProduct(coefficients, known, knownCount, coded, wordCount);
+    return coded;
+  }
+
+  /**
+   * Loads a payload. If {@code wordCount} exceeds it, the unit vector of {@code index} follows, so
+   * that a linear combination of rows records the weight of each held symbol.
+   */
+  void loadRow(Workspace workspace, int index, long[] row, int wordCount) {
+    int payloadWords = format.symbolBytes() / 8;
+    workspace.packer.packBytes(
+        arrays[index], getPayloadOffset(index), format.symbolBytes(), row, payloadWords);
+    if (wordCount > payloadWords) {
+      Arrays.fill(row, payloadWords, wordCount, 0);
+      row[payloadWords + (index >> 3)] = 1L << (8 * (index & 7));
+    }
+  }
+
+  @Override
+  public int getSymbolId(int index) {
+    return (int) (descriptors[index] >> 32);
+  }
+
+  @Override
+  void loadVector(int index, CoefficientVector vector) {
+    vector.loadEncoded(arrays[index], (int) descriptors[index], format.symbolCount());
+  }
+
+  private int getPayloadOffset(int index) {
+    return (int) descriptors[index] + format.getPayloadOffset(getSymbolId(index));
+  }
+}

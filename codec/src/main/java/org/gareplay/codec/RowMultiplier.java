@@ -1,0 +1,118 @@
+package org.gareplay.codec;
+
+import java.util.Arrays;
+
+/**
+ * The payload kernel: adds the product of a coefficient matrix and source rows to target rows.
+ *
+ * <p>Horner's rule over the eight coefficient bits reduces multiplication to XOR and doubling. The
+ * Method of Four Russians tabulates each XOR of a small group of sources once for all targets.
+ * Measurements are in journal/codec-kernel.md.
+ */
+final class RowMultiplier {
+  /** Sources per pass: one bit plane of their coefficients fills a word. */
+  private static final int BLOCK_SIZE = 64;
+
+  private static final int MAX_GROUP_SIZE = 4;
+
+  private final RowPool tablePool = new RowPool();
+  private final long[][] table = new long[(BLOCK_SIZE / MAX_GROUP_SIZE) << MAX_GROUP_SIZE][];
+  private final long[][] operands = new long[BLOCK_SIZE + 4][];
+  private final long[] bitPlanes = new long[8];
+  private final long[] zeroRow = new long[RowPool.ROW_WORDS];
+  private final long[] accumulator = new long[RowPool.ROW_WORDS];
+
+  /** Adds {@code coefficients[i][j] * sources[j]} to {@code targets[i]}, for each matrix row i. */
+  void addProduct(
+      Matrix coefficients, long[][] sources, int sourceCount, long[][] targets, int wordCount) {
+    int targetCount = coefficients.getRowCount();
+    int groupSize = targetCount < 2 ? 1 : targetCount < 6 ? 2 : MAX_GROUP_SIZE;
+    for (int first = 0; first < sourceCount; first += BLOCK_SIZE) {
+      int blockSize = Math.min(BLOCK_SIZE, sourceCount - first);
+      buildTable(sources, first, blockSize, groupSize, wordCount);
+      for (int row = 0; row < targetCount; row++) {
+        loadBitPlanes(coefficients, row, first, blockSize);
+        accumulateBitPlanes(groupSize, wordCount);
+        storeSum(targets[row], targets[row], accumulator, wordCount);
+      }
+    }
+  }
+
+  private void buildTable(
+      long[][] sources, int firstSource, int blockSize, int groupSize, int wordCount) {
+    int groupCount = (blockSize + groupSize - 1) / groupSize;
+    long[][] freeRows = tablePool.reserveRows(groupCount * ((1 << groupSize) - groupSize - 1));
+    int usedCount = 0;
+    for (int index = 0; index < blockSize; index++) {
+      int base = (index / groupSize) << groupSize;
+      int bit = 1 << (index % groupSize);
+      long[] source = sources[firstSource + index];
+      table[base + bit] = source;
+      for (int subset = 1; subset < bit; subset++) {
+        long[] sum = freeRows[usedCount++];
+        storeSum(sum, table[base + subset], source, wordCount);
+        table[base + bit + subset] = sum;
+      }
+    }
+  }
+
+  /** Sets bit j of {@code bitPlanes[b]} to bit b of the coefficient of the block's source j. */
+  private void loadBitPlanes(Matrix coefficients, int row, int firstSource, int blockSize) {
+    Arrays.fill(bitPlanes, 0);
+    long blockMask = -1L >>> (BLOCK_SIZE - blockSize);
+    for (int index = 0; index < blockSize; index += 8) {
+      long word = coefficients.getWord(row, (firstSource + index) >> 3);
+      for (int bit = 0; bit < 8; bit++) {
+        long gathered = (((word >>> bit) & 0x0101010101010101L) * 0x0102040810204080L) >>> 56;
+        bitPlanes[bit] |= (gathered << index) & blockMask;
+      }
+    }
+  }
+
+  private void accumulateBitPlanes(int groupSize, int wordCount) {
+    Arrays.fill(accumulator, 0, wordCount, 0);
+    int subsetCount = 1 << groupSize;
+    for (int bit = 7; bit >= 0; bit--) {
+      int operandCount = 0;
+      int base = 0;
+      for (long plane = bitPlanes[bit]; plane != 0; plane >>>= groupSize) {
+        int subset = (int) plane & (subsetCount - 1);
+        if (subset != 0) {
+          operands[operandCount++] = table[base + subset];
+        }
+        base += subsetCount;
+      }
+      while (operandCount % 4 != 0) {
+        operands[operandCount++] = zeroRow;
+      }
+      for (int index = 0; index < operandCount; index += 4) {
+        addFourRows(accumulator, operands, index, wordCount);
+      }
+      if (bit > 0) {
+        doubleRow(accumulator, wordCount);
+      }
+    }
+  }
+
+  private static void storeSum(long[] sum, long[] left, long[] right, int wordCount) {
+    for (int index = 0; index < wordCount; index++) {
+      sum[index] = left[index] ^ right[index];
+    }
+  }
+
+  private static void addFourRows(long[] sum, long[][] rows, int firstRow, int wordCount) {
+    long[] first = rows[firstRow];
+    long[] second = rows[firstRow + 1];
+    long[] third = rows[firstRow + 2];
+    long[] fourth = rows[firstRow + 3];
+    for (int index = 0; index < wordCount; index++) {
+      sum[index] ^= first[index] ^ second[index] ^ third[index] ^ fourth[index];
+    }
+  }
+
+  private static void doubleRow(long[] row, int wordCount) {
+    for (int index = 0; index < wordCount; index++) {
+      row[index] = Gf256.doubleWord(row[index]);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package org.gareplay.protocol.content;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.gareplay.codec.Encoder;
+import org.gareplay.codec.SymbolFormat;
+import org.gareplay.media.Layers;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.Sha256;
+import org.gareplay.protocol.record.SignedRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The production engine, which codes and hashes real bytes. Stateless and thread-safe. */
+public final class RlncContentEngine implements ContentEngine {
+  /** Returns the codec dimensions of {@code generation}. */
+  public static SymbolFormat createFormat(GenerationInfo generation) {
+    return new SymbolFormat(generation.getSymbolCount(), generation.getSymbolBytes());
+  }
+
+  @Override
+  public GenerationBuffer createBuffer(GenerationInfo generation) {
+    return new RlncGenerationBuffer(generation);
+  }
+
+  @Override
+  public SymbolEncoder createEncoder(GenerationInfo generation, byte[] content) {
+    return new Encoder(createFormat(generation), content)::encodeSymbol;
+  }
+
+  @Override
+  public byte @Nullable [] assembleSegment(Manifest manifest, List<byte[]> contents) {
+    byte[] segment =
+        Layers.joinLayers(
+            concatenateContents(selectLayer(manifest, contents, true)),
+            concatenateContents(selectLayer(manifest, contents, false)));
+    return Sha256.hashBytes(segment).equals(manifest.sha256()) ? segment : null;
+  }
+
+  @Override
+  public byte @Nullable [] assembleKeyLayer(Manifest manifest, List<byte[]> contents) {
+    byte[] keyLayer = concatenateContents(contents);
+    return Sha256.hashBytes(keyLayer).equals(manifest.keySha256()) ? keyLayer : null;
+  }
+
+  @Override
+  public boolean isSignedBy(SignedRecord record, byte[] publicKey) {
+    return record.isSignedBy(publicKey);
+  }
+
+  private static List<byte[]> selectLayer(
+      Manifest manifest, List<byte[]> contents, boolean keyLayer) {
+    List<byte[]> selected = new ArrayList<>();
+    for (int index = 0; index < contents.size(); index++) {
+      if (manifest.generations().get(index).keyLayer() == keyLayer) {
+        selected.add(contents.get(index));
+      }
+    }
+    return selected;
+  }
+
+  private static byte[] concatenateContents(List<byte[]> contents) {
+    ByteBuffer layer =
+        ByteBuffer.allocate(contents.stream().mapToInt(content -> content.length).sum());
+    contents.forEach(layer::put);
+    return layer.array();
+  }
+}

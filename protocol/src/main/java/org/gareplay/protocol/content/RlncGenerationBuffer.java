@@ -1,0 +1,253 @@
+package org.gareplay.protocol.content;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import org.gareplay.codec.Decoder;
+import org.gareplay.codec.Encoder;
+import org.gareplay.codec.ErrorLocator;
+import org.gareplay.codec.Recoder;
+import org.gareplay.codec.SymbolFormat;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes one generation from untrusted symbols. See journal/pollution-recovery.md. */
+final class RlncGenerationBuffer implements GenerationBuffer {
+  private static final int MAX_DECODES_PER_ATTEMPT = 3;
+  private static final int ID_FILTER_BITS = 1024;
+
+  private final GenerationInfo generation;
+  private final SymbolFormat format;
+  private final Decoder decoder;
+  private final int[] senderIds;
+
+  /** The low bits of each accepted identifier; spares most symbols the search for a duplicate. */
+  private final BitSet idFilter = new BitSet(ID_FILTER_BITS);
+
+  /** Symbols to accept before the next attempt. Without pollution, a lower bound of the deficit. */
+  private int pendingCount;
+
+  private int trustedCount;
+  private boolean holdsRecodedSymbols;
+  private boolean rankIsCurrent;
+  private boolean polluted;
+  private byte @Nullable [] content;
+
+  RlncGenerationBuffer(GenerationInfo generation) {
+    this.generation = generation;
+    format = RlncContentEngine.createFormat(generation);
+    decoder = new Decoder(format);
+    senderIds = new int[decoder.getCapacity()];
+    pendingCount = format.symbolCount();
+  }
+
+  @Override
+  public AddResult addSymbol(byte[] bytes, int offset, int length, int senderId) {
+    if (!format.isWellFormed(bytes, offset, length)) {
+      return AddResult.MALFORMED;
+    }
+    if (content != null) {
+      return AddResult.REDUNDANT;
+    }
+    int symbolId = SymbolFormat.readSymbolId(bytes, offset);
+    int duplicateIndex = findDuplicate(symbolId, bytes, offset);
+    if (duplicateIndex >= 0) {
+      if (senderId == TRUSTED_SENDER && !isTrusted(duplicateIndex)) {
+        setSender(duplicateIndex, senderId);
+      }
+      return AddResult.REDUNDANT;
+    }
+    if (decoder.getHeldCount() == decoder.getCapacity()) {
+      evictSymbols();
+    }
+    decoder.addSymbol(bytes, offset, length);
+    pendingCount--;
+    setSender(decoder.getHeldCount() - 1, senderId);
+    idFilter.set(symbolId & (ID_FILTER_BITS - 1));
+    holdsRecodedSymbols |= symbolId == ContentEngine.RECODED_SYMBOL_ID;
+    rankIsCurrent = false;
+    return AddResult.ACCEPTED;
+  }
+
+  @Override
+  public int getDeficit() {
+    if (content != null) {
+      return 0;
+    }
+    if (polluted) {
+      int deficit = RecoverySchedule.computeDeficit(format.symbolCount(), getSurplusCount());
+      return Math.max(1, Math.min(deficit, format.symbolCount() - trustedCount));
+    }
+    if (holdsRecodedSymbols) {
+      updateRank();
+    }
+    return Math.max(1, pendingCount);
+  }
+
+  @Override
+  public byte @Nullable [] tryDecode() {
+    if (content != null || pendingCount > 0) {
+      return content;
+    }
+    if (!polluted) {
+      byte[] candidate = new byte[generation.length()];
+      if (!decoder.decodeContent(candidate)) {
+        updateRank();
+        return null;
+      }
+      if (generation.matchesContent(candidate)) {
+        content = candidate;
+        return content;
+      }
+      polluted = true;
+    }
+    pendingCount = RecoverySchedule.computeRetryInterval(getSurplusCount());
+    content = getSurplusCount() > 0 ? recoverContent() : null;
+    return content;
+  }
+
+  @Override
+  public byte @Nullable [] recodeSymbol(SplittableRandom random, boolean trustedOnly) {
+    if ((trustedOnly ? trustedCount : decoder.getHeldCount()) == 0) {
+      return null;
+    }
+    byte[] symbol = new byte[format.getEncodedLength(ContentEngine.RECODED_SYMBOL_ID)];
+    BitSet excluded = selectSymbols(index -> trustedOnly && !isTrusted(index));
+    Recoder.recodeSymbol(decoder, excluded, random, symbol);
+    return symbol;
+  }
+
+  @Override
+  public boolean isPolluted() {
+    return polluted;
+  }
+
+  @Override
+  public int[] getPollutingSenders() {
+    if (content == null || getSurplusCount() == 0) {
+      return new int[0];
+    }
+    Encoder encoder = new Encoder(format, content);
+    return selectSymbols(index -> !encoder.verifySymbol(decoder.copySymbol(index))).stream()
+        .map(index -> senderIds[index])
+        .toArray();
+  }
+
+  /** Returns the index of an equal symbol or of a trusted one with the same vector, or -1. */
+  private int findDuplicate(int symbolId, byte[] bytes, int offset) {
+    if (!idFilter.get(symbolId & (ID_FILTER_BITS - 1))) {
+      return -1;
+    }
+    boolean implicitVector = symbolId != ContentEngine.RECODED_SYMBOL_ID;
+    for (int index = 0; index < decoder.getHeldCount(); index++) {
+      if (decoder.getSymbolId(index) == symbolId
+          && ((implicitVector && isTrusted(index))
+              || decoder.matchesSymbol(index, bytes, offset))) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private void setSender(int index, int senderId) {
+    senderIds[index] = senderId;
+    if (senderId == TRUSTED_SENDER) {
+      trustedCount++;
+      if (polluted && trustedCount >= format.symbolCount()) {
+        pendingCount = 0;
+      }
+    }
+  }
+
+  private void updateRank() {
+    if (!rankIsCurrent) {
+      pendingCount = format.symbolCount() - decoder.computeRank();
+      rankIsCurrent = true;
+    }
+  }
+
+  /**
+   * Frees capacity. Dependent symbols are useless until pollution is known; after that, the sender
+   * with the most symbols loses its oldest, so that a flood displaces only itself.
+   */
+  private void evictSymbols() {
+    List<BitSet> senders = ExclusionHypotheses.groupBySender(senderIds);
+    if (polluted && !senders.isEmpty()) {
+      removeSymbol(senders.get(0).nextSetBit(0));
+      return;
+    }
+    BitSet dependent = decoder.findDependentSymbols();
+    for (int index = dependent.length() - 1; index >= 0; index--) {
+      if (dependent.get(index)) {
+        removeSymbol(index);
+      }
+    }
+  }
+
+  private void removeSymbol(int index) {
+    if (isTrusted(index)) {
+      trustedCount--;
+    }
+    decoder.removeSymbol(index);
+    System.arraycopy(senderIds, index + 1, senderIds, index, decoder.getHeldCount() - index);
+  }
+
+  private byte @Nullable [] recoverContent() {
+    List<BitSet> exclusions = new ArrayList<>();
+    if (trustedCount >= format.symbolCount()) {
+      exclusions.add(selectSymbols(index -> !isTrusted(index)));
+    }
+    exclusions.addAll(findConsistentExclusions());
+    for (int index = 0; index < Math.min(exclusions.size(), MAX_DECODES_PER_ATTEMPT); index++) {
+      byte[] candidate = new byte[generation.length()];
+      if (decoder.decodeContent(candidate, exclusions.get(index))
+          && generation.matchesContent(candidate)) {
+        return candidate;
+      }
+    }
+    return null;
+  }
+
+  /** Returns sets of untrusted symbols without which all parity checks pass, the smallest first. */
+  private List<BitSet> findConsistentExclusions() {
+    List<BitSet> exclusions = new ArrayList<>();
+    ErrorLocator locator = ErrorLocator.analyzeSymbols(decoder);
+    if (locator == null) {
+      return exclusions;
+    }
+    BitSet trusted = selectSymbols(this::isTrusted);
+    BitSet recoded =
+        selectSymbols(index -> decoder.getSymbolId(index) == ContentEngine.RECODED_SYMBOL_ID);
+    recoded.andNot(trusted);
+    int[] heldSenderIds = Arrays.copyOf(senderIds, decoder.getHeldCount());
+    for (BitSet hypothesis :
+        ExclusionHypotheses.listHypotheses(heldSenderIds, recoded, getSurplusCount())) {
+      BitSet exclusion = locator.locateErrors(hypothesis);
+      if (exclusion != null && !exclusion.intersects(trusted) && !exclusions.contains(exclusion)) {
+        exclusions.add(exclusion);
+      }
+    }
+    exclusions.sort(Comparator.comparingInt(BitSet::cardinality));
+    return exclusions;
+  }
+
+  private BitSet selectSymbols(IntPredicate predicate) {
+    BitSet selected = new BitSet();
+    for (int index = 0; index < decoder.getHeldCount(); index++) {
+      selected.set(index, predicate.test(index));
+    }
+    return selected;
+  }
+
+  private boolean isTrusted(int index) {
+    return senderIds[index] == TRUSTED_SENDER;
+  }
+
+  private int getSurplusCount() {
+    return decoder.getHeldCount() - format.symbolCount();
+  }
+}
