@@ -1,0 +1,93 @@
+package org.gareplay.emulator.channel;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
+
+/** A phone's transmitter: a bounded FIFO queue, aggregation, and the rate and power limits. */
+final class PhoneStation extends Station {
+  private record QueuedFrame(Frame frame, long readyUs) {}
+
+  boolean isPowered = true;
+  boolean isTransmitCut;
+  boolean isReceiveCut;
+  long transmitUs;
+
+  private final Environment environment;
+  private final ArrayDeque<QueuedFrame> queue = new ArrayDeque<>(0);
+
+  /** One start time per dequeued frame. The MAC runs up to one window ahead of the phone. */
+  private final ArrayDeque<Long> startTimesUs = new ArrayDeque<>(0);
+
+  private long readyUs = NEVER_US;
+
+  PhoneStation(Environment environment, ReceiverBank bank, int bankIndex) {
+    super(environment.config.seed(), bank, bankIndex);
+    this.environment = environment;
+  }
+
+  void enqueueFrame(Frame frame, long frameReadyUs) {
+    if (queue.isEmpty()) {
+      readyUs = frameReadyUs;
+    }
+    queue.add(new QueuedFrame(frame, frameReadyUs));
+  }
+
+  int getQueuedFrameCount(long nowUs) {
+    while (!startTimesUs.isEmpty() && startTimesUs.getFirst() <= nowUs) {
+      startTimesUs.removeFirst();
+    }
+    return queue.size() + startTimesUs.size();
+  }
+
+  void clearQueue() {
+    queue.clear();
+    startTimesUs.clear();
+    readyUs = NEVER_US;
+    resetAccess(bank.isBusy(bankIndex));
+  }
+
+  @Override
+  long getReadyUs() {
+    return readyUs;
+  }
+
+  @Override
+  boolean usesCarrierSense() {
+    return true;
+  }
+
+  @Override
+  Transmission.Waveform takeWaveform(long nowUs) {
+    RadioProfile profile = environment.profile;
+    Frame first = queue.getFirst().frame();
+    Rate rate = profile.limitRate(first.rate());
+    Frame[] frames = new Frame[profile.getAggregation()];
+    int[] endOffsetsUs = new int[frames.length];
+    int frameCount = 0;
+    int psduBytes = 0;
+    do {
+      Frame frame = queue.removeFirst().frame();
+      psduBytes += frame.sizeBytes() + environment.config.headerBytes();
+      frames[frameCount] = frame;
+      endOffsetsUs[frameCount++] = profile.getAirtimeUs(rate, psduBytes);
+      startTimesUs.add(nowUs);
+      readyUs = queue.isEmpty() ? NEVER_US : Math.max(nowUs, queue.getFirst().readyUs());
+    } while (frameCount < frames.length
+        && readyUs == nowUs
+        && profile.limitRate(queue.getFirst().frame().rate()) == rate
+        && limitPowerDbm(queue.getFirst().frame()) == limitPowerDbm(first));
+    transmitUs += endOffsetsUs[frameCount - 1];
+    return new Transmission.Waveform(
+        Arrays.copyOf(frames, frameCount),
+        Arrays.copyOf(endOffsetsUs, frameCount),
+        isTransmitCut ? 0 : Decibels.toLinear(limitPowerDbm(first)),
+        ErrorModel.getCurveOffset(rate),
+        profile.getAggregation());
+  }
+
+  private double limitPowerDbm(Frame frame) {
+    return Math.min(frame.powerDbm(), environment.settings.maxPowerDbm());
+  }
+}

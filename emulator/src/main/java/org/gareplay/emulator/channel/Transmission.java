@@ -1,0 +1,82 @@
+package org.gareplay.emulator.channel;
+
+/**
+ * One signal on the air: a preamble with one or more aggregated frames, or an interferer's burst,
+ * which has neither. Immutable, so all partitions can read it.
+ */
+final class Transmission {
+  /** The duration of the preamble and the L-SIG field. */
+  static final int HEADER_US = 20;
+
+  /**
+   * What a station radiates.
+   *
+   * @param endOffsetsUs the end of each frame relative to the start; one entry if there is no frame
+   * @param curveOffset the error curve of the rate in use
+   * @param widthFactor the data rate relative to a 20 MHz channel
+   */
+  @SuppressWarnings("ArrayRecordComponent") // A parameter object that is never compared.
+  record Waveform(
+      Frame[] frames, int[] endOffsetsUs, double powerMw, int curveOffset, int widthFactor) {}
+
+  /** A small index that no other transmission uses while this one is on the air. */
+  final int signalIndex;
+
+  final int sender;
+  final long startUs;
+  final long endUs;
+  final float xM;
+  final float yM;
+  final long linkKey;
+  final double powerMw;
+  final int curveOffset;
+  final int widthFactor;
+  final Frame[] frames;
+
+  /** The airtime that counts as control traffic. */
+  final int controlUs;
+
+  private final int[] endOffsetsUs;
+  private final long randomKey;
+
+  Transmission(long seed, int signalIndex, Station station, long startUs, Waveform waveform) {
+    this.signalIndex = signalIndex;
+    this.sender = station.node;
+    this.startUs = startUs;
+    this.xM = station.bank.xM[station.bankIndex];
+    this.yM = station.bank.yM[station.bankIndex];
+    this.linkKey = station.bank.linkKeys[station.bankIndex];
+    this.powerMw = waveform.powerMw();
+    this.curveOffset = waveform.curveOffset();
+    this.widthFactor = waveform.widthFactor();
+    this.frames = waveform.frames();
+    this.endOffsetsUs = waveform.endOffsetsUs();
+    this.endUs = startUs + endOffsetsUs[endOffsetsUs.length - 1];
+    this.randomKey =
+        CounterRandom.hash(CounterRandom.Stream.TRANSMISSION.createKey(seed, sender), startUs);
+    double controlBytes = 0;
+    int sizeBytes = 0;
+    for (Frame frame : frames) {
+      controlBytes += frame.controlBytes();
+      sizeBytes += frame.sizeBytes();
+    }
+    this.controlUs = (int) Math.round((endUs - startUs) * controlBytes / Math.max(1, sizeBytes));
+  }
+
+  long getFrameEndUs(int frameIndex) {
+    return startUs + endOffsetsUs[frameIndex];
+  }
+
+  int getFrameDurationUs(int frameIndex) {
+    return endOffsetsUs[frameIndex] - (frameIndex == 0 ? HEADER_US : endOffsetsUs[frameIndex - 1]);
+  }
+
+  boolean isLastFrame(int frameIndex) {
+    return frameIndex == endOffsetsUs.length - 1;
+  }
+
+  /** Returns the key of the per-receiver draws for one frame, or for the header at index -1. */
+  long getRandomKey(int frameIndex) {
+    return CounterRandom.hash(randomKey, frameIndex);
+  }
+}
