@@ -7,4 +7,8 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>gareplay-codec</artifactId>
+
+  <properties>
+    <animal.sniffer.skip>false</animal.sniffer.skip>
+  </properties>
 </project>

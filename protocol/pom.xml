@@ -8,6 +8,10 @@
   </parent>
   <artifactId>gareplay-protocol</artifactId>
 
+  <properties>
+    <animal.sniffer.skip>false</animal.sniffer.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.gareplay</groupId>

@@ -2,13 +2,42 @@ package org.gareplay.cli;
 
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
 
 /** The {@code gareplay} command. */
-@Command(name = "gareplay", mixinStandardHelpOptions = true, subcommands = {})
+@Command(
+    name = "gareplay",
+    description = "Shares live video and replays phone-to-phone in an arena.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
+    usageHelpAutoWidth = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      HelpCommand.class,
+    })
 public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Main()).execute(arguments));
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the command tree with its error handling. Tests can redirect its output. */
+  public static CommandLine createCommandLine() {
+    ErrorHandler errorHandler = new ErrorHandler();
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(errorHandler)
+        .setExecutionExceptionHandler(errorHandler);
+  }
+
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"gareplay " + Main.class.getPackage().getImplementationVersion()};
+    }
   }
 }
