@@ -45,9 +45,13 @@ public final class WireWriter {
   }
 
   public WireWriter writeBytes(byte[] value) {
-    ensureCapacity(value.length);
-    System.arraycopy(value, 0, bytes, size, value.length);
-    size += value.length;
+    return writeBytes(value, 0, value.length);
+  }
+
+  public WireWriter writeBytes(byte[] value, int offset, int length) {
+    ensureCapacity(length);
+    System.arraycopy(value, offset, bytes, size, length);
+    size += length;
     return this;
   }
 

@@ -1,0 +1,156 @@
+package org.gareplay.protocol.tower;
+
+import java.util.List;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.schedule.Turn;
+import org.gareplay.protocol.wire.UnknownTypeException;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+
+/** The messages that an edge sends to a phone: a type byte, then the fields in order. */
+public sealed interface DownlinkMessage {
+  byte[] toBytes();
+
+  /** Parses a message. Bytes after the known fields are ignored, so later versions can add fields. */
+  static DownlinkMessage parseMessage(byte[] bytes) {
+    WireReader reader = new WireReader(bytes);
+    int typeCode = reader.readUint8();
+    return switch (typeCode) {
+      case TimeReply.TYPE_CODE -> new TimeReply(reader.readInt64(), reader.readInt64());
+      case TicketRejected.TYPE_CODE -> new TicketRejected();
+      case MemberAssignment.TYPE_CODE -> new MemberAssignment(reader.readBoolean());
+      case HeadAssignment.TYPE_CODE -> HeadAssignment.readFrom(reader);
+      case RecordDelivery.TYPE_CODE -> new RecordDelivery(SignedRecord.parseRecord(reader.readBlob()), reader.readUint8());
+      case NotPublished.TYPE_CODE -> new NotPublished(SegmentId.readFrom(reader), reader.readInt64());
+      case Stripe.TYPE_CODE -> Stripe.readFrom(reader);
+      case StatusRequest.TYPE_CODE -> new StatusRequest();
+      case Redirect.TYPE_CODE -> new Redirect();
+      default -> throw new UnknownTypeException("downlink message", typeCode);
+    };
+  }
+
+  /** Returns whether an encoded message carries video, without parsing it. */
+  static boolean isVideo(byte[] bytes) {
+    return bytes.length > Stripe.HEADER_BYTES && bytes[0] == Stripe.TYPE_CODE;
+  }
+
+  /** Answers a ping, status or heartbeat that the phone sent at {@code requestSentAtUs}. */
+  record TimeReply(long requestSentAtUs, long edgeTimeUs) implements DownlinkMessage {
+    static final int TYPE_CODE = 1;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter(17).writeInt8(TYPE_CODE).writeInt64(requestSentAtUs).writeInt64(edgeTimeUs).toByteArray();
+    }
+  }
+
+  /** The ticket is not authentic. */
+  record TicketRejected() implements DownlinkMessage {
+    static final int TYPE_CODE = 2;
+
+    @Override
+    public byte[] toBytes() {
+      return new byte[] {TYPE_CODE};
+    }
+  }
+
+  /** Makes the phone a member. A standby reports often, so that the edge knows it is alive. */
+  record MemberAssignment(boolean standby) implements DownlinkMessage {
+    public static final long STANDBY_STATUS_INTERVAL_US = 250_000;
+    static final int TYPE_CODE = 3;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter().writeInt8(TYPE_CODE).writeBoolean(standby).toByteArray();
+    }
+  }
+
+  /** Makes the phone a head, or updates its parameters. */
+  record HeadAssignment(Turn turn, Rate rate, int powerDbm, List<Integer> headIds, List<Integer> streamIds) implements DownlinkMessage {
+    public static final int MAX_HEAD_COUNT = 5;
+    static final int TYPE_CODE = 4;
+
+    static HeadAssignment readFrom(WireReader reader) {
+      return new HeadAssignment(Turn.readFrom(reader), Rate.findAtMost(reader.readUint8()), reader.readInt8(),
+          reader.readList(MAX_HEAD_COUNT, WireReader::readInt32), reader.readList(Directory.MAX_STREAM_COUNT, WireReader::readInt32));
+    }
+
+    @Override
+    public byte[] toBytes() {
+      WireWriter writer = new WireWriter().writeInt8(TYPE_CODE);
+      turn.writeTo(writer);
+      return writer.writeInt8(rate.getMbps()).writeInt8(powerDbm).writeList(headIds, WireWriter::writeInt32)
+          .writeList(streamIds, WireWriter::writeInt32).toByteArray();
+    }
+  }
+
+  /** Delivers a signed record; a head broadcasts it {@code broadcastCount} times. */
+  record RecordDelivery(SignedRecord record, int broadcastCount) implements DownlinkMessage {
+    static final int TYPE_CODE = 5;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter().writeInt8(TYPE_CODE).writeBlob(record.getBytes()).writeInt8(broadcastCount).toByteArray();
+    }
+  }
+
+  /** The edge had seen no manifest for {@code segment} at {@code edgeTimeUs}. */
+  record NotPublished(SegmentId segment, long edgeTimeUs) implements DownlinkMessage {
+    static final int TYPE_CODE = 6;
+
+    @Override
+    public byte[] toBytes() {
+      return segment.writeTo(new WireWriter().writeInt8(TYPE_CODE)).writeInt64(edgeTimeUs).toByteArray();
+    }
+  }
+
+  /**
+   * Encoded symbols of one generation.
+   *
+   * @param quota how many frames a head transmits for it: these symbols, then recoded ones; 0 for a
+   *     direct download
+   */
+  record Stripe(long generationId, long edgeTimeUs, boolean live, int quota, List<byte[]> symbols) implements DownlinkMessage {
+    static final int TYPE_CODE = 7;
+    static final int HEADER_BYTES = 22;
+
+    static Stripe readFrom(WireReader reader) {
+      return new Stripe(reader.readInt64(), reader.readInt64(), reader.readBoolean(), reader.readUint16(),
+          reader.readList(GenerationInfo.MAX_SYMBOL_COUNT, in -> in.readBytes(in.readUint16())));
+    }
+
+    @Override
+    public byte[] toBytes() {
+      int size = HEADER_BYTES;
+      for (byte[] symbol : symbols) {
+        size += Short.BYTES + symbol.length;
+      }
+      return new WireWriter(size).writeInt8(TYPE_CODE).writeInt64(generationId).writeInt64(edgeTimeUs).writeBoolean(live).writeInt16(quota)
+          .writeList(symbols, (out, symbol) -> out.writeInt16(symbol.length).writeBytes(symbol)).toByteArray();
+    }
+  }
+
+  /** Asks for a status now: the edge does not know the phone, or needs proof that it is alive. */
+  record StatusRequest() implements DownlinkMessage {
+    static final int TYPE_CODE = 8;
+
+    @Override
+    public byte[] toBytes() {
+      return new byte[] {TYPE_CODE};
+    }
+  }
+
+  /** The block's preferred edge works again; the phone selects its edge anew. */
+  record Redirect() implements DownlinkMessage {
+    static final int TYPE_CODE = 9;
+
+    @Override
+    public byte[] toBytes() {
+      return new byte[] {TYPE_CODE};
+    }
+  }
+}

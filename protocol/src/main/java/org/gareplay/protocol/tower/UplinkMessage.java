@@ -1,0 +1,177 @@
+package org.gareplay.protocol.tower;
+
+import java.util.List;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.protocol.wire.UnknownTypeException;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The messages that a phone sends to an edge: a type byte, then the fields in order. */
+public sealed interface UplinkMessage {
+  byte[] toBytes();
+
+  /** Parses a message. Bytes after the known fields are ignored, so later versions can add fields. */
+  static UplinkMessage parseMessage(byte[] bytes) {
+    WireReader reader = new WireReader(bytes);
+    int typeCode = reader.readUint8();
+    return switch (typeCode) {
+      case Ping.TYPE_CODE -> new Ping(reader.readInt64());
+      case Status.TYPE_CODE -> Status.readFrom(reader);
+      case Heartbeat.TYPE_CODE -> Heartbeat.readFrom(reader);
+      case RecordRequest.TYPE_CODE -> new RecordRequest(RecordKey.readFrom(reader));
+      case SymbolRequest.TYPE_CODE -> new SymbolRequest(SegmentId.readFrom(reader),
+          reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom));
+      case StripeRequest.TYPE_CODE -> new StripeRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readInt64());
+      case Leave.TYPE_CODE -> new Leave(reader.readBoolean());
+      default -> throw new UnknownTypeException("uplink message", typeCode);
+    };
+  }
+
+  /** Asks for the edge's time without enrolling; phones use it to find a working edge. */
+  record Ping(long sentAtUs) implements UplinkMessage {
+    static final int TYPE_CODE = 1;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter().writeInt8(TYPE_CODE).writeInt64(sentAtUs).toByteArray();
+    }
+  }
+
+  /** The newest signed state that a phone holds; the edge answers with what is newer. */
+  record RecordVersions(int rotationCount, long directoryVersion, int clipSequence, int latestSegment) {}
+
+  /**
+   * What a phone has measured on the radio.
+   *
+   * @param spreadDb power mean of the path loss to other phones (low is central), or 0 if unknown
+   * @param excessLossDb path loss to nearby blocks above the planning model's
+   * @param successPercents share of heads' frames strong enough for each {@link Rate}; may be empty
+   */
+  record RadioReport(double spreadDb, int excessLossDb, List<Integer> successPercents) {}
+
+  /**
+   * The role that a head held at its previous edge, so that the next edge continues without a gap.
+   *
+   * @param stripedAtUs edge time of the newest message that the head received
+   */
+  record HeadClaim(long stripedAtUs, List<Integer> streamIds) {}
+
+  /**
+   * Enrols a phone or refreshes its soft state.
+   *
+   * @param streamId the watched stream, or 0
+   * @param outcomeCounts segments played since the previous status: full, key-only, skipped
+   */
+  record Status(long sentAtUs, Ticket ticket, int block, int streamId, int batteryPercent, boolean headDutyAllowed,
+      RecordVersions versions, RadioReport radio, List<Integer> outcomeCounts, @Nullable HeadClaim claim) implements UplinkMessage {
+    static final int TYPE_CODE = 2;
+
+    static Status readFrom(WireReader reader) {
+      return new Status(reader.readInt64(),
+          new Ticket(reader.readInt32(), reader.readUint16(), reader.readString()),
+          reader.readUint16(), reader.readInt32(), reader.readUint8(), reader.readBoolean(),
+          new RecordVersions(reader.readUint8(), reader.readInt64(), reader.readInt32(), reader.readInt32()),
+          new RadioReport(reader.readUint16() / 100.0, reader.readInt8(), reader.readList(8, WireReader::readUint8)),
+          reader.readList(3, WireReader::readUint8),
+          reader.readBoolean() ? new HeadClaim(reader.readInt64(), reader.readList(Directory.MAX_STREAM_COUNT, WireReader::readInt32)) : null);
+    }
+
+    @Override
+    public byte[] toBytes() {
+      WireWriter writer = new WireWriter(128).writeInt8(TYPE_CODE).writeInt64(sentAtUs);
+      writer.writeInt32(ticket.phoneId()).writeInt16(ticket.block()).writeString(ticket.authenticator());
+      writer.writeInt16(block).writeInt32(streamId).writeInt8(batteryPercent).writeBoolean(headDutyAllowed);
+      writer.writeInt8(versions.rotationCount).writeInt64(versions.directoryVersion);
+      writer.writeInt32(versions.clipSequence).writeInt32(versions.latestSegment);
+      writer.writeInt16((int) Math.round(100 * radio.spreadDb)).writeInt8(radio.excessLossDb);
+      writer.writeList(radio.successPercents, WireWriter::writeInt8);
+      writer.writeList(outcomeCounts, WireWriter::writeInt8).writeBoolean(claim != null);
+      if (claim != null) {
+        writer.writeInt64(claim.stripedAtUs).writeList(claim.streamIds, WireWriter::writeInt32);
+      }
+      return writer.toByteArray();
+    }
+  }
+
+  /** How long ago a head last heard another head of its cluster. */
+  record PeerReport(int phoneId, int ageMs) {}
+
+  /**
+   * A head's periodic report.
+   *
+   * @param receivedUpToUs edge time of the newest message received, which shows the downlink lag
+   * @param backlogMs age of the oldest stripe that is not completely transmitted
+   * @param sourceSymbolCount size of the live generations retired since the previous heartbeat
+   * @param deficitSymbolCount sum of the largest deficit reported for each of those generations
+   * @param polluterId a head whose symbols were repeatedly wrong, or -1
+   */
+  record Heartbeat(long sentAtUs, long receivedUpToUs, int backlogMs, int sourceSymbolCount, int deficitSymbolCount,
+      int polluterId, List<PeerReport> peers) implements UplinkMessage {
+    public static final long INTERVAL_US = 50_000;
+    static final int TYPE_CODE = 3;
+
+    static Heartbeat readFrom(WireReader reader) {
+      return new Heartbeat(reader.readInt64(), reader.readInt64(), reader.readUint16(), reader.readUint16(), reader.readUint16(),
+          reader.readInt32(), reader.readList(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, in -> new PeerReport(in.readInt32(), in.readUint16())));
+    }
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter().writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeInt64(receivedUpToUs).writeInt16(backlogMs)
+          .writeInt16(sourceSymbolCount).writeInt16(deficitSymbolCount).writeInt32(polluterId)
+          .writeList(peers, (out, peer) -> out.writeInt32(peer.phoneId).writeInt16(peer.ageMs)).toByteArray();
+    }
+  }
+
+  /** Asks for a record that the radio did not deliver. */
+  record RecordRequest(RecordKey key) implements UplinkMessage {
+    static final int TYPE_CODE = 4;
+
+    @Override
+    public byte[] toBytes() {
+      WireWriter writer = new WireWriter().writeInt8(TYPE_CODE);
+      key.writeTo(writer);
+      return writer.toByteArray();
+    }
+  }
+
+  /** Asks for a direct download, which the edge admits from its budget or ignores. */
+  record SymbolRequest(SegmentId segment, List<Deficit> deficits) implements UplinkMessage {
+    static final int TYPE_CODE = 5;
+
+    @Override
+    public byte[] toBytes() {
+      return segment.writeTo(new WireWriter().writeInt8(TYPE_CODE)).writeList(deficits, (out, deficit) -> deficit.writeTo(out)).toByteArray();
+    }
+  }
+
+  /** A head forwards a replay request, and says which generations it can send from its cache. */
+  record StripeRequest(SegmentId segment, long generationMask, long cachedMask) implements UplinkMessage {
+    static final int TYPE_CODE = 6;
+
+    @Override
+    public byte[] toBytes() {
+      return segment.writeTo(new WireWriter().writeInt8(TYPE_CODE)).writeInt64(generationMask).writeInt64(cachedMask).toByteArray();
+    }
+  }
+
+  /**
+   * Ends a phone's enrolment at this edge.
+   *
+   * @param failback whether the phone left because its block's preferred edge answers again
+   */
+  record Leave(boolean failback) implements UplinkMessage {
+    static final int TYPE_CODE = 7;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter().writeInt8(TYPE_CODE).writeBoolean(failback).toByteArray();
+    }
+  }
+}
