@@ -1,5 +1,6 @@
 package org.gareplay.media;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,6 +60,19 @@ public final class Layers {
       offset = range.getEnd();
     }
     return new LayerChunk(key.array(), dependent.array(), durationMs, endOfSegment);
+  }
+
+  /** Concatenates all chunks of one segment. */
+  public static LayerChunk mergeChunks(List<LayerChunk> chunks) {
+    ByteArrayOutputStream key = new ByteArrayOutputStream();
+    ByteArrayOutputStream dependent = new ByteArrayOutputStream();
+    int durationMs = 0;
+    for (LayerChunk chunk : chunks) {
+      key.write(chunk.keyBytes(), 0, chunk.keyBytes().length);
+      dependent.write(chunk.dependentBytes(), 0, chunk.dependentBytes().length);
+      durationMs += chunk.durationMs();
+    }
+    return new LayerChunk(key.toByteArray(), dependent.toByteArray(), durationMs, true);
   }
 
   /**

@@ -47,8 +47,8 @@ public final class SegmentSplitter {
         byte[] prefix = segmentFrameCount == 0 ? init.bytes : new byte[0];
         byte[] bytes = concatenateBytes(concatenateBytes(prefix, readBox("moof")), readBox("mdat"));
         Samples samples = FragmentParser.parseSamples(init, bytes);
-        // Audio after the last video frame cannot start a segment.
-        if (segmentFrameCount > 0 || !samples.video().isEmpty()) {
+        // A fragment without video is audio that outlasts the last frame.
+        if (!samples.video().isEmpty()) {
           return splitFragment(init.video, bytes, samples);
         }
       }

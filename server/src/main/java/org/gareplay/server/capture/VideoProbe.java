@@ -1,0 +1,41 @@
+package org.gareplay.server.capture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a file's headers say about its first video stream.
+ *
+ * @param durationSeconds 0 if the headers have none, as in a browser's WebM recording
+ */
+record VideoProbe(int width, int height, double durationSeconds, boolean highDynamicRange) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final Set<String> HDR_TRANSFERS = Set.of("smpte2084", "arib-std-b67");
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  static VideoProbe probeInput(List<String> inputArguments, String inputName) throws IOException {
+    List<String> arguments = new ArrayList<>(inputArguments);
+    arguments.addAll(FfmpegArguments.formatArguments(
+        "-select_streams V:0 -of json -show_entries stream=width,height,duration,color_transfer:format=format_name"));
+    try (FfmpegProcess process = new FfmpegProcess("ffprobe", arguments).setTimeout(TIMEOUT)) {
+      byte[] output = process.getStandardOutput().readAllBytes();
+      process.checkExit(inputName);
+      JsonNode result = JSON.readTree(output);
+      JsonNode stream = result.path("streams").path(0);
+      // The tty demuxer renders any text file as a video.
+      if (stream.isMissingNode() || result.at("/format/format_name").asText().equals("tty")) {
+        throw new InvalidVideoException(inputName + " has no video stream");
+      }
+      return new VideoProbe(
+          stream.path("width").asInt(),
+          stream.path("height").asInt(),
+          stream.path("duration").asDouble(),
+          HDR_TRANSFERS.contains(stream.path("color_transfer").asText()));
+    }
+  }
+}
