@@ -8,9 +8,10 @@ import java.util.Locale;
 /** Builds the command lines that produce the stream that {@code SegmentSplitter} expects. */
 final class FfmpegArguments {
   private static final int AUDIO_BITS_PER_SECOND = 96_000;
-  private static final String TONE_MAP_FILTERS =
-      "zscale=t=linear:npl=100,format=gbrpf32le,zscale=p=bt709,tonemap=hable,"
-          + "zscale=t=bt709:m=bt709:r=tv,";
+
+  /** Converts linear BT.2020 primaries to BT.709 (ITU-R BT.2407). */
+  private static final String GAMUT_FILTER =
+      "colorchannelmixer=1.6605:-0.5876:-0.0728:0:-0.1246:1.1329:-0.0083:0:-0.0182:-0.1006:1.1187";
 
   /**
    * The AAC encoder prepends 1024 samples. Trimming as many starts both tracks at time 0; otherwise
@@ -35,30 +36,38 @@ final class FfmpegArguments {
   }
 
   /** Encodes without lookahead, letterboxed so that the input's size may change. */
-  static List<String> buildLiveCommand(List<String> input, VideoFormat format, boolean highDynamicRange) {
+  static List<String> buildLiveCommand(List<String> input, VideoFormat format, TransferFunction transfer) {
     String filters =
-        buildPictureFilters(Integer.toString(format.width()), Integer.toString(format.height()), highDynamicRange)
+        buildPictureFilters(Integer.toString(format.width()), Integer.toString(format.height()), transfer)
             + ",pad=" + format.width() + ":" + format.height() + ":-1:-1";
     return buildCommand(input, filters, format, List.of("-tune", "zerolatency"));
   }
 
   /** Encodes at most {@code durationSeconds}. A portrait input swaps the format's dimensions. */
   static List<String> buildFileCommand(
-      List<String> input, VideoFormat format, boolean highDynamicRange, double durationSeconds) {
+      List<String> input, VideoFormat format, TransferFunction transfer, double durationSeconds) {
     String maxWidth = "if(gte(dar,1)," + format.width() + "," + format.height() + ")";
     String maxHeight = "if(gte(dar,1)," + format.height() + "," + format.width() + ")";
     String filters =
-        "fps=" + VideoFormat.FRAMES_PER_SECOND + ":start_time=0," + buildPictureFilters(maxWidth, maxHeight, highDynamicRange);
+        "fps=" + VideoFormat.FRAMES_PER_SECOND + ":start_time=0," + buildPictureFilters(maxWidth, maxHeight, transfer);
     return buildCommand(input, filters, format, formatArguments("-t %.6f", durationSeconds));
   }
 
-  private static String buildPictureFilters(String maxWidth, String maxHeight, boolean highDynamicRange) {
+  private static String buildPictureFilters(String maxWidth, String maxHeight, TransferFunction transfer) {
     String size =
         "scale=w='2*max(1,round(min(%1$s,%2$s*dar)/2))':h='2*max(1,round(min(%2$s,%1$s/dar)/2))'".formatted(maxWidth, maxHeight);
     return size
-        + (highDynamicRange ? "," + TONE_MAP_FILTERS : ":out_range=tv:out_color_matrix=bt709,")
+        + (transfer == TransferFunction.SDR ? ":" : "," + buildToneMapFilters(transfer) + ",scale=")
+        + "out_range=tv:out_color_matrix=bt709,"
         + "format=yuv420p,setsar=1,sidedata=delete,"
         + "setparams=colorspace=bt709:color_primaries=bt709:color_trc=bt709";
+  }
+
+  /** Applies a Reinhard curve with lookup tables, because many ffmpeg builds lack {@code zscale}. */
+  private static String buildToneMapFilters(TransferFunction transfer) {
+    String curve = "st(0,val/maxval);st(1," + transfer.linearExpression + ");min(1,1.1*ld(1)/(ld(1)+0.5))*maxval";
+    String table = "lutrgb=r='%1$s':g='%1$s':b='%1$s'";
+    return String.join(",", "format=gbrp12le", table.formatted(curve), GAMUT_FILTER, table.formatted("gammaval(1/2.2)"));
   }
 
   private static List<String> buildCommand(

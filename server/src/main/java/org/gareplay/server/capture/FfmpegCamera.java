@@ -32,17 +32,17 @@ public final class FfmpegCamera implements Camera {
     if (input.ffmpegFormat() != null) {
       arguments.addAll(List.of("-f", input.ffmpegFormat()));
     }
-    boolean highDynamicRange = false;
+    TransferFunction transfer = TransferFunction.SDR;
     if (new File(input.location()).isFile()) {
       arguments = FfmpegArguments.buildFileInput(arguments, Path.of(input.location()));
-      highDynamicRange = VideoProbe.probeInput(arguments, input.location()).highDynamicRange();
+      transfer = VideoProbe.probeInput(arguments, input.location()).transfer();
     } else {
       arguments.addAll(List.of("-i", input.location()));
     }
     if (input.loop()) {
       arguments.addAll(0, List.of("-stream_loop", "-1"));
     }
-    List<String> command = FfmpegArguments.buildLiveCommand(arguments, format, highDynamicRange);
+    List<String> command = FfmpegArguments.buildLiveCommand(arguments, format, transfer);
     return new FfmpegCamera(new FfmpegProcess("ffmpeg", command), input.location());
   }
 

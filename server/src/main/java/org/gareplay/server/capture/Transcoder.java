@@ -34,7 +34,7 @@ public final class Transcoder {
     if (probe.durationSeconds() > 0) {
       durationSeconds = Math.min(durationSeconds, probe.durationSeconds());
     }
-    List<String> command = FfmpegArguments.buildFileCommand(input, format, probe.highDynamicRange(), durationSeconds);
+    List<String> command = FfmpegArguments.buildFileCommand(input, format, probe.transfer(), durationSeconds);
     Duration timeout = TIMEOUT_PER_SEGMENT.multipliedBy(maxSegmentCount).plus(STARTUP_TIMEOUT);
     try (FfmpegProcess process = new FfmpegProcess("ffmpeg", command).setTimeout(timeout)) {
       Recording recording = readRecording(process.getStandardOutput(), maxSegmentCount);

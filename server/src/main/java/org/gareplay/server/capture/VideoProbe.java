@@ -6,16 +6,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * What a file's headers say about its first video stream.
  *
  * @param durationSeconds 0 if the headers have none, as in a browser's WebM recording
  */
-record VideoProbe(int width, int height, double durationSeconds, boolean highDynamicRange) {
+record VideoProbe(int width, int height, double durationSeconds, TransferFunction transfer) {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
-  private static final Set<String> HDR_TRANSFERS = Set.of("smpte2084", "arib-std-b67");
   private static final ObjectMapper JSON = new ObjectMapper();
 
   static VideoProbe probeInput(List<String> inputArguments, String inputName) throws IOException {
@@ -35,7 +33,7 @@ record VideoProbe(int width, int height, double durationSeconds, boolean highDyn
           stream.path("width").asInt(),
           stream.path("height").asInt(),
           stream.path("duration").asDouble(),
-          HDR_TRANSFERS.contains(stream.path("color_transfer").asText()));
+          TransferFunction.fromFfprobeName(stream.path("color_transfer").asText()));
     }
   }
 }
