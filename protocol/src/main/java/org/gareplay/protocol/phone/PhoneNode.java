@@ -12,6 +12,11 @@ public interface PhoneNode {
 
   void onRadioFrame(long nowUs, byte[] frame, float rssiDbm);
 
+  /** Handles a frame whose reception the radio timestamped at {@code receivedAtUs <= nowUs}. */
+  default void onRadioFrame(long nowUs, long receivedAtUs, byte[] frame, float rssiDbm) {
+    onRadioFrame(nowUs, frame, rssiDbm);
+  }
+
   void onTowerMessage(long nowUs, int edgeId, byte[] message);
 
   void onTimer(long nowUs);

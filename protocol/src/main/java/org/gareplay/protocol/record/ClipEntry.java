@@ -24,6 +24,9 @@ public record ClipEntry(
   public static final int MAX_TITLE_BYTES = 200;
   static final int TYPE_CODE = 4;
 
+  /** Phones keep up with this many of the newest entries, and look up older clips by name. */
+  public static final int SYNCHRONISED_COUNT = 64;
+
   public SegmentId getSegment(int index) {
     return new SegmentId(firstSegment.streamId(), firstSegment.number() + index);
   }

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.record;
 
+import java.util.Collections;
 import java.util.List;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -16,6 +17,9 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
   public static final int MAX_STREAM_COUNT = 16;
   public static final int MAX_NAME_BYTES = 48;
   static final int TYPE_CODE = 3;
+
+  /** What a node assumes until it has received a directory. */
+  public static final Directory EMPTY = new Directory(-1, 0, 2000, Collections.emptyList());
 
   /**
    * One live stream.

@@ -1,0 +1,281 @@
+package org.gareplay.protocol.edge;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.schedule.BlockPlan;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+
+/** Everything that an edge does for one seat block: heads, their turns, and what they transmit. */
+final class Cluster {
+  /** The streams named by an adopted head count as watched until the members have enrolled. */
+  private static final long CLAIM_LIFETIME_US = 15_000_000;
+
+  /** Replays get one generation in this time even if live video fills the channel. */
+  private static final long GUARANTEED_REPLAY_INTERVAL_US = 2_000_000;
+
+  private static final long REPLAY_LOOKAHEAD_US = 30_000;
+  private static final double BITS_PER_SYMBOL = 8.0 * GenerationInfo.CODED_BYTES_PER_FRAME;
+
+  private final int block;
+  private final EdgeContext context;
+  private final CandidatePool pool;
+  private final HeadSelector selector;
+  private final Striper striper;
+  private final RedundancyController controller;
+  private final ReplayQueue replays;
+  private final Map<Integer, Long> claimExpiryByStreamId = new HashMap<>();
+  private final Map<SegmentId, Boolean> admissions = new LinkedHashMap<>();
+  private final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
+
+  /** Per stream, the arrival sequence number of the newest live generation that was handled. */
+  private final Map<Integer, Long> stripedSequences = new HashMap<>();
+
+  private List<Integer> streamIds = Collections.emptyList();
+  private boolean demandChanged;
+  private BlockPlan plan;
+  private LinkAdapter link;
+
+  /** When the heads will have transmitted everything sent so far, if all their turns are full. */
+  private long busyUntilUs = Session.NEVER_US;
+
+  private long replaySentAtUs = Session.NEVER_US;
+
+  /** Live generations up to this time reached the heads from another edge. */
+  private long handedOverAtUs = Session.NEVER_US;
+
+  /** Striping waits until this time for the other heads of a new cluster to enrol. */
+  private final long readyAtUs;
+
+  Cluster(long nowUs, int block, EdgeContext context, BlockPlan plan, LinkAdapter link) {
+    this.block = block;
+    this.context = context;
+    this.plan = plan;
+    this.link = link;
+    pool = new CandidatePool(context);
+    selector = new HeadSelector(context, pool);
+    striper = new Striper(context, selector.getHeads());
+    controller = new RedundancyController(context.catalogue);
+    replays = new ReplayQueue(context.catalogue);
+    readyAtUs = nowUs + 80_000;
+  }
+
+  List<Session> getSessions() {
+    return pool.getSessions();
+  }
+
+  BlockPlan getPlan() {
+    return plan;
+  }
+
+  RedundancyController getController() {
+    return controller;
+  }
+
+  boolean isHead(Session session) {
+    return selector.findHead(session.phoneId) != null;
+  }
+
+  void setPlan(BlockPlan plan, LinkAdapter link) {
+    this.plan = plan;
+    this.link = link;
+  }
+
+  /** Notes that the set of watched streams may have changed. */
+  void invalidateDemand() {
+    demandChanged = true;
+  }
+
+  void removeSession(long nowUs, Session session, boolean planned) {
+    Head head = selector.findHead(session.phoneId);
+    if (head != null) {
+      selector.removeHead(nowUs, head, planned);
+      striper.onHeadFailed(head);
+    }
+    getSessions().remove(session);
+    demandChanged = true;
+  }
+
+  void onStatus(long nowUs, Session session) {
+    List<Integer> counts = session.status.outcomeCounts();
+    for (int index = 0; index < counts.size(); index++) {
+      outcomeCounts.merge(Outcome.values()[index], (long) counts.get(index), Long::sum);
+    }
+    UplinkMessage.HeadClaim claim = session.status.claim();
+    Head head = selector.findHead(session.phoneId);
+    if (claim == null) {
+      if (head != null && nowUs - head.appointedAtUs > 200_000) {
+        head.assignment = null; // The phone restarted or stepped down: repeat the assignment.
+      }
+    } else if (head == null && nowUs < readyAtUs + 500_000
+        && selector.getHeads().size() < DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT && context.downloaders.canAdmit(session.phoneId, 0)) {
+      selector.addHead(nowUs, session);
+      handedOverAtUs = Math.min(nowUs, claim.stripedAtUs()) - 50_000;
+      claim.streamIds().forEach(streamId -> claimExpiryByStreamId.put(streamId, nowUs + CLAIM_LIFETIME_US));
+      demandChanged = true;
+    } else if (head == null) {
+      context.sendMessage(session.connectionId, new DownlinkMessage.MemberAssignment(session.standbySinceUs != Session.NEVER_US));
+    }
+  }
+
+  void onHeartbeat(long nowUs, Session session, UplinkMessage.Heartbeat heartbeat) {
+    Head head = selector.findHead(session.phoneId);
+    if (head == null) {
+      return;
+    }
+    head.recordHeartbeat(nowUs, heartbeat);
+    session.headDutyUs += UplinkMessage.Heartbeat.INTERVAL_US;
+    controller.recordDeficits(heartbeat.sourceSymbolCount(), heartbeat.deficitSymbolCount());
+    for (UplinkMessage.PeerReport report : heartbeat.peers()) {
+      long heardAtUs = nowUs - 1000L * report.ageMs();
+      head.heardPeerAtUs = Math.max(head.heardPeerAtUs, heardAtUs);
+      Head peer = selector.findHead(report.phoneId());
+      if (peer != null && peer != head) {
+        peer.witnessedAtUs = Math.max(peer.witnessedAtUs, heardAtUs);
+      }
+    }
+  }
+
+  void onStripeRequest(UplinkMessage.StripeRequest request) {
+    replays.addRequest(request);
+  }
+
+  /** Discards evidence against heads after the edge itself did not run. */
+  void resetEvidence(long nowUs) {
+    selector.getHeads().forEach(head -> head.resetEvidence(nowUs));
+  }
+
+  void broadcastRecord(SignedRecord record) {
+    if (!(record.getBody() instanceof Manifest manifest) || streamIds.contains(manifest.segment().streamId())) {
+      striper.broadcastRecord(record, plan);
+    }
+  }
+
+  /** Maintains the heads and their assignments. {@code towerMbps} is this cluster's allowance. */
+  void updateHeads(long nowUs, int headCount, double towerMbps) {
+    if (demandChanged) {
+      updateDemand(nowUs);
+    }
+    if (nowUs >= readyAtUs) {
+      selector.updateHeads(nowUs, headCount, plan.getTurn().cycleUs(), striper::onHeadFailed);
+    }
+    controller.setCapacity(getFrameRate() * plan.coverage(), towerMbps * 1e6 / BITS_PER_SYMBOL / Striper.getSupplyShare(plan, controller.getRedundancy()));
+    List<Head> heads = selector.getHeads();
+    List<Integer> headIds = listHeadIds();
+    for (int index = 0; index < heads.size(); index++) {
+      Head head = heads.get(index);
+      DownlinkMessage.HeadAssignment assignment = new DownlinkMessage.HeadAssignment(
+          plan.getTurn().getPart(index, heads.size()), link.getRate(), link.getPowerDbm(), headIds, streamIds);
+      if (!assignment.equals(head.assignment)) {
+        context.sendMessage(head.session.connectionId, assignment);
+        if (head.assignment == null) {
+          striper.onHeadAppointed(nowUs, head);
+        }
+        head.assignment = assignment;
+      }
+    }
+  }
+
+  private void updateDemand(long nowUs) {
+    demandChanged = false;
+    claimExpiryByStreamId.values().removeIf(expiryUs -> expiryUs < nowUs);
+    Set<Integer> watched = new HashSet<>(claimExpiryByStreamId.keySet());
+    getSessions().forEach(session -> watched.add(session.status.streamId()));
+    List<Integer> ranked = new ArrayList<>();
+    for (Directory.Entry stream : context.catalogue.getDirectory().streams()) {
+      if (!stream.stopped() && watched.contains(stream.streamId())) {
+        ranked.add(stream.streamId());
+      }
+    }
+    streamIds = ranked;
+  }
+
+  /** Stripes the watched generations of {@code window} that this cluster has not handled yet. */
+  void stripeLiveGenerations(long nowUs, Collection<LiveGeneration> window) {
+    if (nowUs < readyAtUs || selector.getHeads().isEmpty() || selector.getHeads().stream().anyMatch(head -> head.assignment == null)) {
+      return;
+    }
+    for (LiveGeneration generation : window) {
+      GenerationInfo info = generation.entry().info;
+      int streamId = info.segment().streamId();
+      if (streamIds.contains(streamId) && generation.sequence() > stripedSequences.getOrDefault(streamId, -1L)) {
+        stripedSequences.put(streamId, generation.sequence());
+        if (generation.receivedAtUs() > handedOverAtUs && (info.keyLayer() || isAdmitted(info.segment()))) {
+          addAirtime(nowUs, striper.stripeGeneration(nowUs, generation.entry(), plan, controller.getRedundancy(info, streamIds), true, false));
+        }
+      }
+    }
+  }
+
+  private boolean isAdmitted(SegmentId segment) {
+    Boolean admitted = admissions.get(segment);
+    if (admitted == null) {
+      admitted = controller.admitsDependentLayer(segment, streamIds);
+      context.counters.add("dependent_layers_shed", admitted ? 0 : 1);
+      admissions.put(segment, admitted);
+      if (admissions.size() > 2 * Directory.MAX_STREAM_COUNT) {
+        admissions.remove(admissions.keySet().iterator().next());
+      }
+    }
+    return admitted;
+  }
+
+  /** Fills the airtime that live video leaves with requested saved segments. */
+  void stripeReplays(long nowUs) {
+    while (!selector.getHeads().isEmpty()
+        && (busyUntilUs - nowUs < REPLAY_LOOKAHEAD_US || nowUs - replaySentAtUs > GUARANTEED_REPLAY_INTERVAL_US)) {
+      ReplayQueue.Item item = replays.pollItem(nowUs);
+      if (item == null) {
+        return;
+      }
+      replaySentAtUs = nowUs;
+      context.counters.increment(item.cached() ? "replay_generations_cached" : "replay_generations_supplied");
+      addAirtime(nowUs, striper.stripeGeneration(nowUs, item.entry(), plan, controller.getRedundancy(), false, item.cached()));
+    }
+  }
+
+  private void addAirtime(long nowUs, int frameCount) {
+    // Control frames and repair add about a tenth. Heads drop what is overdue, which bounds the sum.
+    long durationUs = (long) (1.1e6 * frameCount / getFrameRate());
+    busyUntilUs = Math.min(nowUs + GUARANTEED_REPLAY_INTERVAL_US, Math.max(nowUs, busyUntilUs) + durationUs);
+  }
+
+  private double getFrameRate() {
+    return context.capacity.radio().getFramesPerSecond(link.getRate()) / plan.slotCount();
+  }
+
+  private List<Integer> listHeadIds() {
+    List<Integer> headIds = new ArrayList<>();
+    selector.getHeads().forEach(head -> headIds.add(head.session.phoneId));
+    return headIds;
+  }
+
+  /** Returns the summed rate, in Mbit/s, of the stream that each phone watches. */
+  double getUnicastMbps() {
+    double symbolRate = 0;
+    for (Session session : getSessions()) {
+      StreamLoad load = context.catalogue.getLoad(session.status.streamId());
+      symbolRate += load.keySymbolRate() + load.dependentSymbolRate();
+    }
+    return symbolRate * BITS_PER_SYMBOL / 1e6;
+  }
+
+  EdgeStatus.Cluster getStatus() {
+    return new EdgeStatus.Cluster(block, getSessions().size(), listHeadIds(), link.getRate().getMbps(),
+        controller.getRedundancy(), controller.getAirtimeDemand(streamIds), new EnumMap<>(outcomeCounts));
+  }
+}

@@ -1,0 +1,232 @@
+package org.gareplay.protocol.edge;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import org.bouncycastle.util.encoders.Hex;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.gareplay.protocol.wire.UnknownTypeException;
+import org.jspecify.annotations.Nullable;
+
+/** The GaReplay edge: enrols phones, appoints heads and stripes video to them. All state is soft. */
+public final class Edge implements EdgeNode {
+  private static final long TICK_US = 20_000;
+  private static final long REVIEW_INTERVAL_US = 500_000;
+
+  /** A cluster that gains heads or viewers receives the live generations of this period. */
+  private static final long LIVE_WINDOW_US = 2_000_000;
+
+  /** A timer this late means that the edge was paused, and not that its heads fell silent. */
+  private static final long STALL_US = 50_000;
+
+  private static final int MESSAGES_PER_SECOND = 200;
+
+  private final int edgeId;
+  private final byte[] ticketSecret;
+  private final EdgeContext context;
+  private final ContentCatalogue catalogue;
+  private final DirectDownloads directDownloads;
+  private final Sector sector;
+  private final Deque<LiveGeneration> liveWindow = new ArrayDeque<>();
+  private long liveSequence;
+  private long nextTickUs;
+  private long reviewedAtUs = Session.NEVER_US;
+
+  public Edge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
+    edgeId = config.edgeId();
+    ticketSecret = Hex.decode(config.ticketSecretHex());
+    context = new EdgeContext(config, host, engine);
+    catalogue = context.catalogue;
+    directDownloads = new DirectDownloads(context);
+    sector = new Sector(config, context, directDownloads);
+  }
+
+  @Override
+  public void onPhoneMessage(long nowUs, int connectionId, byte[] bytes) {
+    UplinkMessage message;
+    try {
+      message = UplinkMessage.parseMessage(bytes);
+    } catch (MalformedMessageException e) {
+      context.counters.increment(e instanceof UnknownTypeException ? "messages_unknown" : "messages_malformed");
+      return;
+    }
+    Session session = sector.findSession(connectionId);
+    if (session != null && !takeAllowance(nowUs, session, 1)) {
+      context.counters.increment("messages_over_rate");
+    } else if (message instanceof UplinkMessage.Ping ping) {
+      context.sendMessage(connectionId, new DownlinkMessage.TimeReply(ping.sentAtUs(), nowUs));
+    } else if (message instanceof UplinkMessage.Status status) {
+      onStatus(nowUs, connectionId, session, status);
+    } else if (session != null) {
+      onSessionMessage(nowUs, session, message);
+    } else if (!(message instanceof UplinkMessage.Leave)) {
+      context.sendMessage(connectionId, new DownlinkMessage.StatusRequest());
+    }
+  }
+
+  private static boolean takeAllowance(long nowUs, Session session, int messageCount) {
+    return session.messageAllowance.tryTake(nowUs, messageCount, MESSAGES_PER_SECOND, 2 * MESSAGES_PER_SECOND);
+  }
+
+  private void onStatus(long nowUs, int connectionId, @Nullable Session existing, UplinkMessage.Status status) {
+    Session session = existing;
+    if (session == null || !session.status.ticket().equals(status.ticket()) || session.status.block() != status.block()) {
+      if (!status.ticket().isAuthentic(ticketSecret) || !sector.containsBlock(status.block())) {
+        context.counters.increment("tickets_rejected");
+        context.sendMessage(connectionId, new DownlinkMessage.TicketRejected());
+        return;
+      }
+      if (session != null && session.phoneId != status.ticket().phoneId()) {
+        sector.removeSession(nowUs, session, true);
+      }
+      session = sector.addSession(nowUs, connectionId, status);
+      sector.getCluster(session).invalidateDemand();
+      if (status.claim() == null) {
+        context.sendMessage(connectionId, new DownlinkMessage.MemberAssignment(false));
+      }
+    } else if (session.status.streamId() != status.streamId()) {
+      sector.getCluster(session).invalidateDemand();
+    }
+    if (status.requested()) {
+      context.downloaders.confirmDownload(nowUs, session.phoneId);
+    }
+    session.status = status;
+    session.heardAtUs = nowUs;
+    context.sendMessage(connectionId, new DownlinkMessage.TimeReply(status.sentAtUs(), nowUs));
+    List<SignedRecord> updates = catalogue.listUpdates(status);
+    if (takeAllowance(nowUs, session, updates.size())) {
+      for (SignedRecord record : updates) {
+        context.sendRecord(session, record, 0);
+      }
+    }
+    sector.getCluster(session).onStatus(nowUs, session);
+  }
+
+  private void onSessionMessage(long nowUs, Session session, UplinkMessage message) {
+    Cluster cluster = sector.getCluster(session);
+    if (message instanceof UplinkMessage.Heartbeat heartbeat) {
+      session.heardAtUs = cluster.isHead(session) ? nowUs : session.heardAtUs;
+      context.sendMessage(session.connectionId, new DownlinkMessage.TimeReply(heartbeat.sentAtUs(), nowUs));
+      cluster.onHeartbeat(nowUs, session, heartbeat);
+    } else if (message instanceof UplinkMessage.RecordRequest request) {
+      SignedRecord record = catalogue.findRecord(nowUs, request.key());
+      if (record != null) {
+        context.sendRecord(session, record, 0);
+      } else if (request.key().kind() == RecordKey.Kind.MANIFEST && catalogue.isUnpublished(request.key().getSegment())) {
+        context.sendMessage(session.connectionId, new DownlinkMessage.NotPublished(request.key().getSegment(), nowUs));
+      }
+    } else if (message instanceof UplinkMessage.SymbolRequest request) {
+      directDownloads.serveRequest(nowUs, session, cluster.isHead(session), request);
+    } else if (message instanceof UplinkMessage.StripeRequest request && cluster.isHead(session)) {
+      cluster.onStripeRequest(request);
+    } else if (message instanceof UplinkMessage.Leave leave) {
+      boolean wholeCluster = leave.failback() && cluster.isHead(session);
+      for (Session leaving : wholeCluster ? new ArrayList<>(cluster.getSessions()) : Collections.singletonList(session)) {
+        if (leaving != session) {
+          context.sendMessage(leaving.connectionId, new DownlinkMessage.Redirect());
+        }
+        sector.removeSession(nowUs, leaving, true);
+      }
+    }
+  }
+
+  @Override
+  public void onPhoneDisconnected(long nowUs, int connectionId) {
+    Session session = sector.findSession(connectionId);
+    if (session != null) {
+      sector.removeSession(nowUs, session, false);
+    }
+  }
+
+  @Override
+  public void onGeneration(long nowUs, SignedRecord announcement, byte[] content) {
+    GenerationInfo info = ((GenerationAnnouncement) announcement.getBody()).generation();
+    addLiveGeneration(nowUs, catalogue.addGeneration(nowUs, info, announcement, content));
+  }
+
+  private void addLiveGeneration(long nowUs, ContentCatalogue.@Nullable Entry entry) {
+    if (entry != null) {
+      liveWindow.addLast(new LiveGeneration(liveSequence++, nowUs, entry));
+      sector.getClusters().forEach(cluster -> cluster.stripeLiveGenerations(nowUs, liveWindow));
+    }
+  }
+
+  @Override
+  public void onRecord(long nowUs, SignedRecord record) {
+    if (!catalogue.addRecord(record)) {
+      return;
+    }
+    if (record.getBody() instanceof Manifest manifest) {
+      if (1000 * manifest.deadlineMs() < nowUs) {
+        return;
+      }
+      manifest.generations().forEach(generation -> catalogue.loadGeneration(nowUs, manifest.segment(), generation.id()));
+    }
+    for (Cluster cluster : sector.getClusters()) {
+      cluster.invalidateDemand();
+      if (nowUs - 1000 * record.getSignedAtMs() < 5 * LIVE_WINDOW_US) {
+        cluster.broadcastRecord(record);
+      }
+    }
+  }
+
+  @Override
+  public void onStoredSegment(long nowUs, SignedRecord record, List<byte[]> contents) {
+    Manifest manifest = (Manifest) record.getBody();
+    for (GenerationInfo info : manifest.generations()) {
+      ContentCatalogue.Entry entry = catalogue.addGeneration(nowUs, info, record, contents.get(info.index()));
+      if (1000 * manifest.deadlineMs() > nowUs) {
+        addLiveGeneration(nowUs, entry);
+      }
+    }
+    onRecord(nowUs, record);
+  }
+
+  @Override
+  public void onTimer(long nowUs) {
+    if (nowUs < nextTickUs) {
+      return;
+    }
+    if (nowUs - nextTickUs > STALL_US) {
+      sector.getClusters().forEach(cluster -> cluster.resetEvidence(nowUs));
+    }
+    nextTickUs = nowUs + TICK_US;
+    liveWindow.removeIf(generation -> nowUs - generation.receivedAtUs() > LIVE_WINDOW_US);
+    if (nowUs - reviewedAtUs >= REVIEW_INTERVAL_US) {
+      reviewedAtUs = nowUs;
+      sector.reviewSessions(nowUs);
+    }
+    sector.updateHeads(nowUs);
+    for (Cluster cluster : sector.getClusters()) {
+      cluster.stripeLiveGenerations(nowUs, liveWindow);
+      cluster.stripeReplays(nowUs);
+    }
+  }
+
+  @Override
+  public long getNextTimerUs() {
+    return nextTickUs;
+  }
+
+  @Override
+  public void setCapacity(long nowUs, EdgeConfig.Capacity capacity) {
+    sector.setCapacity(capacity);
+  }
+
+  @Override
+  public EdgeStatus getStatus(long nowUs) {
+    List<EdgeStatus.Cluster> clusters = new ArrayList<>();
+    sector.getClusters().forEach(cluster -> clusters.add(cluster.getStatus()));
+    return new EdgeStatus(edgeId, sector.getClusters().stream().mapToDouble(Cluster::getUnicastMbps).sum(), clusters, context.counters.toMap());
+  }
+}

@@ -1,0 +1,62 @@
+package org.gareplay.protocol.edge;
+
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.jspecify.annotations.Nullable;
+
+/** An appointed head, and the evidence about its health. */
+final class Head {
+  private static final long MIN_SILENCE_TIMEOUT_US = 160_000;
+  private static final long MAX_SILENCE_TIMEOUT_US = 450_000;
+
+  final Session session;
+  final long appointedAtUs;
+
+  /** The newest edge message that the head has confirmed. */
+  long receivedUpToUs;
+
+  /** Stripes sent before this time have been transmitted. */
+  long transmittedUpToUs;
+
+  /** When another head last heard this one. */
+  long witnessedAtUs;
+
+  /** When this head last heard another one. */
+  long heardPeerAtUs;
+
+  int accusedPhoneId = -1;
+  DownlinkMessage.@Nullable HeadAssignment assignment;
+  private long heartbeatAtUs;
+
+  /** A slowly decaying maximum of the intervals between heartbeats. */
+  private double peakIntervalUs;
+
+  Head(Session session, long nowUs) {
+    this.session = session;
+    appointedAtUs = nowUs;
+    transmittedUpToUs = nowUs;
+    resetEvidence(nowUs);
+  }
+
+  /** Treats the head as healthy at {@code nowUs}. */
+  void resetEvidence(long nowUs) {
+    receivedUpToUs = nowUs;
+    witnessedAtUs = nowUs;
+    heardPeerAtUs = nowUs;
+    heartbeatAtUs = nowUs;
+  }
+
+  void recordHeartbeat(long nowUs, UplinkMessage.Heartbeat heartbeat) {
+    peakIntervalUs = Math.max(0.998 * peakIntervalUs, (double) (nowUs - heartbeatAtUs));
+    heartbeatAtUs = nowUs;
+    receivedUpToUs = Math.min(nowUs, Math.max(receivedUpToUs, heartbeat.receivedUpToUs()));
+    transmittedUpToUs = receivedUpToUs - 1000L * heartbeat.backlogMs();
+    accusedPhoneId = heartbeat.polluterId();
+  }
+
+  /** Returns whether heartbeats have stopped. The timeout grows with the link's jitter. */
+  boolean isSilent(long nowUs) {
+    double timeoutUs = Math.min(MAX_SILENCE_TIMEOUT_US, Math.max(MIN_SILENCE_TIMEOUT_US, 2 * peakIntervalUs));
+    return nowUs - heartbeatAtUs > timeoutUs;
+  }
+}

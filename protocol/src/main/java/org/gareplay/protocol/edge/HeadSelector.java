@@ -1,0 +1,119 @@
+package org.gareplay.protocol.edge;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.jspecify.annotations.Nullable;
+
+/** Appoints, replaces and rotates the heads of one cluster. */
+final class HeadSelector {
+  /** A candidate must beat a healthy head by this much score to replace it. */
+  private static final double HYSTERESIS = 0.2;
+
+  private static final long REVIEW_INTERVAL_US = 300_000;
+  private static final long POLL_INTERVAL_US = 120_000;
+  private static final long PENALTY_US = 60_000_000;
+
+  /** A head that fails this soon after its appointment suggests that the standbys failed too. */
+  private static final long EARLY_FAILURE_US = 500_000;
+
+  private final EdgeContext context;
+  private final CandidatePool pool;
+  private final List<Head> heads = new ArrayList<>();
+  private long reviewedAtUs = Session.NEVER_US;
+  private long polledAtUs = Session.NEVER_US;
+
+  HeadSelector(EdgeContext context, CandidatePool pool) {
+    this.context = context;
+    this.pool = pool;
+  }
+
+  List<Head> getHeads() {
+    return heads;
+  }
+
+  @Nullable Head findHead(int phoneId) {
+    for (Head head : heads) {
+      if (head.session.phoneId == phoneId) {
+        return head;
+      }
+    }
+    return null;
+  }
+
+  private boolean isHead(Session session) {
+    return findHead(session.phoneId) != null;
+  }
+
+  /** Removes faulty heads, passing each to {@code failureListener}, and fills the vacancies. */
+  void updateHeads(long nowUs, int targetCount, int cycleUs, Consumer<Head> failureListener) {
+    boolean pollNeeded = false;
+    List<Head> previousHeads = new ArrayList<>(heads);
+    for (Head head : previousHeads) {
+      String fault = HeadHealth.findFault(nowUs, head, previousHeads, cycleUs);
+      if (fault != null) {
+        context.counters.increment("head_failures_" + fault);
+        head.session.penalisedUntilUs = nowUs + PENALTY_US;
+        removeHead(nowUs, head, false);
+        failureListener.accept(head);
+        pollNeeded |= nowUs - head.appointedAtUs < EARLY_FAILURE_US;
+      }
+    }
+    while (!pollNeeded && heads.size() < targetCount) {
+      Session candidate = pool.findCandidate(nowUs, this::isHead);
+      if (candidate == null) {
+        pollNeeded = context.downloaders.canAdmit(-1, 0);
+        break;
+      }
+      addHead(nowUs, candidate);
+    }
+    if (pollNeeded && nowUs - polledAtUs >= POLL_INTERVAL_US) {
+      polledAtUs = nowUs;
+      pool.pollMembers(nowUs, this::isHead);
+    } else if (nowUs - reviewedAtUs >= REVIEW_INTERVAL_US && nowUs - polledAtUs >= POLL_INTERVAL_US) {
+      reviewedAtUs = nowUs;
+      rotateHead(nowUs, targetCount);
+      pool.updateStandbys(nowUs, this::isHead);
+    }
+  }
+
+  /** Hands over the duty of the lowest-scoring head, if it is surplus or a candidate is better. */
+  private void rotateHead(long nowUs, int targetCount) {
+    if (heads.isEmpty()) {
+      return;
+    }
+    Head worst = Collections.min(heads, Comparator.comparingDouble(head -> getScore(nowUs, head)));
+    Session candidate = pool.findCandidate(nowUs, this::isHead);
+    if (heads.size() <= targetCount && candidate != null && context.downloaders.canAdmit(candidate.phoneId, targetCount)
+        && pool.getScore(nowUs, candidate) > getScore(nowUs, worst) + HYSTERESIS) {
+      addHead(nowUs, candidate);
+      removeHead(nowUs, worst, true);
+    } else if (heads.size() > targetCount || !worst.session.status.headDutyAllowed()) {
+      removeHead(nowUs, worst, true);
+    }
+  }
+
+  private double getScore(long nowUs, Head head) {
+    return head.session.status.headDutyAllowed() ? pool.getScore(nowUs, head.session) : Double.NEGATIVE_INFINITY;
+  }
+
+  Head addHead(long nowUs, Session session) {
+    Head head = new Head(session, nowUs);
+    heads.add(head);
+    session.standbySinceUs = Session.NEVER_US;
+    context.downloaders.beginDownload(session.phoneId);
+    context.counters.increment("head_appointments");
+    return head;
+  }
+
+  void removeHead(long nowUs, Head head, boolean planned) {
+    heads.remove(head);
+    context.downloaders.endDownload(nowUs, head.session.phoneId);
+    context.sendMessage(head.session.connectionId, new DownlinkMessage.MemberAssignment(false));
+    pool.requestStatus(nowUs, head.session);
+    context.host.onHeadRemoved(head.session.phoneId, planned);
+  }
+}

@@ -1,0 +1,142 @@
+package org.gareplay.protocol.edge;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.schedule.BlockPlan;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.VenueMap;
+import org.jspecify.annotations.Nullable;
+
+/** The clusters that one edge serves, and the division of the sector's capacity among them. */
+final class Sector {
+  private static final long SESSION_TIMEOUT_US = 30_000_000;
+
+  /** The share of the sector's bandwidth for stripes; direct downloads get most of the rest. */
+  private static final double STRIPE_BANDWIDTH_SHARE = 0.65;
+
+  private static final double DIRECT_BANDWIDTH_SHARE = 0.3;
+
+  private final EdgeContext context;
+  private final VenueMap venue;
+  private final int sector;
+  private final int blockCount;
+  private final DirectDownloads directDownloads;
+  private final Map<Integer, Cluster> clusters = new TreeMap<>();
+  private final Map<Integer, LinkAdapter> linksByZone = new TreeMap<>();
+  private final Map<Integer, Session> sessionsByConnectionId = new LinkedHashMap<>();
+  private final Map<Integer, Session> sessionsByPhoneId = new HashMap<>();
+  private List<BlockPlan> plans;
+
+  Sector(EdgeConfig config, EdgeContext context, DirectDownloads directDownloads) {
+    this.context = context;
+    this.directDownloads = directDownloads;
+    venue = config.venue();
+    sector = config.edgeId() / venue.edgesPerSector();
+    blockCount = (int) Math.max(1, venue.blocks().stream().filter(block -> block.sector() == sector).count());
+    plans = PlanCache.getPlan(venue, context.capacity.radio());
+  }
+
+  Collection<Cluster> getClusters() {
+    return clusters.values();
+  }
+
+  Cluster getCluster(Session session) {
+    return Objects.requireNonNull(clusters.get(session.status.block()));
+  }
+
+  @Nullable Session findSession(int connectionId) {
+    return sessionsByConnectionId.get(connectionId);
+  }
+
+  boolean containsBlock(int block) {
+    return block < venue.blocks().size() && venue.blocks().get(block).sector() == sector;
+  }
+
+  /** Enrols a phone. A ticket has one session, so this ends any earlier one. */
+  Session addSession(long nowUs, int connectionId, UplinkMessage.Status status) {
+    Session session = new Session(connectionId, status);
+    Session previous = sessionsByPhoneId.get(session.phoneId);
+    if (previous != null) {
+      session.headDutyUs = previous.headDutyUs;
+      session.penalisedUntilUs = previous.penalisedUntilUs;
+      removeSession(nowUs, previous, previous.connectionId == connectionId);
+    }
+    sessionsByConnectionId.put(connectionId, session);
+    sessionsByPhoneId.put(session.phoneId, session);
+    clusters.computeIfAbsent(status.block(), block -> new Cluster(nowUs, block, context, plans.get(block), getLink(block))).getSessions().add(session);
+    updateBudgets();
+    return session;
+  }
+
+  void removeSession(long nowUs, Session session, boolean planned) {
+    Cluster cluster = getCluster(session);
+    cluster.removeSession(nowUs, session, planned);
+    sessionsByConnectionId.remove(session.connectionId);
+    sessionsByPhoneId.remove(session.phoneId);
+    if (cluster.getSessions().isEmpty()) {
+      clusters.remove(session.status.block());
+      updateBudgets();
+    }
+  }
+
+  private LinkAdapter getLink(int block) {
+    return linksByZone.computeIfAbsent(plans.get(block).zone(), unused -> new LinkAdapter(plans.get(block)));
+  }
+
+  void setCapacity(EdgeConfig.Capacity capacity) {
+    boolean radioChanged = !capacity.radio().equals(context.capacity.radio());
+    context.capacity = capacity;
+    if (radioChanged) {
+      plans = PlanCache.getPlan(venue, capacity.radio());
+      linksByZone.clear();
+      clusters.forEach((block, cluster) -> cluster.setPlan(plans.get(block), getLink(block)));
+    }
+    updateBudgets();
+  }
+
+  /** Each edge takes the share of the sector's limits that matches the blocks that it serves. */
+  private void updateBudgets() {
+    double share = (double) clusters.size() / blockCount;
+    context.downloaders.setLimit((int) (0.97 * share * context.capacity.sectorDownloaderLimit()));
+    directDownloads.setBudget(clusters.size(), DIRECT_BANDWIDTH_SHARE * share * context.capacity.sectorMbps());
+  }
+
+  void updateHeads(long nowUs) {
+    context.downloaders.expireDownloaders(nowUs);
+    // Half of the downloader limit stays free for replacements and direct downloads.
+    int headCount = Math.max(1, Math.min(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, context.capacity.sectorDownloaderLimit() * 48 / 100 / blockCount));
+    for (Cluster cluster : clusters.values()) {
+      cluster.updateHeads(nowUs, headCount, STRIPE_BANDWIDTH_SHARE * context.capacity.sectorMbps() / blockCount);
+    }
+  }
+
+  /** Expires silent sessions, and adapts each zone's link to its phones' reports. */
+  void reviewSessions(long nowUs) {
+    for (Session session : new ArrayList<>(sessionsByConnectionId.values())) {
+      if (nowUs - session.heardAtUs > SESSION_TIMEOUT_US) {
+        removeSession(nowUs, session, false);
+      }
+    }
+    clusters.values().forEach(Cluster::invalidateDemand);
+    linksByZone.forEach((zone, link) -> {
+      List<Cluster> zoneClusters = new ArrayList<>(clusters.values());
+      zoneClusters.removeIf(cluster -> cluster.getPlan().zone() != zone);
+      List<UplinkMessage.RadioReport> reports = new ArrayList<>();
+      zoneClusters.forEach(cluster -> cluster.getSessions().forEach(session -> reports.add(session.status.radio())));
+      int sessionCount = reports.size();
+      reports.removeIf(report -> report.successPercents().size() != Rate.values().length);
+      if (2 * reports.size() >= sessionCount) {
+        double factor = link.adaptLink(plans.get(zone), context.capacity.radio(), reports);
+        zoneClusters.forEach(cluster -> cluster.getController().scaleRedundancy(factor));
+      }
+    });
+  }
+}

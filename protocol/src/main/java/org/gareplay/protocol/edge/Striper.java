@@ -1,0 +1,149 @@
+package org.gareplay.protocol.edge;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.schedule.BlockPlan;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.wire.Tuning;
+import org.jspecify.annotations.Nullable;
+
+/** Divides a cluster's share of each generation and of each record's broadcasts among its heads. */
+final class Striper {
+  /** Copies of a record that should reach a poorly placed phone, before base loss. */
+  private static final double ANNOUNCEMENT_COPY_COUNT = Tuning.get("annCopies", 6);
+
+  private static final double RECORD_COPY_COUNT = Tuning.get("recCopies", 9);
+
+  /** Without spatial reuse, heads overhear enough to recode everything above this many copies. */
+  private static final double SUPPLIED_COPY_COUNT = Tuning.get("supply", 1.3);
+
+  private static final long HISTORY_US = 1_500_000;
+
+  /** Dependent layers are withheld from a head whose downlink lags this much; all at twice this. */
+  private static final long CONGESTION_LAG_US = 900_000;
+
+  /** The symbols and the transmit quota that one head received for one generation. */
+  private record Share(ContentCatalogue.Entry entry, boolean live, int quota, List<Integer> symbolIds, int broadcastCount) {}
+
+  private record Delivery(Head head, long sentAtUs, Share share) {}
+
+  private final EdgeContext context;
+  private final List<Head> heads;
+  private final Deque<Delivery> history = new ArrayDeque<>();
+
+  /** For each failed head that has no replacement yet, the shares that it did not transmit. */
+  private final Deque<List<Delivery>> orphans = new ArrayDeque<>();
+
+  private ContentCatalogue.@Nullable Entry latestEntry;
+  private int rotation;
+
+  Striper(EdgeContext context, List<Head> heads) {
+    this.context = context;
+    this.heads = heads;
+  }
+
+  /** Returns the tower symbols per source symbol that a cluster with {@code plan} needs. */
+  static double getSupplyShare(BlockPlan plan, double redundancy) {
+    return Math.min(1, (plan.spatialReuse() ? redundancy : Math.min(redundancy, SUPPLIED_COPY_COUNT)) / plan.coverage());
+  }
+
+  /**
+   * Sends one generation to the heads and returns the number of frames that they will transmit.
+   *
+   * @param cached whether the heads hold the generation and need no symbols
+   */
+  int stripeGeneration(long nowUs, ContentCatalogue.Entry entry, BlockPlan plan, double redundancy, boolean live, boolean cached) {
+    latestEntry = live ? entry : latestEntry;
+    if (heads.isEmpty()) {
+      return 0;
+    }
+    int symbolCount = entry.info.getSymbolCount();
+    double rounding = context.random.nextDouble();
+    int quota = (int) (symbolCount * redundancy / plan.coverage() + rounding);
+    int supply = cached ? 0 : Math.min(quota, (int) (symbolCount * getSupplyShare(plan, redundancy) + rounding));
+    // Each slot of the cycle carries different source symbols; coded symbols fill the rest.
+    List<Integer> symbolIds = new ArrayList<>();
+    int firstIndex = (int) Math.floorMod(entry.info.id() % plan.slotCount() + plan.slot(), (long) plan.slotCount());
+    for (int index = firstIndex; symbolIds.size() < supply; index += plan.slotCount()) {
+      symbolIds.add(index < symbolCount ? index : context.drawCodedSymbolId());
+    }
+    int broadcastCount = drawBroadcastCount(live ? ANNOUNCEMENT_COPY_COUNT : ANNOUNCEMENT_COPY_COUNT / 2, plan);
+    // Whole aggregates keep each head's transmissions full.
+    int unit = context.capacity.radio().getAggregation();
+    for (int position = 0; position < heads.size(); position++) {
+      List<Integer> headSymbolIds = new ArrayList<>();
+      int headQuota = 0;
+      for (int index = 0; index < quota; index++) {
+        if ((rotation + index) / unit % heads.size() == position) {
+          headQuota++;
+          if (index < supply) {
+            headSymbolIds.add(symbolIds.get(index));
+          }
+        }
+      }
+      sendShare(nowUs, heads.get(position), new Share(entry, live, headQuota, headSymbolIds, divideCount(broadcastCount, position)));
+    }
+    rotation = (rotation + quota) % (unit * heads.size());
+    return quota;
+  }
+
+  /** Sends a record to every head, and has some of them broadcast it. */
+  void broadcastRecord(SignedRecord record, BlockPlan plan) {
+    int broadcastCount = drawBroadcastCount(RECORD_COPY_COUNT, plan);
+    for (int position = 0; position < heads.size(); position++) {
+      context.sendRecord(heads.get(position).session, record, divideCount(broadcastCount, position));
+    }
+  }
+
+  private int drawBroadcastCount(double copyCount, BlockPlan plan) {
+    return (int) Math.min(40, copyCount / plan.coverage() + context.random.nextDouble());
+  }
+
+  private int divideCount(int count, int position) {
+    return (count + (position + rotation) % heads.size()) / heads.size();
+  }
+
+  /** Keeps the shares that {@code head} did not transmit for its replacement. */
+  void onHeadFailed(Head head) {
+    List<Delivery> lost = new ArrayList<>();
+    for (Delivery delivery : history) {
+      if (delivery.head == head && delivery.sentAtUs >= Math.min(head.transmittedUpToUs, head.witnessedAtUs)) {
+        lost.add(delivery);
+      }
+    }
+    orphans.addLast(lost);
+    if (orphans.size() > DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT) {
+      orphans.removeFirst();
+    }
+  }
+
+  /** Gives a new head the work of a failed one, and one symbol that tests its whole path at once. */
+  void onHeadAppointed(long nowUs, Head head) {
+    if (latestEntry != null && context.catalogue.isDistributable(latestEntry.info.segment().streamId())) {
+      sendShare(nowUs, head, new Share(latestEntry, false, 1, Collections.singletonList(context.drawCodedSymbolId()), 0));
+    }
+    List<Delivery> lost = orphans.pollLast();
+    if (lost != null) {
+      lost.stream().filter(delivery -> nowUs - delivery.sentAtUs < HISTORY_US).forEach(delivery -> sendShare(nowUs, head, delivery.share));
+    }
+  }
+
+  private void sendShare(long nowUs, Head head, Share share) {
+    if (nowUs - head.receivedUpToUs > (share.entry.info.keyLayer() ? 2 : 1) * CONGESTION_LAG_US) {
+      context.counters.increment("stripes_withheld");
+      return;
+    }
+    List<byte[]> symbols = new ArrayList<>();
+    share.symbolIds.forEach(symbolId -> symbols.add(share.entry.encodeSymbol(symbolId)));
+    context.sendRecord(head.session, share.entry.record, share.broadcastCount);
+    context.sendStripe(head.session, new DownlinkMessage.Stripe(share.entry.info.id(), nowUs, share.live, share.quota, symbols));
+    history.addLast(new Delivery(head, nowUs, share));
+    while (nowUs - history.getFirst().sentAtUs > HISTORY_US) {
+      history.removeFirst();
+    }
+  }
+}

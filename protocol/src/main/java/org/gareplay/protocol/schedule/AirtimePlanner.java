@@ -1,0 +1,144 @@
+package org.gareplay.protocol.schedule;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.venue.VenueMap;
+import org.gareplay.protocol.wire.Tuning;
+
+/**
+ * Derives turns, rate and power from the venue map. The result is a pure function of the map and
+ * the radio profile, so every edge computes it independently and no coordinator exists.
+ */
+public final class AirtimePlanner {
+  /** Blocks farther apart than this do not disturb each other. */
+  private static final double ISOLATION_DISTANCE_M = 130;
+
+  private static final int MAX_SLOT_COUNT = 160;
+  private static final int MIN_SLOT_US = (int) Tuning.get("slot", 5000);
+  private static final int MIN_CYCLE_US = 20_000;
+  private static final int MAX_SAMPLE_COUNT = 400;
+  private static final Rate[] PLANNED_RATES = {Rate.MBPS_18, Rate.MBPS_24};
+
+  private final List<VenueMap.Block> blocks;
+  private final RadioProfile radio;
+
+  private record Candidate(int slotCount, List<Integer> slots, Rate rate, int powerDbm, double coverage, double framesPerSecond) {}
+
+  private AirtimePlanner(List<VenueMap.Block> blocks, RadioProfile radio) {
+    this.blocks = blocks;
+    this.radio = radio;
+  }
+
+  /** Returns the plan of each block of {@code venue}. */
+  public static List<BlockPlan> createPlan(VenueMap venue, RadioProfile radio) {
+    BlockPlan[] plans = new BlockPlan[venue.blocks().size()];
+    for (int first = 0; first < plans.length; first++) {
+      if (plans[first] != null) {
+        continue;
+      }
+      List<Integer> zone = findZone(venue.blocks(), first);
+      List<VenueMap.Block> zoneBlocks = new ArrayList<>();
+      zone.forEach(block -> zoneBlocks.add(venue.blocks().get(block)));
+      Candidate best = new AirtimePlanner(zoneBlocks, radio).findBestCandidate();
+      boolean spatialReuse = best.slotCount < zone.size();
+      int slotUs = spatialReuse
+          ? (int) (Tuning.get("slotFactor", 1) * DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT * radio.getTransmissionIntervalUs(best.rate))
+          : MIN_SLOT_US;
+      for (int index = 0; index < zone.size(); index++) {
+        plans[zone.get(index)] = new BlockPlan(first, best.slots.get(index), best.slotCount,
+            Math.max(slotUs, MIN_CYCLE_US / best.slotCount), spatialReuse, best.rate, best.powerDbm, best.coverage);
+      }
+    }
+    return Arrays.asList(plans);
+  }
+
+  /** Returns the connected component of {@code first} in the interference graph, in index order. */
+  private static List<Integer> findZone(List<VenueMap.Block> blocks, int first) {
+    List<Integer> zone = new ArrayList<>();
+    BitSet visited = new BitSet();
+    zone.add(first);
+    visited.set(first);
+    for (int index = 0; index < zone.size(); index++) {
+      VenueMap.Block current = blocks.get(zone.get(index));
+      for (int other = visited.nextClearBit(first); other < blocks.size(); other = visited.nextClearBit(other + 1)) {
+        if (current.getDistanceM(blocks.get(other)) < ISOLATION_DISTANCE_M) {
+          visited.set(other);
+          zone.add(other);
+        }
+      }
+    }
+    Collections.sort(zone);
+    return zone;
+  }
+
+  /** Tries each number of simultaneous senders, each rate and each power. */
+  private Candidate findBestCandidate() {
+    SlotAssigner assigner = new SlotAssigner(blocks);
+    List<Candidate> candidates = new ArrayList<>();
+    int previousSlotCount = MAX_SLOT_COUNT * 8 / 7;
+    for (int senderCount = 1; senderCount <= blocks.size(); senderCount++) {
+      int slotCount = (blocks.size() + senderCount - 1) / senderCount;
+      if (slotCount > 0.91 * previousSlotCount || Tuning.get("senders", senderCount) != senderCount) {
+        continue;
+      }
+      previousSlotCount = slotCount;
+      List<Integer> slots = new ArrayList<>();
+      Arrays.stream(assigner.assignSlots(slotCount)).forEach(slots::add);
+      int maxReductionDb = senderCount == 1 ? 0 : 9;
+      int firstIndex = candidates.size();
+      for (Rate rate : PLANNED_RATES) {
+        for (int reductionDb = 0; reductionDb <= maxReductionDb; reductionDb++) {
+          candidates.add(evaluateCandidate(slotCount, slots, radio.limitRate(Rate.findAtMost((int) Tuning.get("rate", rate.getMbps()))), (int) Tuning.get("power", radio.maxPowerDbm() - reductionDb)));
+        }
+      }
+      Candidate latest = selectBest(candidates.subList(firstIndex, candidates.size()));
+      if (Tuning.get("printPlan", 0) > 0) System.err.println("plan senders=" + senderCount + " slots=" + slotCount + " " + latest.rate + " " + latest.powerDbm + " coverage=" + latest.coverage + " fps=" + latest.framesPerSecond);
+      if (latest.framesPerSecond < 0.85 * selectBest(candidates).framesPerSecond) {
+        break;
+      }
+    }
+    return selectBest(candidates);
+  }
+
+  private static Candidate selectBest(List<Candidate> candidates) {
+    return Collections.max(candidates, Comparator.comparingDouble(Candidate::framesPerSecond));
+  }
+
+  /** Estimates the frames per second that reach the block at the 5th percentile of coverage. */
+  private Candidate evaluateCandidate(int slotCount, List<Integer> slots, Rate rate, int powerDbm) {
+    double referenceSnr = PlanningModel.getReferenceSnr(radio, powerDbm);
+    double requiredSnr = PlanningModel.toRatio(rate.getRequiredSnrDb());
+    double detectionSnr = PlanningModel.toRatio(PlanningModel.DETECTION_SNR_DB);
+    double[] coverages = new double[Math.min(blocks.size(), MAX_SAMPLE_COUNT)];
+    double[] snrs = new double[blocks.size()];
+    double deferralShare = 0;
+    for (int sample = 0; sample < coverages.length; sample++) {
+      int listener = sample * blocks.size() / coverages.length;
+      double[] slotSnrs = new double[slotCount];
+      for (int sender = 0; sender < snrs.length; sender++) {
+        snrs[sender] = referenceSnr * PlanningModel.getGain(blocks.get(listener), blocks.get(sender));
+        slotSnrs[slots.get(sender)] += snrs[sender];
+      }
+      for (int sender = 0; sender < snrs.length; sender++) {
+        double interference = slotSnrs[slots.get(sender)] - snrs[sender];
+        double threshold = Math.max(detectionSnr, requiredSnr * (1 + interference));
+        coverages[sample] += PlanningModel.getExceedanceProbability(snrs[sender] / threshold);
+        if (sender == listener) {
+          deferralShare += PlanningModel.getExceedanceProbability(interference / detectionSnr) / coverages.length;
+        }
+      }
+    }
+    Arrays.sort(coverages);
+    double coverage = coverages[coverages.length / 20];
+    // A sender that senses another sender of its slot defers, and overruns the next turn.
+    double framesPerSecond = radio.getFramesPerSecond(rate) * (1 - deferralShare) * coverage / slotCount;
+    return new Candidate(slotCount, slots, rate, powerDbm, coverage, framesPerSecond);
+  }
+}

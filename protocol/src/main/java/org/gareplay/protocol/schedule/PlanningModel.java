@@ -1,0 +1,51 @@
+package org.gareplay.protocol.schedule;
+
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.venue.VenueMap;
+
+/**
+ * The propagation that the planner assumes: a textbook indoor model. Measurements correct power,
+ * rate and redundancy at run time. Only correctly rounded arithmetic is used for plans, so that all
+ * edges derive the same one.
+ */
+public final class PlanningModel {
+  /** The SNR below which a receiver does not detect a preamble or a busy channel. */
+  public static final double DETECTION_SNR_DB = 12;
+
+  private static final double LOSS_AT_ONE_METRE_DB = 47;
+
+  /** The typical distance between two phones of one block. */
+  private static final double BLOCK_SPREAD_M = 5;
+
+  private PlanningModel() {}
+
+  /** Returns the median power ratio between phones of two blocks: path-loss exponent 3. */
+  public static double getGain(VenueMap.Block first, VenueMap.Block second) {
+    double deltaX = first.xM() - second.xM();
+    double deltaY = first.yM() - second.yM();
+    double squaredDistance = deltaX * deltaX + deltaY * deltaY + BLOCK_SPREAD_M * BLOCK_SPREAD_M;
+    return 1 / (squaredDistance * Math.sqrt(squaredDistance));
+  }
+
+  public static double getPathLossDb(VenueMap.Block first, VenueMap.Block second) {
+    return LOSS_AT_ONE_METRE_DB - 10 * Math.log10(getGain(first, second));
+  }
+
+  /** Returns the SNR, as a ratio, of a link with a gain of 1. */
+  static double getReferenceSnr(RadioProfile radio, int powerDbm) {
+    return toRatio(powerDbm - LOSS_AT_ONE_METRE_DB - (double) Math.round(radio.getNoiseDbm()));
+  }
+
+  /**
+   * Returns the probability that a signal exceeds a threshold, given its median over the threshold.
+   * The curve is logistic in decibels with a deviation of 5.3 dB, for shadowing and fading together.
+   */
+  static double getExceedanceProbability(double marginRatio) {
+    double odds = marginRatio * Math.sqrt(marginRatio);
+    return odds / (1.3 + odds);
+  }
+
+  static double toRatio(double decibels) {
+    return StrictMath.pow(10, decibels / 10);
+  }
+}
