@@ -1,0 +1,84 @@
+package org.gareplay.emulator.tower;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+
+/** One sector of the tower: a downlink, an uplink and the collapse rule. */
+final class Sector {
+  private static final long DOWNLOADER_WINDOW_US = 1_000_000;
+  private static final long COLLAPSE_DURATION_US = 10_000_000;
+
+  final SharedLink downlink;
+  final SharedLink uplink;
+  private final List<Flow> flows = new ArrayList<>();
+
+  /** When each recent downloader last completed a video message, oldest first. */
+  private final Map<Flow, Long> lastVideoUs = new LinkedHashMap<>(16, 0.75f, true);
+
+  private long collapsedUntilUs;
+  int collapseCount;
+  int peakDownloaderCount;
+
+  Sector(double capacityMbps, ObjLongConsumer<TowerMessage> completionListener) {
+    uplink = new SharedLink(capacityMbps, completionListener);
+    downlink =
+        new SharedLink(
+            capacityMbps,
+            (message, nowUs) -> {
+              if (message.isVideo()) {
+                recordDownloader(nowUs, message.flow());
+              }
+              completionListener.accept(message, nowUs);
+            });
+  }
+
+  Flow addFlow(int phone, boolean isDownlink) {
+    Flow flow = new Flow(phone, isDownlink);
+    flows.add(flow);
+    return flow;
+  }
+
+  SharedLink getLink(Flow flow) {
+    return flow.isDownlink ? downlink : uplink;
+  }
+
+  boolean isCollapsed(long nowUs) {
+    return nowUs < collapsedUntilUs;
+  }
+
+  long getNextCompletionUs() {
+    return Math.min(downlink.getNextCompletionUs(), uplink.getNextCompletionUs());
+  }
+
+  /** Completes all transfers that end at or before {@code endUs}. */
+  void advanceTo(long endUs) {
+    for (long nowUs = getNextCompletionUs(); nowUs <= endUs; nowUs = getNextCompletionUs()) {
+      (downlink.getNextCompletionUs() == nowUs ? downlink : uplink).completeMessages();
+      if (lastVideoUs.size() > Tower.getDownloaderLimit(flows.size() / 2)) {
+        startCollapse(nowUs);
+      }
+    }
+  }
+
+  private void recordDownloader(long nowUs, Flow flow) {
+    lastVideoUs.put(flow, nowUs);
+    Iterator<Long> oldest = lastVideoUs.values().iterator();
+    while (oldest.next() <= nowUs - DOWNLOADER_WINDOW_US) {
+      oldest.remove();
+    }
+    peakDownloaderCount = Math.max(peakDownloaderCount, lastVideoUs.size());
+  }
+
+  private void startCollapse(long nowUs) {
+    collapseCount++;
+    collapsedUntilUs = nowUs + COLLAPSE_DURATION_US;
+    lastVideoUs.clear();
+    for (Flow flow : flows) {
+      getLink(flow).dropMessages(nowUs, flow);
+    }
+  }
+}
