@@ -1,0 +1,53 @@
+package org.gareplay.client;
+
+import java.util.concurrent.CompletableFuture;
+import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PhoneStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A running phone, created by {@code ClientBuilder}. All methods are thread-safe and may be called
+ * from a listener. Only {@link #close} blocks.
+ */
+public interface GaReplayClient extends AutoCloseable {
+  int MAX_REQUEST_SEGMENT_COUNT = 64;
+
+  /**
+   * Adds a listener, and repeats the current directory, clip catalogue and failures to it. All
+   * listeners run on one thread, apart from the protocol's. If they fall more than 8 live segments
+   * behind, the oldest are reported as skipped.
+   */
+  void addListener(PhoneListener listener);
+
+  void removeListener(PhoneListener listener);
+
+  /** Starts watching a live stream, which need not exist yet. Null stops watching. */
+  void subscribeStream(@Nullable String stream);
+
+  /**
+   * Requests the saved segments {@code first..last} of a stream; retried until delivered.
+   *
+   * @throws IllegalArgumentException unless the range has 1 to {@link #MAX_REQUEST_SEGMENT_COUNT}
+   *     segments
+   * @throws IllegalStateException while 64 MiB of requested segments await the listeners
+   */
+  void requestSegments(String stream, int first, int last);
+
+  /**
+   * Requests all segments of a clip, which need not be in the catalogue yet.
+   *
+   * @throws IllegalStateException while 64 MiB of requested segments await the listeners
+   */
+  void requestClip(String clip);
+
+  /** Applies the fan's limits on head duty, battery and mobile data. */
+  void setDutyLimits(DutyLimits limits);
+
+  /** Returns a snapshot of the phone. The future is cancelled if the client closes first. */
+  CompletableFuture<PhoneStatus> getStatus();
+
+  /** Stops the phone, closes its radio and finishes its cache writes. */
+  @Override
+  void close();
+}

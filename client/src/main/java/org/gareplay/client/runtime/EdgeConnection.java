@@ -1,0 +1,157 @@
+package org.gareplay.client.runtime;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection attempt to an edge, and its lifetime. Each message has an int32 length prefix. */
+final class EdgeConnection implements AutoCloseable {
+  static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(EdgeConnection.class);
+  private static final int MAX_QUEUED_MESSAGE_COUNT = 256;
+  private static final int CONNECT_TIMEOUT_MS = 3000;
+  private static final int IDLE_TIMEOUT_MS = 60_000;
+  private static final long RESPONSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+  private static final long MIN_BACKOFF_MS = 50;
+  private static final long MAX_BACKOFF_MS = 2000;
+
+  private final InetSocketAddress address;
+  private final SSLSocketFactory tlsFactory;
+  private final int previousFailureCount;
+  private final Consumer<byte[]> receiver;
+  private final Socket tcpSocket = new Socket();
+  private final BlockingQueue<byte[]> outbox = new ArrayBlockingQueue<>(MAX_QUEUED_MESSAGE_COUNT);
+  private final Thread writerThread;
+  private volatile boolean closed;
+  private volatile boolean messageReceived;
+  private volatile boolean responsePending;
+  private long responsePendingSinceNs;
+
+  /** Connects in the background, after a jittered backoff if earlier attempts failed. */
+  EdgeConnection(InetSocketAddress address, SSLSocketFactory tlsFactory, int previousFailureCount, Consumer<byte[]> receiver) {
+    this.address = address;
+    this.tlsFactory = tlsFactory;
+    this.previousFailureCount = previousFailureCount;
+    this.receiver = receiver;
+    writerThread = Threads.startDaemon("tower-writer", this::runWriter);
+  }
+
+  /** Queues {@code message}. A full queue loses its oldest message. */
+  void sendMessage(byte[] message) {
+    if (!responsePending) {
+      responsePendingSinceNs = System.nanoTime();
+      responsePending = true;
+    }
+    while (!outbox.offer(message)) {
+      outbox.poll();
+    }
+  }
+
+  /** Detects a silently broken path, which TCP would keep retrying for many minutes. */
+  boolean isUnresponsive() {
+    return responsePending && System.nanoTime() - responsePendingSinceNs > RESPONSE_TIMEOUT_NS;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns the number of consecutive connections, up to this one, that received no message. */
+  int getFailureCount() {
+    return messageReceived ? 0 : previousFailureCount + 1;
+  }
+
+  /** Closes the TCP socket, because closing the TLS layer can block on a write. */
+  @Override
+  public void close() {
+    closeSocket();
+    writerThread.interrupt();
+  }
+
+  private void closeSocket() {
+    closed = true;
+    try {
+      tcpSocket.close();
+    } catch (IOException e) {
+      LOGGER.debug("closing the connection to {} failed", address, e);
+    }
+  }
+
+  private void runWriter() {
+    try {
+      if (previousFailureCount > 0) {
+        long backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << Math.min(previousFailureCount, 10));
+        Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs));
+      }
+      Socket socket = connectSocket();
+      DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+      DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+      Threads.startDaemon("tower-reader", () -> runReader(input));
+      while (!closed) {
+        byte[] message = outbox.take();
+        output.writeInt(message.length);
+        output.write(message);
+        if (outbox.isEmpty()) {
+          output.flush();
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      if (!closed && previousFailureCount == 0) {
+        LOGGER.warn("connection to edge {}:{} failed, retrying: {}", address.getHostString(), address.getPort(), e.toString());
+      }
+    } finally {
+      closeSocket();
+    }
+  }
+
+  private Socket connectSocket() throws IOException {
+    String host = address.getHostString();
+    tcpSocket.connect(new InetSocketAddress(host, address.getPort()), CONNECT_TIMEOUT_MS);
+    tcpSocket.setTcpNoDelay(true);
+    tcpSocket.setSoTimeout(IDLE_TIMEOUT_MS);
+    if (tcpSocket.getInetAddress().isLoopbackAddress()) {
+      return tcpSocket;
+    }
+    SSLSocket socket = (SSLSocket) tlsFactory.createSocket(tcpSocket, host, address.getPort(), true);
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    socket.setSSLParameters(parameters);
+    socket.startHandshake();
+    return socket;
+  }
+
+  private void runReader(DataInputStream input) {
+    try {
+      while (!closed) {
+        int length = input.readInt();
+        if (length < 0 || length > MAX_MESSAGE_BYTES) {
+          throw new IOException("message length is " + length + ", limit is " + MAX_MESSAGE_BYTES);
+        }
+        byte[] message = new byte[length];
+        input.readFully(message);
+        messageReceived = true;
+        responsePending = false;
+        receiver.accept(message);
+      }
+    } catch (IOException e) {
+      LOGGER.debug("connection to edge {} ended: {}", address, e.toString());
+    } finally {
+      close();
+    }
+  }
+}

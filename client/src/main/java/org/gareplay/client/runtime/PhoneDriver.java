@@ -1,0 +1,253 @@
+package org.gareplay.client.runtime;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link PhoneNode} in real time. Input from any thread passes through a bounded inbox, and
+ * the driver's monitor serialises the event loops that drain it.
+ */
+public final class PhoneDriver implements AutoCloseable {
+  /** A call on the node, made on an event loop. */
+  public interface Command {
+    void applyTo(PhoneNode node, long nowUs);
+  }
+
+  /** Observes overload and defects. Called on any thread. */
+  public interface Monitor {
+    /** Reports how long after its due time a transmitting phone's timer ran. */
+    default void onSenderTimer(long latenessUs) {}
+
+    /** Reports the age of the oldest frame in each batch that the node handles. */
+    default void onFrameBatch(long ageUs) {}
+
+    /** Reports a frame or tower message that was dropped because the inbox was full. */
+    default void onInboxOverflow() {}
+
+    /** Reports an exception from the node, which the driver has logged. */
+    default void onNodeException() {}
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(PhoneDriver.class);
+  private static final int MAX_INBOX_BYTES = 4 << 20;
+  private static final int INPUT_OVERHEAD_BYTES = 64;
+  private static final int MAX_BATCH_SIZE = 64;
+  private static final long MAX_TIMER_DELAY_US = 1_000_000;
+  private static final long EXCEPTION_BACKOFF_US = 50_000;
+
+  /** Each sent frame adds this much time on a sender loop, up to {@link #MAX_SENDER_CREDIT_US}. */
+  private static final long SENDER_CREDIT_US = 100_000;
+
+  private static final long MAX_SENDER_CREDIT_US = 1_000_000;
+
+  private final EventLoopGroup loops;
+  private final int phoneIndex;
+  private final Device device;
+  private final Monitor monitor;
+  private final PhoneNode node;
+  private final Queue<Command> inbox = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger inboxBytes = new AtomicInteger();
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final Runnable drainTask = this::onDrainDue;
+  private volatile EventLoop loop;
+  private volatile boolean paused;
+  private boolean closed;
+  private boolean batchHasFrame;
+  private long nowUs;
+  private long senderUntilUs = Long.MIN_VALUE;
+  private long timerBlockedUntilUs = Long.MIN_VALUE;
+  private @Nullable Wakeup wakeup;
+
+  /** Creates and starts the node. The driver owns the device's radio and tower link. */
+  public PhoneDriver(EventLoopGroup loops, Device device, Monitor monitor, Function<PhoneHost, PhoneNode> nodeFactory) {
+    this.loops = loops;
+    this.device = device;
+    this.monitor = monitor;
+    phoneIndex = loops.allocatePhoneIndex();
+    loop = loops.selectLoop(phoneIndex, false);
+    node = nodeFactory.apply(new Host());
+    synchronized (this) {
+      submitCommand(PhoneNode::start);
+      device.tower().start(this::onTowerMessage);
+      device.radio().start(this::onRadioFrame);
+    }
+  }
+
+  public void submitCommand(Command command) {
+    inbox.add(command);
+    scheduleDrain();
+  }
+
+  /** Freezes or resumes the node. A frozen node loses radio frames and keeps tower messages. */
+  public synchronized void setPaused(boolean paused) {
+    this.paused = paused;
+    scheduleDrain();
+  }
+
+  /** Stops the node. It is not called again after this method returns. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    device.radio().close();
+    device.tower().close();
+  }
+
+  private void onRadioFrame(byte[] frame, float rssiDbm, long receivedAtNs) {
+    if (paused || !reserveInboxBytes(frame)) {
+      return;
+    }
+    submitCommand((target, timeUs) -> {
+      releaseInboxBytes(frame);
+      long receivedAtUs = Math.min(timeUs, device.clock().applyAsLong(receivedAtNs));
+      if (!batchHasFrame) {
+        batchHasFrame = true;
+        monitor.onFrameBatch(timeUs - receivedAtUs);
+      }
+      target.onRadioFrame(timeUs, frame, rssiDbm);
+    });
+  }
+
+  private void onTowerMessage(int edgeId, byte[] message) {
+    if (reserveInboxBytes(message)) {
+      submitCommand((target, timeUs) -> {
+        releaseInboxBytes(message);
+        target.onTowerMessage(timeUs, edgeId, message);
+      });
+    }
+  }
+
+  private boolean reserveInboxBytes(byte[] input) {
+    if (inboxBytes.get() >= MAX_INBOX_BYTES) {
+      monitor.onInboxOverflow();
+      return false;
+    }
+    inboxBytes.addAndGet(input.length + INPUT_OVERHEAD_BYTES);
+    return true;
+  }
+
+  private void releaseInboxBytes(byte[] input) {
+    inboxBytes.addAndGet(-input.length - INPUT_OVERHEAD_BYTES);
+  }
+
+  private void scheduleDrain() {
+    if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
+      loop.execute(drainTask);
+    }
+  }
+
+  private void onDrainDue() {
+    drainScheduled.set(false);
+    runNode();
+  }
+
+  /** Handles input before the timer, so that an overheard frame can suppress a due transmission. */
+  private synchronized void runNode() {
+    if (closed || paused) {
+      return;
+    }
+    try {
+      batchHasFrame = false;
+      for (int count = 0; count < MAX_BATCH_SIZE && !inbox.isEmpty(); count++) {
+        inbox.remove().applyTo(node, readClockUs());
+      }
+      if (getTimerDueUs() <= readClockUs()) {
+        node.onTimer(nowUs);
+      }
+    } catch (RuntimeException e) {
+      LOGGER.error("phone state machine threw an exception", e);
+      monitor.onNodeException();
+      timerBlockedUntilUs = nowUs + EXCEPTION_BACKOFF_US;
+    }
+    readClockUs();
+    EventLoop selectedLoop = loops.selectLoop(phoneIndex, nowUs < senderUntilUs);
+    if (selectedLoop != loop) {
+      loop = selectedLoop;
+      wakeup = null;
+    }
+    scheduleWakeup();
+    if (!inbox.isEmpty()) {
+      scheduleDrain();
+    }
+  }
+
+  /** Keeps a wakeup that is early, which is cheaper than moving it after each frame. */
+  private void scheduleWakeup() {
+    long dueUs = Math.max(nowUs, Math.min(getTimerDueUs(), nowUs + MAX_TIMER_DELAY_US));
+    if (wakeup == null || dueUs < wakeup.dueUs) {
+      long nowNs = System.nanoTime();
+      wakeup = new Wakeup(dueUs);
+      loop.scheduleTask(nowNs + 1000 * (dueUs - device.clock().applyAsLong(nowNs)), wakeup);
+    }
+  }
+
+  private long getTimerDueUs() {
+    return Math.max(node.getNextTimerUs(), timerBlockedUntilUs);
+  }
+
+  private long readClockUs() {
+    nowUs = device.clock().applyAsLong(System.nanoTime());
+    return nowUs;
+  }
+
+  private final class Wakeup implements Runnable {
+    final long dueUs;
+
+    Wakeup(long dueUs) {
+      this.dueUs = dueUs;
+    }
+
+    @Override
+    public void run() {
+      synchronized (PhoneDriver.this) {
+        if (wakeup != this) {
+          return;
+        }
+        wakeup = null;
+        if (readClockUs() < senderUntilUs) {
+          monitor.onSenderTimer(Math.max(0, nowUs - dueUs));
+        }
+        runNode();
+      }
+    }
+  }
+
+  private final class Host implements PhoneHost {
+    @Override
+    public RadioProfile getRadioProfile() {
+      return device.radio().getProfile();
+    }
+
+    @Override
+    public void sendFrame(byte[] frame, Rate rate, int powerDbm) {
+      senderUntilUs = Math.min(Math.max(senderUntilUs, nowUs) + SENDER_CREDIT_US, nowUs + MAX_SENDER_CREDIT_US);
+      device.radio().sendFrame(frame, rate, powerDbm);
+    }
+
+    @Override
+    public int getQueuedFrameCount() {
+      return device.radio().getQueuedFrameCount();
+    }
+
+    @Override
+    public void sendToEdge(int edgeId, byte[] message) {
+      device.tower().sendMessage(edgeId, message);
+    }
+
+    @Override
+    public double getBatteryLevel() {
+      return device.batteryLevel().getAsDouble();
+    }
+  }
+}

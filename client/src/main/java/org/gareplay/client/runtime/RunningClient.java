@@ -1,0 +1,94 @@
+package org.gareplay.client.runtime;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.gareplay.client.GaReplayClient;
+import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PhoneStatus;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link GaReplayClient} API on a {@link PhoneDriver} whose node reports to a {@link ListenerQueue}. */
+public final class RunningClient implements GaReplayClient {
+  private final PhoneDriver driver;
+  private final ListenerQueue listeners;
+  private final Runnable closeAction;
+  private final Set<CompletableFuture<PhoneStatus>> statusRequests = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** Creates a client that runs {@code closeAction} once, after it has closed {@code driver}. */
+  public RunningClient(PhoneDriver driver, ListenerQueue listeners, Runnable closeAction) {
+    this.driver = driver;
+    this.listeners = listeners;
+    this.closeAction = closeAction;
+  }
+
+  @Override
+  public void addListener(PhoneListener listener) {
+    listeners.addListener(listener);
+  }
+
+  @Override
+  public void removeListener(PhoneListener listener) {
+    listeners.removeListener(listener);
+  }
+
+  @Override
+  public void subscribeStream(@Nullable String stream) {
+    driver.submitCommand((node, nowUs) -> node.subscribeStream(nowUs, stream));
+  }
+
+  @Override
+  public void requestSegments(String stream, int first, int last) {
+    if (first < 0 || last < first || last - first >= MAX_REQUEST_SEGMENT_COUNT) {
+      throw new IllegalArgumentException("segment range is " + first + ".." + last + ", expected 1 to " + MAX_REQUEST_SEGMENT_COUNT + " non-negative numbers");
+    }
+    listeners.checkRequestCapacity();
+    driver.submitCommand((node, nowUs) -> node.requestSegments(nowUs, stream, first, last));
+  }
+
+  @Override
+  public void requestClip(String clip) {
+    listeners.checkRequestCapacity();
+    driver.submitCommand((node, nowUs) -> node.requestClip(nowUs, clip));
+  }
+
+  @Override
+  public void setDutyLimits(DutyLimits limits) {
+    driver.submitCommand((node, nowUs) -> node.setDutyLimits(nowUs, limits));
+  }
+
+  @Override
+  public CompletableFuture<PhoneStatus> getStatus() {
+    CompletableFuture<PhoneStatus> status = new CompletableFuture<>();
+    statusRequests.add(status);
+    if (closed.get()) {
+      cancelStatusRequests();
+      return status;
+    }
+    driver.submitCommand((node, nowUs) -> {
+      status.complete(node.getStatus(nowUs));
+      statusRequests.remove(status);
+    });
+    return status;
+  }
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      driver.close();
+      listeners.removeAllListeners();
+      cancelStatusRequests();
+      closeAction.run();
+    }
+  }
+
+  private void cancelStatusRequests() {
+    for (CompletableFuture<PhoneStatus> status : statusRequests) {
+      status.cancel(false);
+      statusRequests.remove(status);
+    }
+  }
+}
