@@ -14,7 +14,7 @@ final class CoefficientVector {
    * little-endian output of SplitMix64 seeded with the identifier, with each 0 replaced by 1. This
    * mapping is part of the wire format.
    */
-  void loadImplicit(int symbolId, int symbolCount) {
+  private void loadImplicit(int symbolId, int symbolCount) {
     if (symbolId < symbolCount) {
       Arrays.fill(elements, (byte) 0);
       elements[symbolId] = 1;
@@ -31,13 +31,21 @@ final class CoefficientVector {
     }
   }
 
-  /** Loads the vector of the encoded symbol at {@code offset}. */
-  void loadEncoded(byte[] bytes, int offset, int symbolCount) {
-    int symbolId = SymbolFormat.readSymbolId(bytes, offset);
+  void loadEncoded(byte[] symbol, int symbolCount) {
+    int symbolId = SymbolFormat.readSymbolId(symbol, 0);
     if (symbolId == SymbolFormat.RECODED_SYMBOL_ID) {
-      System.arraycopy(bytes, offset + SymbolFormat.ID_BYTES, elements, 0, symbolCount);
+      System.arraycopy(symbol, SymbolFormat.ID_BYTES, elements, 0, symbolCount);
     } else {
       loadImplicit(symbolId, symbolCount);
+    }
+  }
+
+  void loadHeld(CoefficientSource symbols, int index) {
+    int symbolId = symbols.getSymbolId(index);
+    if (symbolId == SymbolFormat.RECODED_SYMBOL_ID) {
+      symbols.copyExplicitVector(index, elements);
+    } else {
+      loadImplicit(symbolId, symbols.format.symbolCount());
     }
   }
 

@@ -12,8 +12,6 @@ import java.util.BitSet;
  * some of them excluded. They are indexed in order of addition. Not thread-safe.
  */
 public final class Decoder extends CoefficientSource {
-  static final int MAX_HELD_COUNT = computeCapacity(SymbolFormat.MAX_SYMBOL_COUNT);
-
   private final byte[][] arrays;
 
   /** Per symbol, the identifier in the high half and the array offset in the low half. */
@@ -25,10 +23,6 @@ public final class Decoder extends CoefficientSource {
     super(format);
     arrays = new byte[computeCapacity(format.symbolCount())][];
     descriptors = new long[arrays.length];
-  }
-
-  static int computeCapacity(int symbolCount) {
-    return 2 * symbolCount + 32;
   }
 
   /** Returns the limit on held symbols. The surplus serves to locate wrong symbols. */
@@ -81,13 +75,6 @@ public final class Decoder extends CoefficientSource {
     return true;
   }
 
-  /** Returns the indices of a largest set of symbols whose removal preserves the rank. */
-  public BitSet findDependentSymbols() {
-    Elimination elimination = Workspace.getCurrent().elimination;
-    elimination.computeRank(this);
-    return elimination.getDependentSymbols();
-  }
-
   /** Fills {@code content} and returns true if the held symbols have full rank. */
   public boolean decodeContent(byte[] content) {
     return decodeContent(content, Elimination.NO_SYMBOLS);
@@ -126,7 +113,7 @@ public final class Decoder extends CoefficientSource {
     for (int row = 0; row < missingCount; row++) {
       int column = elimination.missingColumns[row];
       int length = format.countContentBytes(column, content.length);
-      workspace.packer.unpackWords(decoded[row], 0, content, column * format.symbolBytes(), length);
+      workspace.packer.unpackWords(decoded[row], content, column * format.symbolBytes(), length);
     }
   }
 
@@ -148,7 +135,7 @@ public final class Decoder extends CoefficientSource {
     for (int row = 0; row < rowCount; row++) {
       int index = elimination.getCodedIndex(row);
       loadRow(workspace, index, coded[row], wordCount);
-      loadVector(index, workspace.vector);
+      workspace.vector.loadHeld(this, index);
       workspace.vector.gatherColumns(elimination.knownColumns, knownCount, coefficients, row);
     }
     workspace.multiplier.addProduct(coefficients, known, knownCount, coded, wordCount);
@@ -175,8 +162,9 @@ public final class Decoder extends CoefficientSource {
   }
 
   @Override
-  void loadVector(int index, CoefficientVector vector) {
-    vector.loadEncoded(arrays[index], (int) descriptors[index], format.symbolCount());
+  protected void copyExplicitVector(int index, byte[] output) {
+    int offset = (int) descriptors[index] + SymbolFormat.ID_BYTES;
+    System.arraycopy(arrays[index], offset, output, 0, format.symbolCount());
   }
 
   private int getPayloadOffset(int index) {

@@ -20,7 +20,7 @@ final class Elimination {
   int codedCount;
 
   private final int[] sourceIndices = new int[SymbolFormat.MAX_SYMBOL_COUNT];
-  private final int[] codedIndices = new int[Decoder.MAX_HELD_COUNT];
+  private final int[] codedIndices = new int[CoefficientSource.MAX_HELD_COUNT];
   private final CoefficientVector vector = new CoefficientVector();
   private final Matrix matrix = new Matrix();
   private int pivotCount;
@@ -124,7 +124,7 @@ final class Elimination {
     pivotCount = 0;
     matrix.resetSize(codedCount, wordsPerRow);
     for (int row = 0; row < codedCount; row++) {
-      symbols.loadVector(codedIndices[row], vector);
+      vector.loadHeld(symbols, codedIndices[row]);
       vector.gatherColumns(missingColumns, missingCount, matrix, row);
     }
   }

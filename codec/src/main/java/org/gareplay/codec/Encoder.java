@@ -41,7 +41,7 @@ public final class Encoder {
     long[][] payloads = multiplyContent(workspace);
     for (int row = 0; row < outputs.length; row++) {
       workspace.packer.unpackWords(
-          payloads[row], 0, outputs[row], SymbolFormat.ID_BYTES, format.symbolBytes());
+          payloads[row], outputs[row], SymbolFormat.ID_BYTES, format.symbolBytes());
     }
   }
 
@@ -60,7 +60,7 @@ public final class Encoder {
     Workspace workspace = Workspace.getCurrent();
     workspace.coefficients.resetSize(1, Gf256.countWords(format.symbolCount()));
     loadCoefficients(workspace, symbol, 0);
-    workspace.packer.unpackWords(multiplyContent(workspace)[0], 0, symbol, offset, symbolBytes);
+    workspace.packer.unpackWords(multiplyContent(workspace)[0], symbol, offset, symbolBytes);
   }
 
   /** Returns whether the well-formed encoded {@code symbol} has the correct payload. */
@@ -77,7 +77,7 @@ public final class Encoder {
   }
 
   private void loadCoefficients(Workspace workspace, byte[] symbol, int row) {
-    workspace.vector.loadEncoded(symbol, 0, format.symbolCount());
+    workspace.vector.loadEncoded(symbol, format.symbolCount());
     for (int wordIndex = 0; wordIndex < Gf256.countWords(format.symbolCount()); wordIndex++) {
       workspace.coefficients.setWord(row, wordIndex, workspace.vector.getWord(wordIndex));
     }

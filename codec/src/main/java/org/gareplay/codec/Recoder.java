@@ -3,7 +3,7 @@ package org.gareplay.codec;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 
-/** Combines the symbols that a {@link Decoder} holds into new ones, without decoding them. */
+/** Combines held symbols into new ones, without decoding them. */
 public final class Recoder {
   private Recoder() {}
 
@@ -13,31 +13,48 @@ public final class Recoder {
    */
   public static void recodeSymbol(
       Decoder decoder, BitSet excluded, SplittableRandom random, byte[] output) {
+    recodeVector(decoder, excluded, random, output);
     Workspace workspace = Workspace.getCurrent();
     SymbolFormat format = decoder.format;
-    int payloadWords = format.symbolBytes() / 8;
-    int wordCount = payloadWords + Gf256.countWords(format.symbolCount());
     long[][] sources = workspace.sourcePool.reserveRows(decoder.getHeldCount());
-    Matrix weights = workspace.coefficients;
-    weights.resetSize(1, Gf256.countWords(decoder.getHeldCount()));
     int sourceCount = 0;
     for (int index = 0; index < decoder.getHeldCount(); index++) {
       if (!excluded.get(index)) {
-        long[] row = sources[sourceCount];
-        decoder.loadRow(workspace, index, row, payloadWords);
-        decoder.loadVector(index, workspace.vector);
-        for (int wordIndex = payloadWords; wordIndex < wordCount; wordIndex++) {
-          row[wordIndex] = workspace.vector.getWord(wordIndex - payloadWords);
-        }
-        weights.addElement(0, sourceCount++, random.nextInt(1, 256));
+        decoder.loadRow(workspace, index, sources[sourceCount++], format.symbolBytes() / 8);
       }
     }
-    long[][] sums = workspace.codedPool.reserveZeroRows(1, wordCount);
-    workspace.multiplier.addProduct(weights, sources, sourceCount, sums, wordCount);
-    int payloadOffset = format.getPayloadOffset(SymbolFormat.RECODED_SYMBOL_ID);
+    int offset = format.getPayloadOffset(SymbolFormat.RECODED_SYMBOL_ID);
+    writeWeightedSum(workspace, sourceCount, output, offset, format.symbolBytes());
+  }
+
+  /** Writes only the identifier and the vector that {@link #recodeSymbol} would write. */
+  public static void recodeVector(
+      CoefficientSource symbols, BitSet excluded, SplittableRandom random, byte[] output) {
+    Workspace workspace = Workspace.getCurrent();
+    int symbolCount = symbols.format.symbolCount();
+    long[][] sources = workspace.sourcePool.reserveRows(symbols.getHeldCount());
+    workspace.coefficients.resetSize(1, Gf256.countWords(symbols.getHeldCount()));
+    int sourceCount = 0;
+    for (int index = 0; index < symbols.getHeldCount(); index++) {
+      if (!excluded.get(index)) {
+        workspace.vector.loadHeld(symbols, index);
+        for (int wordIndex = 0; wordIndex < Gf256.countWords(symbolCount); wordIndex++) {
+          sources[sourceCount][wordIndex] = workspace.vector.getWord(wordIndex);
+        }
+        workspace.coefficients.addElement(0, sourceCount++, random.nextInt(1, 256));
+      }
+    }
     SymbolFormat.writeSymbolId(SymbolFormat.RECODED_SYMBOL_ID, output);
-    workspace.packer.unpackWords(
-        sums[0], payloadWords, output, SymbolFormat.ID_BYTES, format.symbolCount());
-    workspace.packer.unpackWords(sums[0], 0, output, payloadOffset, 8 * payloadWords);
+    writeWeightedSum(workspace, sourceCount, output, SymbolFormat.ID_BYTES, symbolCount);
+  }
+
+  /** Multiplies the workspace's source rows by the weights in its coefficient matrix. */
+  private static void writeWeightedSum(
+      Workspace workspace, int sourceCount, byte[] output, int offset, int length) {
+    int wordCount = Gf256.countWords(length);
+    long[][] sources = workspace.sourcePool.reserveRows(sourceCount);
+    long[][] sums = workspace.codedPool.reserveZeroRows(1, wordCount);
+    workspace.multiplier.addProduct(workspace.coefficients, sources, sourceCount, sums, wordCount);
+    workspace.packer.unpackWords(sums[0], output, offset, length);
   }
 }

@@ -21,10 +21,10 @@ final class WordPacker {
     rewindView().get(row, 0, wordCount);
   }
 
-  /** Writes {@code length} bytes of {@code row}, starting at word {@code firstWord}. */
-  void unpackWords(long[] row, int firstWord, byte[] output, int offset, int length) {
+  /** Writes the first {@code length} bytes of {@code row}. */
+  void unpackWords(long[] row, byte[] output, int offset, int length) {
     if (length > 0) {
-      rewindView().put(row, firstWord, Gf256.countWords(length));
+      rewindView().put(row, 0, Gf256.countWords(length));
       System.arraycopy(staging, 0, output, offset, length);
     }
   }

@@ -22,14 +22,14 @@ final class ExclusionHypotheses {
   private ExclusionHypotheses() {}
 
   /**
-   * Returns distinct sets of untrusted symbol indices, the empty set first.
+   * Returns distinct subsets of the {@code untrusted} symbol indices, the empty set first.
    *
    * @param senderIds the sender of each held symbol, oldest first
    * @param recoded the untrusted symbols with explicit vectors, which may inherit errors
    * @param surplusCount held symbols beyond the generation's symbol count
    */
-  static Set<BitSet> listHypotheses(int[] senderIds, BitSet recoded, int surplusCount) {
-    List<BitSet> senders = groupBySender(senderIds);
+  static Set<BitSet> listHypotheses(int[] senderIds, BitSet untrusted, BitSet recoded, int surplusCount) {
+    List<BitSet> senders = groupBySender(senderIds, untrusted);
     senders.removeIf(symbols -> symbols.cardinality() > surplusCount);
     List<BitSet> groups = new ArrayList<>();
     groups.add(new BitSet());
@@ -44,17 +44,15 @@ final class ExclusionHypotheses {
       hypotheses.add(group);
       hypotheses.add(computeUnion(group, recoded));
     }
-    hypotheses.add(selectOldest(senderIds, surplusCount - 2));
+    hypotheses.add(selectOldest(untrusted, surplusCount - 2));
     return hypotheses;
   }
 
-  /** Returns the symbols of each untrusted sender, the largest set first. */
-  static List<BitSet> groupBySender(int[] senderIds) {
+  /** Partitions {@code symbols} by sender, the largest set first. */
+  static List<BitSet> groupBySender(int[] senderIds, BitSet symbols) {
     Map<Integer, BitSet> symbolsBySender = new LinkedHashMap<>();
-    for (int index = 0; index < senderIds.length; index++) {
-      if (senderIds[index] != GenerationBuffer.TRUSTED_SENDER) {
-        symbolsBySender.computeIfAbsent(senderIds[index], senderId -> new BitSet()).set(index);
-      }
+    for (int index = symbols.nextSetBit(0); index >= 0; index = symbols.nextSetBit(index + 1)) {
+      symbolsBySender.computeIfAbsent(senderIds[index], senderId -> new BitSet()).set(index);
     }
     List<BitSet> groups = new ArrayList<>(symbolsBySender.values());
     groups.sort(Comparator.comparingInt(BitSet::cardinality).reversed());
@@ -62,11 +60,9 @@ final class ExclusionHypotheses {
   }
 
   /** Covers any pollution that has since stopped, whatever its senders. */
-  private static BitSet selectOldest(int[] senderIds, int count) {
+  private static BitSet selectOldest(BitSet symbols, int count) {
     BitSet oldest = new BitSet();
-    for (int index = 0; index < senderIds.length && oldest.cardinality() < count; index++) {
-      oldest.set(index, senderIds[index] != GenerationBuffer.TRUSTED_SENDER);
-    }
+    symbols.stream().limit(Math.max(0, count)).forEach(oldest::set);
     return oldest;
   }
 

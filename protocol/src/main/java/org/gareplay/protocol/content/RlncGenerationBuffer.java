@@ -1,7 +1,6 @@
 package org.gareplay.protocol.content;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -171,20 +170,19 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   }
 
   /**
-   * Frees capacity. Dependent symbols are useless until pollution is known; after that, the sender
-   * with the most symbols loses its oldest, so that a flood displaces only itself.
+   * Frees capacity at the expense of the sender with the most removable symbols, so that a flood
+   * displaces only itself. Until pollution is known, only dependent symbols are removable.
    */
   private void evictSymbols() {
-    List<BitSet> senders = ExclusionHypotheses.groupBySender(senderIds);
-    if (polluted && !senders.isEmpty()) {
-      removeSymbol(senders.get(0).nextSetBit(0));
+    BitSet untrusted = selectSymbols(index -> !isTrusted(index));
+    if (polluted && !untrusted.isEmpty()) {
+      removeSymbol(ExclusionHypotheses.groupBySender(senderIds, untrusted).get(0).nextSetBit(0));
       return;
     }
-    BitSet dependent = decoder.findDependentSymbols();
-    for (int index = dependent.length() - 1; index >= 0; index--) {
-      if (dependent.get(index)) {
-        removeSymbol(index);
-      }
+    BitSet evicted =
+        ExclusionHypotheses.groupBySender(senderIds, decoder.findDependentSymbols()).get(0);
+    for (int index = evicted.length() - 1; index >= 0; index = evicted.previousSetBit(index - 1)) {
+      removeSymbol(index);
     }
   }
 
@@ -220,12 +218,12 @@ final class RlncGenerationBuffer implements GenerationBuffer {
       return exclusions;
     }
     BitSet trusted = selectSymbols(this::isTrusted);
+    BitSet untrusted = selectSymbols(index -> !isTrusted(index));
     BitSet recoded =
         selectSymbols(index -> decoder.getSymbolId(index) == ContentEngine.RECODED_SYMBOL_ID);
-    recoded.andNot(trusted);
-    int[] heldSenderIds = Arrays.copyOf(senderIds, decoder.getHeldCount());
+    recoded.and(untrusted);
     for (BitSet hypothesis :
-        ExclusionHypotheses.listHypotheses(heldSenderIds, recoded, getSurplusCount())) {
+        ExclusionHypotheses.listHypotheses(senderIds, untrusted, recoded, getSurplusCount())) {
       BitSet exclusion = locator.locateErrors(hypothesis);
       if (exclusion != null && !exclusion.intersects(trusted) && !exclusions.contains(exclusion)) {
         exclusions.add(exclusion);

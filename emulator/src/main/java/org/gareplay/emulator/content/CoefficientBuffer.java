@@ -1,0 +1,217 @@
+package org.gareplay.emulator.content;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.gareplay.codec.CoefficientSource;
+import org.gareplay.codec.Encoder;
+import org.gareplay.codec.Recoder;
+import org.gareplay.codec.SymbolFormat;
+import org.gareplay.protocol.content.GenerationBuffer;
+import org.gareplay.protocol.content.RlncContentEngine;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Returns the same results as the production buffer, but eliminates on coefficients alone.
+ *
+ * <p>While each symbol is correct, its vector determines its payload, so full rank implies the
+ * registered content. At the first wrong symbol, or at capacity, the held symbols are re-encoded
+ * into a production buffer, which then handles every call.
+ */
+final class CoefficientBuffer extends CoefficientSource implements GenerationBuffer {
+  private static final int FILTER_WORDS = 32;
+
+  private final GenerationInfo generation;
+  private final ContentRegistry registry;
+  private final SymbolVerifier verifier;
+  private final List<ByteBuffer> recodedSymbols = new ArrayList<>();
+
+  /**
+   * A bit filter of identifiers, then per symbol its key in the high half and its sender in the low
+   * half. The key is the identifier, or the complement of an index into recodedSymbols.
+   */
+  private long[] words;
+
+  private int heldCount;
+  private int pendingCount;
+  private boolean rankIsCurrent;
+  private @Nullable Encoder encoder;
+  private byte @Nullable [] content;
+  private @Nullable GenerationBuffer payloadBuffer;
+
+  CoefficientBuffer(GenerationInfo generation, ContentRegistry registry, SymbolVerifier verifier) {
+    super(RlncContentEngine.createFormat(generation));
+    this.generation = generation;
+    this.registry = registry;
+    this.verifier = verifier;
+    pendingCount = format.symbolCount();
+    words = new long[FILTER_WORDS + pendingCount];
+  }
+
+  @Override
+  public AddResult addSymbol(byte[] bytes, int offset, int length, int senderId) {
+    if (payloadBuffer != null) {
+      return payloadBuffer.addSymbol(bytes, offset, length, senderId);
+    }
+    if (!format.isWellFormed(bytes, offset, length)) {
+      return AddResult.MALFORMED;
+    }
+    if (content != null) {
+      return AddResult.REDUNDANT;
+    }
+    Encoder reference = getEncoder();
+    if (heldCount == computeCapacity(format.symbolCount())
+        || (senderId != TRUSTED_SENDER
+            && !verifier.verifySymbol(reference, bytes, offset, length))) {
+      payloadBuffer = createPayloadBuffer();
+      return payloadBuffer.addSymbol(bytes, offset, length, senderId);
+    }
+    int key = SymbolFormat.readSymbolId(bytes, offset);
+    if (key == SymbolFormat.RECODED_SYMBOL_ID) {
+      key = internRecodedSymbol(ByteBuffer.wrap(bytes, offset, length));
+    }
+    return addKey(key, senderId);
+  }
+
+  @Override
+  public int getDeficit() {
+    if (payloadBuffer != null) {
+      return payloadBuffer.getDeficit();
+    }
+    if (!recodedSymbols.isEmpty()) {
+      updateRank();
+    }
+    return content != null ? 0 : Math.max(1, pendingCount);
+  }
+
+  @Override
+  public byte @Nullable [] tryDecode() {
+    if (payloadBuffer != null) {
+      return payloadBuffer.tryDecode();
+    }
+    if (content == null && pendingCount <= 0) {
+      updateRank();
+      content = pendingCount == 0 ? registry.getContent(generation) : null;
+    }
+    return content;
+  }
+
+  @Override
+  public byte @Nullable [] recodeSymbol(SplittableRandom random, boolean trustedOnly) {
+    if (payloadBuffer != null) {
+      return payloadBuffer.recodeSymbol(random, trustedOnly);
+    }
+    BitSet excluded = new BitSet();
+    for (int index = 0; index < heldCount; index++) {
+      excluded.set(index, trustedOnly && getSenderId(index) != TRUSTED_SENDER);
+    }
+    if (excluded.cardinality() == heldCount) {
+      return null;
+    }
+    byte[] symbol = new byte[format.getEncodedLength(SymbolFormat.RECODED_SYMBOL_ID)];
+    Recoder.recodeVector(this, excluded, random, symbol);
+    getEncoder().writePayload(symbol);
+    return symbol;
+  }
+
+  @Override
+  public boolean isPolluted() {
+    return payloadBuffer != null && payloadBuffer.isPolluted();
+  }
+
+  @Override
+  public int[] getPollutingSenders() {
+    return payloadBuffer == null ? new int[0] : payloadBuffer.getPollutingSenders();
+  }
+
+  @Override
+  public int getHeldCount() {
+    return heldCount;
+  }
+
+  @Override
+  public int getSymbolId(int index) {
+    return Math.max(getKey(index), SymbolFormat.RECODED_SYMBOL_ID);
+  }
+
+  @Override
+  protected void copyExplicitVector(int index, byte[] output) {
+    ByteBuffer symbol = recodedSymbols.get(~getKey(index));
+    symbol.get(symbol.position() + SymbolFormat.ID_BYTES, output, 0, format.symbolCount());
+  }
+
+  private int internRecodedSymbol(ByteBuffer symbol) {
+    int index = recodedSymbols.indexOf(symbol);
+    if (index < 0) {
+      index = recodedSymbols.size();
+      recodedSymbols.add(symbol);
+    }
+    return ~index;
+  }
+
+  private AddResult addKey(int key, int senderId) {
+    long entry = ((long) key << 32) | Integer.toUnsignedLong(senderId);
+    int filterIndex = (key >> 6) & (FILTER_WORDS - 1);
+    long filterBit = 1L << (key & 63);
+    if ((words[filterIndex] & filterBit) != 0) {
+      for (int index = 0; index < heldCount; index++) {
+        if (getKey(index) == key) {
+          if (senderId == TRUSTED_SENDER) {
+            words[FILTER_WORDS + index] = entry;
+          }
+          return AddResult.REDUNDANT;
+        }
+      }
+    }
+    if (FILTER_WORDS + heldCount == words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
+    }
+    words[filterIndex] |= filterBit;
+    words[FILTER_WORDS + heldCount++] = entry;
+    pendingCount--;
+    rankIsCurrent = false;
+    return AddResult.ACCEPTED;
+  }
+
+  private void updateRank() {
+    if (!rankIsCurrent) {
+      pendingCount = format.symbolCount() - computeRank();
+      rankIsCurrent = true;
+    }
+  }
+
+  private GenerationBuffer createPayloadBuffer() {
+    GenerationBuffer buffer = new InterningBuffer(generation, registry);
+    for (int index = 0; index < heldCount; index++) {
+      int key = getKey(index);
+      ByteBuffer symbol =
+          key < 0 ? recodedSymbols.get(~key) : ByteBuffer.wrap(getEncoder().encodeSymbol(key));
+      buffer.addSymbol(
+          symbol.array(),
+          symbol.arrayOffset() + symbol.position(),
+          symbol.remaining(),
+          getSenderId(index));
+    }
+    return buffer;
+  }
+
+  /** Resolves the content at the first symbol: a record can arrive before any edge has encoded. */
+  private Encoder getEncoder() {
+    if (encoder == null) {
+      encoder = new Encoder(format, registry.getContent(generation));
+    }
+    return encoder;
+  }
+
+  private int getKey(int index) {
+    return (int) (words[FILTER_WORDS + index] >> 32);
+  }
+
+  private int getSenderId(int index) {
+    return (int) words[FILTER_WORDS + index];
+  }
+}

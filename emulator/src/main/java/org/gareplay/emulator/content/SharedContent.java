@@ -1,0 +1,94 @@
+package org.gareplay.emulator.content;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.content.GenerationBuffer;
+import org.gareplay.protocol.content.RlncContentEngine;
+import org.gareplay.protocol.content.SymbolEncoder;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SignedRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content engines of all nodes in one process. They share verified bytes and signature results.
+ * Thread-safe; no result depends on the order of calls from different nodes.
+ */
+public final class SharedContent {
+  private static final int SIGNATURE_CACHE_SIZE = 8192;
+
+  private final RlncContentEngine productionEngine = new RlncContentEngine();
+  private final ContentRegistry registry = new ContentRegistry();
+  private final SymbolVerifier symbolVerifier = new SymbolVerifier();
+  private final Cache<List<ByteBuffer>, Boolean> signatureResults =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(SIGNATURE_CACHE_SIZE).build();
+
+  /** Returns whether {@code bytes} is the coefficient engine's substitute for a segment or layer. */
+  public static boolean isUnhashed(byte[] bytes) {
+    return bytes.length == 0;
+  }
+
+  /** Returns the engine for edges and for phones that decode and hash real bytes themselves. */
+  public ContentEngine getPayloadEngine() {
+    return new PayloadEngine();
+  }
+
+  /**
+   * Returns the engine for phones that track only coefficient vectors. Each edge of the run must
+   * use {@link #getPayloadEngine}, which registers the content that these phones transmit.
+   */
+  public ContentEngine getCoefficientEngine() {
+    registry.enableRetention();
+    return new CoefficientEngine();
+  }
+
+  private class PayloadEngine implements ContentEngine {
+    @Override
+    public GenerationBuffer createBuffer(GenerationInfo generation) {
+      return new InterningBuffer(generation, registry);
+    }
+
+    @Override
+    public SymbolEncoder createEncoder(GenerationInfo generation, byte[] content) {
+      return productionEngine.createEncoder(
+          generation, registry.internContent(generation, content));
+    }
+
+    @Override
+    public byte @Nullable [] assembleSegment(Manifest manifest, List<byte[]> contents) {
+      return productionEngine.assembleSegment(manifest, contents);
+    }
+
+    @Override
+    public byte @Nullable [] assembleKeyLayer(Manifest manifest, List<byte[]> contents) {
+      return productionEngine.assembleKeyLayer(manifest, contents);
+    }
+
+    @Override
+    public boolean isSignedBy(SignedRecord record, byte[] publicKey) {
+      return signatureResults.get(
+          List.of(ByteBuffer.wrap(record.getBytes()), ByteBuffer.wrap(publicKey)),
+          key -> productionEngine.isSignedBy(record, publicKey));
+    }
+  }
+
+  private final class CoefficientEngine extends PayloadEngine {
+    @Override
+    public GenerationBuffer createBuffer(GenerationInfo generation) {
+      return new CoefficientBuffer(generation, registry, symbolVerifier);
+    }
+
+    @Override
+    public byte[] assembleSegment(Manifest manifest, List<byte[]> contents) {
+      return new byte[0];
+    }
+
+    @Override
+    public byte[] assembleKeyLayer(Manifest manifest, List<byte[]> contents) {
+      return new byte[0];
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package org.gareplay.emulator.content;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.content.GenerationBuffer.TRUSTED_SENDER;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.content.GenerationBuffer;
+import org.gareplay.protocol.content.RlncContentEngine;
+import org.gareplay.protocol.content.SymbolEncoder;
+import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.junit.jupiter.api.Test;
+
+class SharedContentTest {
+  private final SharedContent shared = new SharedContent();
+
+  @Property(tries = 150)
+  void coefficientBufferReturnsTheSameResultsAsTheProductionBuffer(
+      @ForAll @IntRange(min = 1, max = 120_000) int length,
+      @ForAll long seed,
+      @ForAll boolean polluting,
+      @ForAll boolean mostlyRecoded) {
+    SplittableRandom random = new SplittableRandom(seed);
+    byte[] content = createContent(length, seed);
+    GenerationInfo generation = describeContent(content);
+    SymbolEncoder encoder = shared.getPayloadEngine().createEncoder(generation, content);
+    GenerationBuffer relay = new RlncContentEngine().createBuffer(generation);
+    GenerationBuffer expected = new RlncContentEngine().createBuffer(generation);
+    GenerationBuffer actual = shared.getCoefficientEngine().createBuffer(generation);
+    for (int step = 0; expected.tryDecode() == null; step++) {
+      assertThat(step).isLessThan(20_000);
+      byte[] symbol = encoder.encodeSymbol(random.nextInt(3 * generation.getSymbolCount()));
+      if (step > 0 && random.nextInt(10) < (mostlyRecoded ? 8 : 2)) {
+        symbol = relay.recodeSymbol(random, false);
+      } else {
+        relay.addSymbol(symbol.clone(), 0, symbol.length, 1);
+      }
+      int senderId = random.nextInt(TRUSTED_SENDER, 5);
+      if (polluting && senderId != TRUSTED_SENDER && random.nextInt(30) == 0) {
+        symbol[random.nextInt(symbol.length)] ^= (byte) random.nextInt(1, 256);
+      }
+      assertThat(actual.addSymbol(symbol, 0, symbol.length, senderId))
+          .isEqualTo(expected.addSymbol(symbol, 0, symbol.length, senderId));
+      assertThat(Arrays.equals(actual.tryDecode(), expected.tryDecode())).isTrue();
+      assertThat(actual.isPolluted()).isEqualTo(expected.isPolluted());
+      if (step % 7 == 0) {
+        boolean trustedOnly = random.nextBoolean();
+        assertThat(actual.getDeficit()).isEqualTo(expected.getDeficit());
+        assertThat(actual.recodeSymbol(new SplittableRandom(step), trustedOnly))
+            .isEqualTo(expected.recodeSymbol(new SplittableRandom(step), trustedOnly));
+      }
+    }
+    assertThat(actual.getPollutingSenders()).isEqualTo(expected.getPollutingSenders());
+  }
+
+  @Test
+  void payloadPhonesShareBytesOnlyAfterDecodingThem() {
+    byte[] content = createContent(1000, 1);
+    GenerationInfo generation = describeContent(content);
+    SymbolEncoder encoder = shared.getPayloadEngine().createEncoder(generation, content);
+    GenerationBuffer buffer = shared.getPayloadEngine().createBuffer(generation);
+    byte[] wrong = encoder.encodeSymbol(0);
+    wrong[10] ^= 1;
+    buffer.addSymbol(wrong, 0, wrong.length, 1);
+    assertThat(buffer.tryDecode()).isNull();
+    byte[] correct = encoder.encodeSymbol(0);
+    buffer.addSymbol(correct, 0, correct.length, 2);
+    assertThat(buffer.tryDecode()).isSameAs(content);
+  }
+
+  @Test
+  void cachedSignatureResultsDependOnKeyAndBytes() {
+    byte[] privateKey = createContent(32, 1);
+    byte[] publicKey = SignedRecord.derivePublicKey(privateKey);
+    GenerationAnnouncement body = new GenerationAnnouncement(describeContent(new byte[1]));
+    SignedRecord record = SignedRecord.signRecord(body, 0, 0, privateKey);
+    byte[] forged = record.getBytes().clone();
+    forged[9] ^= 1;
+    ContentEngine engine = shared.getCoefficientEngine();
+    assertThat(engine.isSignedBy(record, publicKey)).isTrue();
+    assertThat(engine.isSignedBy(SignedRecord.parseRecord(forged), publicKey)).isFalse();
+    assertThat(engine.isSignedBy(record, SignedRecord.derivePublicKey(new byte[32]))).isFalse();
+  }
+
+  private static byte[] createContent(int length, long seed) {
+    byte[] content = new byte[length];
+    new SplittableRandom(seed).nextBytes(content);
+    return content;
+  }
+
+  private static GenerationInfo describeContent(byte[] content) {
+    return GenerationInfo.describeContent(new SegmentId(1, 2), 0, true, content);
+  }
+}
