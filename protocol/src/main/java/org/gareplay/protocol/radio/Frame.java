@@ -21,6 +21,9 @@ public record Frame(
   private static final int CHECKSUM_BYTES = 4;
   private static final int HEAD_FLAG = 0x80;
 
+  /** The bytes on the air besides an encoded symbol or a record, link headers included. */
+  public static final int OVERHEAD_BYTES = RadioProfile.LINK_HEADER_BYTES + HEADER_BYTES + Long.BYTES + CHECKSUM_BYTES;
+
   /** Parses {@code bytes}, which a {@link FrameBody.Data} body retains. */
   public static Frame parseFrame(byte[] bytes) {
     WireReader.checkRange("frame length", bytes.length, HEADER_BYTES + CHECKSUM_BYTES, RadioProfile.MAX_FRAME_BYTES);

@@ -1,0 +1,215 @@
+package org.gareplay.protocol.phone;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.jspecify.annotations.Nullable;
+
+/** A phone's duties as a head: heartbeats, relaying stripes, and answering feedback. */
+final class HeadRole {
+  /** A head that hears no edge for this long assumes that it has been replaced. */
+  private static final long STEP_DOWN_TIMEOUT_US = 1_000_000;
+
+  /** After a handover, the former head transmits what it still holds for at most this long. */
+  private static final long DRAIN_US = 800_000;
+
+  private static final long DIRECT_REQUEST_RETRY_US = 300_000;
+  private static final long REPLAY_FORWARD_INTERVAL_US = 10_000;
+
+  /** One generation raises the redundancy by at most this share, whatever is reported. */
+  private static final double MAX_DEFICIT_SHARE = 0.25;
+
+  private final PhoneContext context;
+  private final EdgeSelector edge;
+  private final SegmentCache cache;
+  private final RecordStore records;
+  private final SymbolReceiver receiver;
+  private final SendQueue symbols;
+  private final RecordQueue recordQueue = new RecordQueue();
+  private final TurnScheduler scheduler;
+  private final HeadTransmitter transmitter;
+  private final Map<Integer, Long> peerHeardAtUs = new TreeMap<>();
+  private DownlinkMessage.@Nullable HeadAssignment assignment;
+  private boolean active;
+  private long drainUntilUs;
+  private long heartbeatDueUs;
+  private long receivedUpToUs;
+  private long replayAllowanceUs = PhoneContext.NEVER_US;
+  private int sourceSymbolCount;
+  private int deficitSymbolCount;
+
+  HeadRole(PhoneContext context, EdgeSelector edge, SegmentCache cache, RecordStore records, SymbolReceiver receiver) {
+    this.context = context;
+    this.edge = edge;
+    this.cache = cache;
+    this.records = records;
+    this.receiver = receiver;
+    symbols = new SendQueue(context, cache, receiver, true);
+    scheduler = new TurnScheduler(context);
+    transmitter = new HeadTransmitter(context, records, symbols, recordQueue, scheduler);
+  }
+
+  boolean isActive() {
+    return active;
+  }
+
+  UplinkMessage.@Nullable HeadClaim createClaim() {
+    return active && assignment != null ? new UplinkMessage.HeadClaim(receivedUpToUs, assignment.streamIds()) : null;
+  }
+
+  void onAssignment(DownlinkMessage.HeadAssignment update) {
+    if (!active) {
+      active = true;
+      heartbeatDueUs = context.nowUs;
+      transmitter.onAppointed();
+    }
+    assignment = update;
+    peerHeardAtUs.keySet().retainAll(update.headIds());
+    scheduler.setTurn(update.turn(), update.headIds().size());
+  }
+
+  void onDismissed() {
+    if (active) {
+      active = false;
+      drainUntilUs = context.nowUs + DRAIN_US;
+    }
+  }
+
+  /** Notes the edge's timestamp of a received message. */
+  void onEdgeTime(long edgeTimeUs) {
+    receivedUpToUs = edgeTimeUs;
+  }
+
+  void onStripe(GenerationState generation, DownlinkMessage.Stripe stripe) {
+    if (assignment != null && (stripe.quota() > 0 || stripe.live())) {
+      generation.striped |= stripe.live();
+      generation.stripedAtUs = context.nowUs;
+      symbols.addStripe(generation, stripe);
+    }
+  }
+
+  void onRecordDelivery(DownlinkMessage.RecordDelivery delivery) {
+    if (assignment != null) {
+      recordQueue.addBroadcasts(delivery.record(), delivery.broadcastCount());
+    }
+  }
+
+  void onRecordOverheard(SignedRecord record) {
+    recordQueue.onRecordOverheard(record);
+  }
+
+  void onHeadFrame(Frame frame, long receivedAtUs) {
+    if (frame.block() != context.getBlock()) {
+      scheduler.onForeignHeadFrame(receivedAtUs);
+    } else if (assignment != null && assignment.headIds().contains(frame.senderId())) {
+      peerHeardAtUs.put(frame.senderId(), receivedAtUs);
+    }
+  }
+
+  /** Schedules repair for a neighbour's feedback. */
+  void onFeedback(FrameBody.Feedback feedback) {
+    for (RecordKey key : feedback.records()) {
+      SignedRecord record = records.findRecord(key);
+      if (record != null) {
+        recordQueue.addAnswer(record);
+      }
+    }
+    for (Deficit deficit : feedback.deficits()) {
+      GenerationState generation = cache.findGeneration(deficit.generationId());
+      // A partial holder helps if it holds more than the requester, or symbols that only it received.
+      if (generation != null && !records.getDirectory().isStopped(generation.segment.id.streamId())
+          && (generation.complete || (!context.isDense() && (generation.striped || generation.getDeficit() < deficit.symbolCount())))) {
+        symbols.addRepair(generation, deficit.symbolCount());
+      }
+    }
+    recordDeficits(feedback);
+    context.scheduleTimer(context.nowUs);
+  }
+
+  /** Keeps the largest deficit that remained after this head had sent its quota. */
+  void recordDeficits(FrameBody.Feedback feedback) {
+    for (Deficit deficit : feedback.deficits()) {
+      GenerationState generation = cache.findGeneration(deficit.generationId());
+      if (generation != null && feedback.relayId() == FrameBody.Feedback.HEADS_ONLY && !symbols.hasQuota(generation)) {
+        generation.largestReportedDeficit = Math.max(generation.largestReportedDeficit, deficit.symbolCount());
+      }
+    }
+  }
+
+  /** Counts a striped generation whose first feedback round is over towards the next heartbeat. */
+  void assessGeneration(GenerationState generation) {
+    sourceSymbolCount += generation.symbolCount;
+    deficitSymbolCount += (int) Math.min(generation.largestReportedDeficit, MAX_DEFICIT_SHARE * generation.symbolCount);
+  }
+
+  /** Forwards a replay request to the edge, which merges it and divides the work among the heads. */
+  void onReplayRequest(FrameBody.ReplayRequest request) {
+    replayAllowanceUs = Math.max(replayAllowanceUs, context.nowUs - 8 * REPLAY_FORWARD_INTERVAL_US);
+    if (!active || replayAllowanceUs > context.nowUs) {
+      return;
+    }
+    replayAllowanceUs += REPLAY_FORWARD_INTERVAL_US;
+    long cachedMask = 0;
+    SegmentState segment = cache.findSegment(request.segment());
+    for (GenerationState generation : segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
+      cachedMask |= generation.complete ? 1L << generation.info.index() : 0;
+    }
+    edge.sendMessage(new UplinkMessage.StripeRequest(request.segment(), request.generationMask(), cachedMask));
+  }
+
+  void onTimer() {
+    if (active ? context.nowUs - edge.getHeardAtUs() > STEP_DOWN_TIMEOUT_US : assignment != null && context.isDue(drainUntilUs)) {
+      active = false;
+      assignment = null;
+      symbols.clear();
+      recordQueue.clear();
+    }
+    if (assignment == null) {
+      return;
+    }
+    transmitter.transmitFrames(assignment, active);
+    if (active && context.isDue(heartbeatDueUs)) {
+      sendHeartbeat();
+      requestMissingSymbols(assignment.headIds().indexOf(context.phoneId));
+    }
+  }
+
+  private void sendHeartbeat() {
+    List<UplinkMessage.PeerReport> peers = new ArrayList<>();
+    peerHeardAtUs.forEach((phoneId, heardAtUs) -> peers.add(new UplinkMessage.PeerReport(phoneId, toUint16Ms(context.nowUs - heardAtUs))));
+    edge.sendRequest(new UplinkMessage.Heartbeat(context.nowUs, receivedUpToUs, toUint16Ms(symbols.getBacklogUs()),
+        sourceSymbolCount, deficitSymbolCount, receiver.getPolluterId(), peers));
+    sourceSymbolCount = 0;
+    deficitSymbolCount = 0;
+    heartbeatDueUs = context.nowUs + UplinkMessage.Heartbeat.INTERVAL_US;
+    context.scheduleTimer(heartbeatDueUs);
+  }
+
+  private static int toUint16Ms(long durationUs) {
+    return (int) Math.min(0xffff, durationUs / 1000);
+  }
+
+  /**
+   * Asks the edge for a generation that has stalled, because part of its supply never reached the
+   * air. Heads ask one after another, so that one download usually serves all of them.
+   */
+  private void requestMissingSymbols(int headIndex) {
+    long stallUs = 3 * context.getSymbolGapUs() + 250_000 + 120_000L * headIndex;
+    for (GenerationState generation : cache.getActiveGenerations()) {
+      if (generation.striped && !generation.complete && !context.isDense() && context.nowUs - generation.activatedAtUs < 3_000_000
+          && context.nowUs - generation.stripedAtUs > stallUs && !symbols.hasQuota(generation)
+          && context.nowUs - generation.directRequestAtUs > DIRECT_REQUEST_RETRY_US) {
+        edge.sendMessage(generation.createDirectRequest(context.nowUs));
+      }
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package org.gareplay.protocol.phone;
+
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.gareplay.protocol.wire.UnknownTypeException;
+import org.jspecify.annotations.Nullable;
+
+/** The GaReplay phone: routes frames, tower messages and timers to the parts of the protocol. */
+public final class Phone implements PhoneNode {
+  private static final long MAX_TIMER_INTERVAL_US = 500_000;
+
+  private final PhoneContext context;
+  private final SegmentCache cache;
+  private final RecordRequests requests;
+  private final SymbolReceiver receiver;
+  private final RecordStore records;
+  private final RadioSurvey survey;
+  private final EdgeSelector edge;
+  private final HeadRole head;
+  private final MemberRelay relay;
+  private final LivePlayout live;
+  private final SegmentFetcher fetcher;
+  private final ReplayPlayout replays;
+  private final FeedbackSender feedback;
+  private final StatusReporter reporter;
+  private boolean ticketRejected;
+
+  public Phone(PhoneConfig config, PhoneHost host, PhoneListener listener, ContentStore store, ContentEngine engine) {
+    context = new PhoneContext(config, host, listener, engine);
+    cache = new SegmentCache(context, store, this::isNeeded);
+    requests = new RecordRequests(context);
+    receiver = new SymbolReceiver(context, cache, requests, this::onGenerationCompleted);
+    records = new RecordStore(context, cache, requests, receiver);
+    survey = new RadioSurvey(context);
+    edge = new EdgeSelector(context, this::onEdgeSelected);
+    head = new HeadRole(context, edge, cache, records, receiver);
+    relay = new MemberRelay(context, cache, records, receiver);
+    live = new LivePlayout(context, cache, records, requests, edge);
+    fetcher = new SegmentFetcher(context, cache, requests, edge, survey, head::onReplayRequest);
+    replays = new ReplayPlayout(context, cache, records, requests, fetcher);
+    feedback = new FeedbackSender(context, cache, requests, survey, this::getNeed);
+    reporter = new StatusReporter(context, edge, records, survey, live, head);
+  }
+
+  private boolean isNeeded(SegmentId segment) {
+    return live.isNeeded(segment) || replays.isNeeded(segment);
+  }
+
+  private FeedbackSender.Need getNeed(SegmentId segment) {
+    return live.isNeeded(segment) ? FeedbackSender.Need.ALL : fetcher.getNeed(segment);
+  }
+
+  private void onEdgeSelected() {
+    reporter.requestStatus(false);
+  }
+
+  private void onGenerationCompleted(GenerationState generation) {
+    relay.advertiseRecord(generation.record);
+    replays.onProgress();
+    context.scheduleTimer(context.nowUs);
+  }
+
+  @Override
+  public void start(long nowUs) {
+    beginCommand(nowUs);
+    reporter.start();
+  }
+
+  @Override
+  public void onRadioFrame(long nowUs, byte[] bytes, float rssiDbm) {
+    onRadioFrame(nowUs, nowUs, bytes, rssiDbm);
+  }
+
+  @Override
+  public void onRadioFrame(long nowUs, long receivedAtUs, byte[] bytes, float rssiDbm) {
+    context.nowUs = nowUs;
+    Frame frame;
+    try {
+      frame = Frame.parseFrame(bytes);
+    } catch (MalformedMessageException e) {
+      context.counters.increment(e instanceof UnknownTypeException ? "frames_unknown" : "frames_malformed");
+      return;
+    }
+    if (frame.fromHead() && (head.isActive() || reporter.isStandby())) {
+      context.clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
+      head.onHeadFrame(frame, receivedAtUs);
+    }
+    if (frame.body() instanceof FrameBody.Data data) {
+      GenerationState generation = receiver.onDataFrame(frame, data);
+      survey.onDataFrame(frame, generation != null && generation.progressAtUs == nowUs);
+      if (generation != null && !frame.fromHead()) {
+        relay.onMemberData(frame.senderId(), generation);
+      }
+    } else {
+      survey.onControlFrame(frame, rssiDbm);
+      onControlFrame(frame.body(), rssiDbm);
+    }
+  }
+
+  private void onControlFrame(FrameBody body, float rssiDbm) {
+    if (body instanceof FrameBody.RecordCopy copy) {
+      head.onRecordOverheard(copy.record());
+      relay.onRecordOverheard(copy.record());
+      onRecord(copy.record(), false);
+    } else if (body instanceof FrameBody.Feedback report) {
+      feedback.onFeedback(report);
+      if (head.isActive()) {
+        head.onFeedback(report);
+      } else {
+        relay.onFeedback(report, rssiDbm);
+      }
+    } else if (body instanceof FrameBody.Beacon beacon) {
+      records.onBeacon(beacon);
+    } else if (body instanceof FrameBody.ReplayRequest request) {
+      fetcher.onReplayRequest(request);
+      head.onReplayRequest(request);
+    }
+  }
+
+  private void onRecord(SignedRecord record, boolean fromEdge) {
+    if (records.acceptRecord(record, fromEdge)) {
+      live.onRecord(record);
+      replays.onProgress();
+      if (!(record.getBody() instanceof GenerationAnnouncement)) {
+        relay.advertiseRecord(record);
+      }
+      context.scheduleTimer(context.nowUs);
+    }
+  }
+
+  @Override
+  public void onTowerMessage(long nowUs, int edgeId, byte[] bytes) {
+    beginCommand(nowUs);
+    context.mobileBytes += bytes.length;
+    DownlinkMessage message;
+    try {
+      message = DownlinkMessage.parseMessage(bytes);
+    } catch (MalformedMessageException e) {
+      context.counters.increment(e instanceof UnknownTypeException ? "messages_unknown" : "messages_malformed");
+      return;
+    }
+    if (message instanceof DownlinkMessage.TimeReply reply) {
+      context.clock.addRoundTrip(reply.requestSentAtUs(), nowUs, reply.edgeTimeUs());
+    }
+    if (edge.onMessage(edgeId, message)) {
+      onEdgeMessage(message);
+    }
+  }
+
+  private void onEdgeMessage(DownlinkMessage message) {
+    if (message instanceof DownlinkMessage.TimeReply reply) {
+      head.onEdgeTime(reply.edgeTimeUs());
+    } else if (message instanceof DownlinkMessage.Stripe stripe) {
+      GenerationState generation = cache.findGeneration(stripe.generationId());
+      if (generation != null) {
+        stripe.symbols().forEach(symbol -> receiver.onTowerSymbol(generation, symbol));
+        head.onStripe(generation, stripe);
+      }
+    } else if (message instanceof DownlinkMessage.RecordDelivery delivery) {
+      onRecord(delivery.record(), true);
+      head.onRecordDelivery(delivery);
+    } else if (message instanceof DownlinkMessage.HeadAssignment assignment) {
+      reporter.setStandby(false);
+      head.onAssignment(assignment);
+    } else if (message instanceof DownlinkMessage.MemberAssignment assignment) {
+      reporter.setStandby(assignment.standby());
+      head.onDismissed();
+    } else if (message instanceof DownlinkMessage.NotPublished notPublished) {
+      live.onNotPublished(notPublished);
+    } else if (message instanceof DownlinkMessage.StatusRequest) {
+      reporter.requestStatus(true);
+    } else if (message instanceof DownlinkMessage.Redirect) {
+      edge.selectPreferredEdge();
+    } else if (message instanceof DownlinkMessage.TicketRejected && !ticketRejected) {
+      ticketRejected = true;
+      context.listener.onFailure(PhoneListener.Failure.TICKET_REJECTED);
+    }
+  }
+
+  @Override
+  public void onTimer(long nowUs) {
+    context.nowUs = nowUs;
+    context.nextTimerUs = nowUs + MAX_TIMER_INTERVAL_US;
+    head.onTimer();
+    int block = survey.selectBlock();
+    if (block != context.getBlock()) {
+      context.setBlock(block);
+      head.onDismissed();
+      edge.selectPreferredEdge();
+    }
+    edge.onTimer();
+    live.onTimer();
+    replays.onTimer();
+    reporter.onTimer();
+    requests.onTimer(edge::sendMessage);
+    FrameBody.Feedback report = feedback.onTimer();
+    if (report != null && head.isActive()) {
+      head.recordDeficits(report);
+    }
+    relay.onTimer();
+    receiver.onTimer();
+    assessGenerations();
+    cache.expireGenerations();
+  }
+
+  /** Feeds each generation whose first feedback round is over to the adaptive estimates. */
+  private void assessGenerations() {
+    for (GenerationState generation : cache.getActiveGenerations()) {
+      if (!generation.assessed && context.nowUs - generation.progressAtUs > 200_000 + 5 * context.getSymbolGapUs()) {
+        generation.assessed = true;
+        if (generation.info.keyLayer() && generation.segment.id.streamId() == live.getStreamId()) {
+          survey.recordCoverage(generation);
+        }
+        if (generation.striped) {
+          head.assessGeneration(generation);
+        }
+      }
+    }
+  }
+
+  @Override
+  public long getNextTimerUs() {
+    return context.nextTimerUs;
+  }
+
+  @Override
+  public void subscribeStream(long nowUs, @Nullable String stream) {
+    beginCommand(nowUs);
+    live.subscribeStream(stream);
+  }
+
+  @Override
+  public void requestSegments(long nowUs, String stream, int first, int last) {
+    beginCommand(nowUs);
+    replays.requestSegments(stream, first, last);
+  }
+
+  @Override
+  public void requestClip(long nowUs, String clip) {
+    beginCommand(nowUs);
+    replays.requestClip(clip);
+  }
+
+  @Override
+  public void setDutyLimits(long nowUs, DutyLimits limits) {
+    beginCommand(nowUs);
+    context.limits = limits;
+  }
+
+  /** Sets the time, and requests an immediate timer that acts on the change. */
+  private void beginCommand(long nowUs) {
+    context.nowUs = nowUs;
+    context.scheduleTimer(nowUs);
+  }
+
+  @Override
+  public PhoneStatus getStatus(long nowUs) {
+    return new PhoneStatus(edge.isConnected() && !ticketRejected, head.isActive(), context.getBlock(), context.clock.getTimeUs(nowUs), context.counters.toMap());
+  }
+}

@@ -1,0 +1,151 @@
+package org.gareplay.protocol.phone;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.schedule.PlanningModel;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.VenueMap;
+
+/** Derives head coverage, centrality, usable rates and the nearest block from received frames. */
+final class RadioSurvey {
+  private static final long HEAD_TIMEOUT_US = 1_000_000;
+  private static final long RELAY_TIMEOUT_US = 1_000_000;
+  private static final int MIN_SAMPLE_COUNT = 12;
+  private static final int MAX_SPREAD_SAMPLE_COUNT = 200;
+  private static final int MAX_RATE_SAMPLE_COUNT = 150;
+  private static final long BLOCK_EPOCH_US = 4_000_000;
+  private static final int MAX_BLOCK_COUNT = 128;
+
+  /** A phone stays in a block whose heads it hears with less path loss than this (about 19 m). */
+  private static final double NEARBY_LOSS_DB = 85;
+
+  private static final double BLOCK_HYSTERESIS_DB = 10;
+  private static final Rate[] RATES = Rate.values();
+
+  /** A mean that weights old samples down once it has a maximum count of them. */
+  private static final class Mean {
+    double value;
+    int count;
+
+    void addSample(double sample, int maxCount) {
+      count = Math.min(count + 1, maxCount);
+      value += (sample - value) / count;
+    }
+  }
+
+  private final PhoneContext context;
+  private final Mean squaredDistance = new Mean();
+  private final Mean excessLossDb = new Mean();
+  private final float[] successShares = new float[RATES.length];
+  private int rateSampleCount;
+  private final Map<Integer, Mean> lossDbByBlock = new HashMap<>();
+  private long blockEpochStartUs = PhoneContext.NEVER_US;
+  private long headHeardAtUs = PhoneContext.NEVER_US;
+  private long headDataHeardAtUs = PhoneContext.NEVER_US;
+  private long relayHeardAtUs = PhoneContext.NEVER_US;
+  private int relayId;
+
+  /** Smoothed frames from heads per source symbol of a key-layer generation. */
+  private double coverage = 1;
+
+  RadioSurvey(PhoneContext context) {
+    this.context = context;
+  }
+
+  void onDataFrame(Frame frame, boolean useful) {
+    if (frame.fromHead()) {
+      headHeardAtUs = context.nowUs;
+      headDataHeardAtUs = context.nowUs;
+    } else if (useful) {
+      relayId = frame.senderId();
+      relayHeardAtUs = context.nowUs;
+    }
+  }
+
+  /** Samples a control frame. Data frames would bias the sample: weak ones do not decode. */
+  void onControlFrame(Frame frame, float rssiDbm) {
+    double lossDb = Math.max(30, Math.min(120, frame.powerDbm() - rssiDbm));
+    if (!frame.fromHead()) {
+      if (frame.body() instanceof FrameBody.Beacon) {
+        squaredDistance.addSample(StrictMath.pow(10, lossDb / 15), MAX_SPREAD_SAMPLE_COUNT);
+      }
+      return;
+    }
+    headHeardAtUs = context.nowUs;
+    double snrDb = rssiDbm - context.host.getRadioProfile().getNoiseDbm();
+    rateSampleCount = Math.min(rateSampleCount + 1, MAX_RATE_SAMPLE_COUNT);
+    for (int index = 0; index < RATES.length; index++) {
+      successShares[index] += ((snrDb >= RATES[index].getRequiredSnrDb() ? 1 : 0) - successShares[index]) / rateSampleCount;
+    }
+    List<VenueMap.Block> blocks = context.config.venue().blocks();
+    if (frame.block() < blocks.size() && (lossDb < NEARBY_LOSS_DB || frame.block() == context.getBlock()) && lossDbByBlock.size() < MAX_BLOCK_COUNT) {
+      lossDbByBlock.computeIfAbsent(frame.block(), unused -> new Mean()).addSample(lossDb, Integer.MAX_VALUE);
+    }
+    if (frame.block() < blocks.size()) {
+      VenueMap.Block own = blocks.get(context.getBlock());
+      double distanceM = own.getDistanceM(blocks.get(frame.block()));
+      if (distanceM > 10 && distanceM < 20) {
+        excessLossDb.addSample(lossDb - PlanningModel.getPathLossDb(own, blocks.get(frame.block())), MAX_RATE_SAMPLE_COUNT);
+      }
+    }
+  }
+
+  void recordCoverage(GenerationState generation) {
+    coverage += 0.5 * (Math.min(1, (double) generation.headFrameCount / generation.symbolCount) - coverage);
+  }
+
+  boolean isHearingHeads() {
+    return context.nowUs - headHeardAtUs < HEAD_TIMEOUT_US;
+  }
+
+  /** Returns whether heads deliver most of each generation to this phone. */
+  boolean isCovered() {
+    return isHearingHeads() && coverage > 0.7;
+  }
+
+  long getHeadDataHeardAtUs() {
+    return headDataHeardAtUs;
+  }
+
+  /** Returns the member that supplied this phone last, or {@code ANY_MEMBER}. */
+  int getRelayId() {
+    return context.nowUs - relayHeardAtUs < RELAY_TIMEOUT_US ? relayId : FrameBody.Feedback.ANY_MEMBER;
+  }
+
+  UplinkMessage.RadioReport createReport() {
+    List<Integer> successPercents = new ArrayList<>();
+    for (int index = 0; rateSampleCount >= 2 * MIN_SAMPLE_COUNT && isHearingHeads() && index < RATES.length; index++) {
+      successPercents.add(Math.round(100 * successShares[index]));
+    }
+    double spreadDb = squaredDistance.count < MIN_SAMPLE_COUNT ? 0 : 15 * StrictMath.log10(squaredDistance.value);
+    return new UplinkMessage.RadioReport(spreadDb, (int) Math.round(excessLossDb.value), successPercents);
+  }
+
+  /** Returns the block to belong to: another one only if the own block's heads have become distant. */
+  int selectBlock() {
+    int block = context.getBlock();
+    if (context.nowUs - blockEpochStartUs < BLOCK_EPOCH_US) {
+      return block;
+    }
+    Mean own = lossDbByBlock.get(block);
+    double lowestLossDb = own == null ? NEARBY_LOSS_DB : own.value - BLOCK_HYSTERESIS_DB;
+    if (own == null || own.value > NEARBY_LOSS_DB) {
+      for (Map.Entry<Integer, Mean> entry : lossDbByBlock.entrySet()) {
+        if (entry.getValue().count >= 4 && entry.getValue().value < lowestLossDb) {
+          lowestLossDb = entry.getValue().value;
+          block = entry.getKey();
+        }
+      }
+    }
+    lossDbByBlock.clear();
+    blockEpochStartUs = context.nowUs;
+    // Hearing an adjacent block best says only that the own block has no heads at the moment.
+    List<VenueMap.Block> blocks = context.config.venue().blocks();
+    return blocks.get(block).getDistanceM(blocks.get(context.getBlock())) > 15 ? block : context.getBlock();
+  }
+}

@@ -1,0 +1,180 @@
+package org.gareplay.protocol.phone;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.bouncycastle.util.encoders.Hex;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.KeyChain;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.RecordBody;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies signed records, applies them, and finds them again for neighbours. */
+final class RecordStore {
+  /** Radio records are ignored for the rest of a second after this many bad signatures in it. */
+  private static final int MAX_FAILURES_PER_SECOND = 200;
+
+  private static final long REQUEST_LIFETIME_US = 2_000_000;
+
+  private final PhoneContext context;
+  private final SegmentCache cache;
+  private final RecordRequests requests;
+  private final SymbolReceiver receiver;
+  private final KeyChain keys;
+  private final ClipCatalogue catalogue = new ClipCatalogue();
+  private final Map<Integer, SignedRecord> latestManifests = new HashMap<>();
+  private @Nullable SignedRecord directoryRecord;
+  private Directory directory = Directory.EMPTY;
+  private long failureSecond;
+  private int failureCount;
+  private boolean wrongKeyReported;
+
+  RecordStore(PhoneContext context, SegmentCache cache, RecordRequests requests, SymbolReceiver receiver) {
+    this.context = context;
+    this.cache = cache;
+    this.requests = requests;
+    this.receiver = receiver;
+    keys = new KeyChain(Hex.decode(context.config.originPublicKeyHex()), context.engine);
+  }
+
+  Directory getDirectory() {
+    return directory;
+  }
+
+  ClipCatalogue getCatalogue() {
+    return catalogue;
+  }
+
+  @Nullable Manifest findLatestManifest(int streamId) {
+    SignedRecord record = latestManifests.get(streamId);
+    return record == null ? null : (Manifest) record.getBody();
+  }
+
+  UplinkMessage.RecordVersions getVersions(int streamId) {
+    Manifest latest = findLatestManifest(streamId);
+    return new UplinkMessage.RecordVersions(keys.getRotations().size(), directory.version(), catalogue.getSequence(), latest == null ? -1 : latest.segment().number());
+  }
+
+  FrameBody.Beacon createBeacon() {
+    return new FrameBody.Beacon(directory.version(), catalogue.getSequence());
+  }
+
+  /** Asks neighbours for what a beacon claims. The claim is not authentic, so the tower is not asked. */
+  void onBeacon(FrameBody.Beacon beacon) {
+    long delayUs = 2 * context.getSymbolGapUs();
+    if (beacon.directoryVersion() > directory.version()) {
+      requests.requestRecord(new RecordKey(RecordKey.Kind.DIRECTORY, directory.version()), delayUs, PhoneContext.FOREVER_US, REQUEST_LIFETIME_US);
+    } else if (beacon.clipSequence() > catalogue.getSequence()) {
+      int sequence = Math.max(catalogue.getSequence(), beacon.clipSequence() - ClipEntry.SYNCHRONISED_COUNT) + 1;
+      int missing = catalogue.findRecord(sequence) == null ? sequence : beacon.clipSequence();
+      requests.requestRecord(new RecordKey(RecordKey.Kind.CLIP, missing), delayUs, PhoneContext.FOREVER_US, REQUEST_LIFETIME_US);
+    }
+  }
+
+  /** Applies {@code record} and returns true if it is new and the origin signed it. */
+  boolean acceptRecord(SignedRecord record, boolean fromEdge) {
+    RecordBody body = record.getBody();
+    if (!isNew(record, fromEdge) || !verifyRecord(record, fromEdge)) {
+      return false;
+    }
+    context.clock.addSignedTime(context.nowUs, record.getSignedAtMs());
+    if (body instanceof GenerationAnnouncement announcement) {
+      receiver.onGenerationAuthenticated(cache.addGeneration(announcement.generation(), record));
+    } else if (body instanceof Manifest manifest) {
+      Manifest latest = findLatestManifest(manifest.segment().streamId());
+      if (manifest.deadlineMs() != 0 && (latest == null || latest.segment().number() < manifest.segment().number())) {
+        latestManifests.put(manifest.segment().streamId(), record);
+      }
+      cache.addManifest(manifest, record).generations.forEach(receiver::onGenerationAuthenticated);
+    } else if (body instanceof Directory update) {
+      if (update.matchId() != directory.matchId()) {
+        catalogue.clear();
+      }
+      directory = update;
+      directoryRecord = record;
+      context.listener.onDirectoryChanged(update);
+    } else if (body instanceof ClipEntry clip && catalogue.addEntry(clip, record)) {
+      requests.cancelRequest(RecordKey.forClipName(clip.name()));
+      removeWithdrawnUpload(clip);
+      context.listener.onCatalogueChanged(clip);
+    }
+    requests.cancelRequests(key -> findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);
+    return true;
+  }
+
+  private void removeWithdrawnUpload(ClipEntry clip) {
+    for (int index = 0; clip.withdrawn() && index < clip.segmentHashes().size(); index++) {
+      SegmentState segment = cache.findSegment(clip.getSegment(index));
+      if (segment != null && directory.getRank(segment.id.streamId()) < 0) {
+        cache.removeSegment(segment);
+      }
+    }
+  }
+
+  private boolean isNew(SignedRecord record, boolean fromEdge) {
+    RecordBody body = record.getBody();
+    if (body instanceof GenerationAnnouncement announcement) {
+      return cache.findGeneration(announcement.generation().id()) == null && findManifest(announcement.generation().segment()) == null;
+    }
+    if (body instanceof Manifest manifest) {
+      return findManifest(manifest.segment()) == null;
+    }
+    if (body instanceof Directory update) {
+      return update.version() > directory.version();
+    }
+    if (body instanceof ClipEntry clip) {
+      return clip.matchId() == directory.matchId() && catalogue.isNew(clip, fromEdge);
+    }
+    return record.getKeyIndex() >= keys.getRotations().size();
+  }
+
+  private boolean verifyRecord(SignedRecord record, boolean fromEdge) {
+    int rotationCount = keys.getRotations().size();
+    if (record.getKeyIndex() > rotationCount) {
+      requests.requestRecord(new RecordKey(RecordKey.Kind.ROTATION, rotationCount), 0, fromEdge ? 0 : 400_000, REQUEST_LIFETIME_US);
+      return false;
+    }
+    if (context.nowUs / 1_000_000 != failureSecond) {
+      failureSecond = context.nowUs / 1_000_000;
+      failureCount = 0;
+    }
+    if ((fromEdge || failureCount < MAX_FAILURES_PER_SECOND) && keys.acceptRecord(record)) {
+      return true;
+    }
+    failureCount++;
+    context.counters.increment("records_rejected");
+    if (fromEdge && directoryRecord == null && !wrongKeyReported) {
+      wrongKeyReported = true;
+      context.listener.onFailure(PhoneListener.Failure.WRONG_ORIGIN_KEY);
+    }
+    return false;
+  }
+
+  private @Nullable SignedRecord findManifest(SegmentId id) {
+    SegmentState segment = cache.findSegment(id);
+    return segment == null ? null : segment.manifestRecord;
+  }
+
+  @Nullable SignedRecord findRecord(RecordKey key) {
+    long value = key.value();
+    return switch (key.kind()) {
+      case GENERATION -> {
+        GenerationState generation = cache.findGeneration(value);
+        yield generation == null ? null : generation.record;
+      }
+      case MANIFEST -> findManifest(key.getSegment());
+      case LATEST_MANIFEST -> latestManifests.get((int) value);
+      case DIRECTORY -> directory.version() > value ? directoryRecord : null;
+      case CLIP -> catalogue.findRecord((int) value);
+      case CLIP_NAME -> null;
+      case ROTATION -> value >= 0 && value < keys.getRotations().size() ? keys.getRotations().get((int) value) : null;
+    };
+  }
+}

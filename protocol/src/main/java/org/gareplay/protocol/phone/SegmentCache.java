@@ -1,0 +1,194 @@
+package org.gareplay.protocol.phone;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Indexes every authenticated segment and generation, and bounds the content kept for them. */
+final class SegmentCache {
+  private static final int MAX_SEGMENT_COUNT = 256;
+
+  /** Partial symbols are dropped, and content may be evicted, this long after the last progress. */
+  private static final long ACTIVE_TIMEOUT_US = 6_000_000;
+
+  private final PhoneContext context;
+  private final ContentStore store;
+  private final Predicate<SegmentId> isNeeded;
+  private final Map<SegmentId, SegmentState> segments = new LinkedHashMap<>();
+  private final Map<Long, GenerationState> generations = new HashMap<>();
+  private final List<GenerationState> activeGenerations = new ArrayList<>();
+  private final Map<Long, Integer> contentSizes;
+  private long contentBytes;
+
+  /** Creates a cache that never evicts a segment for which {@code isNeeded} holds. */
+  SegmentCache(PhoneContext context, ContentStore store, Predicate<SegmentId> isNeeded) {
+    this.context = context;
+    this.store = store;
+    this.isNeeded = isNeeded;
+    contentSizes = new LinkedHashMap<>(store.listContents());
+    contentBytes = contentSizes.values().stream().mapToLong(Integer::longValue).sum();
+  }
+
+  @Nullable SegmentState findSegment(SegmentId id) {
+    return segments.get(id);
+  }
+
+  @Nullable GenerationState findGeneration(long generationId) {
+    return generations.get(generationId);
+  }
+
+  /** Returns the generations with recent activity, oldest first. */
+  List<GenerationState> getActiveGenerations() {
+    return activeGenerations;
+  }
+
+  /** Registers a generation from a verified record. */
+  GenerationState addGeneration(GenerationInfo info, SignedRecord record) {
+    GenerationState generation = generations.get(info.id());
+    if (generation == null) {
+      generation = new GenerationState(info, getOrAddSegment(info.segment()), record);
+      generation.complete = contentSizes.containsKey(info.id());
+      generation.segment.generations.add(generation);
+      generations.put(info.id(), generation);
+      activateGeneration(generation);
+    }
+    return generation;
+  }
+
+  /** Registers a verified manifest, and drops announced generations that it does not list. */
+  SegmentState addManifest(Manifest manifest, SignedRecord record) {
+    SegmentState segment = getOrAddSegment(manifest.segment());
+    List<GenerationState> listed = new ArrayList<>();
+    manifest.generations().forEach(info -> listed.add(addGeneration(info, record)));
+    listed.forEach(generation -> generation.record = record);
+    segment.generations.removeAll(listed);
+    segment.generations.forEach(this::removeGeneration);
+    segment.generations.clear();
+    segment.generations.addAll(listed);
+    segment.manifestRecord = record;
+    return segment;
+  }
+
+  private SegmentState getOrAddSegment(SegmentId id) {
+    if (segments.size() >= MAX_SEGMENT_COUNT && !segments.containsKey(id)) {
+      // Segments without content go first, so that replayed old records cannot displace video.
+      segments.values().stream().filter(segment -> !isNeeded.test(segment.id))
+          .min(Comparator.comparing(segment -> segment.generations.stream().anyMatch(generation -> generation.complete || generation.buffer != null)))
+          .ifPresent(this::removeSegment);
+    }
+    return segments.computeIfAbsent(id, SegmentState::new);
+  }
+
+  void removeSegment(SegmentState segment) {
+    segment.generations.forEach(this::removeGeneration);
+    segments.remove(segment.id);
+  }
+
+  private void removeGeneration(GenerationState generation) {
+    removeContent(generation.info.id());
+    generation.buffer = null;
+    generations.remove(generation.info.id());
+    activeGenerations.remove(generation);
+  }
+
+  void activateGeneration(GenerationState generation) {
+    if (!generation.active) {
+      generation.active = true;
+      generation.activatedAtUs = context.nowUs;
+      generation.progressAtUs = context.nowUs;
+      activeGenerations.add(generation);
+      context.scheduleTimer(context.nowUs + context.getSymbolGapUs());
+    }
+  }
+
+  /** Releases the partial symbols of generations that are neither progressing nor needed. */
+  void expireGenerations() {
+    activeGenerations.removeIf(generation -> {
+      if (context.nowUs - generation.progressAtUs > ACTIVE_TIMEOUT_US ? generation.complete || !isNeeded.test(generation.segment.id) : generation.complete && generation.assessed) {
+        generation.active = false;
+        generation.buffer = null;
+        generation.feedbackRound = null;
+      }
+      return !generation.active;
+    });
+  }
+
+  void storeContent(GenerationState generation, byte[] content) {
+    generation.buffer = null;
+    generation.complete = true;
+    generation.verified = true;
+    store.putContent(generation.info.id(), content);
+    contentSizes.put(generation.info.id(), content.length);
+    contentBytes += content.length;
+    long excessBytes = contentBytes - context.config.cacheBytes();
+    List<Long> evictedIds = new ArrayList<>();
+    for (Iterator<Map.Entry<Long, Integer>> iterator = contentSizes.entrySet().iterator(); excessBytes > 0 && iterator.hasNext(); ) {
+      Map.Entry<Long, Integer> entry = iterator.next();
+      GenerationState oldest = generations.get(entry.getKey());
+      if (oldest == null || !isNeeded.test(oldest.segment.id)) {
+        evictedIds.add(entry.getKey());
+        excessBytes -= entry.getValue();
+      }
+    }
+    evictedIds.forEach(this::removeContent);
+  }
+
+  private void removeContent(long generationId) {
+    Integer size = contentSizes.remove(generationId);
+    if (size != null) {
+      contentBytes -= size;
+      store.removeContent(generationId);
+    }
+    GenerationState generation = generations.get(generationId);
+    if (generation != null) {
+      generation.complete = false;
+    }
+  }
+
+  /** Returns verified content. If the store lost or damaged it, the generation is incomplete again. */
+  byte @Nullable [] loadContent(GenerationState generation) {
+    byte[] content = store.getContent(generation.info.id());
+    if (content != null && (generation.verified || generation.info.matchesContent(content))) {
+      generation.verified = true;
+      return content;
+    }
+    context.counters.increment("cache_entries_damaged");
+    removeContent(generation.info.id());
+    activateGeneration(generation);
+    return null;
+  }
+
+  /** Returns the segment, or its key layer, if it is complete and has the manifest's hash. */
+  byte @Nullable [] assembleSegment(SegmentState segment, boolean keyLayerOnly) {
+    Manifest manifest = segment.getManifest();
+    if (manifest == null || !segment.isComplete(keyLayerOnly)) {
+      return null;
+    }
+    List<byte[]> contents = new ArrayList<>();
+    for (GenerationState generation : segment.generations) {
+      if (!keyLayerOnly || generation.info.keyLayer()) {
+        byte[] content = loadContent(generation);
+        if (content == null) {
+          return null;
+        }
+        contents.add(content);
+      }
+    }
+    byte[] bytes = keyLayerOnly ? context.engine.assembleKeyLayer(manifest, contents) : context.engine.assembleSegment(manifest, contents);
+    if (bytes == null) {
+      context.counters.increment("segment_hash_mismatches");
+      segment.generations.forEach(generation -> generation.verified = false);
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,141 @@
+package org.gareplay.protocol.phone;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SegmentId;
+
+/** Obtains saved segments from the heads in range, merging its requests with those it overhears. */
+final class SegmentFetcher {
+  private static final long REQUEST_RETRY_US = 1_200_000;
+  private static final long MANIFEST_REQUEST_LIFETIME_US = 3_000_000;
+
+  /** Without any progress for this long, members' caches and the tower are asked too. */
+  private static final long STALL_TIMEOUT_US = 2_500_000;
+
+  private static final long DIRECT_RETRY_US = 400_000;
+  private static final int MAX_OVERHEARD_COUNT = 64;
+
+  private record OverheardRequest(long generationMask, long heardAtUs) {}
+
+  private final PhoneContext context;
+  private final SegmentCache cache;
+  private final RecordRequests requests;
+  private final EdgeSelector edge;
+  private final RadioSurvey survey;
+  private final Consumer<FrameBody.ReplayRequest> localHead;
+  private final Map<SegmentId, OverheardRequest> overheard = new LinkedHashMap<>();
+  private List<SegmentId> segments = Collections.emptyList();
+  private long requestDueUs = PhoneContext.FOREVER_US;
+  private long progressAtUs;
+  private long directRequestDueUs = PhoneContext.NEVER_US;
+
+  /** Creates a fetcher that also passes its requests to {@code localHead}, which cannot hear them. */
+  SegmentFetcher(PhoneContext context, SegmentCache cache, RecordRequests requests, EdgeSelector edge, RadioSurvey survey, Consumer<FrameBody.ReplayRequest> localHead) {
+    this.context = context;
+    this.cache = cache;
+    this.requests = requests;
+    this.edge = edge;
+    this.survey = survey;
+    this.localHead = localHead;
+  }
+
+  FeedbackSender.Need getNeed(SegmentId segment) {
+    if (!segments.contains(segment)) {
+      return FeedbackSender.Need.NONE;
+    }
+    return segment.equals(segments.get(0)) && (isStalled() || !survey.isCovered()) ? FeedbackSender.Need.ALL : FeedbackSender.Need.REPAIR;
+  }
+
+  long getRequestDueUs() {
+    return requestDueUs;
+  }
+
+  private boolean isStalled() {
+    return context.nowUs - progressAtUs > STALL_TIMEOUT_US;
+  }
+
+  void onReplayRequest(FrameBody.ReplayRequest request) {
+    long mask = request.generationMask();
+    OverheardRequest previous = overheard.get(request.segment());
+    boolean merged = previous != null && context.nowUs - previous.heardAtUs < REQUEST_RETRY_US / 2;
+    overheard.put(request.segment(), merged ? new OverheardRequest(mask | previous.generationMask, previous.heardAtUs) : new OverheardRequest(mask, context.nowUs));
+    if (overheard.size() > MAX_OVERHEARD_COUNT) {
+      overheard.remove(overheard.keySet().iterator().next());
+    }
+  }
+
+  /** Works on {@code neededSegments}, most urgent first, until the next call. */
+  void fetchSegments(List<SegmentId> neededSegments) {
+    progressAtUs = segments.isEmpty() ? context.nowUs : progressAtUs;
+    segments = neededSegments;
+    List<FrameBody.ReplayRequest> unrequested = new ArrayList<>();
+    for (SegmentId id : segments) {
+      long mask = getMissingMask(id);
+      OverheardRequest known = overheard.get(id);
+      if (known != null && context.nowUs - known.heardAtUs < REQUEST_RETRY_US) {
+        mask &= ~known.generationMask;
+      }
+      if (mask != 0) {
+        unrequested.add(new FrameBody.ReplayRequest(id, mask));
+      }
+    }
+    if (unrequested.isEmpty()) {
+      requestDueUs = PhoneContext.FOREVER_US;
+    } else if (requestDueUs == PhoneContext.FOREVER_US) {
+      requestDueUs = context.nowUs + FeedbackBackoff.getDelayUs(2 * context.getSymbolGapUs(), context.random.nextDouble(), 1);
+    }
+    if (context.isDue(requestDueUs)) {
+      requestDueUs = PhoneContext.FOREVER_US;
+      for (FrameBody.ReplayRequest request : unrequested) {
+        // Full power: every cluster that this phone hears must contribute its share.
+        context.sendControlFrame(request, context.host.getRadioProfile().maxPowerDbm());
+        context.counters.increment("replay_requests_sent");
+        onReplayRequest(request);
+        localHead.accept(request);
+      }
+    }
+    if (!segments.isEmpty() && isStalled() && context.hasMobileData() && context.isDue(directRequestDueUs)) {
+      requestDirectDownload();
+    }
+  }
+
+  /** Returns the generations of which so much is missing that feedback would not ask for them. */
+  private long getMissingMask(SegmentId id) {
+    SegmentState segment = cache.findSegment(id);
+    if (segment == null || segment.getManifest() == null) {
+      requests.requestRecord(RecordKey.forManifest(id), edge.isConnected() ? REQUEST_RETRY_US : 0, 0, MANIFEST_REQUEST_LIFETIME_US);
+      return 0;
+    }
+    long mask = 0;
+    for (GenerationState generation : segment.generations) {
+      if (generation.headFrameCount > 0 && (generation.buffer != null || generation.complete) && generation.directRequestAtUs == PhoneContext.NEVER_US) {
+        progressAtUs = Math.max(progressAtUs, generation.progressAtUs);
+      }
+      if (!generation.complete) {
+        cache.activateGeneration(generation);
+        boolean arriving = generation.buffer != null && context.nowUs - generation.progressAtUs < REQUEST_RETRY_US / 2;
+        mask |= !arriving && 2 * generation.getDeficit() > generation.symbolCount ? 1L << generation.info.index() : 0;
+      }
+    }
+    return mask;
+  }
+
+  private void requestDirectDownload() {
+    directRequestDueUs = context.nowUs + DIRECT_RETRY_US / 2 + context.drawDelayUs(DIRECT_RETRY_US);
+    for (SegmentId id : segments) {
+      SegmentState segment = cache.findSegment(id);
+      for (GenerationState generation : segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
+        if (!generation.complete) {
+          edge.sendMessage(generation.createDirectRequest(context.nowUs));
+          return;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package org.gareplay.protocol.phone;
+
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+
+/** Enrols the phone and keeps its soft state at the edge fresh. */
+final class StatusReporter {
+  /** Phones that open the app together enrol spread over this time. */
+  private static final long START_JITTER_US = 1_000_000;
+
+  private static final long FIRST_INTERVAL_US = 1_500_000;
+  private static final long MAX_INTERVAL_US = 10_000_000;
+
+  private final PhoneContext context;
+  private final EdgeSelector edge;
+  private final RecordStore records;
+  private final RadioSurvey survey;
+  private final LivePlayout playout;
+  private final HeadRole head;
+  private long dueUs = PhoneContext.FOREVER_US;
+  private long sentAtUs = PhoneContext.FOREVER_US;
+  private long intervalUs = FIRST_INTERVAL_US;
+  private long beaconDueUs = PhoneContext.FOREVER_US;
+  private boolean requested;
+  private boolean standby;
+  private boolean reportedDutyAllowed;
+  private int reportedStreamId;
+
+  StatusReporter(PhoneContext context, EdgeSelector edge, RecordStore records, RadioSurvey survey, LivePlayout playout, HeadRole head) {
+    this.context = context;
+    this.edge = edge;
+    this.records = records;
+    this.survey = survey;
+    this.playout = playout;
+    this.head = head;
+  }
+
+  void start() {
+    dueUs = context.nowUs + context.drawDelayUs(START_JITTER_US);
+    beaconDueUs = context.nowUs + context.drawDelayUs(START_JITTER_US);
+  }
+
+  boolean isStandby() {
+    return standby;
+  }
+
+  void setStandby(boolean standby) {
+    this.standby = standby;
+  }
+
+  /** Sends a status at the next timer; {@code requestedByEdge} marks it as an answer. */
+  void requestStatus(boolean requestedByEdge) {
+    requested |= requestedByEdge;
+    dueUs = context.nowUs;
+    context.scheduleTimer(dueUs);
+  }
+
+  void onTimer() {
+    boolean dutyAllowed = context.limits.headDutyAllowed() && context.hasSpareBattery() && context.hasMobileData();
+    boolean changed = edge.isConnected() && (dutyAllowed != reportedDutyAllowed || playout.getStreamId() != reportedStreamId);
+    if (context.isDue(Math.min(dueUs, sentAtUs + getRoleIntervalUs())) || changed) {
+      reportedDutyAllowed = dutyAllowed;
+      reportedStreamId = playout.getStreamId();
+      edge.sendRequest(new UplinkMessage.Status(context.nowUs, requested, context.config.ticket(), context.getBlock(), reportedStreamId,
+          (int) (100 * context.host.getBatteryLevel()), dutyAllowed, records.getVersions(reportedStreamId), survey.createReport(),
+          playout.takeOutcomeCounts(), head.createClaim()));
+      requested = false;
+      sentAtUs = context.nowUs;
+      dueUs = sentAtUs + intervalUs - context.drawDelayUs(intervalUs / 4);
+      intervalUs = changed ? intervalUs : Math.min(MAX_INTERVAL_US, 4 * intervalUs / 3);
+      context.scheduleTimer(Math.min(dueUs, sentAtUs + getRoleIntervalUs()));
+    }
+    if (context.isDue(beaconDueUs)) {
+      // Neighbours estimate their centrality from these beacons: about 100 per interval in range.
+      if (!context.isDense() && context.random.nextInt(context.getNearbyBlockCount()) == 0) {
+        context.sendControlFrame(records.createBeacon(), context.getLocalPowerDbm());
+      }
+      beaconDueUs = context.nowUs + MAX_INTERVAL_US + context.drawDelayUs(MAX_INTERVAL_US);
+    }
+  }
+
+  private long getRoleIntervalUs() {
+    if (standby) {
+      return DownlinkMessage.MemberAssignment.STANDBY_STATUS_INTERVAL_US;
+    }
+    if (playout.isAwaitingFeed() && !survey.isHearingHeads()) {
+      // Only the answer can tell this phone that a feed has started, and it must do so in time.
+      return Math.max(400_000, 600L * records.getDirectory().playoutDelayMs());
+    }
+    return MAX_INTERVAL_US;
+  }
+}

@@ -1,0 +1,162 @@
+package org.gareplay.protocol.phone;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.gareplay.protocol.content.GenerationBuffer;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.RecordKey;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds received symbols to their generations, and excludes senders that pollute them. */
+final class SymbolReceiver {
+  private static final int MAX_UNKNOWN_SYMBOL_COUNT = 512;
+  private static final long UNKNOWN_SYMBOL_TIMEOUT_US = 2_000_000;
+
+  /** After detecting pollution, a head recodes only tower symbols and verified content this long. */
+  private static final long QUARANTINE_US = 60_000_000;
+
+  /** Honest heads spread pollution only until their quarantine starts, so in fewer generations. */
+  private static final int HEAD_OFFENCE_THRESHOLD = 4;
+
+  private static final long OFFENCE_TIMEOUT_US = 5_000_000;
+  private static final int MAX_OFFENDER_COUNT = 64;
+
+  private record UnknownSymbol(FrameBody.Data data, int senderId, long receivedAtUs) {}
+
+  private record Offences(int generationCount, int symbolCount, long latestAtUs) {}
+
+  private final PhoneContext context;
+  private final SegmentCache cache;
+  private final RecordRequests requests;
+  private final Consumer<GenerationState> completionListener;
+  private final Deque<UnknownSymbol> unknownSymbols = new ArrayDeque<>();
+  private final Map<Integer, Offences> offencesBySenderId = new HashMap<>();
+  private long pollutedAtUs = PhoneContext.NEVER_US;
+  private int worstOffenderId = -1;
+
+  SymbolReceiver(PhoneContext context, SegmentCache cache, RecordRequests requests, Consumer<GenerationState> completionListener) {
+    this.context = context;
+    this.cache = cache;
+    this.requests = requests;
+    this.completionListener = completionListener;
+  }
+
+  boolean isQuarantined() {
+    return context.nowUs - pollutedAtUs < QUARANTINE_US;
+  }
+
+  /** Returns the sender that polluted most, if it did so in several generations; otherwise -1. */
+  int getPolluterId() {
+    return worstOffenderId;
+  }
+
+  /** Handles a data frame, and returns its generation if that is known. */
+  @Nullable GenerationState onDataFrame(Frame frame, FrameBody.Data data) {
+    // Addresses can be spoofed, so at most one head is excluded at a time.
+    if (isQuarantined() && (frame.fromHead() ? frame.senderId() == worstOffenderId : offencesBySenderId.containsKey(frame.senderId()))) {
+      context.counters.increment("frames_from_excluded_senders");
+      return null;
+    }
+    GenerationState generation = cache.findGeneration(data.generationId());
+    if (generation == null) {
+      holdUnknownSymbol(frame.senderId(), data);
+      return null;
+    }
+    generation.countFrame(frame.fromHead());
+    addSymbol(generation, data, frame.senderId());
+    return generation;
+  }
+
+  private void holdUnknownSymbol(int senderId, FrameBody.Data data) {
+    UnknownSymbol previous = unknownSymbols.peekLast();
+    if (previous != null && previous.data.generationId() == data.generationId()) {
+      long gapUs = context.getSymbolGapUs();
+      requests.requestRecord(new RecordKey(RecordKey.Kind.GENERATION, data.generationId()), 2 * gapUs, 3 * gapUs + 150_000, UNKNOWN_SYMBOL_TIMEOUT_US);
+    }
+    if (unknownSymbols.size() == MAX_UNKNOWN_SYMBOL_COUNT) {
+      unknownSymbols.removeFirst();
+    }
+    unknownSymbols.addLast(new UnknownSymbol(data, senderId, context.nowUs));
+  }
+
+  /** Adds the symbols that arrived before the record that authenticates {@code generation}. */
+  void onGenerationAuthenticated(GenerationState generation) {
+    for (int remaining = unknownSymbols.size(); remaining > 0; remaining--) {
+      UnknownSymbol symbol = unknownSymbols.removeFirst();
+      if (symbol.data.generationId() == generation.info.id()) {
+        generation.countFrame(Frame.isFromHead(symbol.data.bytes()));
+        addSymbol(generation, symbol.data, symbol.senderId);
+      } else {
+        unknownSymbols.addLast(symbol);
+      }
+    }
+  }
+
+  void onTowerSymbol(GenerationState generation, byte[] symbol) {
+    addSymbol(generation, new FrameBody.Data(generation.info.id(), symbol, 0, symbol.length), GenerationBuffer.TRUSTED_SENDER);
+  }
+
+  private void addSymbol(GenerationState generation, FrameBody.Data data, int senderId) {
+    if (generation.complete) {
+      return;
+    }
+    GenerationBuffer buffer = generation.buffer;
+    if (buffer == null) {
+      buffer = context.engine.createBuffer(generation.info);
+      generation.buffer = buffer;
+      cache.activateGeneration(generation);
+    }
+    GenerationBuffer.AddResult result = buffer.addSymbol(data.bytes(), data.offset(), data.length(), senderId);
+    if (result == GenerationBuffer.AddResult.MALFORMED) {
+      context.counters.increment("symbols_malformed");
+    }
+    if (result != GenerationBuffer.AddResult.ACCEPTED) {
+      return;
+    }
+    generation.progressAtUs = context.nowUs;
+    context.scheduleTimer(context.nowUs + context.getSymbolGapUs());
+    byte[] content = buffer.tryDecode();
+    if (buffer.isPolluted()) {
+      pollutedAtUs = context.nowUs;
+    }
+    if (content != null) {
+      if (buffer.isPolluted()) {
+        recordOffences(buffer.getPollutingSenders());
+      }
+      cache.storeContent(generation, content);
+      completionListener.accept(generation);
+    }
+  }
+
+  private void recordOffences(int[] senderIds) {
+    context.counters.increment("generations_polluted");
+    Map<Integer, Integer> symbolCounts = new TreeMap<>();
+    Arrays.stream(senderIds).forEach(senderId -> symbolCounts.merge(senderId, 1, Integer::sum));
+    symbolCounts.forEach((senderId, symbolCount) -> {
+      if (offencesBySenderId.size() < MAX_OFFENDER_COUNT || offencesBySenderId.containsKey(senderId)) {
+        offencesBySenderId.merge(senderId, new Offences(1, symbolCount, context.nowUs),
+            (earlier, latest) -> new Offences(earlier.generationCount + 1, earlier.symbolCount + symbolCount, context.nowUs));
+      }
+    });
+  }
+
+  /** Expires held symbols and offences, and selects the head to exclude. */
+  void onTimer() {
+    while (!unknownSymbols.isEmpty() && context.nowUs - unknownSymbols.getFirst().receivedAtUs > UNKNOWN_SYMBOL_TIMEOUT_US) {
+      unknownSymbols.removeFirst();
+    }
+    if (isQuarantined()) {
+      offencesBySenderId.values().removeIf(offences -> context.nowUs - offences.latestAtUs > OFFENCE_TIMEOUT_US);
+      worstOffenderId = offencesBySenderId.entrySet().stream()
+          .filter(entry -> entry.getValue().generationCount >= HEAD_OFFENCE_THRESHOLD)
+          .max(Comparator.comparingInt(entry -> entry.getValue().symbolCount)).map(Map.Entry::getKey).orElse(-1);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.gareplay.protocol.phone;
+
+import java.util.Arrays;
+import org.gareplay.protocol.schedule.Turn;
+
+/** Tells a head when it may transmit: in its own turn, and in unused slots that follow its cluster's. */
+final class TurnScheduler {
+  /** A timer that fires this late still gets its whole turn; CSMA resolves the overlap. */
+  private static final long LATE_TIMER_TOLERANCE_US = 1500;
+
+  /** Heads send beacons far more often than this, so a slot that is silent this long is unused. */
+  private static final long IDLE_SLOT_TIMEOUT_US = 1_000_000;
+
+  private final PhoneContext context;
+  private Turn turn = new Turn(1000, 0, 1000);
+  private int slotUs = 1000;
+  private long[] slotHeardAtUs = new long[0];
+
+  /** The start of the turn for which a timer is set; all of these times are local. */
+  private long awaitedStartUs = PhoneContext.NEVER_US;
+
+  private long turnEndUs = PhoneContext.NEVER_US;
+  private long allowanceEndUs = PhoneContext.NEVER_US;
+
+  /** When the frames queued so far are expected to have left. */
+  private long queuedUntilUs = PhoneContext.NEVER_US;
+
+  /** Airtime that the previous turn left unused (positive) or took in advance (negative). */
+  private long carryUs;
+
+  TurnScheduler(PhoneContext context) {
+    this.context = context;
+  }
+
+  void setTurn(Turn turn, int headCount) {
+    int slotCount = Math.max(1, Math.round((float) turn.cycleUs() / turn.lengthUs() / Math.max(1, headCount)));
+    this.turn = turn;
+    slotUs = turn.cycleUs() / slotCount;
+    if (slotHeardAtUs.length != slotCount || context.nowUs - turnEndUs > IDLE_SLOT_TIMEOUT_US) {
+      slotHeardAtUs = new long[slotCount];
+      Arrays.fill(slotHeardAtUs, context.nowUs);
+    }
+  }
+
+  /** Marks the slot in which another cluster's head sent a frame, unless it may have overrun. */
+  void onForeignHeadFrame(long receivedAtUs) {
+    int phaseUs = (int) Math.floorMod(context.clock.getTimeUs(receivedAtUs), (long) turn.cycleUs());
+    if (phaseUs % slotUs > slotUs / 2 && phaseUs / slotUs < slotHeardAtUs.length) {
+      slotHeardAtUs[phaseUs / slotUs] = receivedAtUs;
+    }
+  }
+
+  /** Returns whether a transmission of {@code durationUs} may be queued now; if not, sets a timer. */
+  boolean requestAirtime(long durationUs) {
+    long nowUs = context.nowUs;
+    if (nowUs >= turnEndUs) {
+      boolean awaited = nowUs >= awaitedStartUs && nowUs - awaitedStartUs < LATE_TIMER_TOLERANCE_US;
+      long startUs = awaited ? awaitedStartUs : getNextStartUs(nowUs);
+      if (!context.isDue(startUs)) {
+        awaitedStartUs = startUs;
+        return false;
+      }
+      awaitedStartUs = PhoneContext.NEVER_US;
+      turnEndUs = Math.max(nowUs + 1, startUs + turn.lengthUs());
+      allowanceEndUs = (awaited ? nowUs : startUs) + turn.lengthUs() + carryUs;
+      carryUs = 0;
+    }
+    queuedUntilUs = Math.max(queuedUntilUs, nowUs);
+    if (queuedUntilUs + durationUs / 2 <= allowanceEndUs) {
+      return true;
+    }
+    carryUs = Math.max(-durationUs, allowanceEndUs - queuedUntilUs);
+    awaitedStartUs = getNextStartUs(turnEndUs + turn.lengthUs() / 2);
+    context.scheduleTimer(Math.max(turnEndUs, awaitedStartUs));
+    return false;
+  }
+
+  /** Accounts for a queued transmission. */
+  void consumeAirtime(long durationUs) {
+    queuedUntilUs = Math.max(queuedUntilUs, context.nowUs) + durationUs;
+  }
+
+  long getQueueingDelayUs() {
+    return Math.max(0, queuedUntilUs - context.nowUs);
+  }
+
+  /** Returns the local start of the usable turn that contains {@code localUs}, or of the next one. */
+  private long getNextStartUs(long localUs) {
+    long timeUs = context.clock.getTimeUs(localUs);
+    long startUs = turn.getStartUs(timeUs);
+    // In a dense venue a silent slot is in use out of range, and transmitting would disturb it.
+    for (int distance = 1; !context.isDense() && distance < slotHeardAtUs.length; distance++) {
+      int slot = (turn.offsetUs() / slotUs + distance) % slotHeardAtUs.length;
+      if (context.nowUs - slotHeardAtUs[slot] < IDLE_SLOT_TIMEOUT_US) {
+        break;
+      }
+      long shiftUs = (long) distance * slotUs;
+      startUs = Math.min(startUs, turn.getStartUs(timeUs - shiftUs) + shiftUs);
+    }
+    return localUs + startUs - timeUs;
+  }
+}
