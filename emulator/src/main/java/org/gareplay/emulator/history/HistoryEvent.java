@@ -1,0 +1,87 @@
+package org.gareplay.emulator.history;
+
+import java.util.List;
+import org.gareplay.protocol.phone.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of {@code history.jsonl}. Times are true microseconds since the start of the run, and
+ * hashes are lower-case hexadecimal SHA-256 digests that the harness computed.
+ */
+public sealed interface HistoryEvent {
+  /** The duration of the capture of one live segment. */
+  long SEGMENT_US = 2_000_000;
+
+  long timeUs();
+
+  /** The first line, which marks a history that has the events beyond the required ones. */
+  record RunStarted(long timeUs, int phoneCount, int playoutDelayMs) implements HistoryEvent {}
+
+  /** The last line. */
+  record RunEnded(long timeUs) implements HistoryEvent {}
+
+  /** The source's bytes, at the end of the capture. */
+  record Captured(long timeUs, String stream, int segment, String sha256, String keySha256, int byteCount) implements HistoryEvent {}
+
+  /** The origin has stored the segment durably and signed its hashes. */
+  record Published(long timeUs, String stream, int segment, String sha256, String keySha256, long deadlineUs) implements HistoryEvent {}
+
+  /**
+   * The origin has published a clip.
+   *
+   * @param sha256s the hash of each of the source's segments
+   * @param byteCounts the size of each segment
+   */
+  record ClipPublished(long timeUs, String clip, List<String> sha256s, List<Integer> byteCounts) implements HistoryEvent {}
+
+  /** A phone starts watching a stream. */
+  record Online(long timeUs, int phone, int cluster, String stream) implements HistoryEvent {}
+
+  /** A phone stops watching. A switch is an Offline and an Online with the same time. */
+  record Offline(long timeUs, int phone, int cluster, String stream) implements HistoryEvent {}
+
+  /**
+   * A phone hands an outcome to its player.
+   *
+   * @param sha256 null if the segment is skipped or the phone carries only coefficient vectors
+   * @param verifiedUs ignored if the segment is skipped
+   */
+  record Played(long timeUs, int phone, String stream, int segment, Outcome outcome, @Nullable String sha256, long verifiedUs) implements HistoryEvent {}
+
+  /** The live stream or clip that a requested segment belongs to. */
+  record Source(String name, boolean isClip) {
+    public static Source ofStream(String name) {
+      return new Source(name, false);
+    }
+
+    public static Source ofClip(String name) {
+      return new Source(name, true);
+    }
+  }
+
+  /** The application asks for one saved segment. Segments of a clip are numbered from 0. */
+  record Requested(long timeUs, int phone, Source source, int segment) implements HistoryEvent {}
+
+  /** The application receives a requested segment. */
+  record Fetched(long timeUs, int phone, Source source, int segment, @Nullable String sha256) implements HistoryEvent {}
+
+  /**
+   * A scenario action starts or is undone. An empty battery is recorded as a {@code crash}.
+   *
+   * @param servers names of the form {@code edge-3} and {@code origin-0}
+   * @param links the links of a {@code cut}, such as {@code radio_rx}; otherwise empty
+   */
+  record Fault(long timeUs, String action, boolean undo, List<Integer> phones, List<String> servers, List<String> links) implements HistoryEvent {}
+
+  /** A phone's first video frame on the air since it became a head, or since its HeadLost. */
+  record HeadStarted(long timeUs, int phone, int cluster) implements HistoryEvent {}
+
+  /** A fault disables a phone that is a head at that moment. */
+  record HeadLost(long timeUs, int phone, int cluster) implements HistoryEvent {}
+
+  /**
+   * A cluster's failover clock stops or starts; initially it runs. It runs while the cluster has
+   * video to send and a candidate for head with a working radio and tower link.
+   */
+  record FailoverClock(long timeUs, int cluster, boolean running) implements HistoryEvent {}
+}

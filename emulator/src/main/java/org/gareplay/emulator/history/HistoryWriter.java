@@ -1,0 +1,139 @@
+package org.gareplay.emulator.history;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.gareplay.emulator.history.HistoryEvent.Captured;
+import org.gareplay.emulator.history.HistoryEvent.ClipPublished;
+import org.gareplay.emulator.history.HistoryEvent.FailoverClock;
+import org.gareplay.emulator.history.HistoryEvent.Fault;
+import org.gareplay.emulator.history.HistoryEvent.Fetched;
+import org.gareplay.emulator.history.HistoryEvent.HeadLost;
+import org.gareplay.emulator.history.HistoryEvent.HeadStarted;
+import org.gareplay.emulator.history.HistoryEvent.Offline;
+import org.gareplay.emulator.history.HistoryEvent.Online;
+import org.gareplay.emulator.history.HistoryEvent.Played;
+import org.gareplay.emulator.history.HistoryEvent.Published;
+import org.gareplay.emulator.history.HistoryEvent.Requested;
+import org.gareplay.emulator.history.HistoryEvent.RunStarted;
+import org.gareplay.emulator.json.Json;
+import org.gareplay.protocol.phone.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** Writes events as JSON Lines. Equal events give equal bytes. */
+public final class HistoryWriter implements Consumer<HistoryEvent>, Closeable {
+  /** The {@code version} field of {@code run_started}. */
+  static final int FORMAT_VERSION = 1;
+
+  private final JsonGenerator generator;
+
+  /** Takes ownership of {@code output}. */
+  public HistoryWriter(OutputStream output) throws IOException {
+    generator = Json.MAPPER.createGenerator(output).setRootValueSeparator(null);
+  }
+
+  @Override
+  public void accept(HistoryEvent event) {
+    try {
+      generator.writeStartObject();
+      writeTime("t_ms", event.timeUs());
+      generator.writeStringField("event", EventType.findType(event).getJsonName());
+      writeFields(event);
+      generator.writeEndObject();
+      generator.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    generator.close();
+  }
+
+  private void writeFields(HistoryEvent event) throws IOException {
+    if (event instanceof Played played) {
+      generator.writeNumberField("phone", played.phone());
+      writeSegment(played.stream(), played.segment());
+      generator.writeStringField("outcome", played.outcome().name().toLowerCase(Locale.ROOT));
+      if (played.outcome() != Outcome.SKIPPED) {
+        writeHash(played.sha256());
+        writeTime("verified_ms", played.verifiedUs());
+      }
+    } else if (event instanceof Captured captured) {
+      writeSegment(captured.stream(), captured.segment());
+      writeHash(captured.sha256());
+      generator.writeStringField("key_sha256", captured.keySha256());
+      generator.writeNumberField("bytes", captured.byteCount());
+    } else if (event instanceof Published published) {
+      writeSegment(published.stream(), published.segment());
+      writeHash(published.sha256());
+      generator.writeStringField("key_sha256", published.keySha256());
+      writeTime("deadline_ms", published.deadlineUs());
+    } else if (event instanceof ClipPublished clip) {
+      generator.writeStringField("clip", clip.clip());
+      generator.writePOJOField("segment_sha256", clip.sha256s());
+      generator.writePOJOField("segment_bytes", clip.byteCounts());
+    } else if (event instanceof Online online) {
+      writePhone(online.phone(), online.cluster());
+      generator.writeStringField("stream", online.stream());
+    } else if (event instanceof Offline offline) {
+      writePhone(offline.phone(), offline.cluster());
+      generator.writeStringField("stream", offline.stream());
+    } else if (event instanceof Requested requested) {
+      writeRequest(requested.phone(), requested.source(), requested.segment());
+    } else if (event instanceof Fetched fetched) {
+      writeRequest(fetched.phone(), fetched.source(), fetched.segment());
+      writeHash(fetched.sha256());
+    } else if (event instanceof Fault fault) {
+      generator.writeStringField("action", fault.action());
+      generator.writePOJOField("nodes", Stream.concat(fault.phones().stream(), fault.servers().stream()).toList());
+      if (!fault.links().isEmpty()) {
+        generator.writePOJOField("links", fault.links());
+      }
+    } else if (event instanceof HeadStarted head) {
+      writePhone(head.phone(), head.cluster());
+    } else if (event instanceof HeadLost head) {
+      writePhone(head.phone(), head.cluster());
+    } else if (event instanceof FailoverClock clock) {
+      generator.writeNumberField("cluster", clock.cluster());
+      generator.writeBooleanField("running", clock.running());
+    } else if (event instanceof RunStarted run) {
+      generator.writeNumberField("version", FORMAT_VERSION);
+      generator.writeNumberField("phone_count", run.phoneCount());
+      generator.writeNumberField("playout_delay_ms", run.playoutDelayMs());
+    }
+  }
+
+  private void writeTime(String key, long timeUs) throws IOException {
+    generator.writeNumberField(key, BigDecimal.valueOf(timeUs, 3));
+  }
+
+  private void writeSegment(String stream, int segment) throws IOException {
+    generator.writeStringField("stream", stream);
+    generator.writeNumberField("segment", segment);
+  }
+
+  private void writePhone(int phone, int cluster) throws IOException {
+    generator.writeNumberField("phone", phone);
+    generator.writeNumberField("cluster", cluster);
+  }
+
+  private void writeRequest(int phone, HistoryEvent.Source source, int segment) throws IOException {
+    generator.writeNumberField("phone", phone);
+    generator.writeStringField(source.isClip() ? "clip" : "stream", source.name());
+    generator.writeNumberField("segment", segment);
+  }
+
+  private void writeHash(@Nullable String sha256) throws IOException {
+    if (sha256 != null) {
+      generator.writeStringField("sha256", sha256);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package org.gareplay.emulator.scenario;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.gareplay.emulator.channel.Interferer;
+
+/** What an event does to its target. All collections have a deterministic iteration order. */
+public sealed interface Action {
+  /** Returns the value of the event's {@code action} key. */
+  default String getJsonName() {
+    return getClass().getSimpleName().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns whether the application requests the missed segments when the action is undone. */
+  default boolean recover() {
+    return false;
+  }
+
+  /** A link that {@link Cut} can disable. */
+  enum Link { RADIO_TX, RADIO_RX, TOWER, REPLICAS }
+
+  /** A kind of message that {@link Forge} falsifies. */
+  enum ForgeKind { FEEDBACK, HEAD_CLAIM, TIME, ADDRESS }
+
+  /** A silent stop that loses unsynced writes, or the whole disk if {@code wipe} is set. */
+  record Crash(boolean wipe, boolean recover) implements Action {}
+
+  /** Suspends the node. */
+  record Pause(boolean recover) implements Action {}
+
+  /** Silently drops all traffic on {@code links}. */
+  record Cut(Set<Link> links, boolean recover) implements Action {}
+
+  /** Follows {@code path} and stops within {@code spreadM} of its last point. */
+  record Walk(List<Point> path, Range speedMps, double spreadM) implements Action {}
+
+  /** Switches to another live stream. */
+  record Subscribe(String stream) implements Action {}
+
+  /** Starts a foreign transmitter. It has no target. */
+  record Interfere(Interferer interferer) implements Action {}
+
+  /** Corrupts the payload of this share of the target's coded packets. */
+  record Pollute(double share) implements Action {}
+
+  /** Makes the target send false messages. */
+  record Forge(Set<ForgeKind> kinds) implements Action {}
+
+  /**
+   * Changes settings during the run.
+   *
+   * @param values JSON text by dotted path, for {@link Scenario#withValues}
+   */
+  record SetValues(Map<String, String> values) implements Action {
+    @Override
+    public String getJsonName() {
+      return "set";
+    }
+  }
+}

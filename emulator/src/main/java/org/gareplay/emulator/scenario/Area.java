@@ -1,0 +1,100 @@
+package org.gareplay.emulator.scenario;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** One element of a scenario's {@code layout}. Each of its cells is a cluster. */
+public sealed interface Area {
+  /** Returns the phone counts of the cells; the list repeats if it is shorter. */
+  List<Integer> phoneCounts();
+
+  int getCellCount();
+
+  Point getCellCentre(int cell);
+
+  /** Returns a position that is uniformly distributed over the area of {@code cell}. */
+  Point drawPosition(int cell, RandomGenerator random);
+
+  default int getPhoneCount(int cell) {
+    return phoneCounts().get(cell % phoneCounts().size());
+  }
+
+  default int getTotalPhoneCount() {
+    return IntStream.range(0, getCellCount()).map(this::getPhoneCount).sum();
+  }
+
+  /** A single circular cell. */
+  record Disc(Point centre, double radiusM, List<Integer> phoneCounts) implements Area {
+    @Override
+    public int getCellCount() {
+      return 1;
+    }
+
+    @Override
+    public Point getCellCentre(int cell) {
+      return centre;
+    }
+
+    @Override
+    public Point drawPosition(int cell, RandomGenerator random) {
+      Point offset = convertPolar(radiusM * Math.sqrt(random.nextDouble()), random.nextDouble());
+      return new Point(centre.xM() + offset.xM(), centre.yM() + offset.yM());
+    }
+  }
+
+  /** Rectangular cells of {@code widthM} by {@code heightM}, row by row from {@code corner}. */
+  record Grid(Point corner, int columnCount, int rowCount, double widthM, double heightM,
+      List<Integer> phoneCounts) implements Area {
+    @Override
+    public int getCellCount() {
+      return columnCount * rowCount;
+    }
+
+    @Override
+    public Point getCellCentre(int cell) {
+      return getPoint(cell, 0.5, 0.5);
+    }
+
+    @Override
+    public Point drawPosition(int cell, RandomGenerator random) {
+      return getPoint(cell, random.nextDouble(), random.nextDouble());
+    }
+
+    private Point getPoint(int cell, double widthShare, double heightShare) {
+      int column = cell % columnCount;
+      int row = cell / columnCount;
+      return new Point(corner.xM() + (column + widthShare) * widthM, corner.yM() + (row + heightShare) * heightM);
+    }
+  }
+
+  /** An annulus around the origin, numbered arc by arc with the inner ring first. */
+  record Bowl(double innerRadiusM, int ringCount, double ringDepthM, int arcCount,
+      List<Integer> phoneCounts) implements Area {
+    @Override
+    public int getCellCount() {
+      return ringCount * arcCount;
+    }
+
+    @Override
+    public Point getCellCentre(int cell) {
+      int arc = cell / ringCount;
+      return convertPolar(innerRadiusM + (cell % ringCount + 0.5) * ringDepthM, (arc + 0.5) / arcCount);
+    }
+
+    @Override
+    public Point drawPosition(int cell, RandomGenerator random) {
+      int arc = cell / ringCount;
+      double innerM = innerRadiusM + (cell % ringCount) * ringDepthM;
+      double outerM = innerM + ringDepthM;
+      double radiusM = Math.sqrt(new Range(innerM * innerM, outerM * outerM).drawValue(random));
+      return convertPolar(radiusM, (arc + random.nextDouble()) / arcCount);
+    }
+  }
+
+  /** Uses {@link StrictMath}, so that positions are identical on every platform. */
+  private static Point convertPolar(double radiusM, double revolutions) {
+    double angle = 2 * Math.PI * revolutions;
+    return new Point(radiusM * StrictMath.cos(angle), radiusM * StrictMath.sin(angle));
+  }
+}

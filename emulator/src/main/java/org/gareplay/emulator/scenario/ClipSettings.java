@@ -1,0 +1,24 @@
+package org.gareplay.emulator.scenario;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replay of a scenario.
+ *
+ * @param durationS the length of the clip, also if it is a cut
+ * @param from the live segments that it is cut from, or null for an upload at {@link #MBPS}
+ */
+public record ClipSettings(String name, double atS, double durationS, @Nullable Source from,
+    double audience, double medianDelayS) {
+  public static final double MBPS = 4;
+
+  /** Segments {@code first} to {@code last} of a live stream, both inclusive. */
+  public record Source(String stream, int first, int last) {}
+
+  /** A phone's request for the clip, at {@code atS} after the start of the run. */
+  public record Request(int phone, double atS) {}
+
+  public int getSegmentCount() {
+    return (int) Math.ceil(durationS / Scenario.SEGMENT_S);
+  }
+}

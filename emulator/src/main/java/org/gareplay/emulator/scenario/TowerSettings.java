@@ -1,0 +1,12 @@
+package org.gareplay.emulator.scenario;
+
+/**
+ * The {@code tower} section of a scenario.
+ *
+ * @param delayMs the one-way delay, drawn per message
+ */
+public record TowerSettings(int sectorCount, int edgesPerSector, double sectorMbps, Range delayMs) {
+  public int getEdgeCount() {
+    return sectorCount * edgesPerSector;
+  }
+}

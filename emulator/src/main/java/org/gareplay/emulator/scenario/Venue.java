@@ -1,0 +1,47 @@
+package org.gareplay.emulator.scenario;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.gareplay.protocol.venue.VenueMap;
+
+/**
+ * A layout with drawn phone positions. Phones are numbered cluster by cluster.
+ *
+ * @param phones indexed by phone identifier; known to the emulator only
+ * @param map the public seating plan, which phones and edges may read
+ */
+public record Venue(List<Seat> phones, List<Cluster> clusters, VenueMap map) {
+  /** The initial position, cluster and tower sector of one phone. */
+  public record Seat(double xM, double yM, int cluster, int sector) {}
+
+  /** The contiguous range of phones that start in one cluster. */
+  public record Cluster(int firstPhone, int phoneCount, int sector) {}
+
+  static Venue drawVenue(Scenario scenario) {
+    List<Seat> phones = new ArrayList<>();
+    List<Cluster> clusters = new ArrayList<>();
+    List<VenueMap.Block> blocks = new ArrayList<>();
+    int clusterCount = scenario.getClusterCount();
+    for (Area area : scenario.layout()) {
+      for (int cell = 0; cell < area.getCellCount(); cell++) {
+        int cluster = clusters.size();
+        int sector = cluster * scenario.tower().sectorCount() / clusterCount;
+        Point centre = area.getCellCentre(cell);
+        blocks.add(new VenueMap.Block(centre.xM(), centre.yM(), sector));
+        clusters.add(new Cluster(phones.size(), area.getPhoneCount(cell), sector));
+        RandomGenerator random = scenario.createRandom("positions", cluster);
+        for (int index = 0; index < area.getPhoneCount(cell); index++) {
+          Point position = area.drawPosition(cell, random);
+          phones.add(new Seat(position.xM(), position.yM(), cluster, sector));
+        }
+      }
+    }
+    VenueMap map = new VenueMap(List.copyOf(blocks), scenario.tower().edgesPerSector());
+    return new Venue(List.copyOf(phones), List.copyOf(clusters), map);
+  }
+
+  public int getSectorPhoneCount(int sector) {
+    return clusters.stream().filter(cluster -> cluster.sector == sector).mapToInt(Cluster::phoneCount).sum();
+  }
+}
