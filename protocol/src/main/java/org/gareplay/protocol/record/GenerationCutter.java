@@ -1,0 +1,70 @@
+package org.gareplay.protocol.record;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.gareplay.media.LayerChunk;
+
+/** Cuts the chunks of one segment into generations while the segment is being captured. */
+public final class GenerationCutter {
+  /** Limit on both layers of a segment together: 33 Mbit/s at the nominal duration. */
+  public static final int MAX_SEGMENT_BYTES = 8 << 20;
+
+  /** The content of one closed generation. */
+  @SuppressWarnings("ArrayRecordComponent") // Passed without copying and never compared.
+  public record Generation(boolean keyLayer, byte[] content) {}
+
+  private final int targetBytes;
+  private final ByteArrayOutputStream keyBuffer = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream dependentBuffer = new ByteArrayOutputStream();
+  private int generationCount;
+  private int closedBytes;
+
+  public GenerationCutter(int targetBytes) {
+    this.targetBytes = targetBytes;
+  }
+
+  /**
+   * Returns the generations that {@code chunk} closes, key layer first.
+   *
+   * @throws IllegalArgumentException if the segment exceeds {@link #MAX_SEGMENT_BYTES}
+   */
+  public List<Generation> addChunk(LayerChunk chunk) {
+    long segmentBytes = (long) closedBytes + keyBuffer.size() + dependentBuffer.size()
+        + chunk.keyBytes().length + chunk.dependentBytes().length;
+    if (segmentBytes > MAX_SEGMENT_BYTES) {
+      throw new IllegalArgumentException("segment has " + segmentBytes + " bytes, limit is " + MAX_SEGMENT_BYTES);
+    }
+    keyBuffer.write(chunk.keyBytes(), 0, chunk.keyBytes().length);
+    dependentBuffer.write(chunk.dependentBytes(), 0, chunk.dependentBytes().length);
+    List<Generation> generations = new ArrayList<>();
+    if (chunk.endOfSegment() || generationCount == 0 || shouldCloseEarly(keyBuffer)) {
+      closeGenerations(true, keyBuffer, generations);
+    }
+    if (chunk.endOfSegment() || shouldCloseEarly(dependentBuffer)) {
+      closeGenerations(false, dependentBuffer, generations);
+    }
+    return generations;
+  }
+
+  /** Reserves enough generation indexes for the largest segment that may still arrive. */
+  private boolean shouldCloseEarly(ByteArrayOutputStream buffer) {
+    // This cut and the final cut of each layer may each leave one generation partly filled.
+    int reservedCount = (MAX_SEGMENT_BYTES - closedBytes) / GenerationInfo.MAX_LENGTH + 3;
+    return buffer.size() >= targetBytes && generationCount + reservedCount <= Manifest.MAX_GENERATION_COUNT;
+  }
+
+  private void closeGenerations(boolean keyLayer, ByteArrayOutputStream buffer, List<Generation> generations) {
+    byte[] bytes = buffer.toByteArray();
+    buffer.reset();
+    int count = (bytes.length + GenerationInfo.MAX_LENGTH - 1) / GenerationInfo.MAX_LENGTH;
+    for (int index = 0; index < count; index++) {
+      int start = bytes.length * index / count;
+      int end = bytes.length * (index + 1) / count;
+      generations.add(new Generation(keyLayer, Arrays.copyOfRange(bytes, start, end)));
+    }
+    generationCount += count;
+    closedBytes += bytes.length;
+  }
+}

@@ -1,0 +1,157 @@
+package org.gareplay.server.origin;
+
+import java.util.List;
+import java.util.Set;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.wire.UnknownTypeException;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+
+/** An administrative request. Any replica accepts it and forwards it to the leader. */
+@SuppressWarnings("ArrayRecordComponent") // The array keeps the key out of toString.
+public sealed interface Command {
+  /** Writes the type code and the fields. */
+  void writeTo(WireWriter writer);
+
+  static Command readFrom(WireReader in) {
+    int typeCode = in.readUint8();
+    return switch (typeCode) {
+      case 1 -> new CutClip(in.readString(), in.readString(), in.readString(), in.readInt32(), in.readInt32());
+      case 2 -> new CutRecentClip(in.readString(), in.readString(), in.readString(), in.readInt32());
+      case 3 -> new StoreSegment(SegmentId.readFrom(in), in.readBoolean(), OriginMessage.readChunk(in));
+      case 4 -> new AddClip(Clip.readFrom(in));
+      case 5 -> new ModerateClip(in.readString(), in.readBoolean());
+      case 6 -> new CreateStream(in.readString());
+      case 7 -> new SetStreamStopped(in.readString(), in.readBoolean());
+      case 8 -> new RankStreams(in.readList(Directory.MAX_STREAM_COUNT, WireReader::readString));
+      case 9 -> new RemoveStream(in.readString());
+      case 10 -> new RotateKey(in.readBytes(Ed25519.SECRET_KEY_SIZE));
+      default -> throw new UnknownTypeException("command", typeCode);
+    };
+  }
+
+  private static void checkCut(String name, String title, String stream) {
+    if (!name.isEmpty()) {
+      Names.checkClipName(name);
+    }
+    Names.checkTitle(title);
+    Names.checkStreamName(stream);
+  }
+
+  /**
+   * Publishes segments {@code first} to {@code last}, inclusive, as a replay. An empty {@code name}
+   * or {@code title} is derived from the range, so that equal requests yield one clip.
+   */
+  record CutClip(String name, String title, String stream, int first, int last) implements Command {
+    public CutClip {
+      checkCut(name, title, stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(1).writeString(name).writeString(title).writeString(stream).writeInt32(first).writeInt32(last);
+    }
+  }
+
+  /** A {@link CutClip} of the latest segments that cover {@code durationMs}. */
+  record CutRecentClip(String name, String title, String stream, int durationMs) implements Command {
+    public CutRecentClip {
+      checkCut(name, title, stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(2).writeString(name).writeString(title).writeString(stream).writeInt32(durationMs);
+    }
+  }
+
+  /** Stores one whole segment of an upload. */
+  record StoreSegment(SegmentId segment, boolean last, LayerChunk chunk) implements Command {
+    @Override
+    public void writeTo(WireWriter writer) {
+      OriginMessage.writeChunk(segment.writeTo(writer.writeInt8(3)).writeBoolean(last), chunk);
+    }
+  }
+
+  /** Adds an upload whose segments are stored, or a fan's feed, to the catalogue. */
+  record AddClip(Clip clip) implements Command {
+    @Override
+    public void writeTo(WireWriter writer) {
+      clip.writeTo(writer.writeInt8(4));
+    }
+  }
+
+  /** Approves a pending item, or withdraws any item. */
+  record ModerateClip(String name, boolean approved) implements Command {
+    public ModerateClip {
+      Names.checkClipName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(5).writeString(name).writeBoolean(approved);
+    }
+  }
+
+  /** Adds a live stream with the lowest rank, unless it exists. */
+  record CreateStream(String stream) implements Command {
+    public CreateStream {
+      Names.checkStreamName(stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(6).writeString(stream);
+    }
+  }
+
+  /** Stops or resumes a live stream. Video that arrives while it is stopped is discarded. */
+  record SetStreamStopped(String stream, boolean stopped) implements Command {
+    public SetStreamStopped {
+      Names.checkStreamName(stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(7).writeString(stream).writeBoolean(stopped);
+    }
+  }
+
+  /** Moves {@code streams} to the top of the directory, in this order. */
+  record RankStreams(List<String> streams) implements Command {
+    public RankStreams {
+      if (streams.size() > Directory.MAX_STREAM_COUNT || Set.copyOf(streams).size() < streams.size()) {
+        throw new IllegalArgumentException("names must be at most " + Directory.MAX_STREAM_COUNT + " distinct stream names");
+      }
+      streams.forEach(Names::checkStreamName);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(8).writeList(streams, WireWriter::writeString);
+    }
+  }
+
+  /** Takes a stopped stream out of the directory. Its clips stay playable. */
+  record RemoveStream(String stream) implements Command {
+    public RemoveStream {
+      Names.checkStreamName(stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(9).writeString(stream);
+    }
+  }
+
+  /** Introduces the next signing key, which the caller draws from a secure generator. */
+  record RotateKey(byte[] privateKey) implements Command {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(10).writeBytes(privateKey);
+    }
+  }
+}

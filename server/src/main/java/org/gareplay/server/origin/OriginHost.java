@@ -1,0 +1,16 @@
+package org.gareplay.server.origin;
+
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.replication.PeerTransport;
+
+/** The facilities that an {@link Origin} uses. No method blocks or calls back. */
+public interface OriginHost extends PeerTransport {
+  /** Sends to a publisher or an edge in order. The message may be lost silently. */
+  void sendToClient(int connectionId, byte[] message);
+
+  /** Asks for {@code Disk.completeSync}, then {@link Origin#onDiskSynced}. One runs at a time. */
+  void requestDiskSync();
+
+  /** Reports a committed record. Every replica reports it, and again after each restart. */
+  default void onPublished(SignedRecord record) {}
+}

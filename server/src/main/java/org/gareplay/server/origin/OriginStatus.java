@@ -1,0 +1,13 @@
+package org.gareplay.server.origin;
+
+import org.gareplay.server.replication.ReplicaStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot of one origin replica.
+ *
+ * @param problem why the replica cannot accept video now, or null
+ * @param keyIndex number of signing-key rotations
+ */
+public record OriginStatus(ReplicaStatus replica, @Nullable String problem, int segmentCount, int clipCount,
+    int keyIndex, int edgeCount, long malformedMessageCount) {}

@@ -1,0 +1,57 @@
+package org.gareplay.server.origin;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.gareplay.protocol.record.KeyChain;
+import org.gareplay.protocol.record.KeyRotation;
+import org.gareplay.protocol.record.RecordBody;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.storage.StorageFormatException;
+
+/** The origin's private keys. */
+final class Signer {
+  /** A new key is first used this long after its rotation, which the phones have heard by then. */
+  static final long ACTIVATION_DELAY_MS = KeyChain.ROTATION_OVERLAP_MS / 2;
+
+  private static final int MAX_KEY_INDEX = 255;
+
+  private final List<byte[]> privateKeys = new ArrayList<>();
+  private final List<SignedRecord> rotations = new ArrayList<>();
+
+  Signer(byte[] firstKey) {
+    privateKeys.add(firstKey);
+  }
+
+  SignedRecord signRecord(RecordBody body, long nowMs) {
+    int keyIndex = 0;
+    while (keyIndex < rotations.size() && rotations.get(keyIndex).getSignedAtMs() + ACTIVATION_DELAY_MS <= nowMs) {
+      keyIndex++;
+    }
+    return SignedRecord.signRecord(body, nowMs, keyIndex, privateKeys.get(keyIndex));
+  }
+
+  SignedRecord signRotation(byte[] nextKey, long nowMs) {
+    int keyIndex = rotations.size();
+    if (keyIndex == MAX_KEY_INDEX) {
+      throw new CommandException(CommandResult.Status.CONFLICT, "a match allows at most " + MAX_KEY_INDEX + " key rotations");
+    }
+    KeyRotation rotation = new KeyRotation(HexFormat.of().formatHex(SignedRecord.derivePublicKey(nextKey)));
+    return SignedRecord.signRecord(rotation, nowMs, keyIndex, privateKeys.get(keyIndex));
+  }
+
+  void addKey(SignedRecord rotation, byte[] privateKey) {
+    rotations.add(rotation);
+    privateKeys.add(privateKey);
+  }
+
+  void checkFirstKey(SignedRecord firstRecord) {
+    if (!firstRecord.isSignedBy(SignedRecord.derivePublicKey(privateKeys.get(0)))) {
+      throw new StorageFormatException("the match was signed with a different key; use its keys or a new data directory");
+    }
+  }
+
+  List<SignedRecord> getRotations() {
+    return rotations;
+  }
+}

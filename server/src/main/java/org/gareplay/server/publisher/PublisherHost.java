@@ -1,0 +1,16 @@
+package org.gareplay.server.publisher;
+
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.server.feed.OriginTransport;
+
+/** The facilities that a {@link Publisher} uses. No method blocks or calls back. */
+public interface PublisherHost extends OriginTransport {
+  /** Asks for {@code Disk.completeSync}, then {@link Publisher#onDiskSynced}. One runs at a time. */
+  void requestDiskSync();
+
+  /** Reports that a segment is durable on a majority of the replicas. */
+  default void onAcknowledged(Manifest manifest) {}
+
+  /** Reports a refusal. The segment is retried, unless it was {@code discarded}. */
+  default void onRefused(String reason, boolean discarded) {}
+}

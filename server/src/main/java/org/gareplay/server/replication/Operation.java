@@ -1,0 +1,29 @@
+package org.gareplay.server.replication;
+
+import io.microraft.model.log.LogEntry;
+import org.gareplay.protocol.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** The content of a log entry. Once it is written, the payload stays only on disk. */
+final class Operation {
+  static final int MAX_PAYLOAD_BYTES = 4000;
+
+  /** An index that the proposer knew to be committed. */
+  final long knownCommitIndex;
+
+  final @Nullable BlobId blob;
+  byte @Nullable [] payload;
+  long frameOffset;
+  int frameBytes;
+
+  Operation(long knownCommitIndex, @Nullable BlobId blob, byte[] payload) {
+    WireReader.checkRange("entry size", payload.length, 0, MAX_PAYLOAD_BYTES);
+    this.knownCommitIndex = knownCommitIndex;
+    this.blob = blob;
+    this.payload = payload;
+  }
+
+  static Operation fromEntry(LogEntry entry) {
+    return (Operation) entry.getOperation();
+  }
+}

@@ -1,0 +1,265 @@
+package org.gareplay.server.replication;
+
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+import io.microraft.RaftNodeStatus;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.persistence.RestoredRaftState;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+
+/**
+ * Drives one MicroRaft node, and filters its messages to add three guarantees:
+ *
+ * <ul>
+ *   <li>No vote, acknowledgement or commit index leaves before the writes behind it are durable.
+ *   <li>An uncommitted entry enters the log only after its blob is durable.
+ *   <li>A replica that lost data supports no candidate that may lack that data.
+ * </ul>
+ */
+final class RaftDriver implements Transport, StateMachine {
+  /** MicroRaft allocates its log in advance. One stream takes 48 days to fill it. */
+  static final int LOG_CAPACITY = 1 << 21;
+
+  /** Below this free space the log accepts no entries, so that votes can still be written. */
+  static final long MIN_FREE_BYTES = 4 << 20;
+
+  private static final long HEARTBEAT_INTERVAL_MS = 100;
+  private static final long LEADER_TIMEOUT_MS = 500;
+  private static final long ELECTION_TIMEOUT_MS = 80;
+
+  private final ReplicaContext context;
+  private final LogStore store;
+  private final PeerMonitor peers;
+  private final BlobStore blobs;
+  private final RaftScheduler scheduler;
+  private final RaftNodeImpl node;
+
+  /** An index that is committed; MicroRaft itself forgets its commit index in a restart. */
+  private long knownCommitIndex;
+
+  /** Up to this index, the entries of the latest request are committed and need no blob yet. */
+  private long leaderCommitIndex;
+
+  /** The leader's latest request, while the blob of its first new entry is not durable. */
+  private @Nullable AppendEntriesRequest blockedRequest;
+
+  /** A failure inside a callback, which MicroRaft would only log. */
+  private @Nullable RuntimeException failure;
+
+  @SuppressWarnings("FutureReturnValueIgnored") // runDueTasks checks the node's status instead.
+  RaftDriver(ReplicaContext context, LogStore store, PeerMonitor peers, BlobStore blobs) {
+    this.context = context;
+    this.store = store;
+    this.peers = peers;
+    this.blobs = blobs;
+    scheduler = new RaftScheduler(context);
+    knownCommitIndex = store.getEntries().stream().mapToLong(entry -> Operation.fromEntry(entry).knownCommitIndex).max().orElse(0);
+    node = (RaftNodeImpl) RaftNode.newBuilder().setGroupId(RaftCodec.GROUP_ID).setRestoredState(restoreState(context.getConfig(), store))
+        .setConfig(createConfig()).setExecutor(scheduler).setClock(scheduler.getClock())
+        .setRandom(new Random(context.getRandom().nextLong())).setStore(store).setTransport(this).setStateMachine(this).build();
+    node.start();
+  }
+
+  private static RaftConfig createConfig() {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(HEARTBEAT_INTERVAL_MS * RaftScheduler.CLOCK_RATE / 1000)
+        .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT_MS * RaftScheduler.CLOCK_RATE / 1000)
+        .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_MS * RaftScheduler.CLOCK_RATE)
+        .setAppendEntriesRequestBatchSize(RaftCodec.MAX_BATCH_SIZE)
+        .setCommitCountToTakeSnapshot(LOG_CAPACITY)
+        .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+        .build();
+  }
+
+  private static RestoredRaftState restoreState(ReplicaConfig config, LogStore store) {
+    List<RaftEndpoint> members = IntStream.range(0, config.replicaCount()).<RaftEndpoint>mapToObj(ReplicaEndpoint::new).toList();
+    int votedReplicaId = store.getVotedReplicaId();
+    return new RestoredRaftState(
+        RaftCodec.MODELS.createRaftEndpointPersistentStateBuilder().setLocalEndpoint(members.get(config.replicaId())).setVoting(true).build(),
+        RaftCodec.MODELS.createRaftGroupMembersViewBuilder().setLogIndex(0).setMembers(members).setVotingMembers(members).build(),
+        RaftCodec.MODELS.createRaftTermPersistentStateBuilder().setTerm(store.getTerm())
+            .setVotedFor(votedReplicaId < 0 ? null : new ReplicaEndpoint(votedReplicaId)).build(),
+        null, store.getEntries());
+  }
+
+  int getTerm() {
+    return node.getTerm().getTerm();
+  }
+
+  /** Returns -1 if no leader is known. */
+  int getLeaderId() {
+    return ReplicaEndpoint.getReplicaId(node.getLeaderEndpoint());
+  }
+
+  boolean isLeader() {
+    return getLeaderId() == context.getConfig().replicaId();
+  }
+
+  /** Returns the last index that is durable on a majority. MicroRaft counts our copy too early. */
+  long getCommitIndex() {
+    return Math.min(node.state().commitIndex(), store.getDurableIndex());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The entry is applied, or the leadership ends.
+  void proposeEntry(byte[] payload, @Nullable BlobId blob) {
+    node.replicate(new Operation(knownCommitIndex, blob, payload));
+  }
+
+  long getNextTimerUs() {
+    return scheduler.getNextTimerUs();
+  }
+
+  void runDueTasks() {
+    if (blockedRequest != null && countAcceptableEntries(blockedRequest) > 0) {
+      onAppendRequest(blockedRequest);
+    }
+    if (isLeader() && peers.shouldAvoidLeadership()) {
+      node.toFollower(getTerm());
+    }
+    scheduler.runDueTasks();
+    knownCommitIndex = Math.max(knownCommitIndex, getCommitIndex());
+    if (failure != null) {
+      throw failure;
+    }
+    if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+      throw new UncheckedIOException(new IOException("the replica stopped because it cannot write its log"));
+    }
+  }
+
+  void onMessage(int replicaId, WireReader reader) {
+    long senderLastIndex = RaftCodec.readIndex(reader);
+    long senderCommitIndex = RaftCodec.readIndex(reader);
+    RaftMessage message = RaftCodec.readMessage(reader, new ReplicaEndpoint(replicaId));
+    if (message instanceof AppendEntriesRequest request) {
+      leaderCommitIndex = senderCommitIndex;
+      onAppendRequest(request);
+    } else if (message instanceof AppendEntriesFailureResponse response) {
+      node.handle(rewindFollower(response, senderLastIndex));
+    } else if (isSupportable(message)) {
+      node.handle(message);
+    }
+  }
+
+  /** Returns false for the request of a candidate that may lack entries that this replica lost. */
+  private boolean isSupportable(RaftMessage message) {
+    if (message instanceof PreVoteRequest request) {
+      return peers.coversPeerLogs(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+    }
+    return !(message instanceof VoteRequest request)
+        || peers.coversPeerLogs(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+  }
+
+  private void onAppendRequest(AppendEntriesRequest request) {
+    int count = countAcceptableEntries(request);
+    boolean blocked = count == 0 && !request.getLogEntries().isEmpty();
+    blockedRequest = blocked ? request : null;
+    // Without its sequence number a request is a heartbeat: the leader keeps waiting for the answer.
+    node.handle(RaftCodec.copyRequest(request).setLogEntries(request.getLogEntries().subList(0, count))
+        .setFlowControlSequenceNumber(blocked ? 0 : request.getFlowControlSequenceNumber()).build());
+  }
+
+  private int countAcceptableEntries(AppendEntriesRequest request) {
+    int count = 0;
+    for (LogEntry entry : request.getLogEntries()) {
+      BlobId blob = Operation.fromEntry(entry).blob;
+      if (blob != null && entry.getIndex() > leaderCommitIndex && !blobs.ensureDurable(blob)) {
+        break;
+      }
+      count++;
+    }
+    return count > 0 && context.getDisk().getFreeBytes() < MIN_FREE_BYTES ? 0 : count;
+  }
+
+  /**
+   * MicroRaft steps back one entry per round trip, and never behind an acknowledged entry. This
+   * jumps to the end of the follower's log, also if the follower has lost acknowledged entries.
+   */
+  private RaftMessage rewindFollower(AppendEntriesFailureResponse response, long followerLastIndex) {
+    if (!isLeader() || response.getTerm() != getTerm()) {
+      return response;
+    }
+    FollowerState follower = node.state().leaderState().getFollowerState(response.getSender());
+    if (response.getExpectedNextIndex() != follower.nextIndex()) {
+      return response;
+    }
+    long nextIndex = Math.min(follower.nextIndex() - 1, followerLastIndex + 1);
+    if (nextIndex <= follower.matchIndex()) {
+      follower.matchIndex(0);
+    }
+    follower.nextIndex(nextIndex + 1);
+    return RaftCodec.createAppendFailure(response.getSender(), response.getTerm(), nextIndex + 1, response.getFlowControlSequenceNumber());
+  }
+
+  @Override
+  public void send(RaftEndpoint target, RaftMessage message) {
+    if (message instanceof AppendEntriesRequest request) {
+      // The followers may sync an entry while the leader does.
+      sendNow(target, RaftCodec.copyRequest(request).setCommitIndex(getCommitIndex()).build());
+      return;
+    }
+    if (!isSupportable(message) || (message instanceof PreVoteRequest && peers.shouldAvoidLeadership())) {
+      return;
+    }
+    if (message instanceof AppendEntriesSuccessResponse && !store.isDurable()) {
+      // Acknowledges nothing, but keeps a slow disk from looking like a lost connection.
+      sendNow(target, RaftCodec.createAppendSuccess(message.getSender(), message.getTerm(), 0, 0));
+    }
+    store.runWhenDurable(() -> sendNow(target, message));
+  }
+
+  private void sendNow(RaftEndpoint target, RaftMessage message) {
+    try {
+      WireWriter writer = PeerMessageType.RAFT.startMessage();
+      writer.writeInt32(store.getEntries().size()).writeInt32((int) knownCommitIndex);
+      RaftCodec.writeMessage(writer, message, store);
+      context.sendToReplica(ReplicaEndpoint.getReplicaId(target), writer.toByteArray());
+    } catch (RuntimeException e) {
+      failure = e;
+    }
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return true;
+  }
+
+  @Override
+  public Object getNewTermOperation() {
+    return new Operation(knownCommitIndex, null, new byte[0]);
+  }
+
+  /** Does nothing: {@link ReplicatedLog} applies entries up to {@link #getCommitIndex}. */
+  @Override
+  public Object runOperation(long commitIndex, Object operation) {
+    return operation;
+  }
+
+  @Override
+  public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
+    throw new UnsupportedOperationException("the log is never compacted");
+  }
+
+  @Override
+  public void installSnapshot(long commitIndex, List<Object> chunks) {
+    throw new UnsupportedOperationException("the log is never compacted");
+  }
+}

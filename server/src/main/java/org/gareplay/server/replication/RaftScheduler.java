@@ -1,0 +1,69 @@
+package org.gareplay.server.replication;
+
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import java.time.InstantSource;
+
+/**
+ * Runs MicroRaft's tasks on the caller's thread and clock. MicroRaft counts heartbeats in whole
+ * seconds, so its clock runs {@link #CLOCK_RATE} times faster than ours.
+ */
+final class RaftScheduler implements RaftNodeExecutor {
+  static final int CLOCK_RATE = 10;
+
+  private record Task(long dueUs, long sequence, Runnable action) {}
+
+  private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::dueUs).thenComparingLong(Task::sequence));
+  private final ReplicaContext context;
+  private long nextSequence;
+
+  RaftScheduler(ReplicaContext context) {
+    this.context = context;
+  }
+
+  Clock getClock() {
+    // The offset makes MicroRaft's initial heartbeat time of 0 lie in the past in virtual time too.
+    InstantSource source = () -> Instant.ofEpochMilli(1_000_000 + context.getNowUs() * CLOCK_RATE / 1000);
+    return source.withZone(ZoneOffset.UTC);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    scheduleTask(task, 0);
+  }
+
+  @Override
+  public void submit(Runnable task) {
+    scheduleTask(task, 0);
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    long delayUs = unit.toMicros(delay) / CLOCK_RATE;
+    if (task instanceof LeaderElectionTimeoutTask) {
+      // Candidate and voter each wait for a running fsync and then for their own.
+      delayUs += 5 * context.getSyncDurationUs();
+    }
+    scheduleTask(task, delayUs + context.getRandom().nextLong(delayUs / 4 + 1));
+  }
+
+  private void scheduleTask(Runnable task, long delayUs) {
+    tasks.add(new Task(context.getNowUs() + delayUs, nextSequence++, task));
+  }
+
+  void runDueTasks() {
+    while (getNextTimerUs() <= context.getNowUs()) {
+      tasks.remove().action.run();
+    }
+  }
+
+  long getNextTimerUs() {
+    return tasks.isEmpty() ? Long.MAX_VALUE : tasks.element().dueUs;
+  }
+}

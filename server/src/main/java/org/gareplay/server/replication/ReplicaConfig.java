@@ -1,0 +1,20 @@
+package org.gareplay.server.replication;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The identity of one replica among {@code replicaCount}. */
+public record ReplicaConfig(int replicaId, int replicaCount, StartMode startMode) {
+  public ReplicaConfig {
+    if (replicaCount != 1 && replicaCount != 3) {
+      throw new IllegalArgumentException("replica count is " + replicaCount + ", expected 1 or 3");
+    }
+    if (replicaId < 0 || replicaId >= replicaCount) {
+      throw new IllegalArgumentException("replica id is " + replicaId + ", expected 0 to " + (replicaCount - 1));
+    }
+  }
+
+  List<Integer> getPeerIds() {
+    return IntStream.range(0, replicaCount).filter(id -> id != replicaId).boxed().toList();
+  }
+}

@@ -1,0 +1,59 @@
+package org.gareplay.server.replication;
+
+import java.util.SplittableRandom;
+import org.gareplay.server.storage.Disk;
+import org.gareplay.server.storage.SyncQueue;
+
+/** The injected clock, disk, transport and randomness that the parts of one replica share. */
+public final class ReplicaContext {
+  private final ReplicaConfig config;
+  private final Disk disk;
+  private final SyncQueue syncQueue;
+  private final PeerTransport transport;
+  private final SplittableRandom random;
+  private long nowUs;
+
+  public ReplicaContext(ReplicaConfig config, Disk disk, SyncQueue syncQueue, PeerTransport transport, SplittableRandom random) {
+    this.config = config;
+    this.disk = disk;
+    this.syncQueue = syncQueue;
+    this.transport = transport;
+    this.random = random;
+  }
+
+  public void setNowUs(long nowUs) {
+    this.nowUs = nowUs;
+  }
+
+  public long getNowUs() {
+    return nowUs;
+  }
+
+  public long getNowMs() {
+    return nowUs / 1000;
+  }
+
+  public SplittableRandom getRandom() {
+    return random;
+  }
+
+  public long getSyncDurationUs() {
+    return syncQueue.getSyncDurationUs(nowUs);
+  }
+
+  public ReplicaConfig getConfig() {
+    return config;
+  }
+
+  Disk getDisk() {
+    return disk;
+  }
+
+  void runAfterSync(Runnable action) {
+    syncQueue.runAfterSync(action);
+  }
+
+  void sendToReplica(int replicaId, byte[] message) {
+    transport.sendToReplica(replicaId, message);
+  }
+}

@@ -1,0 +1,228 @@
+package org.gareplay.server.replication;
+
+import io.microraft.model.log.LogEntry;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A Raft log of small entries, each of which may refer to a large blob. An entry is applied only
+ * when it and its blob are durable on a majority. Call {@link #runDueTasks} after each event.
+ */
+public final class ReplicatedLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedLog.class);
+
+  /** Leaves room in {@link RaftDriver#LOG_CAPACITY} for the entry that starts each further term. */
+  private static final int MAX_ENTRY_COUNT = 2_000_000;
+
+  /** The application. It may call the log from these methods. */
+  public interface Listener {
+    /** Called once for each committed entry, in order, from the first again after a restart. */
+    void applyEntry(int index, byte[] payload);
+
+    /** Entries that were proposed before this call and are not applied may or may not commit. */
+    void onLeadershipChanged();
+
+    void onPeerMessage(int replicaId, WireReader message);
+  }
+
+  private final ReplicaContext context;
+  private final LogStore store;
+  private final PeerMonitor peers;
+  private final BlobStore blobs;
+  private @Nullable RaftDriver raft;
+  private int appliedIndex;
+  private boolean caughtUp;
+
+  /** The term in which this replica leads and has applied all earlier entries, or 0. */
+  private int leaderTerm;
+
+  public ReplicatedLog(ReplicaContext context) {
+    this.context = context;
+    store = new LogStore(context);
+    peers = new PeerMonitor(context, store);
+    blobs = new BlobStore(context, peers);
+  }
+
+  public void onMessage(int replicaId, byte[] message, Listener listener) {
+    WireReader reader = new WireReader(message);
+    PeerMessageType type = PeerMessageType.readFrom(reader);
+    if (type == PeerMessageType.STATUS) {
+      peers.onStatus(replicaId, reader);
+    } else if (raft != null && !peers.isForeign(replicaId)) {
+      switch (type) {
+        case RAFT -> raft.onMessage(replicaId, reader);
+        case BLOB -> blobs.onBlob(reader);
+        case BLOB_REQUEST -> blobs.onBlobRequest(replicaId, reader);
+        case BLOB_ABSENT -> blobs.onBlobAbsent(replicaId, reader);
+        default -> listener.onPeerMessage(replicaId, reader);
+      }
+    }
+  }
+
+  public void runDueTasks(Listener listener) {
+    peers.sendDueStatus();
+    if (peers.tryJoin()) {
+      raft = new RaftDriver(context, store, peers, blobs);
+    }
+    RaftDriver driver = raft;
+    if (driver == null) {
+      return;
+    }
+    do {
+      driver.runDueTasks();
+      updateLeadership(driver, listener);
+      applyEntries(driver.getCommitIndex(), listener);
+      updateRecovery();
+      updateLeadership(driver, listener);
+    } while (driver.getNextTimerUs() <= context.getNowUs());
+    blobs.continueRepair();
+  }
+
+  private void applyEntries(long commitIndex, Listener listener) {
+    while (appliedIndex < commitIndex) {
+      LogEntry entry = store.getEntry(++appliedIndex);
+      BlobId blob = Operation.fromEntry(entry).blob;
+      if (blob != null) {
+        blobs.onEntryApplied(blob);
+      }
+      byte[] payload = store.readPayload(entry);
+      if (payload.length > 0) {
+        listener.applyEntry(appliedIndex, payload);
+      }
+    }
+  }
+
+  private void updateRecovery() {
+    if (caughtUp || !peers.coversPeerLogs(store.getPosition(appliedIndex))) {
+      return;
+    }
+    if (!store.isTrusted() && blobs.isRepaired()) {
+      store.setTrusted(true);
+    }
+    caughtUp = store.isTrusted() && appliedIndex > 0;
+  }
+
+  private void updateLeadership(RaftDriver driver, Listener listener) {
+    boolean ready = driver.isLeader() && store.getPosition(appliedIndex).term() == driver.getTerm();
+    int term = ready ? driver.getTerm() : 0;
+    if (term != leaderTerm) {
+      leaderTerm = term;
+      LOGGER.info("Replica {} {} in term {}", context.getConfig().replicaId(), ready ? "became the leader" : "stopped leading", driver.getTerm());
+      listener.onLeadershipChanged();
+    }
+  }
+
+  public long getNextTimerUs() {
+    return Math.min(peers.getNextTimerUs(), raft == null ? Long.MAX_VALUE : raft.getNextTimerUs());
+  }
+
+  /** Returns whether this replica leads and has applied every entry of the earlier terms. */
+  public boolean isLeader() {
+    return leaderTerm != 0;
+  }
+
+  /** Returns -1 if no leader is known. */
+  public int getLeaderId() {
+    return raft == null ? -1 : raft.getLeaderId();
+  }
+
+  /** Returns whether the replica has all that its peers had when it started. */
+  public boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  public int getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Returns why this replica cannot help to publish now, or null if it can. */
+  public @Nullable String findProblem() {
+    if (raft == null) {
+      return store.isTrusted() ? "waiting for another replica" : "the data directory is new, damaged or outdated; waiting for both other replicas";
+    }
+    if (getLeaderId() < 0) {
+      return "no leader: a majority of the replicas must be reachable";
+    }
+    String spaceProblem = findSpaceProblem(true);
+    return spaceProblem != null || caughtUp ? spaceProblem : "catching up";
+  }
+
+  /** Returns why the leader has no space for another entry, or null if it has. */
+  public @Nullable String findSpaceProblem(boolean withBlob) {
+    if (store.getEntries().size() >= MAX_ENTRY_COUNT) {
+      return "the log has reached its limit of " + MAX_ENTRY_COUNT + " entries; start a new match in new data directories";
+    }
+    boolean needsSpace = withBlob || context.getDisk().getFreeBytes() < RaftDriver.MIN_FREE_BYTES;
+    List<Integer> fullReplicaIds = needsSpace ? peers.findFullReplicas() : List.of();
+    return fullReplicaIds.isEmpty() ? null
+        : "disk full on origin replicas " + fullReplicaIds + ": less than " + (PeerMonitor.RESERVED_BYTES >> 20) + " MiB free";
+  }
+
+  /**
+   * Stores the concatenation of {@code parts} on all replicas. Calls {@code proposer} once it is
+   * durable here, unless the leadership changes first.
+   */
+  public void replicateBlob(long hash, List<byte[]> parts, Consumer<BlobId> proposer) {
+    int term = leaderTerm;
+    BlobId id = blobs.replicateBlob(hash, parts);
+    context.runAfterSync(() -> {
+      if (leaderTerm == term) {
+        proposer.accept(id);
+      }
+    });
+  }
+
+  /** Appends an entry. Only the leader may call this. */
+  public void proposeEntry(byte[] payload, @Nullable BlobId blob) {
+    Objects.requireNonNull(raft).proposeEntry(payload, blob);
+  }
+
+  public byte[] readPayload(int index) {
+    return store.readPayload(store.getEntry(index));
+  }
+
+  /** Returns the blob of an applied entry, or null while it is being repaired. */
+  public @Nullable WireReader readBlob(int index) {
+    return blobs.readBlob(getBlobId(index));
+  }
+
+  public void deleteBlob(int index) {
+    blobs.deleteBlob(getBlobId(index));
+  }
+
+  private BlobId getBlobId(int index) {
+    return Objects.requireNonNull(Operation.fromEntry(store.getEntry(index)).blob);
+  }
+
+  /** Names the committed data set. Replicas of different data sets ignore each other. */
+  public void setDataSetId(long dataSetId) {
+    store.setDataSetId(dataSetId);
+  }
+
+  public void sendPeerMessage(int replicaId, Consumer<WireWriter> messageWriter) {
+    WireWriter writer = PeerMessageType.APPLICATION.startMessage();
+    messageWriter.accept(writer);
+    context.sendToReplica(replicaId, writer.toByteArray());
+  }
+
+  public ReplicaStatus getStatus() {
+    return new ReplicaStatus(context.getConfig().replicaId(), getRole(), getLeaderId(), store.getTerm(), appliedIndex,
+        peers.getReachablePeerIds(), blobs.getMissingCount(), context.getDisk().getFreeBytes(), context.getSyncDurationUs());
+  }
+
+  private ReplicaStatus.Role getRole() {
+    if (raft == null) {
+      return ReplicaStatus.Role.WAITING_FOR_PEERS;
+    }
+    if (isLeader()) {
+      return ReplicaStatus.Role.LEADER;
+    }
+    return caughtUp ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.CATCHING_UP;
+  }
+}

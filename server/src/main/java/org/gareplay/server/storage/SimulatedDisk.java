@@ -1,0 +1,166 @@
+package org.gareplay.server.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Disk} that can lose power or fill up. The content lives in one unlinked temporary file,
+ * so the heap stays flat in long simulations. Not thread-safe.
+ */
+public final class SimulatedDisk implements Disk {
+  /** One append. Extents are immutable, so a file's last extent is a snapshot of the file. */
+  private record Extent(@Nullable Extent previous, long start, long end, long backingOffset) {}
+
+  private final FileChannel backingFile;
+  private final Map<String, Extent> files = new TreeMap<>();
+  private final Map<String, Extent> durableFiles = new TreeMap<>();
+  private final Set<String> modifiedNames = new TreeSet<>();
+  private final Map<String, Optional<Extent>> syncingFiles = new TreeMap<>();
+  private long freeBytes = Long.MAX_VALUE / 2;
+
+  public SimulatedDisk() {
+    try {
+      backingFile = FileChannel.open(Files.createTempFile("gareplay-disk", null),
+          StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Loses every write that is not durable. */
+  public void cutPower() {
+    files.clear();
+    files.putAll(durableFiles);
+    modifiedNames.clear();
+    syncingFiles.clear();
+  }
+
+  /** Loses, keeps or tears the unsynced writes of each file independently. */
+  public void cutPower(SplittableRandom random) {
+    modifiedNames.addAll(syncingFiles.keySet());
+    for (String name : List.copyOf(modifiedNames)) {
+      Extent durable = durableFiles.get(name);
+      long durableSize = durable == null ? 0 : durable.end;
+      if (random.nextInt(3) == 0) {
+        continue;
+      }
+      if (random.nextBoolean() && getSize(name) > durableSize) {
+        truncateFile(name, random.nextLong(durableSize, getSize(name)));
+        byte[] garbage = new byte[(int) Math.min(freeBytes, random.nextInt(16))];
+        random.nextBytes(garbage);
+        appendBytes(name, garbage);
+      }
+      durableFiles.compute(name, (key, previous) -> files.get(key));
+    }
+    cutPower();
+  }
+
+  public void setFreeBytes(long freeBytes) {
+    this.freeBytes = freeBytes;
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public long getSize(String name) {
+    Extent last = files.get(name);
+    return last == null ? 0 : last.end;
+  }
+
+  @Override
+  public byte[] readBytes(String name, long offset, int length) {
+    Objects.checkFromIndexSize(offset, length, getSize(name));
+    byte[] bytes = new byte[length];
+    try {
+      for (Extent extent = files.get(name); extent != null && extent.end > offset; extent = extent.previous) {
+        long start = Math.max(extent.start, offset);
+        long end = Math.min(extent.end, offset + length);
+        if (start < end) {
+          FileDisk.readFully(backingFile, extent.backingOffset + start - extent.start,
+              ByteBuffer.wrap(bytes, (int) (start - offset), (int) (end - start)));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes;
+  }
+
+  @Override
+  public void appendBytes(String name, byte[] bytes) {
+    try {
+      if (bytes.length > freeBytes) {
+        throw new IOException("No space left on device");
+      }
+      long size = getSize(name);
+      files.put(name, new Extent(files.get(name), size, size + bytes.length, backingFile.position()));
+      FileDisk.writeFully(backingFile, ByteBuffer.wrap(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    freeBytes -= bytes.length;
+    modifiedNames.add(name);
+  }
+
+  @Override
+  public void truncateFile(String name, long size) {
+    Extent last = files.get(name);
+    while (last != null && last.start > size) {
+      last = last.previous;
+    }
+    if (last != null && size < getSize(name)) {
+      freeBytes += getSize(name) - size;
+      files.put(name, new Extent(last.previous, last.start, size, last.backingOffset));
+      modifiedNames.add(name);
+    }
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    freeBytes += getSize(name);
+    files.remove(name);
+    modifiedNames.add(name);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return freeBytes;
+  }
+
+  @Override
+  public void beginSync() {
+    modifiedNames.forEach(name -> syncingFiles.put(name, Optional.ofNullable(files.get(name))));
+    modifiedNames.clear();
+  }
+
+  @Override
+  public void completeSync() {
+    syncingFiles.forEach((name, last) -> durableFiles.compute(name, (key, previous) -> last.orElse(null)));
+    syncingFiles.clear();
+  }
+
+  @Override
+  public void close() {
+    try {
+      backingFile.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

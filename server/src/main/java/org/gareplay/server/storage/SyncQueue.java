@@ -1,0 +1,52 @@
+package org.gareplay.server.storage;
+
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Group commit: runs actions, in order, once the writes that preceded them are durable. */
+public final class SyncQueue {
+  private final Disk disk;
+  private final Runnable syncRequester;
+  private @Nullable ArrayDeque<Runnable> runningSyncActions;
+  private @Nullable ArrayDeque<Runnable> nextSyncActions;
+  private long syncStartUs;
+  private long lastDurationUs;
+
+  /** {@code syncRequester} must cause {@link Disk#completeSync}, then {@link #onDiskSynced}. */
+  public SyncQueue(Disk disk, Runnable syncRequester) {
+    this.disk = disk;
+    this.syncRequester = syncRequester;
+  }
+
+  /** Runs {@code action} after a sync that covers all writes so far. */
+  public void runAfterSync(Runnable action) {
+    if (nextSyncActions == null) {
+      nextSyncActions = new ArrayDeque<>();
+    }
+    nextSyncActions.add(action);
+  }
+
+  /** Starts a sync if one is needed and none is running. Call it at the end of each event. */
+  public void startPendingSync(long nowUs) {
+    if (runningSyncActions == null && nextSyncActions != null) {
+      runningSyncActions = nextSyncActions;
+      nextSyncActions = null;
+      syncStartUs = nowUs;
+      disk.beginSync();
+      syncRequester.run();
+    }
+  }
+
+  public void onDiskSynced(long nowUs) {
+    ArrayDeque<Runnable> actions = Objects.requireNonNull(runningSyncActions, "no sync was requested");
+    runningSyncActions = null;
+    lastDurationUs = nowUs - syncStartUs;
+    actions.forEach(Runnable::run);
+  }
+
+  /** Returns the duration of the last sync, or of the running one if that is longer. */
+  public long getSyncDurationUs(long nowUs) {
+    return Math.max(lastDurationUs, runningSyncActions == null ? 0 : nowUs - syncStartUs);
+  }
+}

@@ -1,0 +1,85 @@
+package org.gareplay.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.KeyChain;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.Sha256;
+import org.gareplay.protocol.record.SignedRecord;
+
+/** An edge that verifies and keeps what its feed delivers. */
+final class RecordingEdge implements EdgeNode {
+  final Map<SegmentId, Manifest> manifests = new LinkedHashMap<>();
+  final Map<SegmentId, Long> manifestTimesUs = new HashMap<>();
+  final Map<GenerationInfo, Long> generationTimesUs = new LinkedHashMap<>();
+  final Map<SegmentId, Sha256> fetchedHashes = new HashMap<>();
+  final Map<Integer, ClipEntry> clipEntries = new TreeMap<>();
+  Directory directory;
+  int lastKeyIndex;
+  int rejectedRecordCount;
+
+  private final KeyChain keyChain = new KeyChain(SignedRecord.derivePublicKey(VirtualCluster.SIGNING_KEY), SignedRecord::isSignedBy);
+
+  @Override
+  public void onGeneration(long nowUs, SignedRecord announcement, byte[] content) {
+    onRecord(nowUs, announcement);
+    GenerationInfo generation = ((GenerationAnnouncement) announcement.getBody()).generation();
+    assertThat(generation.matchesContent(content)).isTrue();
+    generationTimesUs.putIfAbsent(generation, nowUs);
+  }
+
+  @Override
+  public void onRecord(long nowUs, SignedRecord record) {
+    if (!keyChain.acceptRecord(record)) {
+      rejectedRecordCount++;
+    } else if (record.getBody() instanceof Manifest manifest) {
+      manifests.put(manifest.segment(), manifest);
+      manifestTimesUs.putIfAbsent(manifest.segment(), nowUs);
+      lastKeyIndex = record.getKeyIndex();
+    } else if (record.getBody() instanceof ClipEntry entry) {
+      clipEntries.put(entry.sequence(), entry);
+    } else if (record.getBody() instanceof Directory next && (directory == null || next.version() > directory.version())) {
+      directory = next;
+    }
+  }
+
+  @Override
+  public void onStoredSegment(long nowUs, SignedRecord manifest, List<byte[]> contents) {
+    assertThat(keyChain.acceptRecord(manifest)).isTrue();
+    fetchedHashes.put(((Manifest) manifest.getBody()).segment(), Sha256.hashBytes(new OriginMessage.StoredSegment(manifest, contents).joinLayers()));
+  }
+
+  @Override
+  public void onPhoneMessage(long nowUs, int connectionId, byte[] message) {}
+
+  @Override
+  public void onPhoneDisconnected(long nowUs, int connectionId) {}
+
+  @Override
+  public void onTimer(long nowUs) {}
+
+  @Override
+  public long getNextTimerUs() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public void setCapacity(long nowUs, EdgeConfig.Capacity capacity) {}
+
+  @Override
+  public EdgeStatus getStatus(long nowUs) {
+    throw new UnsupportedOperationException();
+  }
+}
