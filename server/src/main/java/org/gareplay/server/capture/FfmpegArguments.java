@@ -65,7 +65,7 @@ final class FfmpegArguments {
 
   /** Applies a Reinhard curve with lookup tables, because many ffmpeg builds lack {@code zscale}. */
   private static String buildToneMapFilters(TransferFunction transfer) {
-    String curve = "st(0,val/maxval);st(1," + transfer.linearExpression + ");min(1,1.1*ld(1)/(ld(1)+0.5))*maxval";
+    String curve = "st(0,min(1,val/maxval));st(1," + transfer.linearExpression + ");min(1,1.1*ld(1)/(ld(1)+0.5))*maxval";
     String table = "lutrgb=r='%1$s':g='%1$s':b='%1$s'";
     return String.join(",", "format=gbrp12le", table.formatted(curve), GAMUT_FILTER, table.formatted("gammaval(1/2.2)"));
   }

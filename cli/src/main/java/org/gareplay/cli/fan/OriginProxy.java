@@ -1,0 +1,86 @@
+package org.gareplay.cli.fan;
+
+import io.javalin.Javalin;
+import io.javalin.http.BadGatewayResponse;
+import io.javalin.http.BadRequestResponse;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import io.javalin.http.Header;
+import io.javalin.http.ServiceUnavailableResponse;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Forwards the fan's calls to the origin's API, adding the ticket token, which the page never sees. */
+final class OriginProxy {
+  private static final String PREFIX = "/api/origin/";
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Covers a large upload on a slow uplink and its transcoding. */
+  private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(90);
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT).build();
+  private final @Nullable URI originApi;
+  private final String ticketToken;
+
+  OriginProxy(@Nullable URI originApi, String ticketToken) {
+    this.originApi = originApi;
+    this.ticketToken = ticketToken;
+  }
+
+  void addRoutes(Javalin server) {
+    Handler forward = context -> forwardRequest(context, REQUEST_TIMEOUT);
+    server.post(PREFIX + "clips", forward);
+    server.get(PREFIX + "clips/{name}/thumbnail", forward);
+    server.post(PREFIX + "uploads", context -> forwardRequest(context, UPLOAD_TIMEOUT));
+    server.post(PREFIX + "feeds", forward);
+    server.post(PREFIX + "feeds/{name}/data", forward);
+    server.delete(PREFIX + "feeds/{name}", forward);
+  }
+
+  private void forwardRequest(Context context, Duration timeout) throws InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(resolveTarget(context))
+            .timeout(timeout)
+            .header(Header.AUTHORIZATION, "Bearer " + ticketToken)
+            .method(context.method().name(), streamBody(context))
+            .build();
+    try {
+      HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+      response.headers().firstValue(Header.CONTENT_TYPE).ifPresent(context::contentType);
+      context.status(response.statusCode()).result(response.body());
+    } catch (IOException e) {
+      throw new BadGatewayResponse("the venue's server is unreachable or closed the connection");
+    }
+  }
+
+  private URI resolveTarget(Context context) {
+    if (originApi == null) {
+      throw new ServiceUnavailableResponse("sharing is disabled: the phone has no origin API URL");
+    }
+    String query = context.queryString() == null ? "" : "?" + context.queryString();
+    try {
+      return originApi.resolve("/api/v1/" + context.path().substring(PREFIX.length()) + query);
+    } catch (IllegalArgumentException e) {
+      throw new BadRequestResponse("the URL has a character that is not percent-encoded");
+    }
+  }
+
+  private static BodyPublisher streamBody(Context context) {
+    long length = context.req().getContentLengthLong();
+    BodyPublisher body = BodyPublishers.ofInputStream(context::bodyInputStream);
+    if (length > 0) {
+      return BodyPublishers.fromPublisher(body, length);
+    }
+    return context.header(Header.TRANSFER_ENCODING) == null ? BodyPublishers.noBody() : body;
+  }
+}
