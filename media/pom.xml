@@ -11,4 +11,13 @@
   <properties>
     <animal.sniffer.skip>false</animal.sniffer.skip>
   </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <version>0.30.0</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

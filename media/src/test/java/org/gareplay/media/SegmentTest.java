@@ -1,0 +1,69 @@
+package org.gareplay.media;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SegmentTest {
+  private final List<LayerChunk> chunks;
+
+  SegmentTest() throws IOException {
+    chunks = TestStream.readSegments();
+  }
+
+  @Test
+  void keyOnlySegmentHoldsOnlyKeyFrameAndSourceAudio() {
+    Segment source = parseSource(1);
+    Segment keyOnly = Segment.fromKeyLayer(chunks.get(1).keyBytes());
+    assertThat(getPayloads(keyOnly.getSamples().video())).hasSize(10).containsOnly(getKeyFrame(source));
+    assertThat(getPayloads(keyOnly.getSamples().audio())).isEqualTo(getPayloads(source.getSamples().audio()));
+    assertThat(getAudioTimes(keyOnly)).isEqualTo(getAudioTimes(source));
+    assertThat(keyOnly.isContinuationOf(parseSource(0))).isTrue();
+    assertThat(parseSource(2).isContinuationOf(keyOnly)).isTrue();
+  }
+
+  @Test
+  void consecutiveFillersHaveTimestampsOfSkippedSegments() {
+    Segment first = parseSource(0).createFiller(2000);
+    Segment second = first.createFiller(2000);
+    assertThat(getPayloads(second.getSamples().video())).containsOnly(getKeyFrame(parseSource(0)));
+    assertThat(getAudioTimes(first)).isEqualTo(getAudioTimes(parseSource(1)));
+    assertThat(getAudioTimes(second)).isEqualTo(getAudioTimes(parseSource(2)));
+    assertThat(parseSource(3).isContinuationOf(second)).isTrue();
+    assertThat(parseSource(3).isContinuationOf(first)).isFalse();
+  }
+
+  @Test
+  void thumbnailIsKeyFrameAtTimeZero() {
+    Segment thumbnail = Segment.parse(parseSource(2).createThumbnail());
+    assertThat(thumbnail.getStartMs()).isZero();
+    assertThat(getPayloads(thumbnail.getSamples().video())).containsExactly(getKeyFrame(parseSource(2)));
+  }
+
+  @Test
+  void rejectsKeyLayerThatLacksPartOfKeyFrame() {
+    ByteRange lastByte = new ByteRange(parseSource(0).getSamples().video().get(0).range().getEnd() - 1, 1);
+    LayerChunk chunk = Layers.createChunk(TestStream.joinChunk(chunks.get(0)), List.of(lastByte), 2000, true);
+    assertThatThrownBy(() -> Segment.fromKeyLayer(chunk.keyBytes())).hasMessageContaining("key layer lacks the sample");
+  }
+
+  private Segment parseSource(int index) {
+    return Segment.parse(TestStream.joinChunk(chunks.get(index)));
+  }
+
+  private static ByteBuffer getKeyFrame(Segment segment) {
+    return getPayloads(segment.getSamples().video()).get(0);
+  }
+
+  private static List<Long> getAudioTimes(Segment segment) {
+    return segment.getSamples().audio().stream().map(Sample::decodeTime).toList();
+  }
+
+  private static List<ByteBuffer> getPayloads(List<Sample> samples) {
+    return samples.stream().map(sample -> ByteBuffer.wrap(sample.buffer(), sample.range().offset(), sample.range().length())).toList();
+  }
+}
