@@ -1,0 +1,192 @@
+package org.gareplay.cli.fan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gareplay.protocol.phone.Outcome.FULL;
+import static org.gareplay.protocol.phone.Outcome.KEY_ONLY;
+import static org.gareplay.protocol.phone.Outcome.SKIPPED;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.Layers;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FanServerTest {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+  @TempDir static Path directory;
+  private static List<LayerChunk> segments;
+  private static List<LayerChunk> restartedSegments;
+
+  private final ScriptedClient client = new ScriptedClient();
+  private FanServer server;
+
+  @BeforeAll
+  static void encodeSegments() throws Exception {
+    segments = TestMedia.createRecording(directory, 320, 5).getWholeSegments();
+    restartedSegments = TestMedia.createRecording(directory, 160, 2).getWholeSegments();
+  }
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = client.startServer(0, null);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void ffmpegDecodesOnlySourceFramesThroughEveryOutcome() throws Exception {
+    var outcomes = List.of(FULL, KEY_ONLY, SKIPPED, SKIPPED, FULL);
+    for (int index = 0; index < outcomes.size(); index++) {
+      client.playSegment(index, outcomes.get(index), segments.get(index));
+    }
+    List<String> expected = new ArrayList<>(hashSourceFrames(segments.get(0)));
+    expected.addAll(Collections.nCopies(30, hashSourceFrames(segments.get(1)).get(0)));
+    expected.addAll(hashSourceFrames(segments.get(4)).subList(0, 30));
+    assertThat(hashLiveFrames(expected.size())).isEqualTo(expected);
+    assertThat(fetchText("/live/index.m3u8").body())
+        .containsSubsequence("full main", "key_only main", "skipped main", "full main")
+        .doesNotContain("#EXT-X-DISCONTINUITY\n");
+  }
+
+  @Test
+  void ffmpegFollowsCameraRestartAtAnotherResolution() throws Exception {
+    client.playSegment(3, FULL, segments.get(3));
+    client.playSegment(4, FULL, restartedSegments.get(0));
+    client.playSegment(5, FULL, restartedSegments.get(1));
+    List<String> expected = new ArrayList<>(hashSourceFrames(segments.get(3)));
+    expected.addAll(hashSourceFrames(restartedSegments.get(0)));
+    assertThat(hashLiveFrames(expected.size())).isEqualTo(expected);
+    assertThat(fetchText("/live/index.m3u8").body()).containsOnlyOnce("#EXT-X-DISCONTINUITY\n");
+  }
+
+  @Test
+  void lateJoinerReceivesSourceBytes() throws Exception {
+    client.playSegment(2, SKIPPED, segments.get(2));
+    client.playSegment(3, FULL, segments.get(3));
+    ByteArrayOutputStream actual = new ByteArrayOutputStream();
+    String playlist = fetchText("/live/index.m3u8").body();
+    for (MatchResult path : Pattern.compile("\\w+/\\d+\\.\\w+").matcher(playlist).results().toList()) {
+      actual.writeBytes(HTTP.send(createRequest("/live/" + path.group()).build(), BodyHandlers.ofByteArray()).body());
+    }
+    assertThat(actual.toByteArray()).isEqualTo(ScriptedClient.joinChunk(segments.get(3)));
+  }
+
+  @Test
+  void reloadBlocksUntilRequestedSegmentExists() throws Exception {
+    client.playSegment(0, FULL, segments.get(0));
+    long sequence = Long.parseLong(fetchText("/live/index.m3u8").body().replaceAll("(?s).*MEDIA-SEQUENCE:(\\d+).*", "$1"));
+    var response = HTTP.sendAsync(createRequest("/live/index.m3u8?_HLS_msn=" + (sequence + 1)).build(), BodyHandlers.ofString());
+    assertThatThrownBy(() -> response.get(200, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    client.playSegment(1, FULL, segments.get(1));
+    assertThat(response.get().body()).endsWith((sequence + 1) + ".m4s\n");
+  }
+
+  @Test
+  void clipIsRequestedOnceAndDisappearsWhenWithdrawn() throws Exception {
+    var clip = client.publishClip(1, "goal", "Goal", false);
+    assertThat(fetchText("/clips/goal/segments/1.m4s").statusCode()).isEqualTo(404);
+    client.deliverClipSegment(clip, 0, segments.get(2));
+    assertThat(fetchText("/clips/goal/index.m3u8").body()).doesNotContain("ENDLIST");
+    client.deliverClipSegment(clip, 1, segments.get(3));
+    assertThat(hashFrames("-i " + getUrl("/clips/goal/index.m3u8"))).hasSize(120).containsSequence(hashSourceFrames(segments.get(3)));
+    assertThat(client.requestedClips).containsExactly("goal");
+
+    client.publishClip(2, "goal", "Goal", true);
+    client.publishClip(1, "goal", "Goal", false);
+    for (String resource : List.of("index.m3u8", "segments/1.m4s", "thumbnail.mp4")) {
+      assertThat(fetchText("/clips/goal/" + resource).statusCode()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void reportsStreamThatIsNotVideo() throws Exception {
+    client.playSegment(0, FULL, Layers.createChunk(new byte[100], 10, 2000, true));
+    assertThat(fetchText("/api/state").body()).contains("\"unplayable\":true");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock = """
+          settings|{"head_duty_allowed":true,"min_battery_level":2,"max_mobile_bytes":null}|min_battery_level
+          settings|{"min_battery_level":0,"max_mobile_bytes":null}|head_duty_allowed
+          subscription|{"stream":""}|stream must have
+          subscription|null|JSON object
+          subscription|{|invalid body
+          """)
+  void rejectsInvalidBody(String resource, String body, String expectedMessage) throws Exception {
+    var response = HTTP.send(createRequest("/api/" + resource).PUT(HttpRequest.BodyPublishers.ofString(body)).build(), BodyHandlers.ofString());
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"localhost,http://localhost,200", "localhost,http://site.invalid,403", "site.invalid,http://site.invalid,403"})
+  void servesOnlyItsOwnOrigin(String host, String origin, int expectedStatus) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      String request = "GET /api/state HTTP/1.0\r\nHost: %s\r\nOrigin: %s\r\n\r\n".formatted(host, origin);
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream()).asString(StandardCharsets.UTF_8).startsWith("HTTP/1.1 " + expectedStatus);
+    }
+  }
+
+  @Test
+  void reportsBusyPort() {
+    assertThatThrownBy(() -> client.startServer(server.getPort(), null)).isInstanceOf(IOException.class).hasMessageContaining(":" + server.getPort());
+  }
+
+  private List<String> hashLiveFrames(int frameCount) throws Exception {
+    return hashFrames("-live_start_index 0 -i " + getUrl("/live/index.m3u8") + " -frames:v " + frameCount);
+  }
+
+  private static List<String> hashSourceFrames(LayerChunk segment) throws Exception {
+    Files.write(directory.resolve("segment.mp4"), ScriptedClient.joinChunk(segment));
+    return hashFrames("-i segment.mp4");
+  }
+
+  private static List<String> hashFrames(String input) throws Exception {
+    return TestMedia.runFfmpeg(directory, "-threads 1 " + input + " -autoscale 0 -fps_mode passthrough -f framemd5 -").stream()
+        .filter(line -> line.startsWith("0,"))
+        .map(line -> line.substring(line.lastIndexOf(' ') + 1))
+        .toList();
+  }
+
+  private HttpResponse<String> fetchText(String path) throws Exception {
+    return HTTP.send(createRequest(path).build(), BodyHandlers.ofString());
+  }
+
+  private HttpRequest.Builder createRequest(String path) {
+    return HttpRequest.newBuilder(URI.create(getUrl(path)));
+  }
+
+  private String getUrl(String path) {
+    return "http://127.0.0.1:" + server.getPort() + path;
+  }
+}
