@@ -15,6 +15,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      CheckCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -15,7 +15,7 @@ public sealed interface HistoryEvent {
   long timeUs();
 
   /** The first line, which marks a history that has the events beyond the required ones. */
-  record RunStarted(long timeUs, int phoneCount, int playoutDelayMs) implements HistoryEvent {}
+  record RunStarted(long timeUs, int phoneCount, int playoutDelayMs, long warmupUs) implements HistoryEvent {}
 
   /** The last line. */
   record RunEnded(long timeUs) implements HistoryEvent {}

@@ -89,7 +89,7 @@ public final class HistoryReader {
       case FAILOVER_CLOCK -> new FailoverClock(timeUs, readInt(event, "cluster"), event.getMember("running").getBoolean());
       case RUN_STARTED -> {
         event.getMember("version").getInt(1, HistoryWriter.FORMAT_VERSION);
-        yield new RunStarted(timeUs, readInt(event, "phone_count"), readInt(event, "playout_delay_ms"));
+        yield new RunStarted(timeUs, readInt(event, "phone_count"), readInt(event, "playout_delay_ms"), readTimeUs(event, "warmup_ms"));
       }
       case RUN_ENDED -> new RunEnded(timeUs);
     };

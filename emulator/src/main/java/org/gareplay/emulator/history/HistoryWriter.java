@@ -108,6 +108,7 @@ public final class HistoryWriter implements Consumer<HistoryEvent>, Closeable {
       generator.writeNumberField("version", FORMAT_VERSION);
       generator.writeNumberField("phone_count", run.phoneCount());
       generator.writeNumberField("playout_delay_ms", run.playoutDelayMs());
+      writeTime("warmup_ms", run.warmupUs());
     }
   }
 

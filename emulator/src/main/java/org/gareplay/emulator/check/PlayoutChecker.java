@@ -1,0 +1,90 @@
+package org.gareplay.emulator.check;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.gareplay.emulator.history.HistoryAnalyser;
+import org.gareplay.emulator.history.HistoryEvent.Captured;
+import org.gareplay.emulator.history.HistoryEvent.Fault;
+import org.gareplay.emulator.history.HistoryEvent.Online;
+import org.gareplay.emulator.history.HistoryEvent.Played;
+import org.gareplay.emulator.history.HistoryEvent.Published;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.history.PhoneSegmentJoiner;
+import org.gareplay.emulator.history.SegmentKey;
+import org.gareplay.protocol.phone.Outcome;
+
+/**
+ * Checks that each scored phone-segment has exactly one outcome by its deadline, that outcomes are
+ * in segment order, and that nothing is played late. A crash or a switch to another stream starts a
+ * new player, whose order is independent of the previous one.
+ */
+final class PlayoutChecker implements HistoryAnalyser {
+  private final Consumer<Violation> sink;
+  private final PhoneSegmentJoiner joiner;
+  private final Map<Integer, Map<String, Integer>> highestSegmentsByPhone = new HashMap<>();
+  private final Map<Integer, String> streamByPhone = new HashMap<>();
+  private final Map<SegmentKey, Long> deadlinesUs = new HashMap<>();
+  private final Set<SegmentKey> warmupSegments = new HashSet<>();
+  private long endUs = Long.MAX_VALUE;
+
+  PlayoutChecker(Consumer<Violation> sink) {
+    this.sink = sink;
+    this.joiner = new PhoneSegmentJoiner(this::checkOutcomeExists);
+  }
+
+  @Override
+  public void accept(HistoryEvent event) {
+    joiner.accept(event);
+    if (event instanceof Played played) {
+      SegmentKey key = SegmentKey.ofStream(played.stream(), played.segment());
+      checkOrder(played, key);
+      checkDeadline(played, key);
+    } else if (event instanceof Captured captured && joiner.isInWarmup(captured)) {
+      warmupSegments.add(SegmentKey.ofStream(captured.stream(), captured.segment()));
+    } else if (event instanceof Published published) {
+      deadlinesUs.putIfAbsent(SegmentKey.ofStream(published.stream(), published.segment()), published.deadlineUs());
+    } else if (event instanceof Online online) {
+      String previousStream = streamByPhone.put(online.phone(), online.stream());
+      if (previousStream != null && !previousStream.equals(online.stream())) {
+        highestSegmentsByPhone.remove(online.phone());
+      }
+    } else if (event instanceof Fault fault && fault.action().equals("crash")) {
+      fault.phones().forEach(highestSegmentsByPhone::remove);
+    }
+  }
+
+  @Override
+  public void finishHistory(long endUs) {
+    this.endUs = endUs;
+    joiner.finishHistory(endUs);
+  }
+
+  private void checkOrder(Played played, SegmentKey key) {
+    Map<String, Integer> highestByStream = highestSegmentsByPhone.computeIfAbsent(played.phone(), phone -> new HashMap<>(2));
+    int highest = highestByStream.getOrDefault(played.stream(), -1);
+    if (played.segment() > highest) {
+      highestByStream.put(played.stream(), played.segment());
+    } else {
+      sink.accept(Violation.ofPhone(Promise.PLAYOUT, played.timeUs(), played.phone(),
+          played.segment() == highest ? "gave a second outcome for " + key : "gave an outcome for " + key + " out of order, after segment " + highest));
+    }
+  }
+
+  private void checkDeadline(Played played, SegmentKey key) {
+    long delayUs = played.timeUs() - deadlinesUs.getOrDefault(key, played.timeUs());
+    if (played.outcome() != Outcome.SKIPPED && delayUs > PhoneSegmentJoiner.DEADLINE_TOLERANCE_US && !warmupSegments.contains(key)) {
+      sink.accept(Violation.ofPhone(Promise.PLAYOUT, played.timeUs(), played.phone(), "played " + key + " " + Violation.formatMs(delayUs) + " after its deadline"));
+    }
+  }
+
+  private void checkOutcomeExists(PhoneSegmentJoiner.PhoneSegment scored) {
+    Published published = scored.published();
+    if (scored.played() == null && published != null && published.deadlineUs() + PhoneSegmentJoiner.DEADLINE_TOLERANCE_US < endUs) {
+      sink.accept(Violation.ofPhone(Promise.PLAYOUT, published.deadlineUs(), scored.phone(),
+          "gave no outcome for " + SegmentKey.ofStream(published.stream(), published.segment()) + " by its deadline"));
+    }
+  }
+}

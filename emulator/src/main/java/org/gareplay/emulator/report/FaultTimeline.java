@@ -1,0 +1,46 @@
+package org.gareplay.emulator.report;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.gareplay.emulator.history.HistoryEvent.Fault;
+import org.gareplay.emulator.history.HistoryEvent;
+
+/** Counts the nodes under each action over time, for the fault chart. */
+final class FaultTimeline implements Consumer<HistoryEvent> {
+  private static final long RESOLUTION_US = 50_000;
+
+  private final Map<String, NavigableMap<Long, Integer>> changesByLabel = new LinkedHashMap<>();
+
+  @Override
+  public void accept(HistoryEvent event) {
+    if (event instanceof Fault fault) {
+      if (!fault.phones().isEmpty() || fault.servers().isEmpty()) {
+        addChange(fault, fault.action(), Math.max(1, fault.phones().size()));
+      }
+      fault.servers().forEach(server -> addChange(fault, fault.action() + " " + server.replaceAll("-\\d+", ""), 1));
+    }
+  }
+
+  /** Adds, for each label, rows of a time in seconds and the node count from then on. */
+  void writeSeries(ObjectNode series) {
+    ObjectNode faults = series.putObject("faults");
+    changesByLabel.forEach((label, changes) -> {
+      ArrayNode rows = faults.putArray(label);
+      int nodeCount = 0;
+      for (Map.Entry<Long, Integer> change : changes.entrySet()) {
+        nodeCount += change.getValue();
+        rows.addArray().add(change.getKey() / 1e6).add(nodeCount);
+      }
+    });
+  }
+
+  private void addChange(Fault fault, String label, int nodeCount) {
+    long timeUs = fault.timeUs() - fault.timeUs() % RESOLUTION_US;
+    changesByLabel.computeIfAbsent(label, key -> new TreeMap<>()).merge(timeUs, fault.undo() ? -nodeCount : nodeCount, Integer::sum);
+  }
+}

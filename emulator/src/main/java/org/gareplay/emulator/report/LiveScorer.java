@@ -1,0 +1,85 @@
+package org.gareplay.emulator.report;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.gareplay.emulator.history.HistoryEvent.Captured;
+import org.gareplay.emulator.history.HistoryEvent.Played;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.history.PhoneSegmentJoiner;
+import org.gareplay.protocol.phone.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** Scores the outcomes and waits of live segments. */
+final class LiveScorer implements Scorer {
+  private final PhoneSegmentJoiner joiner = new PhoneSegmentJoiner(this::scoreSegment);
+  private final OutcomeCounts total = new OutcomeCounts();
+  private final Map<Integer, OutcomeCounts> countsByPhone = new HashMap<>();
+  private final Map<Integer, OutcomeCounts> countsByCluster = new HashMap<>();
+  private final Map<String, OutcomeCounts> countsByStream = new TreeMap<>();
+  private final Map<Long, OutcomeCounts> countsByCaptureEndUs = new TreeMap<>();
+  private final Durations waits = new Durations();
+
+  @Override
+  public void accept(HistoryEvent event) {
+    joiner.accept(event);
+  }
+
+  @Override
+  public void writeScores(long endUs, ObjectNode report) {
+    joiner.finishHistory(endUs);
+    report.put("scored_count", total.getScoredCount());
+    report.put("full_share", total.getFullShare());
+    report.put("key_share", total.getKeyShare());
+    report.put("worst_cluster_full_share", getLowestFullShare(countsByCluster.values()));
+    report.put("worst_stream_full_share", getLowestFullShare(countsByStream.values()));
+    ObjectNode streamShares = report.putObject("stream_full_shares");
+    countsByStream.forEach((stream, counts) -> streamShares.put(stream, counts.getFullShare()));
+    report.put("wait_p50_ms", waits.getPercentileMs(50));
+    report.put("wait_p99_ms", waits.getPercentileMs(99));
+  }
+
+  /** Adds the data of the outcome timeline and of the wait distribution. */
+  void writeSeries(ObjectNode series) {
+    ArrayNode outcomes = series.putArray("outcomes");
+    countsByCaptureEndUs.forEach((timeUs, counts) -> counts.appendCounts(outcomes.addArray().add(timeUs / 1e6)));
+    ArrayNode percentiles = series.putArray("wait_percentiles");
+    DoubleStream.concat(IntStream.rangeClosed(1, 99).asDoubleStream(), DoubleStream.of(99.5, 99.9, 100))
+        .forEachOrdered(percent -> percentiles.addArray().add(percent).add(waits.getPercentileMs(percent)));
+  }
+
+  OutcomeCounts getPhoneCounts(int phone) {
+    return countsByPhone.computeIfAbsent(phone, key -> new OutcomeCounts());
+  }
+
+  private void scoreSegment(PhoneSegmentJoiner.PhoneSegment scored) {
+    Captured captured = scored.captured();
+    Played played = scored.played();
+    Outcome outcome = played == null || scored.published() == null || hasWrongHash(played, captured) ? Outcome.SKIPPED : played.outcome();
+    total.addOutcome(outcome);
+    getPhoneCounts(scored.phone()).addOutcome(outcome);
+    countsByCluster.computeIfAbsent(scored.cluster(), key -> new OutcomeCounts()).addOutcome(outcome);
+    countsByStream.computeIfAbsent(captured.stream(), key -> new OutcomeCounts()).addOutcome(outcome);
+    countsByCaptureEndUs.computeIfAbsent(captured.timeUs(), key -> new OutcomeCounts()).addOutcome(outcome);
+    if (played != null && outcome == Outcome.FULL) {
+      waits.addDuration(played.verifiedUs() - captured.timeUs());
+    } else {
+      waits.addInfinite();
+    }
+  }
+
+  private static boolean hasWrongHash(Played played, Captured captured) {
+    String expected = played.outcome() == Outcome.FULL ? captured.sha256() : captured.keySha256();
+    return played.sha256() != null && !expected.equals(played.sha256());
+  }
+
+  private static @Nullable Double getLowestFullShare(Collection<OutcomeCounts> groups) {
+    return groups.stream().map(OutcomeCounts::getFullShare).min(Comparator.naturalOrder()).orElse(null);
+  }
+}
