@@ -1,0 +1,15 @@
+package org.gareplay.server.net;
+
+import java.util.Locale;
+
+/** What a peer may do. Each role has its own token. */
+public enum Role {
+  REPLICA,
+  PUBLISHER,
+  EDGE,
+  ADMIN;
+
+  String getTokenFileName() {
+    return name().toLowerCase(Locale.ROOT) + ".token";
+  }
+}
