@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       CheckCommand.class,
+      CompareCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -1,0 +1,46 @@
+"use strict";
+
+const { keys, runs } = data;
+const GOLDEN_ANGLE_DEGREES = 137.5;
+
+function createSeries(getPoints) {
+  return runs.map(({ label, report }, index) => ({
+    label,
+    color: `hsl(${(175 + index * GOLDEN_ANGLE_DEGREES) % 360} 70% 45%)`,
+    points: getPoints(report.series ?? {}),
+  }));
+}
+
+function drawCharts() {
+  const maxX = getMaximum(runs.map(({ report }) => report.run?.duration_s ?? 1));
+  const options = { maxX, height: 170, filled: false };
+  const timelines = {
+    outcomes: (series) => toOutcomePoints(series.outcomes),
+    airtime: (series) => toTimelinePoints(series.airtime_share, 100),
+    tower: (series) => toTimelinePoints(series.tower_downlink_mbps),
+  };
+  for (const [id, getPoints] of Object.entries(timelines)) {
+    drawLineChart(getElement(id), createSeries(getPoints), options);
+  }
+  drawWaitChart(getElement("wait"), createSeries((series) => toWaitPoints(series.wait_percentiles)), options);
+}
+
+function drawTable() {
+  const header = appendElement(getElement("table"), "tr");
+  ["", ...runs.map(({ label }) => label)].forEach((label) => appendElement(header, "th", label));
+  keys.forEach((key, index) => {
+    const row = appendElement(getElement("table"), "tr");
+    appendElement(row, "th", key);
+    const maximum = getMaximum(runs.map(({ report }) => report[key] ?? 0)) || 1;
+    for (const { report, texts } of runs) {
+      const percent = (100 * (report[key] ?? 0)) / maximum;
+      appendElement(row, "td", texts[index]).style.setProperty("--bar", `${percent}%`);
+    }
+  });
+  for (const { label, report } of runs) {
+    report.warnings?.forEach((text) => appendElement(getElement("warnings"), "li", `${label}: ${text}`));
+  }
+}
+
+drawCharts();
+drawTable();

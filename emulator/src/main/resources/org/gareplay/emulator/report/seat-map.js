@@ -1,0 +1,63 @@
+"use strict";
+
+const SEAT_CLASSES = [
+  { label: "not scored", variable: "--unscored" },
+  { label: "all full", variable: "--full" },
+  { label: "some key-only", variable: "--key-only" },
+  { label: "some skipped", variable: "--skipped" },
+];
+
+/** Returns the index in SEAT_CLASSES of the phone's worst outcome. */
+function classifySeat({ full, keyOnly, skipped }) {
+  return [full, keyOnly, skipped].findLastIndex((count) => count > 0) + 1;
+}
+
+/** Sizes the canvas and sets each seat's pixel position. */
+function projectSeats(seats, canvas) {
+  const size = 1200;
+  const margin = 30;
+  const minX = -getMaximum(seats.map((seat) => -seat.xM));
+  const maxY = getMaximum(seats.map((seat) => seat.yM));
+  const widthM = getMaximum(seats.map((seat) => seat.xM - minX));
+  const heightM = getMaximum(seats.map((seat) => maxY - seat.yM));
+  const pixelsPerM = (size - 2 * margin) / Math.max(widthM, heightM, 1);
+  canvas.width = canvas.height = size;
+  for (const seat of seats) {
+    seat.x = size / 2 + (seat.xM - minX - widthM / 2) * pixelsPerM;
+    seat.y = size / 2 + (maxY - seat.yM - heightM / 2) * pixelsPerM;
+  }
+  return `${widthM.toFixed(0)} m × ${heightM.toFixed(0)} m. Point at a phone for its outcomes.`;
+}
+
+/** Draws on a canvas, because 100,000 SVG elements would freeze the page. */
+function drawSeatMap(parent, rows) {
+  const seats = rows.map(([xM, yM, cluster, full, keyOnly, skipped], phone) => (
+    { phone, xM, yM, cluster, full, keyOnly, skipped }
+  ));
+  const groups = SEAT_CLASSES.map(({ label, variable }, index) => {
+    const members = seats.filter((seat) => classifySeat(seat) === index);
+    const color = getComputedStyle(parent).getPropertyValue(variable);
+    return { members, color, label: `${label}: ${members.length.toLocaleString("en")}` };
+  });
+  appendLegend(parent, groups.filter(({ members }) => members.length > 0));
+  const canvas = appendElement(parent, "canvas", "", { role: "img", "aria-label": "Seat map" });
+  const detail = appendElement(parent, "p", projectSeats(seats, canvas), { id: "seat-detail" });
+  const radius = Math.min(13, Math.max(2, 220 / Math.sqrt(seats.length)));
+  const context = canvas.getContext("2d");
+  for (const { members, color } of groups) {
+    context.fillStyle = color;
+    for (const seat of members) {
+      context.beginPath();
+      context.arc(seat.x, seat.y, radius, 0, 2 * Math.PI);
+      context.fill();
+    }
+  }
+  canvas.addEventListener("pointermove", (event) => {
+    const scale = canvas.width / canvas.clientWidth;
+    const getDistance = ({ x, y }) => Math.hypot(x - event.offsetX * scale, y - event.offsetY * scale);
+    const seat = seats.reduce((best, next) => (getDistance(next) < getDistance(best) ? next : best));
+    detail.textContent =
+      `Phone ${seat.phone}, cluster ${seat.cluster}, at (${seat.xM}, ${seat.yM}) m: ` +
+      `${seat.full} full, ${seat.keyOnly} key-only, ${seat.skipped} skipped`;
+  });
+}
