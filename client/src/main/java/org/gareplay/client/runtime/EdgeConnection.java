@@ -12,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -23,6 +24,7 @@ final class EdgeConnection implements AutoCloseable {
   static final int MAX_MESSAGE_BYTES = 1 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EdgeConnection.class);
+  private static final Pattern LOOPBACK_LITERAL = Pattern.compile("127(\\.\\d{1,3}){3}|::1");
   private static final int MAX_QUEUED_MESSAGE_COUNT = 256;
   private static final int CONNECT_TIMEOUT_MS = 3000;
   private static final int IDLE_TIMEOUT_MS = 60_000;
@@ -124,7 +126,7 @@ final class EdgeConnection implements AutoCloseable {
     tcpSocket.connect(new InetSocketAddress(host, address.getPort()), CONNECT_TIMEOUT_MS);
     tcpSocket.setTcpNoDelay(true);
     tcpSocket.setSoTimeout(IDLE_TIMEOUT_MS);
-    if (tcpSocket.getInetAddress().isLoopbackAddress()) {
+    if (LOOPBACK_LITERAL.matcher(host).matches()) {
       return tcpSocket;
     }
     SSLSocket socket = (SSLSocket) tlsFactory.createSocket(tcpSocket, host, address.getPort(), true);

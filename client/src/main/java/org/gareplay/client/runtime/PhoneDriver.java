@@ -115,7 +115,7 @@ public final class PhoneDriver implements AutoCloseable {
         batchHasFrame = true;
         monitor.onFrameBatch(timeUs - receivedAtUs);
       }
-      target.onRadioFrame(timeUs, frame, rssiDbm);
+      target.onRadioFrame(timeUs, receivedAtUs, frame, rssiDbm);
     });
   }
 

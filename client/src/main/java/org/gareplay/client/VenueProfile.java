@@ -1,0 +1,112 @@
+package org.gareplay.client;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.gareplay.protocol.venue.VenueMap;
+
+/**
+ * The public description of a venue that an app ships, as {@code gareplay profile} prints it. It
+ * holds no secret, but it is the app's root of trust.
+ *
+ * @param edgeAddresses indexed by edge identifier
+ * @param caCertificateBase64 the DER certificate of the only authority that may identify an edge
+ */
+public record VenueProfile(VenueMap map, List<InetSocketAddress> edgeAddresses, String originPublicKeyHex, String caCertificateBase64) {
+  private static final String FORMAT_VERSION = "1";
+  private static final String NUMBER = "(-?\\d+(?:\\.\\d+)?(?:E-?\\d+)?)";
+
+  /**
+   * Parses the output of {@link #formatProfile}, which has the syntax of {@link Properties}.
+   *
+   * @throws IllegalArgumentException naming the key that is missing or malformed
+   */
+  public static VenueProfile parseProfile(String text) {
+    Properties properties = new Properties();
+    try {
+      properties.load(new StringReader(text.replace("\uFEFF", "")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    matchValue(properties, "version", FORMAT_VERSION, FORMAT_VERSION);
+    int edgesPerSector = parseCount(properties, "edges_per_sector");
+    int blockCount = parseCount(properties, "block_count");
+    int sectorCount = 0;
+    List<VenueMap.Block> blocks = new ArrayList<>();
+    for (int index = 0; index < blockCount; index++) {
+      Matcher fields = matchValue(properties, "block." + index, NUMBER + " +" + NUMBER + " +(\\d{1,4})", "X_M Y_M SECTOR");
+      int sector = Integer.parseInt(fields.group(3));
+      blocks.add(new VenueMap.Block(Double.parseDouble(fields.group(1)), Double.parseDouble(fields.group(2)), sector));
+      sectorCount = Math.max(sectorCount, sector + 1);
+    }
+    List<InetSocketAddress> edges = new ArrayList<>();
+    for (int index = 0; index < sectorCount * edgesPerSector; index++) {
+      Matcher fields = matchValue(properties, "edge." + index, "(\\S+) +(\\d{1,5})", "HOST PORT");
+      edges.add(InetSocketAddress.createUnresolved(fields.group(1), Integer.parseInt(fields.group(2))));
+    }
+    return new VenueProfile(new VenueMap(blocks, edgesPerSector), edges,
+        matchValue(properties, "origin_public_key", "\\p{XDigit}{64}", "64 hexadecimal digits").group(),
+        matchValue(properties, "ca_certificate", "[A-Za-z0-9+/=]+", "Base64").group());
+  }
+
+  public String formatProfile() {
+    List<String> lines = new ArrayList<>();
+    lines.add("version=" + FORMAT_VERSION);
+    lines.add("origin_public_key=" + originPublicKeyHex);
+    lines.add("ca_certificate=" + caCertificateBase64);
+    lines.add("edges_per_sector=" + map.edgesPerSector());
+    for (int index = 0; index < edgeAddresses.size(); index++) {
+      InetSocketAddress edge = edgeAddresses.get(index);
+      lines.add("edge." + index + "=" + edge.getHostString() + " " + edge.getPort());
+    }
+    lines.add("block_count=" + map.blocks().size());
+    for (int index = 0; index < map.blocks().size(); index++) {
+      VenueMap.Block block = map.blocks().get(index);
+      lines.add("block." + index + "=" + block.xM() + " " + block.yM() + " " + block.sector());
+    }
+    return String.join("\n", lines) + "\n";
+  }
+
+  SSLSocketFactory createTlsFactory() {
+    try {
+      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+      trustStore.load(null);
+      byte[] certificate = Base64.getDecoder().decode(caCertificateBase64);
+      trustStore.setCertificateEntry("venue", CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(certificate)));
+      TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trustStore);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("venue profile: ca_certificate is not an X.509 certificate", e);
+    }
+  }
+
+  private static int parseCount(Properties properties, String key) {
+    return Integer.parseInt(matchValue(properties, key, "[1-9]\\d{0,3}", "1 to 9999").group());
+  }
+
+  private static Matcher matchValue(Properties properties, String key, String pattern, String expected) {
+    String value = properties.getProperty(key, "").trim();
+    Matcher matcher = Pattern.compile(pattern).matcher(value);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException("venue profile: " + key + " is " + (value.isEmpty() ? "missing" : value) + ", expected " + expected);
+    }
+    return matcher;
+  }
+}

@@ -1,0 +1,68 @@
+package org.gareplay.client.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.entry;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskContentStoreTest {
+  @TempDir Path directory;
+
+  @Test
+  void reopenedStoreListsEntriesOldestFirstAndIgnoresForeignFiles() throws IOException {
+    Path foreignFile = Files.writeString(directory.resolve("notes.txt"), "text");
+    try (DiskContentStore store = new DiskContentStore(directory, Runnable::run)) {
+      store.putContent(9, new byte[] {1});
+      store.putContent(-5, new byte[] {2, 3});
+      store.putContent(4, new byte[] {4});
+      store.putContent(9, new byte[] {5, 6, 7});
+      store.removeContent(4);
+    }
+    try (DiskContentStore store = new DiskContentStore(directory, Runnable::run)) {
+      assertThat(store.listContents()).containsExactly(entry(-5L, 2), entry(9L, 3));
+      assertThat(store.getContent(-5)).containsExactly(2, 3);
+      assertThat(store.getContent(4)).isNull();
+    }
+    assertThat(foreignFile).hasContent("text");
+  }
+
+  @Test
+  void stalledDiskServesQueuedEntriesAndDropsTheExcess() throws IOException {
+    ManualExecutor disk = new ManualExecutor();
+    byte[] content = new byte[DiskContentStore.MAX_UNWRITTEN_BYTES / 8];
+    try (DiskContentStore store = new DiskContentStore(directory, disk)) {
+      for (int generationId = 0; generationId < 100; generationId++) {
+        store.putContent(generationId, content);
+      }
+      byte[] queuedContent = store.getContent(7);
+      disk.resumeExecution();
+      store.putContent(100, content);
+
+      assertThat(queuedContent).isSameAs(content);
+      assertThat(store.listContents()).hasSize(9).containsKey(100L);
+    }
+  }
+
+  @Test
+  void fileDeletedByTheSystemIsALostEntry() throws IOException {
+    try (DiskContentStore store = new DiskContentStore(directory, Runnable::run)) {
+      store.putContent(1, new byte[] {1});
+      Files.delete(directory.resolve("000000000000-0000000000000001.v1"));
+
+      assertThat(store.getContent(1)).isNull();
+      assertThat(store.listContents()).isEmpty();
+    }
+  }
+
+  @Test
+  void secondStoreOnOneDirectoryIsRefused() throws IOException {
+    try (DiskContentStore unused = new DiskContentStore(directory, Runnable::run)) {
+      assertThatIOException().isThrownBy(() -> new DiskContentStore(directory, Runnable::run)).withMessageContaining("in use");
+    }
+  }
+}

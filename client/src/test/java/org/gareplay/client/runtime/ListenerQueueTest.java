@@ -1,0 +1,85 @@
+package org.gareplay.client.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.record.Directory;
+import org.junit.jupiter.api.Test;
+
+class ListenerQueueTest {
+  private final ManualExecutor executor = new ManualExecutor();
+  private final ListenerQueue queue = new ListenerQueue(executor);
+  private final List<String> events = new ArrayList<>();
+  private final PhoneListener recorder = new PhoneListener() {
+    @Override
+    public void onSegmentPlayed(String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+      events.add(segment + " " + outcome + " " + bytes.length);
+    }
+
+    @Override
+    public void onSegmentFetched(String stream, int segment, byte[] bytes) {
+      events.add("fetched " + segment);
+    }
+
+    @Override
+    public void onDirectoryChanged(Directory directory) {
+      events.add("directory " + directory.version());
+    }
+  };
+
+  @Test
+  void stalledListenerReceivesOneOrderedOutcomePerSegmentAndOnlyTheNewestBytes() {
+    queue.addListener(recorder);
+    for (int segment = 0; segment < 5400; segment++) {
+      queue.onSegmentPlayed("live", segment, Outcome.FULL, new byte[3], 0);
+    }
+    assertThat(executor.tasks).hasSize(2);
+    executor.runTasks();
+
+    int firstFull = 5400 - ListenerQueue.MAX_LIVE_SEGMENT_COUNT;
+    assertThat(events).isEqualTo(IntStream.range(0, 5400).mapToObj(segment -> segment + (segment < firstFull ? " SKIPPED 0" : " FULL 3")).toList());
+  }
+
+  @Test
+  void stalledListenerBlocksNewRequestsButLosesNoRequestedSegment() {
+    queue.addListener(recorder);
+    byte[] bytes = new byte[ListenerQueue.MAX_REQUESTED_BYTES / 64];
+    for (int segment = 0; segment < 70; segment++) {
+      queue.onSegmentFetched("live", segment, bytes);
+    }
+    assertThatIllegalStateException().isThrownBy(queue::checkRequestCapacity);
+    executor.runTasks();
+
+    queue.checkRequestCapacity();
+    assertThat(events).hasSize(70);
+  }
+
+  @Test
+  void lateListenerReceivesTheCurrentDirectory() {
+    queue.onDirectoryChanged(new Directory(1, 7, 2000, List.of()));
+    queue.onDirectoryChanged(new Directory(2, 7, 2000, List.of()));
+    executor.runTasks();
+    queue.addListener(recorder);
+    executor.runTasks();
+
+    assertThat(events).containsExactly("directory 2");
+  }
+
+  @Test
+  void throwingListenerDoesNotAffectOthers() {
+    queue.addListener((stream, segment, outcome, bytes, verifiedAtUs) -> {
+      throw new IllegalStateException("application defect");
+    });
+    queue.addListener(recorder);
+    queue.onSegmentPlayed("live", 0, Outcome.FULL, new byte[1], 0);
+    queue.onSegmentPlayed("live", 1, Outcome.KEY_ONLY, new byte[1], 0);
+    executor.runTasks();
+
+    assertThat(events).containsExactly("0 FULL 1", "1 KEY_ONLY 1");
+  }
+}
