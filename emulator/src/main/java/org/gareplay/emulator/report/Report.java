@@ -1,5 +1,6 @@
 package org.gareplay.emulator.report;
 
+import org.gareplay.emulator.scenario.Scenario;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -44,6 +45,19 @@ public record Report(JsonNode json) {
       throw new IllegalArgumentException("unknown report key \"" + key + "\", expected one of " + getFigureKeys());
     }
     return json.path(key).asDouble(Double.NaN);
+  }
+
+  /** Returns the full share of the segments whose capture starts at or after {@code startS}. */
+  public double getFullShareFrom(double startS) {
+    long fullCount = 0;
+    long scoredCount = 0;
+    for (JsonNode row : json.path("series").path("outcomes")) {
+      if (row.path(0).asDouble() - Scenario.SEGMENT_S >= startS) {
+        fullCount += row.path(1).asLong();
+        scoredCount += row.path(1).asLong() + row.path(2).asLong() + row.path(3).asLong();
+      }
+    }
+    return Ratios.divideOrDefault(fullCount, scoredCount, Double.NaN);
   }
 
   /** Returns the keys of the figures, without those of features that the run did not exercise. */

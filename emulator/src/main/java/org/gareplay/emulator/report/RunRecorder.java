@@ -28,7 +28,7 @@ import org.gareplay.emulator.scenario.Venue;
  */
 public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
   public static final String HISTORY_FILE_NAME = "history.jsonl";
-  private static final String PAGE_FILE_NAME = "report.html";
+  public static final String PAGE_FILE_NAME = "report.html";
   private static final int REPORT_VERSION = 1;
 
   private final Scenario scenario;

@@ -14,8 +14,8 @@ import org.gareplay.protocol.record.Directory;
 
 /** Reads the sections {@code streams} and {@code clips}. */
 final class ContentParser {
-  /** The bitrate at which a segment reaches 16 MB, just below the media layer's limit. */
-  private static final double MAX_PEAK_MBPS = 64;
+  /** A segment at this bitrate is just below the origin's limit of 8 MiB. */
+  private static final double MAX_PEAK_MBPS = 33;
 
   private static final double TOLERANCE = 1e-9;
 

@@ -1,0 +1,78 @@
+package org.gareplay.emulator.campaign;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.gareplay.emulator.experiment.Requirement;
+import org.gareplay.emulator.experiment.ScenarioRunner;
+import org.gareplay.emulator.json.Json;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.report.RunRecorder;
+import org.gareplay.emulator.scenario.Scenario;
+
+/**
+ * Runs generated fault scenarios. A seed passes if the promises hold throughout, the tower never
+ * collapses, and the system has fully recovered soon after the last fault.
+ */
+public record Campaign(ScenarioRunner runner, Path outputDirectory) {
+  private static final int RECOVERED_BY_S = ScenarioGenerator.QUIET_START_S + 10;
+  private static final double MIN_RECOVERED_FULL_SHARE = 0.99;
+  private static final String SCENARIO_FILE_NAME = "scenario.json";
+
+  /**
+   * Runs one seed and returns its failures. Only a failing seed keeps its scenario, history and
+   * reports, in {@code outputDirectory/seed-N}.
+   */
+  public List<String> runSeed(long seed) throws IOException {
+    Scenario scenario = ScenarioGenerator.generateScenario(seed);
+    Path directory = Files.createDirectories(outputDirectory.resolve("seed-" + seed));
+    Files.writeString(directory.resolve(SCENARIO_FILE_NAME), Json.MAPPER.readTree(scenario.json()).toPrettyString() + "\n");
+    Report report;
+    try {
+      report = runner.runScenario(scenario, directory);
+    } catch (UncheckedIOException e) {
+      throw e;
+    } catch (RuntimeException | AssertionError e) {
+      return List.of(e + Stream.of(e.getStackTrace()).limit(4).map(frame -> " at " + frame).collect(Collectors.joining()));
+    }
+    List<String> failures = findFailures(scenario, report);
+    if (failures.isEmpty()) {
+      deleteRunFiles(directory);
+    }
+    return failures;
+  }
+
+  private static List<String> findFailures(Scenario scenario, Report report) {
+    List<Requirement> requirements = new ArrayList<>();
+    requirements.add(new Requirement("tower_collapses", "=", 0));
+    // Any finite lag passes: this requires that every captured segment is published.
+    requirements.add(new Requirement("publish_lag_max_ms", "<=", 1000 * scenario.durationS()));
+    // A crash discards the phone's request, so only clips of the quiet phase must be complete.
+    if (scenario.clips().stream().allMatch(clip -> clip.atS() >= ScenarioGenerator.QUIET_START_S)) {
+      requirements.add(new Requirement("clip_complete_share", "=", 1));
+    }
+    List<String> failures = new ArrayList<>(Requirement.findFailures(requirements, report));
+    double fullShare = report.getFullShareFrom(RECOVERED_BY_S);
+    if (!(fullShare >= MIN_RECOVERED_FULL_SHARE)) {
+      failures.add(String.format(Locale.ROOT, "full_share from %d s is %.4f, expected >= %s", RECOVERED_BY_S, fullShare, MIN_RECOVERED_FULL_SHARE));
+    }
+    return failures;
+  }
+
+  private static void deleteRunFiles(Path directory) throws IOException {
+    for (String name : List.of(SCENARIO_FILE_NAME, Report.FILE_NAME, RunRecorder.PAGE_FILE_NAME, RunRecorder.HISTORY_FILE_NAME)) {
+      Files.deleteIfExists(directory.resolve(name));
+    }
+    try (Stream<Path> remainingFiles = Files.list(directory)) {
+      if (remainingFiles.findAny().isEmpty()) {
+        Files.delete(directory);
+      }
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package org.gareplay.emulator.experiment;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.gareplay.emulator.check.Promise;
+import org.gareplay.emulator.json.JsonField;
+import org.gareplay.emulator.report.Report;
+
+/** A bound on a figure of a report, such as {@code full_share>=0.999}. */
+public record Requirement(String key, String operator, double bound) {
+  private static final Pattern SYNTAX = Pattern.compile("(\\w+) *(<=|>=|<|>|=) *(\\d{1,18}(\\.\\d+)?)");
+
+  public static Requirement parseRequirement(String text) {
+    Matcher matcher = SYNTAX.matcher(text);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException("expected a requirement such as 'full_share>=0.999' (quote it in a shell), got \"" + text + "\"");
+    }
+    return new Requirement(matcher.group(1), matcher.group(2), Double.parseDouble(matcher.group(3)));
+  }
+
+  /** Returns one line for each broken promise and each unmet requirement. */
+  public static List<String> findFailures(List<Requirement> requirements, Report report) {
+    List<String> failures = new ArrayList<>();
+    for (Promise promise : Promise.values()) {
+      report.formatViolations().stream().filter(line -> line.startsWith(promise.getJsonName())).limit(1).forEach(failures::add);
+    }
+    for (Requirement requirement : requirements) {
+      if (!requirement.isMetBy(report)) {
+        failures.add(requirement.key + " is " + report.formatFigure(requirement.key) + ", expected " + requirement.operator + " " + JsonField.formatNumber(requirement.bound));
+      }
+    }
+    return failures;
+  }
+
+  /** A null figure meets no requirement. */
+  private boolean isMetBy(Report report) {
+    double value = report.getNumber(key);
+    return (operator.contains("=") && value == bound) || (operator.contains("<") && value < bound) || (operator.contains(">") && value > bound);
+  }
+}
