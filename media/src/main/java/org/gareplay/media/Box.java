@@ -12,34 +12,34 @@ final class Box {
   final String type;
   final int start;
   final int end;
-  private final ByteBuffer buffer;
+  private final byte[] bytes;
   private int position;
 
-  private Box(ByteBuffer buffer, int start, int limit) {
+  private Box(byte[] bytes, int start, int limit) {
     if (limit - start < HEADER_BYTES) {
       throw new MalformedMediaException("truncated box header at offset " + start);
     }
-    int size = buffer.getInt(start);
+    int size = ByteBuffer.wrap(bytes).getInt(start);
     if (size < HEADER_BYTES || size > limit - start) {
       throw new MalformedMediaException("invalid box size " + size + " at offset " + start);
     }
-    this.buffer = buffer;
+    this.bytes = bytes;
     this.start = start;
-    type = readType(buffer.array(), start);
+    type = readType(bytes, start);
     end = start + size;
     position = start + HEADER_BYTES;
   }
 
   /** Returns the top-level boxes, which must cover {@code bytes} exactly. */
   static List<Box> parseBoxes(byte[] bytes) {
-    return parseBoxes(ByteBuffer.wrap(bytes), 0, bytes.length);
+    return parseBoxes(bytes, 0, bytes.length);
   }
 
-  private static List<Box> parseBoxes(ByteBuffer buffer, int start, int end) {
+  private static List<Box> parseBoxes(byte[] bytes, int start, int end) {
     List<Box> boxes = new ArrayList<>();
     int offset = start;
     while (offset < end) {
-      Box box = new Box(buffer, offset, end);
+      Box box = new Box(bytes, offset, end);
       boxes.add(box);
       offset = box.end;
     }
@@ -51,7 +51,7 @@ final class Box {
   }
 
   List<Box> getChildren(String childType) {
-    List<Box> children = parseBoxes(buffer, start + HEADER_BYTES, end);
+    List<Box> children = parseBoxes(bytes, start + HEADER_BYTES, end);
     children.removeIf(child -> !child.type.equals(childType));
     return children;
   }
@@ -74,11 +74,11 @@ final class Box {
   }
 
   int readInt32() {
-    return buffer.getInt(skipBytes(4).position - 4);
+    return ByteBuffer.wrap(bytes).getInt(skipBytes(4).position - 4);
   }
 
   long readInt64() {
-    return buffer.getLong(skipBytes(8).position - 8);
+    return ByteBuffer.wrap(bytes).getLong(skipBytes(8).position - 8);
   }
 
   /** Consumes a full box's version and flags, and returns the version. */

@@ -43,7 +43,8 @@ final class FragmentParser {
         continue;
       }
       if (index + 1 == boxes.size() || !boxes.get(index + 1).type.equals("mdat")) {
-        throw new MalformedMediaException("no mdat box follows the moof box at offset " + box.start);
+        throw new MalformedMediaException(
+            "no mdat box follows the moof box at offset " + box.start);
       }
       new FragmentParser(bytes, box, boxes.get(index + 1)).parseFragment(init, samples);
     }
@@ -55,7 +56,8 @@ final class FragmentParser {
     for (Box trackFragment : fragment.getChildren("traf")) {
       Track track = parseHeader(init, trackFragment.getChild("tfhd"));
       Box timeBox = trackFragment.getChild("tfdt");
-      long decodeTime = timeBox.readVersion() == 1 ? timeBox.readInt64() : timeBox.readInt32() & 0xffffffffL;
+      long decodeTime =
+          timeBox.readVersion() == 1 ? timeBox.readInt64() : timeBox.readInt32() & 0xffffffffL;
       if (decodeTime < 0 || decodeTime > MAX_DECODE_TIME) {
         throw new MalformedMediaException("unsupported decode time " + decodeTime);
       }
@@ -78,8 +80,10 @@ final class FragmentParser {
     if (id != init.video.id() && id != init.audio.id()) {
       throw new MalformedMediaException("unknown track id " + id);
     }
-    if ((flags & (TFHD_BASE_DATA_OFFSET | TFHD_DEFAULT_BASE_IS_MOOF)) != TFHD_DEFAULT_BASE_IS_MOOF) {
-      throw new MalformedMediaException("data offsets of track " + id + " are not relative to moof");
+    if ((flags & (TFHD_BASE_DATA_OFFSET | TFHD_DEFAULT_BASE_IS_MOOF))
+        != TFHD_DEFAULT_BASE_IS_MOOF) {
+      throw new MalformedMediaException(
+          "data offsets of track " + id + " are not relative to moof");
     }
     Track track = id == init.video.id() ? init.video : init.audio;
     header.skipBytes((flags & TFHD_DESCRIPTION_INDEX) != 0 ? 4 : 0);
@@ -96,20 +100,29 @@ final class FragmentParser {
     int flags = run.readInt32();
     int count = run.readInt32();
     checkSampleCount(count);
-    int offset = fragment.start + readOptional(run, flags & TRUN_DATA_OFFSET, minOffset - fragment.start);
+    int offset =
+        fragment.start + readOptional(run, flags & TRUN_DATA_OFFSET, minOffset - fragment.start);
     int firstFlags = readOptional(run, flags & TRUN_FIRST_FLAGS, track.defaultFlags());
     List<Sample> samples = new ArrayList<>();
     long decodeTime = startTime;
     for (int index = 0; index < count; index++) {
       int duration = readOptional(run, flags & TRUN_DURATION, track.defaultDuration());
       int size = readOptional(run, flags & TRUN_SIZE, track.defaultSize());
-      int sampleFlags = readOptional(run, flags & TRUN_FLAGS, index == 0 ? firstFlags : track.defaultFlags());
+      int sampleFlags =
+          readOptional(run, flags & TRUN_FLAGS, index == 0 ? firstFlags : track.defaultFlags());
       int compositionOffset = readOptional(run, flags & TRUN_COMPOSITION_OFFSET, 0);
       if (duration < 0 || size <= 0 || offset < minOffset || size > mediaData.end - offset) {
         throw new MalformedMediaException(
             "invalid sample: offset " + offset + ", size " + size + ", duration " + duration);
       }
-      samples.add(new Sample(bytes, new ByteRange(offset, size), decodeTime, duration, sampleFlags, compositionOffset));
+      samples.add(
+          new Sample(
+              bytes,
+              new ByteRange(offset, size),
+              decodeTime,
+              duration,
+              sampleFlags,
+              compositionOffset));
       offset += size;
       decodeTime += duration;
     }
@@ -118,7 +131,8 @@ final class FragmentParser {
 
   private static void checkSampleCount(int count) {
     if (count < 0 || count > MAX_SAMPLE_COUNT) {
-      throw new MalformedMediaException("sample count " + count + " is outside 0 to " + MAX_SAMPLE_COUNT);
+      throw new MalformedMediaException(
+          "sample count " + count + " is outside 0 to " + MAX_SAMPLE_COUNT);
     }
   }
 

@@ -13,15 +13,22 @@ final class FragmentWriter {
   private static final int TRUN_ENTRY_BYTES = 16;
   private static final int VERSION_1 = 1 << 24;
   private static final int TRUN_FIELDS =
-      FragmentParser.TRUN_DATA_OFFSET | FragmentParser.TRUN_DURATION | FragmentParser.TRUN_SIZE
-          | FragmentParser.TRUN_FLAGS | FragmentParser.TRUN_COMPOSITION_OFFSET;
+      FragmentParser.TRUN_DATA_OFFSET
+          | FragmentParser.TRUN_DURATION
+          | FragmentParser.TRUN_SIZE
+          | FragmentParser.TRUN_FLAGS
+          | FragmentParser.TRUN_COMPOSITION_OFFSET;
 
   private FragmentWriter() {}
 
   static byte[] writeFragment(InitSegment init, int sequenceNumber, Samples samples) {
     int videoBytes = countPayloadBytes(samples.video());
     int mdatBytes = Box.HEADER_BYTES + videoBytes + countPayloadBytes(samples.audio());
-    int moofBytes = Box.HEADER_BYTES + MFHD_BYTES + countTrafBytes(samples.video()) + countTrafBytes(samples.audio());
+    int moofBytes =
+        Box.HEADER_BYTES
+            + MFHD_BYTES
+            + countTrafBytes(samples.video())
+            + countTrafBytes(samples.audio());
     ByteBuffer output = ByteBuffer.allocate(moofBytes + mdatBytes);
     writeHeader(output, moofBytes, "moof");
     writeHeader(output, MFHD_BYTES, "mfhd").putInt(0).putInt(sequenceNumber);
@@ -33,12 +40,15 @@ final class FragmentWriter {
     return output.array();
   }
 
-  private static void writeTraf(ByteBuffer output, Track track, List<Sample> samples, int dataOffset) {
+  private static void writeTraf(
+      ByteBuffer output, Track track, List<Sample> samples, int dataOffset) {
     if (samples.isEmpty()) {
       return;
     }
     writeHeader(output, countTrafBytes(samples), "traf");
-    writeHeader(output, TFHD_BYTES, "tfhd").putInt(FragmentParser.TFHD_DEFAULT_BASE_IS_MOOF).putInt(track.id());
+    writeHeader(output, TFHD_BYTES, "tfhd")
+        .putInt(FragmentParser.TFHD_DEFAULT_BASE_IS_MOOF)
+        .putInt(track.id());
     writeHeader(output, TFDT_BYTES, "tfdt").putInt(VERSION_1).putLong(samples.get(0).decodeTime());
     writeHeader(output, TRUN_HEADER_BYTES + TRUN_ENTRY_BYTES * samples.size(), "trun");
     output.putInt(VERSION_1 | TRUN_FIELDS).putInt(samples.size()).putInt(dataOffset);
@@ -59,8 +69,13 @@ final class FragmentWriter {
   }
 
   private static int countTrafBytes(List<Sample> samples) {
-    return samples.isEmpty() ? 0
-        : Box.HEADER_BYTES + TFHD_BYTES + TFDT_BYTES + TRUN_HEADER_BYTES + TRUN_ENTRY_BYTES * samples.size();
+    return samples.isEmpty()
+        ? 0
+        : Box.HEADER_BYTES
+            + TFHD_BYTES
+            + TFDT_BYTES
+            + TRUN_HEADER_BYTES
+            + TRUN_ENTRY_BYTES * samples.size();
   }
 
   private static int countPayloadBytes(List<Sample> samples) {

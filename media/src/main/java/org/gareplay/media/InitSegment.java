@@ -49,7 +49,8 @@ final class InitSegment {
       for (Box defaults : movie.getChild("mvex").getChildren("trex")) {
         if (defaults.skipBytes(4).readInt32() == id) {
           defaults.skipBytes(4);
-          return new Track(id, timescale, defaults.readInt32(), defaults.readInt32(), defaults.readInt32());
+          return new Track(
+              id, timescale, defaults.readInt32(), defaults.readInt32(), defaults.readInt32());
         }
       }
     }

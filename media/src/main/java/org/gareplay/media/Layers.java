@@ -18,7 +18,7 @@ public final class Layers {
   /** Bytes that each entry adds to the key layer. */
   public static final int ENTRY_HEADER_BYTES = 8;
 
-  /** Upper limit on a source segment, which bounds every allocation in this package. */
+  /** Upper limit on a source segment. */
   public static final int MAX_SEGMENT_BYTES = 16 << 20;
 
   private Layers() {}
@@ -107,8 +107,12 @@ public final class Layers {
           || dependentLength < 0
           || (long) sourceOffset + keyLength + dependentLength > MAX_SEGMENT_BYTES) {
         throw new MalformedMediaException(
-            "invalid key layer entry at offset " + offset + ": key length " + keyLength
-                + ", dependent length " + dependentLength);
+            "invalid key layer entry at offset "
+                + offset
+                + ": key length "
+                + keyLength
+                + ", dependent length "
+                + dependentLength);
       }
       ranges.add(new ByteRange(sourceOffset + keyLength, dependentLength));
       sourceOffset += keyLength + dependentLength;

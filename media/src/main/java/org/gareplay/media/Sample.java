@@ -7,7 +7,12 @@ package org.gareplay.media;
  */
 @SuppressWarnings("ArrayRecordComponent") // Buffers are passed without copying and never compared.
 record Sample(
-    byte[] buffer, ByteRange range, long decodeTime, int duration, int flags, int compositionOffset) {
+    byte[] buffer,
+    ByteRange range,
+    long decodeTime,
+    int duration,
+    int flags,
+    int compositionOffset) {
   /** Sample flags of a frame that depends on no other frame. */
   static final int INDEPENDENT_FLAGS = 0x02000000;
 
@@ -26,6 +31,7 @@ record Sample(
   }
 
   Sample withPayload(byte[] payload) {
-    return new Sample(payload, new ByteRange(0, payload.length), decodeTime, duration, flags, compositionOffset);
+    return new Sample(
+        payload, new ByteRange(0, payload.length), decodeTime, duration, flags, compositionOffset);
   }
 }

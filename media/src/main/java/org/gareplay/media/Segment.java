@@ -34,7 +34,8 @@ public final class Segment {
     }
     long durationMs = init.video.convertToMs(samples.getVideoDuration());
     if (durationMs < 1 || durationMs > MAX_DURATION_MS) {
-      throw new MalformedMediaException("segment duration " + durationMs + " ms is outside 1 to " + MAX_DURATION_MS);
+      throw new MalformedMediaException(
+          "segment duration " + durationMs + " ms is outside 1 to " + MAX_DURATION_MS);
     }
   }
 
@@ -48,7 +49,8 @@ public final class Segment {
   }
 
   /**
-   * Builds a key-only segment: the source's audio and timing, with its key frame as a still picture.
+   * Builds a key-only segment: the source's audio and timing, with its key frame as a still
+   * picture.
    *
    * @throws MalformedMediaException if {@code keyLayer} lacks any of these
    */
@@ -57,7 +59,10 @@ public final class Segment {
     List<Sample> keySamples = new ArrayList<>(source.samples.audio());
     keySamples.add(source.getKeyFrame());
     checkDisjoint(keySamples, Layers.getDependentRanges(keyLayer));
-    return source.createStill(source.getKeyFrame().decodeTime(), source.samples.getVideoDuration(), source.samples.audio());
+    return source.createStill(
+        source.getKeyFrame().decodeTime(),
+        source.samples.getVideoDuration(),
+        source.samples.audio());
   }
 
   /** Builds a substitute for a skipped successor: this segment's key frame, with silence. */
@@ -72,7 +77,8 @@ public final class Segment {
         audioTime = audioEndTime;
       }
     }
-    return createStill(startTime, duration, createSilence(audioTime, convertToAudioTicks(startTime + duration)));
+    return createStill(
+        startTime, duration, createSilence(audioTime, convertToAudioTicks(startTime + duration)));
   }
 
   /** Builds a one-frame MP4 file of the key frame at time 0, which a browser shows as a picture. */
@@ -118,7 +124,9 @@ public final class Segment {
     long interval = init.video.convertToTicks(STILL_FRAME_MS);
     List<Sample> video = new ArrayList<>();
     for (long elapsed = 0; elapsed < duration; elapsed += interval) {
-      video.add(getKeyFrame().withTiming(startTime + elapsed, (int) Math.min(interval, duration - elapsed)));
+      video.add(
+          getKeyFrame()
+              .withTiming(startTime + elapsed, (int) Math.min(interval, duration - elapsed)));
     }
     byte[] fragment = FragmentWriter.writeFragment(init, 1, new Samples(video, audio));
     return new Segment(ByteArrays.concatenateBytes(init.bytes, fragment));
@@ -133,7 +141,8 @@ public final class Segment {
     List<Sample> silence = new ArrayList<>();
     ByteRange range = new ByteRange(0, SILENT_FRAME.length);
     for (long time = startTime; time < endTime; time += AAC_FRAME_TICKS) {
-      silence.add(new Sample(SILENT_FRAME, range, time, AAC_FRAME_TICKS, Sample.INDEPENDENT_FLAGS, 0));
+      silence.add(
+          new Sample(SILENT_FRAME, range, time, AAC_FRAME_TICKS, Sample.INDEPENDENT_FLAGS, 0));
     }
     return silence;
   }

@@ -25,7 +25,9 @@ public final class SegmentSplitter {
   private int segmentFrameCount;
   private int segmentBytes;
 
-  /** Reads a stream that starts a fragment with a key frame every {@code framesPerSegment} frames. */
+  /**
+   * Reads a stream that starts a fragment with a key frame every {@code framesPerSegment} frames.
+   */
   public SegmentSplitter(InputStream input, int framesPerSegment) {
     this.input = new DataInputStream(input);
     this.framesPerSegment = framesPerSegment;
@@ -65,7 +67,8 @@ public final class SegmentSplitter {
     List<Sample> dependentFrames = samples.video();
     if (segmentFrameCount == 0) {
       if (!dependentFrames.get(0).isKeyFrame()) {
-        throw new MalformedMediaException("expected a key frame every " + framesPerSegment + " frames");
+        throw new MalformedMediaException(
+            "expected a key frame every " + framesPerSegment + " frames");
       }
       dependentFrames = dependentFrames.subList(1, dependentFrames.size());
       segmentBytes = 0;
@@ -98,12 +101,14 @@ public final class SegmentSplitter {
   private byte[] readBox(String expectedType) throws IOException {
     int size = input.readInt();
     if (size < Box.HEADER_BYTES || size > Layers.MAX_SEGMENT_BYTES) {
-      throw new MalformedMediaException("invalid size " + size + " of the " + expectedType + " box");
+      throw new MalformedMediaException(
+          "invalid size " + size + " of the " + expectedType + " box");
     }
     byte[] box = ByteBuffer.allocate(size).putInt(size).array();
     input.readFully(box, 4, size - 4);
     if (!Box.readType(box, 0).equals(expectedType)) {
-      throw new MalformedMediaException("found a " + Box.readType(box, 0) + " box, expected " + expectedType);
+      throw new MalformedMediaException(
+          "found a " + Box.readType(box, 0) + " box, expected " + expectedType);
     }
     return box;
   }

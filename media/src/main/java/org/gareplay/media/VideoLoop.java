@@ -45,6 +45,7 @@ public final class VideoLoop {
    * @param file starts at time 0 and lasts a whole number of video and audio frames
    * @param mbps the stream's bitrate; has no effect below the bitrate of {@code file}
    */
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream requires an Enumeration.
   public static InputStream openStream(byte[] file, double mbps) {
     VideoLoop loop = new VideoLoop(file, mbps);
     Enumeration<InputStream> fragments =
@@ -59,7 +60,8 @@ public final class VideoLoop {
             return new ByteArrayInputStream(loop.createFragment());
           }
         };
-    return new SequenceInputStream(new ByteArrayInputStream(loop.init.bytes), new SequenceInputStream(fragments)) {
+    return new SequenceInputStream(
+        new ByteArrayInputStream(loop.init.bytes), new SequenceInputStream(fragments)) {
       @Override
       public void close() {
         // The inherited method would iterate over the endless enumeration.
@@ -81,8 +83,11 @@ public final class VideoLoop {
     return FragmentWriter.writeFragment(init, fragmentCount, fragment);
   }
 
-  /** Returns the endless track's samples from {@code startIndex} that start before {@code endTime}. */
-  private static List<Sample> repeatSamples(List<Sample> track, long period, long startIndex, long endTime) {
+  /**
+   * Returns the endless track's samples from {@code startIndex} that start before {@code endTime}.
+   */
+  private static List<Sample> repeatSamples(
+      List<Sample> track, long period, long startIndex, long endTime) {
     List<Sample> result = new ArrayList<>();
     for (long index = startIndex; ; index++) {
       Sample sample = track.get((int) (index % track.size()));

@@ -33,18 +33,21 @@ class LayersTest {
   @Test
   void rejectsDependentLayerOfWrongLength() {
     byte[] keyLayer = Layers.createChunk(new byte[10], 4, 200, true).keyBytes();
-    assertThatThrownBy(() -> Layers.joinLayers(keyLayer, new byte[7])).hasMessage("dependent layer has 7 bytes, expected 6");
+    assertThatThrownBy(() -> Layers.joinLayers(keyLayer, new byte[7]))
+        .hasMessage("dependent layer has 7 bytes, expected 6");
   }
 
   @Test
   void rejectsEntryAboveSegmentLimit() {
     byte[] keyLayer = ByteBuffer.allocate(8).putInt(0).putInt(Integer.MAX_VALUE).array();
-    assertThatThrownBy(() -> Segment.fromKeyLayer(keyLayer)).isInstanceOf(MalformedMediaException.class);
+    assertThatThrownBy(() -> Segment.fromKeyLayer(keyLayer))
+        .isInstanceOf(MalformedMediaException.class);
   }
 
   @Test
   void rejectsOverlappingRanges() {
     List<ByteRange> ranges = List.of(new ByteRange(0, 5), new ByteRange(4, 2));
-    assertThatThrownBy(() -> Layers.createChunk(new byte[10], ranges, 200, true)).isInstanceOf(MalformedMediaException.class);
+    assertThatThrownBy(() -> Layers.createChunk(new byte[10], ranges, 200, true))
+        .isInstanceOf(MalformedMediaException.class);
   }
 }

@@ -24,7 +24,8 @@ class MediaFuzzTest {
   }
 
   private static Stream<byte[]> createVariants(byte[] bytes) {
-    return Stream.of(bytes.length, bytes.length / 3, bytes.length + 8).map(length -> Arrays.copyOf(bytes, length));
+    return Stream.of(bytes.length, bytes.length / 3, bytes.length + 8)
+        .map(length -> Arrays.copyOf(bytes, length));
   }
 
   @MethodSource("createSegmentSeeds")
@@ -36,7 +37,8 @@ class MediaFuzzTest {
     } catch (MalformedMediaException expected) {
       return;
     }
-    assertThat(ByteArrays.concatenateBytes(segment.getInitBytes(), segment.getMediaBytes())).isEqualTo(bytes);
+    assertThat(ByteArrays.concatenateBytes(segment.getInitBytes(), segment.getMediaBytes()))
+        .isEqualTo(bytes);
     assertThat(Segment.parse(segment.createThumbnail()).getStartMs()).isZero();
   }
 
@@ -57,7 +59,9 @@ class MediaFuzzTest {
     try {
       for (LayerChunk segment : TestStream.splitSegments(new ByteArrayInputStream(bytes), 1)) {
         byte[] joined = TestStream.joinChunk(segment);
-        assertThat(joined).isEqualTo(Arrays.copyOf(bytes, joined.length));
+        var frames = FragmentParser.parseSamples(InitSegment.parse(joined), joined).video();
+        assertThat(segment.dependentBytes())
+            .hasSize(frames.stream().skip(1).mapToInt(frame -> frame.range().length()).sum());
       }
     } catch (MalformedMediaException expected) {
       // Rejection is a valid result.

@@ -29,7 +29,9 @@ class SegmentSplitterTest {
     ByteArrayOutputStream expected = new ByteArrayOutputStream();
     Segment.parse(TestStream.joinChunk(chunk)).getSamples().video().stream()
         .filter(frame -> !frame.isKeyFrame())
-        .forEach(frame -> expected.write(frame.buffer(), frame.range().offset(), frame.range().length()));
+        .forEach(
+            frame ->
+                expected.write(frame.buffer(), frame.range().offset(), frame.range().length()));
     assertThat(chunk.dependentBytes()).isNotEmpty().isEqualTo(expected.toByteArray());
   }
 
@@ -44,7 +46,8 @@ class SegmentSplitterTest {
   @Test
   void truncatedStreamEndsWithPlayableSegment() throws IOException {
     byte[] stream = TestStream.readBytes();
-    List<LayerChunk> segments = TestStream.splitSegments(new ByteArrayInputStream(stream, 0, stream.length - 10), 10);
+    List<LayerChunk> segments =
+        TestStream.splitSegments(new ByteArrayInputStream(stream, 0, stream.length - 10), 10);
     assertThat(segments)
         .extracting(chunk -> Segment.parse(TestStream.joinChunk(chunk)).getDurationMs())
         .containsExactly(2000, 2000, 2000, 1800);
@@ -52,7 +55,8 @@ class SegmentSplitterTest {
 
   @Test
   void rejectsSegmentThatStartsWithoutKeyFrame() throws IOException {
-    SegmentSplitter splitter = new SegmentSplitter(new ByteArrayInputStream(TestStream.readBytes()), 6);
+    SegmentSplitter splitter =
+        new SegmentSplitter(new ByteArrayInputStream(TestStream.readBytes()), 6);
     assertThat(splitter.readChunk().endOfSegment()).isTrue();
     assertThatThrownBy(splitter::readChunk).hasMessage("expected a key frame every 6 frames");
   }
@@ -61,7 +65,8 @@ class SegmentSplitterTest {
   void loopHasContinuousTimestampsAndRequestedBitrate() throws IOException {
     long videoTime = 0;
     long audioTime = 0;
-    for (LayerChunk chunk : TestStream.splitSegments(VideoLoop.openStream(TestStream.readBytes(), 1), 10)) {
+    for (LayerChunk chunk :
+        TestStream.splitSegments(VideoLoop.openStream(TestStream.readBytes(), 1), 10)) {
       byte[] bytes = TestStream.joinChunk(chunk);
       assertThat(bytes.length).isBetween(245_000, 255_000);
       Samples samples = Segment.parse(bytes).getSamples();

@@ -19,8 +19,11 @@ class SegmentTest {
   void keyOnlySegmentHoldsOnlyKeyFrameAndSourceAudio() {
     Segment source = parseSource(1);
     Segment keyOnly = Segment.fromKeyLayer(chunks.get(1).keyBytes());
-    assertThat(getPayloads(keyOnly.getSamples().video())).hasSize(10).containsOnly(getKeyFrame(source));
-    assertThat(getPayloads(keyOnly.getSamples().audio())).isEqualTo(getPayloads(source.getSamples().audio()));
+    assertThat(getPayloads(keyOnly.getSamples().video()))
+        .hasSize(10)
+        .containsOnly(getKeyFrame(source));
+    assertThat(getPayloads(keyOnly.getSamples().audio()))
+        .isEqualTo(getPayloads(source.getSamples().audio()));
     assertThat(getAudioTimes(keyOnly)).isEqualTo(getAudioTimes(source));
     assertThat(keyOnly.isContinuationOf(parseSource(0))).isTrue();
     assertThat(parseSource(2).isContinuationOf(keyOnly)).isTrue();
@@ -41,14 +44,18 @@ class SegmentTest {
   void thumbnailIsKeyFrameAtTimeZero() {
     Segment thumbnail = Segment.parse(parseSource(2).createThumbnail());
     assertThat(thumbnail.getStartMs()).isZero();
-    assertThat(getPayloads(thumbnail.getSamples().video())).containsExactly(getKeyFrame(parseSource(2)));
+    assertThat(getPayloads(thumbnail.getSamples().video()))
+        .containsExactly(getKeyFrame(parseSource(2)));
   }
 
   @Test
   void rejectsKeyLayerThatLacksPartOfKeyFrame() {
-    ByteRange lastByte = new ByteRange(parseSource(0).getSamples().video().get(0).range().getEnd() - 1, 1);
-    LayerChunk chunk = Layers.createChunk(TestStream.joinChunk(chunks.get(0)), List.of(lastByte), 2000, true);
-    assertThatThrownBy(() -> Segment.fromKeyLayer(chunk.keyBytes())).hasMessageContaining("key layer lacks the sample");
+    ByteRange lastByte =
+        new ByteRange(parseSource(0).getSamples().video().get(0).range().getEnd() - 1, 1);
+    LayerChunk chunk =
+        Layers.createChunk(TestStream.joinChunk(chunks.get(0)), List.of(lastByte), 2000, true);
+    assertThatThrownBy(() -> Segment.fromKeyLayer(chunk.keyBytes()))
+        .hasMessageContaining("key layer lacks the sample");
   }
 
   private Segment parseSource(int index) {
@@ -64,6 +71,10 @@ class SegmentTest {
   }
 
   private static List<ByteBuffer> getPayloads(List<Sample> samples) {
-    return samples.stream().map(sample -> ByteBuffer.wrap(sample.buffer(), sample.range().offset(), sample.range().length())).toList();
+    return samples.stream()
+        .map(
+            sample ->
+                ByteBuffer.wrap(sample.buffer(), sample.range().offset(), sample.range().length()))
+        .toList();
   }
 }

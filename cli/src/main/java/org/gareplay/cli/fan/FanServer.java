@@ -29,7 +29,12 @@ public final class FanServer implements AutoCloseable {
    * @param limits the limits that the client has at the start
    */
   public record Options(
-      String host, int port, @Nullable URI originApi, String ticketToken, @Nullable String stream, DutyLimits limits) {}
+      String host,
+      int port,
+      @Nullable URI originApi,
+      String ticketToken,
+      @Nullable String stream,
+      DutyLimits limits) {}
 
   private final GaReplayClient client;
   private final FanSession session;
@@ -39,7 +44,11 @@ public final class FanServer implements AutoCloseable {
   private FanServer(GaReplayClient client, Options options) {
     this.client = client;
     session = new FanSession(client, options);
-    allowedHosts = Pattern.compile("(?i)(localhost|[0-9.]+|\\[[0-9a-f:.]+]|" + Pattern.quote(options.host()) + ")(:\\d+)?");
+    allowedHosts =
+        Pattern.compile(
+            "(?i)(localhost|[0-9.]+|\\[[0-9a-f:.]+]|"
+                + Pattern.quote(options.host())
+                + ")(:\\d+)?");
     server = Javalin.create(FanServer::configureServer);
     server.before(this::checkRequest);
     FanApi.addRoutes(server, client, session);
@@ -57,7 +66,14 @@ public final class FanServer implements AutoCloseable {
     try {
       fanServer.server.start(options.host(), options.port());
     } catch (JavalinException e) {
-      throw new IOException("cannot serve the fan page on " + options.host() + ":" + options.port() + ": " + e.getMessage(), e);
+      throw new IOException(
+          "cannot serve the fan page on "
+              + options.host()
+              + ":"
+              + options.port()
+              + ": "
+              + e.getMessage(),
+          e);
     }
     client.addListener(fanServer.session);
     return fanServer;
@@ -87,7 +103,8 @@ public final class FanServer implements AutoCloseable {
   private void checkRequest(Context context) {
     String host = String.valueOf(context.host());
     if (!allowedHosts.matcher(host).matches()) {
-      throw new ForbiddenResponse("the Host header must be localhost, an IP address or the bound host name");
+      throw new ForbiddenResponse(
+          "the Host header must be localhost, an IP address or the bound host name");
     }
     String origin = context.header(Header.ORIGIN);
     if (origin != null && !origin.equalsIgnoreCase("http://" + host)) {

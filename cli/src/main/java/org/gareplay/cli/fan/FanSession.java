@@ -61,8 +61,18 @@ final class FanSession implements PhoneListener {
   }
 
   synchronized State getState(PhoneStatus status) {
-    return new State(System.currentTimeMillis(), startedAtMs, stream, directory.streams(), directory.playoutDelayMs(),
-        replays.getVersion(), status.head(), sharingAvailable, unplayable, failure, FanSettings.fromLimits(limits));
+    return new State(
+        System.currentTimeMillis(),
+        startedAtMs,
+        stream,
+        directory.streams(),
+        directory.playoutDelayMs(),
+        replays.getVersion(),
+        status.head(),
+        sharingAvailable,
+        unplayable,
+        failure,
+        FanSettings.fromLimits(limits));
   }
 
   synchronized void subscribeStream(@Nullable String name) {
@@ -76,13 +86,16 @@ final class FanSession implements PhoneListener {
   }
 
   @Override
-  public synchronized void onSegmentPlayed(String name, int number, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+  public synchronized void onSegmentPlayed(
+      String name, int number, Outcome outcome, byte[] bytes, long verifiedAtUs) {
     Directory.Entry entry = directory.findStream(name);
     if (entry != null && entry.stopped()) {
       return;
     }
     try {
-      Segment segment = live.addOutcome(name, outcome, bytes, System.currentTimeMillis(), directory.playoutDelayMs());
+      Segment segment =
+          live.addOutcome(
+              name, outcome, bytes, System.currentTimeMillis(), directory.playoutDelayMs());
       if (segment != null && outcome != Outcome.SKIPPED && entry != null) {
         unplayable = false;
         replays.addLiveSegment(new SegmentId(entry.streamId(), number), segment);
@@ -108,7 +121,9 @@ final class FanSession implements PhoneListener {
   public synchronized void onDirectoryChanged(Directory newDirectory) {
     directory = newDirectory;
     replays.selectMatch(directory.matchId());
-    directory.streams().stream().filter(Directory.Entry::stopped).forEach(entry -> live.discardStream(entry.name()));
+    directory.streams().stream()
+        .filter(Directory.Entry::stopped)
+        .forEach(entry -> live.discardStream(entry.name()));
   }
 
   @Override

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 record FanSettings(boolean headDutyAllowed, double minBatteryLevel, @Nullable Long maxMobileBytes) {
   FanSettings {
     if (!(minBatteryLevel >= 0 && minBatteryLevel <= 1)) {
-      throw new IllegalArgumentException("min_battery_level must be from 0 to 1, got " + minBatteryLevel);
+      throw new IllegalArgumentException(
+          "min_battery_level must be from 0 to 1, got " + minBatteryLevel);
     }
     if (maxMobileBytes != null && maxMobileBytes < 0) {
-      throw new IllegalArgumentException("max_mobile_bytes must not be negative, got " + maxMobileBytes);
+      throw new IllegalArgumentException(
+          "max_mobile_bytes must not be negative, got " + maxMobileBytes);
     }
   }
 
@@ -24,6 +26,7 @@ record FanSettings(boolean headDutyAllowed, double minBatteryLevel, @Nullable Lo
   }
 
   DutyLimits toLimits() {
-    return new DutyLimits(headDutyAllowed, minBatteryLevel, maxMobileBytes == null ? Long.MAX_VALUE : maxMobileBytes);
+    return new DutyLimits(
+        headDutyAllowed, minBatteryLevel, maxMobileBytes == null ? Long.MAX_VALUE : maxMobileBytes);
   }
 }

@@ -54,17 +54,27 @@ final class HlsPlaylist {
   }
 
   synchronized @Nullable Segment findSegment(long sequence) {
-    return entries.stream().filter(entry -> entry.sequence == sequence).map(Entry::segment).findFirst().orElse(null);
+    return entries.stream()
+        .filter(entry -> entry.sequence == sequence)
+        .map(Entry::segment)
+        .findFirst()
+        .orElse(null);
   }
 
   synchronized @Nullable Segment findSegmentOfPeriod(long requestedPeriod) {
-    return entries.stream().filter(entry -> entry.period == requestedPeriod).map(Entry::segment).findFirst().orElse(null);
+    return entries.stream()
+        .filter(entry -> entry.period == requestedPeriod)
+        .map(Entry::segment)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Waits for a segment at or after {@code sequence}, and returns whether any segment exists. */
   synchronized boolean awaitSegment(long sequence) throws InterruptedException {
     long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RELOAD_TIMEOUT_MS);
-    while (!ended && (entries.isEmpty() || nextSequence <= sequence) && deadlineNs - System.nanoTime() > 0) {
+    while (!ended
+        && (entries.isEmpty() || nextSequence <= sequence)
+        && deadlineNs - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime());
     }
     return !entries.isEmpty();
@@ -73,7 +83,8 @@ final class HlsPlaylist {
   /** Lists the latest {@code maxCount} segments; as a finished playlist if {@code snapshot}. */
   synchronized String formatPlaylist(int maxCount, String headerTags, boolean snapshot) {
     List<Entry> listed = entries.subList(Math.max(0, entries.size() - maxCount), entries.size());
-    StringBuilder text = new StringBuilder("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n");
+    StringBuilder text =
+        new StringBuilder("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n");
     text.append("#EXT-X-TARGETDURATION:" + Manifest.NOMINAL_DURATION_MS / 1000 + "\n");
     text.append("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n").append(headerTags);
     Entry previous = null;

@@ -39,13 +39,15 @@ final class LiveOutput {
   }
 
   /** Returns the listed segment, or null for a skip before the first picture of {@code stream}. */
-  @Nullable Segment addOutcome(String stream, Outcome outcome, byte[] bytes, long nowMs, int playoutDelayMs) {
+  @Nullable Segment addOutcome(
+      String stream, Outcome outcome, byte[] bytes, long nowMs, int playoutDelayMs) {
     Segment predecessor = stream.equals(previousStream) ? previous : null;
     Segment segment =
         switch (outcome) {
           case FULL -> Segment.parse(bytes);
           case KEY_ONLY -> Segment.fromKeyLayer(bytes);
-          case SKIPPED -> predecessor == null ? null : predecessor.createFiller(Manifest.NOMINAL_DURATION_MS);
+          case SKIPPED ->
+              predecessor == null ? null : predecessor.createFiller(Manifest.NOMINAL_DURATION_MS);
         };
     if (segment == null) {
       return null;
@@ -53,14 +55,20 @@ final class LiveOutput {
     // The earliest arrival on a continuous timeline is the best estimate of capture time.
     long expectedEndMs = previousEndMs + segment.getDurationMs() + DRIFT_PER_SEGMENT_MS;
     boolean onSchedule =
-        predecessor != null && segment.isContinuationOf(predecessor) && nowMs - expectedEndMs <= playoutDelayMs + DEADLINE_TOLERANCE_MS;
+        predecessor != null
+            && segment.isContinuationOf(predecessor)
+            && nowMs - expectedEndMs <= playoutDelayMs + DEADLINE_TOLERANCE_MS;
     previousEndMs = onSchedule ? Math.min(nowMs, expectedEndMs) : nowMs;
     previous = segment;
     previousStream = stream;
     playlist.addSegment(
         segment,
-        "#EXT-X-PROGRAM-DATE-TIME:" + Instant.ofEpochMilli(previousEndMs - segment.getDurationMs()) + "\n",
-        outcome.name().toLowerCase(Locale.ROOT) + " " + URLEncoder.encode(stream, StandardCharsets.UTF_8));
+        "#EXT-X-PROGRAM-DATE-TIME:"
+            + Instant.ofEpochMilli(previousEndMs - segment.getDurationMs())
+            + "\n",
+        outcome.name().toLowerCase(Locale.ROOT)
+            + " "
+            + URLEncoder.encode(stream, StandardCharsets.UTF_8));
     return segment;
   }
 

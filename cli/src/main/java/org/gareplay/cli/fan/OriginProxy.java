@@ -17,7 +17,9 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Forwards the fan's calls to the origin's API, adding the ticket token, which the page never sees. */
+/**
+ * Forwards the fan's calls to the origin's API, adding the ticket token, which the page never sees.
+ */
 final class OriginProxy {
   private static final String PREFIX = "/api/origin/";
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
@@ -28,7 +30,10 @@ final class OriginProxy {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT).build();
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(CONNECT_TIMEOUT)
+          .build();
   private final @Nullable URI originApi;
   private final String ticketToken;
 

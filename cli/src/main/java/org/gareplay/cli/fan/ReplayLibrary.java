@@ -17,7 +17,8 @@ final class ReplayLibrary {
   private static final int THUMBNAIL_COUNT = 64;
 
   /** A row of the replay list. {@code sequence} is the cursor for the next page. */
-  record ClipSummary(int sequence, String name, String title, int durationMs, boolean hasThumbnail) {}
+  record ClipSummary(
+      int sequence, String name, String title, int durationMs, boolean hasThumbnail) {}
 
   private final Consumer<String> clipRequester;
   private final Map<String, ClipEntry> entriesByName = new HashMap<>();
@@ -77,7 +78,9 @@ final class ReplayLibrary {
       version++;
     }
     HlsPlaylist playlist = playlists.get(clip.name());
-    if (playlist == null || index != playlist.getSegmentCount() || !clip.equals(findClip(clip.name()))) {
+    if (playlist == null
+        || index != playlist.getSegmentCount()
+        || !clip.equals(findClip(clip.name()))) {
       return;
     }
     playlist.addSegment(segment, "", "full");
@@ -96,7 +99,9 @@ final class ReplayLibrary {
     return playlists.get(name);
   }
 
-  /** Returns up to {@code limit} published clips older than {@code beforeSequence}, newest first. */
+  /**
+   * Returns up to {@code limit} published clips older than {@code beforeSequence}, newest first.
+   */
   synchronized List<ClipSummary> listClips(int beforeSequence, int limit) {
     return publishedBySequence.headMap(beforeSequence, false).descendingMap().values().stream()
         .limit(limit)
@@ -115,7 +120,12 @@ final class ReplayLibrary {
   }
 
   private ClipSummary summariseClip(ClipEntry clip) {
-    return new ClipSummary(clip.sequence(), clip.name(), clip.title(), clip.durationMs(), clipThumbnails.containsKey(clip.firstSegment()));
+    return new ClipSummary(
+        clip.sequence(),
+        clip.name(),
+        clip.title(),
+        clip.durationMs(),
+        clipThumbnails.containsKey(clip.firstSegment()));
   }
 
   private @Nullable ClipEntry findClip(String name) {

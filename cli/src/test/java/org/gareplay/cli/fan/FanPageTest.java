@@ -71,7 +71,9 @@ class FanPageTest {
   @BeforeEach
   void openPage() throws IOException {
     origin = Javalin.create(config -> config.showJavalinBanner = false).start("127.0.0.1", 0);
-    origin.before(context -> assertEquals("Bearer " + ScriptedClient.TICKET_TOKEN, context.header("Authorization")));
+    origin.before(
+        context ->
+            assertEquals("Bearer " + ScriptedClient.TICKET_TOKEN, context.header("Authorization")));
     origin.after(context -> originRequests.add(context.method() + " " + context.path()));
     server = client.startServer(0, URI.create("http://127.0.0.1:" + origin.port()));
     page = browser.openPage();
@@ -96,10 +98,16 @@ class FanPageTest {
     for (int index = 0; index < outcomes.size(); index++) {
       long dueMs = 2000L * index + (outcomes.get(index) == FULL ? 0 : 1000);
       TimeUnit.NANOSECONDS.sleep(startNs + dueMs * 1_000_000 - System.nanoTime());
-      client.playSegment(index + 1, outcomes.get(index), index < 5 ? segments.get(index + 1) : smallSegments.get(index - 5));
+      client.playSegment(
+          index + 1,
+          outcomes.get(index),
+          index < 5 ? segments.get(index + 1) : smallSegments.get(index - 5));
     }
     waitForVideo("video.videoWidth === 160 && video.currentTime > 11");
-    assertEquals(List.of("320", "320 Weak signal: stills only", "320 No signal: video skipped", "320", "160"), page.evaluate("events"));
+    assertEquals(
+        List.of(
+            "320", "320 Weak signal: stills only", "320 No signal: video skipped", "320", "160"),
+        page.evaluate("events"));
   }
 
   @Test
@@ -149,27 +157,33 @@ class FanPageTest {
 
   @Test
   void replaysLastSecondsEvenIfOriginRefusesCut() {
-    origin.post("/api/v1/clips", context -> context.status(429).json(Map.of("error", context.body())));
+    origin.post(
+        "/api/v1/clips", context -> context.status(429).json(Map.of("error", context.body())));
     client.playSegment(0, FULL, segments.get(0));
     page.click("#last-ten");
     assertThat(page.locator("#mode")).hasText("Replay");
-    assertThat(page.locator("#toast")).hasText("Not saved to Replays: {\"stream\":\"main\",\"last_seconds\":10}");
+    assertThat(page.locator("#toast"))
+        .hasText("Not saved to Replays: {\"stream\":\"main\",\"last_seconds\":10}");
     waitForVideo("video.controls && video.currentTime > 0.2");
     assertThat(page.locator("#mode")).hasText("Live");
   }
 
   @Test
   void sharesRecordingAndLiveCamera() {
-    origin.post("/api/v1/uploads", context -> {
-      originRequests.add(context.queryParam("title") + " " + context.bodyInputStream().readAllBytes().length);
-      context.json(Map.of("state", "pending"));
-    });
+    origin.post(
+        "/api/v1/uploads",
+        context -> {
+          originRequests.add(
+              context.queryParam("title") + " " + context.bodyInputStream().readAllBytes().length);
+          context.json(Map.of("state", "pending"));
+        });
     origin.post("/api/v1/feeds", context -> context.json(Map.of("name", "fan-1")));
     origin.post("/api/v1/feeds/fan-1/data", context -> context.json(Map.of("state", "pending")));
     origin.delete("/api/v1/feeds/fan-1", context -> context.status(204));
     page.click("#open-share");
     page.fill("#share-title", "Tor & Jubel ⚽");
-    page.setInputFiles("#share-file", new FilePayload("goal.mp4", "video/mp4", new byte[3_000_000]));
+    page.setInputFiles(
+        "#share-file", new FilePayload("goal.mp4", "video/mp4", new byte[3_000_000]));
     assertThat(page.locator("#share-status")).containsText("after the venue approves it");
     assertThatList(originRequests).contains("Tor & Jubel ⚽ 3000000");
 

@@ -32,7 +32,8 @@ final class ScriptedClient implements GaReplayClient {
   private volatile PhoneListener listener;
 
   FanServer startServer(int port, URI originApi) throws IOException {
-    return FanServer.start(this, new FanServer.Options("127.0.0.1", port, originApi, TICKET_TOKEN, stream, limits));
+    return FanServer.start(
+        this, new FanServer.Options("127.0.0.1", port, originApi, TICKET_TOKEN, stream, limits));
   }
 
   static byte[] joinChunk(LayerChunk chunk) {
@@ -50,13 +51,27 @@ final class ScriptedClient implements GaReplayClient {
   }
 
   void publishDirectory(int playoutDelayMs, boolean stopped) {
-    listener.onDirectoryChanged(new Directory(1, MATCH_ID, playoutDelayMs,
-        List.of(new Directory.Entry(MAIN_STREAM_ID, MAIN_STREAM, stopped), new Directory.Entry(8, GOAL_STREAM, stopped))));
+    listener.onDirectoryChanged(
+        new Directory(
+            1,
+            MATCH_ID,
+            playoutDelayMs,
+            List.of(
+                new Directory.Entry(MAIN_STREAM_ID, MAIN_STREAM, stopped),
+                new Directory.Entry(8, GOAL_STREAM, stopped))));
   }
 
   ClipEntry publishClip(int sequence, String name, String title, boolean withdrawn) {
-    ClipEntry clip = new ClipEntry(MATCH_ID, sequence, name, title, withdrawn, 4000,
-        new SegmentId(MAIN_STREAM_ID, sequence - 1), Collections.nCopies(2, Sha256.fromDigest(new byte[32])));
+    ClipEntry clip =
+        new ClipEntry(
+            MATCH_ID,
+            sequence,
+            name,
+            title,
+            withdrawn,
+            4000,
+            new SegmentId(MAIN_STREAM_ID, sequence - 1),
+            Collections.nCopies(2, Sha256.fromDigest(new byte[32])));
     listener.onCatalogueChanged(clip);
     return clip;
   }
@@ -96,7 +111,8 @@ final class ScriptedClient implements GaReplayClient {
 
   @Override
   public CompletableFuture<PhoneStatus> getStatus() {
-    return CompletableFuture.completedFuture(new PhoneStatus(true, false, 0, 0, Collections.emptyMap()));
+    return CompletableFuture.completedFuture(
+        new PhoneStatus(true, false, 0, 0, Collections.emptyMap()));
   }
 
   @Override

@@ -14,19 +14,33 @@ import java.util.regex.Pattern;
 
 /** The {@code chromium} on PATH, with a phone's screen and a simulated camera. */
 public final class TestBrowser implements AutoCloseable {
-  private final Playwright playwright = Playwright.create(new Playwright.CreateOptions().setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")));
+  private final Playwright playwright =
+      Playwright.create(
+          new Playwright.CreateOptions().setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")));
   private final Browser browser =
-      playwright.chromium().launch(new BrowserType.LaunchOptions().setExecutablePath(findChromium())
-          .setArgs(List.of("--disable-gpu", "--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream")));
+      playwright
+          .chromium()
+          .launch(
+              new BrowserType.LaunchOptions()
+                  .setExecutablePath(findChromium())
+                  .setArgs(
+                      List.of(
+                          "--disable-gpu",
+                          "--use-fake-device-for-media-stream",
+                          "--use-fake-ui-for-media-stream")));
 
   public Page openPage() {
     PlaywrightAssertions.setDefaultAssertionTimeout(30_000);
-    return browser.newPage(new Browser.NewPageOptions().setViewportSize(390, 780).setIsMobile(true).setHasTouch(true));
+    return browser.newPage(
+        new Browser.NewPageOptions().setViewportSize(390, 780).setIsMobile(true).setHasTouch(true));
   }
 
   private static Path findChromium() {
-    return Pattern.compile(File.pathSeparator).splitAsStream(System.getenv("PATH"))
-        .map(directory -> Path.of(directory, "chromium")).filter(Files::isExecutable).findFirst()
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getenv("PATH"))
+        .map(directory -> Path.of(directory, "chromium"))
+        .filter(Files::isExecutable)
+        .findFirst()
         .orElseThrow(() -> new IllegalStateException("chromium is not on PATH"));
   }
 

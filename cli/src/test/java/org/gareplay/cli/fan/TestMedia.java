@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.server.capture.Recording;
@@ -16,18 +15,27 @@ final class TestMedia {
   private TestMedia() {}
 
   /** Encodes a moving test pattern with a tone. */
-  static Recording createRecording(Path directory, int width, int segmentCount) throws IOException, InterruptedException {
+  static Recording createRecording(Path directory, int width, int segmentCount)
+      throws IOException, InterruptedException {
     String name = "source-" + width + ".mp4";
-    runFfmpeg(directory, "-f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine -t " + 2 * segmentCount + " " + name);
-    return Transcoder.transcodeFile(directory.resolve(name), new VideoFormat(width, width * 9 / 16, 0.3), segmentCount);
+    runFfmpeg(
+        directory,
+        "-f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine -t " + 2 * segmentCount + " " + name);
+    return Transcoder.transcodeFile(
+        directory.resolve(name), new VideoFormat(width, width * 9 / 16, 0.3), segmentCount);
   }
 
   /** Returns the lines of standard output, and asserts that ffmpeg reported no error. */
-  static List<String> runFfmpeg(Path directory, String arguments) throws IOException, InterruptedException {
+  static List<String> runFfmpeg(Path directory, String arguments)
+      throws IOException, InterruptedException {
     Path output = directory.resolve("stdout");
     Path errors = directory.resolve("stderr");
-    Process process = new ProcessBuilder(("ffmpeg -nostdin -v error " + arguments).split(" "))
-        .directory(directory.toFile()).redirectOutput(output.toFile()).redirectError(errors.toFile()).start();
+    Process process =
+        new ProcessBuilder(("ffmpeg -nostdin -v error " + arguments).split(" "))
+            .directory(directory.toFile())
+            .redirectOutput(output.toFile())
+            .redirectError(errors.toFile())
+            .start();
     try {
       assertThat(process.waitFor(60, TimeUnit.SECONDS)).as("ffmpeg exited").isTrue();
       assertThat(Files.readString(errors)).isEmpty();

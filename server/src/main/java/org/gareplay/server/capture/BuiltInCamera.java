@@ -37,7 +37,8 @@ public final class BuiltInCamera implements Camera {
 
   private static InputStream openStream(View view, double mbps) {
     String name = "match-" + view.name().toLowerCase(Locale.ROOT) + ".mp4";
-    try (InputStream file = Objects.requireNonNull(BuiltInCamera.class.getResourceAsStream(name), name)) {
+    try (InputStream file =
+        Objects.requireNonNull(BuiltInCamera.class.getResourceAsStream(name), name)) {
       return VideoLoop.openStream(file.readAllBytes(), mbps);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -49,7 +50,8 @@ public final class BuiltInCamera implements Camera {
     if (closed && !withinSegment) {
       return null;
     }
-    LayerChunk chunk = closed ? new LayerChunk(new byte[0], new byte[0], 0, true) : splitter.readChunk();
+    LayerChunk chunk =
+        closed ? new LayerChunk(new byte[0], new byte[0], 0, true) : splitter.readChunk();
     withinSegment = chunk != null && !chunk.endOfSegment();
     return chunk;
   }

@@ -36,10 +36,16 @@ final class FfmpegArguments {
   }
 
   /** Encodes without lookahead, letterboxed so that the input's size may change. */
-  static List<String> buildLiveCommand(List<String> input, VideoFormat format, TransferFunction transfer) {
+  static List<String> buildLiveCommand(
+      List<String> input, VideoFormat format, TransferFunction transfer) {
     String filters =
-        buildPictureFilters(Integer.toString(format.width()), Integer.toString(format.height()), transfer)
-            + ",pad=" + format.width() + ":" + format.height() + ":-1:-1";
+        buildPictureFilters(
+                Integer.toString(format.width()), Integer.toString(format.height()), transfer)
+            + ",pad="
+            + format.width()
+            + ":"
+            + format.height()
+            + ":-1:-1";
     return buildCommand(input, filters, format, List.of("-tune", "zerolatency"));
   }
 
@@ -49,13 +55,18 @@ final class FfmpegArguments {
     String maxWidth = "if(gte(dar,1)," + format.width() + "," + format.height() + ")";
     String maxHeight = "if(gte(dar,1)," + format.height() + "," + format.width() + ")";
     String filters =
-        "fps=" + VideoFormat.FRAMES_PER_SECOND + ":start_time=0," + buildPictureFilters(maxWidth, maxHeight, transfer);
+        "fps="
+            + VideoFormat.FRAMES_PER_SECOND
+            + ":start_time=0,"
+            + buildPictureFilters(maxWidth, maxHeight, transfer);
     return buildCommand(input, filters, format, formatArguments("-t %.6f", durationSeconds));
   }
 
-  private static String buildPictureFilters(String maxWidth, String maxHeight, TransferFunction transfer) {
+  private static String buildPictureFilters(
+      String maxWidth, String maxHeight, TransferFunction transfer) {
     String size =
-        "scale=w='2*max(1,round(min(%1$s,%2$s*dar)/2))':h='2*max(1,round(min(%2$s,%1$s/dar)/2))'".formatted(maxWidth, maxHeight);
+        "scale=w='2*max(1,round(min(%1$s,%2$s*dar)/2))':h='2*max(1,round(min(%2$s,%1$s/dar)/2))'"
+            .formatted(maxWidth, maxHeight);
     return size
         + (transfer == TransferFunction.SDR ? ":" : "," + buildToneMapFilters(transfer) + ",scale=")
         + "out_range=tv:out_color_matrix=bt709,"
@@ -63,11 +74,21 @@ final class FfmpegArguments {
         + "setparams=colorspace=bt709:color_primaries=bt709:color_trc=bt709";
   }
 
-  /** Applies a Reinhard curve with lookup tables, because many ffmpeg builds lack {@code zscale}. */
+  /**
+   * Applies a Reinhard curve with lookup tables, because many ffmpeg builds lack {@code zscale}.
+   */
   private static String buildToneMapFilters(TransferFunction transfer) {
-    String curve = "st(0,min(1,val/maxval));st(1," + transfer.linearExpression + ");min(1,1.1*ld(1)/(ld(1)+0.5))*maxval";
+    String curve =
+        "st(0,min(1,val/maxval));st(1,"
+            + transfer.linearExpression
+            + ");min(1,1.1*ld(1)/(ld(1)+0.5))*maxval";
     String table = "lutrgb=r='%1$s':g='%1$s':b='%1$s'";
-    return String.join(",", "format=gbrp12le", table.formatted(curve), GAMUT_FILTER, table.formatted("gammaval(1/2.2)"));
+    return String.join(
+        ",",
+        "format=gbrp12le",
+        table.formatted(curve),
+        GAMUT_FILTER,
+        table.formatted("gammaval(1/2.2)"));
   }
 
   private static List<String> buildCommand(
@@ -76,19 +97,25 @@ final class FfmpegArguments {
     List<String> arguments = new ArrayList<>(List.of("-nostdin"));
     arguments.addAll(input);
     // Automatic stream selection takes the mono silence only if the input has no audio.
-    arguments.addAll(formatArguments(
-        "-f lavfi -i anullsrc=r=48000:cl=mono -filter_complex_threads 2 -filter_complex [0:V:0]%s -af %s"
-            + " -shortest -sn -dn -map_metadata -1 -map_chapters -1 -c:a aac -ac 2 -b:a %d",
-        videoFilters, AUDIO_FILTERS, AUDIO_BITS_PER_SECOND));
+    arguments.addAll(
+        formatArguments(
+            "-f lavfi -i anullsrc=r=48000:cl=mono -filter_complex_threads 2 -filter_complex [0:V:0]%s -af %s"
+                + " -shortest -sn -dn -map_metadata -1 -map_chapters -1 -c:a aac -ac 2 -b:a %d",
+            videoFilters, AUDIO_FILTERS, AUDIO_BITS_PER_SECOND));
     // A rate buffer of 250 ms bounds the key frame, and thereby the key layer.
-    arguments.addAll(formatArguments(
-        "-c:v libx264 -preset veryfast -threads 4 -fps_mode cfr -r %d -g %d -sc_threshold 0 -bf 0"
-            + " -b:v %d -maxrate %<d -bufsize %d -x264-params repeat-headers=1",
-        VideoFormat.FRAMES_PER_SECOND, VideoFormat.FRAMES_PER_SEGMENT, videoBitsPerSecond, videoBitsPerSecond / 4));
+    arguments.addAll(
+        formatArguments(
+            "-c:v libx264 -preset veryfast -threads 4 -fps_mode cfr -r %d -g %d -sc_threshold 0 -bf 0"
+                + " -b:v %d -maxrate %<d -bufsize %d -x264-params repeat-headers=1",
+            VideoFormat.FRAMES_PER_SECOND,
+            VideoFormat.FRAMES_PER_SEGMENT,
+            videoBitsPerSecond,
+            videoBitsPerSecond / 4));
     arguments.addAll(outputOptions);
-    arguments.addAll(formatArguments(
-        "-f mp4 -movflags empty_moov+default_base_moof+frag_keyframe+skip_trailer"
-            + " -frag_duration 199000 -video_track_timescale 90000 -flush_packets 1 pipe:1"));
+    arguments.addAll(
+        formatArguments(
+            "-f mp4 -movflags empty_moov+default_base_moof+frag_keyframe+skip_trailer"
+                + " -frag_duration 199000 -video_track_timescale 90000 -flush_packets 1 pipe:1"));
     return arguments;
   }
 }

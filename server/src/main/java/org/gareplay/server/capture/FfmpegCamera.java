@@ -55,7 +55,8 @@ public final class FfmpegCamera implements Camera {
       }
       return chunk;
     } catch (MalformedMediaException e) {
-      throw new IOException("unsupported ffmpeg output for " + inputName + ": " + e.getMessage(), e);
+      throw new IOException(
+          "unsupported ffmpeg output for " + inputName + ": " + e.getMessage(), e);
     }
   }
 

@@ -37,12 +37,16 @@ final class FfmpegProcess implements AutoCloseable {
   /** Kills the process after {@code timeout}, which makes {@link #checkExit} fail. */
   FfmpegProcess setTimeout(Duration timeout) {
     var unused =
-        process.onExit().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).exceptionally(
-            timedOut -> {
-              errorMessage.complete("processing exceeded the timeout of " + timeout.toSeconds() + " s");
-              killProcess();
-              return process;
-            });
+        process
+            .onExit()
+            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionally(
+                timedOut -> {
+                  errorMessage.complete(
+                      "processing exceeded the timeout of " + timeout.toSeconds() + " s");
+                  killProcess();
+                  return process;
+                });
     return this;
   }
 
@@ -57,7 +61,8 @@ final class FfmpegProcess implements AutoCloseable {
   /** Waits for the exit, and throws if it was a failure that {@link #close} did not cause. */
   void checkExit(String inputName) throws InvalidVideoException {
     if (process.onExit().join().exitValue() != 0 && !closed) {
-      throw new InvalidVideoException("cannot read " + inputName + " as a video: " + errorMessage.join());
+      throw new InvalidVideoException(
+          "cannot read " + inputName + " as a video: " + errorMessage.join());
     }
   }
 

@@ -16,9 +16,12 @@ public final class Thumbnails {
   public static byte[] createJpeg(byte[] segmentOrMp4) throws IOException {
     Path file = Files.createTempFile("gareplay-thumbnail", ".mp4");
     try {
-      List<String> arguments = FfmpegArguments.buildFileInput(List.of("-nostdin", "-threads", "1", "-f", "mov"), Files.write(file, segmentOrMp4));
-      arguments.addAll(FfmpegArguments.formatArguments(
-          "-frames:v 1 -vf scale=480:480:force_original_aspect_ratio=decrease -threads 1 -q:v 4 -f mjpeg pipe:1"));
+      List<String> arguments =
+          FfmpegArguments.buildFileInput(
+              List.of("-nostdin", "-threads", "1", "-f", "mov"), Files.write(file, segmentOrMp4));
+      arguments.addAll(
+          FfmpegArguments.formatArguments(
+              "-frames:v 1 -vf scale=480:480:force_original_aspect_ratio=decrease -threads 1 -q:v 4 -f mjpeg pipe:1"));
       try (FfmpegProcess process = new FfmpegProcess("ffmpeg", arguments).setTimeout(TIMEOUT)) {
         byte[] jpeg = process.getStandardOutput().readAllBytes();
         process.checkExit("the segment");

@@ -23,18 +23,30 @@ public final class Transcoder {
    *
    * @throws InvalidVideoException if the file has no readable video
    */
-  public static Recording transcodeFile(Path file, VideoFormat format, int maxSegmentCount) throws IOException {
+  public static Recording transcodeFile(Path file, VideoFormat format, int maxSegmentCount)
+      throws IOException {
     List<String> input = FfmpegArguments.buildFileInput(List.of(), file);
-    return transcodeInput(input, file.toString(), VideoProbe.probeInput(input, file.toString()), format, maxSegmentCount);
+    return transcodeInput(
+        input,
+        file.toString(),
+        VideoProbe.probeInput(input, file.toString()),
+        format,
+        maxSegmentCount);
   }
 
   static Recording transcodeInput(
-      List<String> input, String inputName, VideoProbe probe, VideoFormat format, int maxSegmentCount) throws IOException {
+      List<String> input,
+      String inputName,
+      VideoProbe probe,
+      VideoFormat format,
+      int maxSegmentCount)
+      throws IOException {
     double durationSeconds = (double) maxSegmentCount * VideoFormat.SEGMENT_SECONDS;
     if (probe.durationSeconds() > 0) {
       durationSeconds = Math.min(durationSeconds, probe.durationSeconds());
     }
-    List<String> command = FfmpegArguments.buildFileCommand(input, format, probe.transfer(), durationSeconds);
+    List<String> command =
+        FfmpegArguments.buildFileCommand(input, format, probe.transfer(), durationSeconds);
     Duration timeout = TIMEOUT_PER_SEGMENT.multipliedBy(maxSegmentCount).plus(STARTUP_TIMEOUT);
     try (FfmpegProcess process = new FfmpegProcess("ffmpeg", command).setTimeout(timeout)) {
       Recording recording = readRecording(process.getStandardOutput(), maxSegmentCount);

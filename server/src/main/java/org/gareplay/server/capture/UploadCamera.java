@@ -24,8 +24,12 @@ public final class UploadCamera implements Camera {
 
   public static UploadCamera open() throws IOException {
     List<String> input = new ArrayList<>(UploadNormaliser.INPUT_RESTRICTIONS);
-    input.addAll(FfmpegArguments.formatArguments("-max_pixels %d -analyzeduration 200000 -i pipe:0", UploadNormaliser.MAX_PIXEL_COUNT));
-    return new UploadCamera(new FfmpegProcess("ffmpeg", FfmpegArguments.buildLiveCommand(input, FORMAT, TransferFunction.SDR)));
+    input.addAll(
+        FfmpegArguments.formatArguments(
+            "-max_pixels %d -analyzeduration 200000 -i pipe:0", UploadNormaliser.MAX_PIXEL_COUNT));
+    return new UploadCamera(
+        new FfmpegProcess(
+            "ffmpeg", FfmpegArguments.buildLiveCommand(input, FORMAT, TransferFunction.SDR)));
   }
 
   /** Appends to the input. Blocks while the input is ahead of {@link #readChunk}. */

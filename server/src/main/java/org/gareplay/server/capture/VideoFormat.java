@@ -12,7 +12,9 @@ public record VideoFormat(int width, int height, double mbps) {
   static final int FRAMES_PER_SEGMENT = FRAMES_PER_SECOND * SEGMENT_SECONDS;
 
   public VideoFormat {
-    if (Math.min(width, height) < 16 || Math.max(width, height) > 4096 || (width | height) % 2 != 0) {
+    if (Math.min(width, height) < 16
+        || Math.max(width, height) > 4096
+        || (width | height) % 2 != 0) {
       throw new IllegalArgumentException(
           "width and height must be even numbers from 16 to 4096, got " + width + "x" + height);
     }

@@ -18,8 +18,9 @@ record VideoProbe(int width, int height, double durationSeconds, TransferFunctio
 
   static VideoProbe probeInput(List<String> inputArguments, String inputName) throws IOException {
     List<String> arguments = new ArrayList<>(inputArguments);
-    arguments.addAll(FfmpegArguments.formatArguments(
-        "-select_streams V:0 -of json -show_entries stream=width,height,duration,color_transfer:format=format_name"));
+    arguments.addAll(
+        FfmpegArguments.formatArguments(
+            "-select_streams V:0 -of json -show_entries stream=width,height,duration,color_transfer:format=format_name"));
     try (FfmpegProcess process = new FfmpegProcess("ffprobe", arguments).setTimeout(TIMEOUT)) {
       byte[] output = process.getStandardOutput().readAllBytes();
       process.checkExit(inputName);

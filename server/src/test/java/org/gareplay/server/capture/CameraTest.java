@@ -26,17 +26,20 @@ class CameraTest {
 
   @Test
   void loopsFileNoFasterThanRealTime() throws IOException {
-    Path file = TestVideos.createVideo(directory.resolve("goal: 1 'x'.mp4"), "-f lavfi -i testsrc2=d=0.7");
+    Path file =
+        TestVideos.createVideo(directory.resolve("goal: 1 'x'.mp4"), "-f lavfi -i testsrc2=d=0.7");
     try (Camera camera = FfmpegCamera.open(new CameraInput(file.toString(), null, true), FORMAT)) {
       long startNs = System.nanoTime();
       assertThat(readSegment(camera).getDurationMs()).isEqualTo(2000);
-      assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofMillis(1990));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+          .isGreaterThan(Duration.ofMillis(1990));
     }
   }
 
   @Test
   void closesLastSegmentAtEndOfInput() throws IOException {
-    try (Camera camera = FfmpegCamera.open(new CameraInput("testsrc2=r=30:d=0.5", "lavfi", false), FORMAT)) {
+    try (Camera camera =
+        FfmpegCamera.open(new CameraInput("testsrc2=r=30:d=0.5", "lavfi", false), FORMAT)) {
       assertThat(readSegment(camera).getDurationMs()).isEqualTo(500);
       assertThat(camera.readChunk()).isNull();
     }
@@ -55,7 +58,10 @@ class CameraTest {
 
   @Test
   void uploadCameraEmitsSegmentBeforeInputEnds() throws IOException {
-    Path file = TestVideos.createVideo(directory.resolve("feed.webm"), "-f lavfi -i color=s=64x36:d=2.6 -f lavfi -i sine=d=2.6 -c:v libvpx -live 1");
+    Path file =
+        TestVideos.createVideo(
+            directory.resolve("feed.webm"),
+            "-f lavfi -i color=s=64x36:d=2.6 -f lavfi -i sine=d=2.6 -c:v libvpx -live 1");
     try (UploadCamera camera = UploadCamera.open()) {
       camera.writeInput(Files.readAllBytes(file));
       assertThat(readSegment(camera).getDurationMs()).isEqualTo(2000);
@@ -68,7 +74,9 @@ class CameraTest {
   @ParameterizedTest
   @EnumSource
   void builtInVideoDecodesAcrossLoopBoundary(BuiltInCamera.View view) throws IOException {
-    Path file = Files.write(directory.resolve("match.mp4"), BuiltInCamera.createRecording(view, 1, 9).toMp4());
+    Path file =
+        Files.write(
+            directory.resolve("match.mp4"), BuiltInCamera.createRecording(view, 1, 9).toMp4());
     byte[] pixels = TestVideos.convertVideo(file, "-an -s 1x1 -pix_fmt gray -f rawvideo");
     assertThat(pixels).hasSize(9 * VideoFormat.FRAMES_PER_SEGMENT);
   }
@@ -76,27 +84,35 @@ class CameraTest {
   @Test
   void rejectsTextFile() throws IOException {
     Path file = Files.writeString(directory.resolve("notes.txt"), "not a video\n".repeat(500));
-    assertThatThrownBy(() -> FfmpegCamera.open(new CameraInput(file.toString(), null, false), FORMAT))
-        .isInstanceOf(InvalidVideoException.class).hasMessageContaining("notes.txt");
+    assertThatThrownBy(
+            () -> FfmpegCamera.open(new CameraInput(file.toString(), null, false), FORMAT))
+        .isInstanceOf(InvalidVideoException.class)
+        .hasMessageContaining("notes.txt");
   }
 
   @Test
   void reportsMissingFile() throws IOException {
-    try (Camera camera = FfmpegCamera.open(new CameraInput(directory + "/absent.mp4", null, false), FORMAT)) {
-      assertThatThrownBy(camera::readChunk).isInstanceOf(InvalidVideoException.class).hasMessageContainingAll("absent.mp4", "No such file");
+    try (Camera camera =
+        FfmpegCamera.open(new CameraInput(directory + "/absent.mp4", null, false), FORMAT)) {
+      assertThatThrownBy(camera::readChunk)
+          .isInstanceOf(InvalidVideoException.class)
+          .hasMessageContainingAll("absent.mp4", "No such file");
     }
   }
 
   @Test
   void reportsMissingProgram() {
     assertThatThrownBy(() -> new FfmpegProcess(directory + "/ffmpeg", List.of()))
-        .isInstanceOf(FfmpegMissingException.class).hasMessageContaining("install ffmpeg");
+        .isInstanceOf(FfmpegMissingException.class)
+        .hasMessageContaining("install ffmpeg");
   }
 
   @Test
   void killsProcessAtTimeout() throws IOException {
-    try (FfmpegProcess process = new FfmpegProcess("ffprobe", List.of("pipe:0")).setTimeout(Duration.ofMillis(100))) {
-      assertThatThrownBy(() -> process.checkExit("the input")).hasMessageContaining("exceeded the timeout");
+    try (FfmpegProcess process =
+        new FfmpegProcess("ffprobe", List.of("pipe:0")).setTimeout(Duration.ofMillis(100))) {
+      assertThatThrownBy(() -> process.checkExit("the input"))
+          .hasMessageContaining("exceeded the timeout");
     }
   }
 

@@ -1,8 +1,5 @@
 package org.gareplay.server.capture;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +15,8 @@ final class TestVideos {
 
   /** Returns ffmpeg's standard output. */
   static byte[] convertVideo(Path file, String outputOptions) throws IOException {
-    return runFfmpeg(List.of("-xerror", "-i", "file:" + file), List.of((outputOptions + " pipe:1").split(" ")));
+    return runFfmpeg(
+        List.of("-xerror", "-i", "file:" + file), List.of((outputOptions + " pipe:1").split(" ")));
   }
 
   private static byte[] runFfmpeg(List<String> input, List<String> output) throws IOException {

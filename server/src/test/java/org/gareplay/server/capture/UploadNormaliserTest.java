@@ -33,18 +33,26 @@ class UploadNormaliserTest {
         "-f mpegts"
       })
   void keepsVideoDurationWithAnyAudioAndContainer(String options) throws IOException {
-    Recording recording = UploadNormaliser.normaliseUpload(createUpload("-f lavfi -i testsrc2=s=160x90:r=50:d=0.5 " + options));
+    Recording recording =
+        UploadNormaliser.normaliseUpload(
+            createUpload("-f lavfi -i testsrc2=s=160x90:r=50:d=0.5 " + options));
     assertThat(recording.getDurationMs()).isBetween(450, 550);
-    assertThat(TestVideos.convertVideo(saveRecording(recording), "-vn -ac 1 -ar 1000 -f u8").length).isBetween(400, 600);
+    assertThat(TestVideos.convertVideo(saveRecording(recording), "-vn -ac 1 -ar 1000 -f u8").length)
+        .isBetween(400, 600);
   }
 
   @Test
   void appliesRotationAndRemovesLocation() throws IOException {
-    Path upload = createUpload("-f lavfi -i color=black:s=160x90:d=0.2,drawbox=w=80:c=white:t=fill -metadata location=+51.5334-000.1255/ -f mov");
+    Path upload =
+        createUpload(
+            "-f lavfi -i color=black:s=160x90:d=0.2,drawbox=w=80:c=white:t=fill -metadata location=+51.5334-000.1255/ -f mov");
     byte[] bytes = Files.readAllBytes(upload);
     String text = new String(bytes, StandardCharsets.ISO_8859_1);
     // A clockwise quarter turn in the track's matrix moves the white left half to the top.
-    ByteBuffer.wrap(bytes).position(text.indexOf("tkhd") + 44).asIntBuffer().put(new int[] {0, 1 << 16, 0, -1 << 16, 0});
+    ByteBuffer.wrap(bytes)
+        .position(text.indexOf("tkhd") + 44)
+        .asIntBuffer()
+        .put(new int[] {0, 1 << 16, 0, -1 << 16, 0});
     byte[] output = UploadNormaliser.normaliseUpload(Files.write(upload, bytes)).toMp4();
 
     assertThat(text).contains("51.5334");
@@ -59,9 +67,16 @@ class UploadNormaliserTest {
   @ParameterizedTest
   @CsvSource({"arib-std-b67,0x616161", "smpte2084,0x616161"})
   void toneMapsHighDynamicRange(String transfer, String colour) throws IOException {
-    Path upload = createUpload("-f lavfi -i color=" + colour + ":s=160x90:d=0.1 -pix_fmt yuv420p10le -color_trc " + transfer + " -f mp4");
+    Path upload =
+        createUpload(
+            "-f lavfi -i color="
+                + colour
+                + ":s=160x90:d=0.1 -pix_fmt yuv420p10le -color_trc "
+                + transfer
+                + " -f mp4");
     Path output = saveRecording(UploadNormaliser.normaliseUpload(upload));
-    assertThat(TestVideos.convertVideo(output, "-an -s 2x2 -pix_fmt rgb24 -f rawvideo")[0] & 0xff).isBetween(115, 150);
+    assertThat(TestVideos.convertVideo(output, "-an -s 2x2 -pix_fmt rgb24 -f rawvideo")[0] & 0xff)
+        .isBetween(115, 150);
   }
 
   @ParameterizedTest
@@ -90,17 +105,26 @@ class UploadNormaliserTest {
   @Test
   void playlistCannotOpenAnotherFile() throws IOException {
     TestVideos.createVideo(directory.resolve("other.ts"), "-f lavfi -i testsrc2=d=0.2");
-    Path playlist = Files.writeString(directory.resolve("upload"), "ffconcat version 1.0\nfile other.ts\n");
-    assertThat(Transcoder.transcodeFile(playlist, new VideoFormat(64, 36, 1), 1).segments()).as("result without restrictions").hasSize(1);
+    Path playlist =
+        Files.writeString(directory.resolve("upload"), "ffconcat version 1.0\nfile other.ts\n");
+    assertThat(Transcoder.transcodeFile(playlist, new VideoFormat(64, 36, 1), 1).segments())
+        .as("result without restrictions")
+        .hasSize(1);
     assertRejected(playlist, "cannot read the upload");
   }
 
   @Test
   void playlistCannotOpenUrl() throws IOException {
     try (ServerSocketChannel server = ServerSocketChannel.open()) {
-      server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).configureBlocking(false);
-      String playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\nhttp://localhost:%d/0.ts\n#EXT-X-ENDLIST\n";
-      assertRejected(Files.writeString(directory.resolve("upload.m3u8"), playlist.formatted(server.socket().getLocalPort())), "cannot read the upload");
+      server
+          .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+          .configureBlocking(false);
+      String playlist =
+          "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\nhttp://localhost:%d/0.ts\n#EXT-X-ENDLIST\n";
+      assertRejected(
+          Files.writeString(
+              directory.resolve("upload.m3u8"), playlist.formatted(server.socket().getLocalPort())),
+          "cannot read the upload");
       assertThat(server.accept()).isNull();
     }
   }
