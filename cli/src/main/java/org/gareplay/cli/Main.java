@@ -17,6 +17,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       CheckCommand.class,
       CompareCommand.class,
+      EdgeCommand.class,
+      KeygenCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -79,10 +79,15 @@ public final class HttpService implements AutoCloseable {
 
   /** Refuses the request with 401 unless its bearer token is {@code adminToken}. */
   public static void requireAdminToken(Context context, String adminToken) {
+    requireToken(context, Role.ADMIN, adminToken);
+  }
+
+  /** Refuses the request with 401 unless its bearer token is {@code token}, that of {@code role}. */
+  public static void requireToken(Context context, Role role, String token) {
     String header = Objects.requireNonNullElse(context.header("Authorization"), "");
-    if (!KeyDirectory.matchesToken(header, "Bearer " + adminToken)) {
+    if (!KeyDirectory.matchesToken(header, "Bearer " + token)) {
       context.header("WWW-Authenticate", "Bearer");
-      throw new UnauthorizedResponse("the admin token is missing or invalid");
+      throw new UnauthorizedResponse("the bearer token does not match " + role.getTokenFileName());
     }
   }
 

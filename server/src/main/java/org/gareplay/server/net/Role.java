@@ -7,7 +7,9 @@ public enum Role {
   REPLICA,
   PUBLISHER,
   EDGE,
-  ADMIN;
+  ADMIN,
+  /** Reads the status of edges, which therefore need not hold the admin token. */
+  MONITOR;
 
   String getTokenFileName() {
     return name().toLowerCase(Locale.ROOT) + ".token";

@@ -1,0 +1,207 @@
+package org.gareplay.server.edge;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
+import org.gareplay.protocol.content.RlncContentEngine;
+import org.gareplay.protocol.edge.Edge;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.gareplay.server.feed.OriginFeed;
+import org.gareplay.server.net.Address;
+import org.gareplay.server.net.Connection;
+import org.gareplay.server.net.EventLoops;
+import org.gareplay.server.net.HttpService;
+import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.net.MessageClient;
+import org.gareplay.server.net.MessageHandler;
+import org.gareplay.server.net.NodeTimer;
+import org.gareplay.server.net.PhoneServer;
+import org.gareplay.server.net.Role;
+import org.gareplay.server.net.ServerClock;
+import org.gareplay.server.net.VenueFile;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an {@link EdgeNode} on real sockets, with its origin feed and its HTTP endpoint. */
+public final class EdgeServer implements AutoCloseable {
+  /**
+   * The settings of one edge process.
+   *
+   * @param clockUs the venue's server time
+   * @param nodeFactory creates the state machine
+   */
+  public record Options(VenueFile venue, KeyDirectory keys, int edgeId, LongSupplier clockUs, BiFunction<EdgeConfig, EdgeHost, EdgeNode> nodeFactory) {
+    public Options {
+      if (edgeId < 0 || edgeId >= venue.edges().size()) {
+        throw new IllegalArgumentException("edge id must be in [0, " + (venue.edges().size() - 1) + "], got " + edgeId);
+      }
+    }
+
+    /** Selects the GaReplay protocol and the system clock. */
+    public Options(VenueFile venue, KeyDirectory keys, int edgeId) {
+      this(venue, keys, edgeId, ServerClock::getNowUs, (config, host) -> new Edge(config, host, new RlncContentEngine()));
+    }
+  }
+
+  private final LongSupplier clockUs;
+  private final EventLoop loop;
+  private final EdgeNode node;
+  private final OriginFeed feed;
+  private final NodeTimer nodeTimer;
+  private final Map<Integer, MessageClient> origins = new ConcurrentHashMap<>();
+  private final HttpService http;
+
+  /** Null until the socket is bound, and after {@link #close}. */
+  private volatile @Nullable PhoneServer phones;
+
+  private EdgeServer(Options options) throws IOException {
+    VenueFile venue = options.venue();
+    clockUs = options.clockUs();
+    String ticketSecretHex = HexFormat.of().formatHex(options.keys().readTicketSecret());
+    EdgeConfig config = new EdgeConfig(options.edgeId(), venue.toVenueMap(), ticketSecretHex, venue.toCapacity(), new SecureRandom().nextLong());
+    node = options.nodeFactory().apply(config, new SocketHost());
+    feed = new OriginFeed(venue.origins().size(), this::sendToOrigin, node);
+    http = new HttpService(venue.edges().get(options.edgeId()).getHttpAddress(), options.keys(), javalin -> {});
+    loop = EventLoops.createEventLoop("edge-" + options.edgeId());
+    nodeTimer = new NodeTimer(loop, clockUs, node::getNextTimerUs, node::onTimer);
+  }
+
+  /** Returns once the edge listens; it connects to the origin in the background. */
+  public static EdgeServer start(Options options) throws IOException {
+    EdgeServer server = new EdgeServer(options);
+    try {
+      server.startHttp(options.keys().readToken(Role.MONITOR));
+      server.listenForPhones(options);
+      server.connectToOrigins(options);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    return server;
+  }
+
+  /** Returns the port for phones. */
+  public int getPort() {
+    return Objects.requireNonNull(phones, "the edge is closed").getPort();
+  }
+
+  public int getHttpPort() {
+    return http.getPort();
+  }
+
+  public void setCapacity(EdgeConfig.Capacity capacity) {
+    loop.execute(() -> {
+      node.setCapacity(clockUs.getAsLong(), capacity);
+      nodeTimer.reschedule();
+    });
+  }
+
+  /** Takes a snapshot on the event loop and waits for it. */
+  public EdgeReport getReport() {
+    return CompletableFuture.supplyAsync(() -> {
+      long nowUs = clockUs.getAsLong();
+      return new EdgeReport(nowUs / 1000, feed.isConnected(), node.getStatus(nowUs));
+    }, loop).orTimeout(5, TimeUnit.SECONDS).join();
+  }
+
+  /** Closes the phones' connections first, so that heads move to another edge at once. */
+  @Override
+  public void close() {
+    PhoneServer server = phones;
+    phones = null;
+    if (server != null) {
+      server.close();
+    }
+    http.close();
+    EventLoops.stopEventLoop(loop);
+  }
+
+  private void startHttp(String monitorToken) throws IOException {
+    EdgeMetrics metrics = new EdgeMetrics(http.getRegistry());
+    http.getApp().before("/metrics", context -> metrics.updateMeters(getReport()));
+    http.getApp().get("/status", context -> {
+      HttpService.requireToken(context, Role.MONITOR, monitorToken);
+      context.json(getReport());
+    });
+    http.setHealthCheck(() -> getReport().originConnected());
+    http.start();
+  }
+
+  private void listenForPhones(Options options) throws IOException {
+    byte[] ticketSecret = options.keys().readTicketSecret();
+    Address address = options.venue().edges().get(options.edgeId()).getMessageAddress();
+    phones = new PhoneServer(loop,
+        new PhoneServer.Options(address, options.keys(), PhoneServer.Limits.DEFAULT, message -> authenticatePhone(message, ticketSecret)),
+        http.getRegistry(), new PhoneEvents());
+  }
+
+  private void connectToOrigins(Options options) throws IOException {
+    for (int index = 0; index < options.venue().origins().size(); index++) {
+      int replicaId = index;
+      Address address = options.venue().origins().get(replicaId).getMessageAddress();
+      origins.put(replicaId, MessageClient.connect(loop, address, options.keys(), Role.EDGE, message -> {
+        feed.onMessage(clockUs.getAsLong(), replicaId, message);
+        nodeTimer.reschedule();
+      }));
+    }
+    loop.execute(nodeTimer::reschedule);
+    loop.execute(new NodeTimer(loop, clockUs, feed::getNextTimerUs, feed::onTimer)::reschedule);
+  }
+
+  private void sendToOrigin(int replicaId, byte[] message) {
+    MessageClient origin = origins.get(replicaId);
+    if (origin != null) {
+      origin.sendMessage(message);
+    }
+  }
+
+  private static int authenticatePhone(byte[] message, byte[] ticketSecret) {
+    try {
+      return UplinkMessage.parseMessage(message) instanceof UplinkMessage.Status status && status.ticket().isAuthentic(ticketSecret)
+          ? status.ticket().phoneId() : PhoneServer.NOT_ENROLLED;
+    } catch (MalformedMessageException e) {
+      return PhoneServer.NOT_ENROLLED;
+    }
+  }
+
+  private final class SocketHost implements EdgeHost {
+    @Override
+    public void sendToPhone(int connectionId, byte[] message) {
+      PhoneServer server = phones;
+      if (server != null) {
+        server.sendMessage(connectionId, message);
+      }
+    }
+
+    @Override
+    public void fetchSegment(SegmentId segment) {
+      feed.fetchSegment(segment);
+    }
+  }
+
+  private final class PhoneEvents implements MessageHandler {
+    @Override
+    public void onMessage(Connection connection, byte[] message) {
+      node.onPhoneMessage(clockUs.getAsLong(), connection.getId(), message);
+      nodeTimer.reschedule();
+    }
+
+    @Override
+    public void onClosed(Connection connection) {
+      node.onPhoneDisconnected(clockUs.getAsLong(), connection.getId());
+      nodeTimer.reschedule();
+    }
+  }
+}
