@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       CompareCommand.class,
       EdgeCommand.class,
       KeygenCommand.class,
+      SimulateCommand.class,
       HelpCommand.class,
     })
 public final class Main {

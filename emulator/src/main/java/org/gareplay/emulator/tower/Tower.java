@@ -1,6 +1,8 @@
 package org.gareplay.emulator.tower;
 
+import org.gareplay.emulator.scenario.TowerSettings;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 
@@ -30,6 +32,7 @@ public final class Tower {
   private final Flow[] downlinks;
   private final Flow[] uplinks;
   private final boolean[] isDisconnected;
+  private final BitSet disconnectedEdges = new BitSet();
   private final PriorityQueue<Arrival> arrivals = new PriorityQueue<>();
   private final SplittableRandom delayRandom;
   private TowerSettings settings;
@@ -43,11 +46,11 @@ public final class Tower {
   private long uplinkMessageCount;
 
   /** Creates a tower at time 0. Phones have no coverage until {@link #setPhoneRates}. */
-  public Tower(TowerSettings settings, int sectorCount, int[] phoneSectors, long seed) {
+  public Tower(TowerSettings settings, int[] phoneSectors, long seed) {
     this.settings = settings;
     this.phoneSectors = phoneSectors.clone();
     delayRandom = new SplittableRandom(seed);
-    sectors = new Sector[sectorCount];
+    sectors = new Sector[settings.sectorCount()];
     downlinks = new Flow[phoneSectors.length];
     uplinks = new Flow[phoneSectors.length];
     isDisconnected = new boolean[phoneSectors.length];
@@ -91,7 +94,7 @@ public final class Tower {
       Arrival arrival = arrivals.remove();
       TowerMessage message = arrival.message();
       Flow flow = message.flow();
-      if (message.epoch() != flow.epoch) {
+      if (message.epoch() != flow.epoch || disconnectedEdges.get(message.edgeId())) {
         continue;
       }
       if (flow.isDownlink) {
@@ -130,6 +133,11 @@ public final class Tower {
     prepareRateChange(nowUs);
     isDisconnected[phone] = !isConnected;
     dropIfUnreachable(phone);
+  }
+
+  /** Disconnects an edge from all phones, or reconnects it. */
+  public void setEdgeConnected(int edgeId, boolean isConnected) {
+    disconnectedEdges.set(edgeId, !isConnected);
   }
 
   /** Returns whether the phone is connected, has coverage, and its sector is not collapsed. */
@@ -180,7 +188,7 @@ public final class Tower {
 
   private void sendMessage(long nowUs, Flow flow, int edgeId, byte[] bytes, boolean isVideo) {
     advanceTo(nowUs);
-    if (isReachable(flow.phone)) {
+    if (isReachable(flow.phone) && !disconnectedEdges.get(edgeId)) {
       SharedLink link = getSector(flow.phone).getLink(flow);
       link.enqueueMessage(timeUs, new TowerMessage(flow, flow.epoch, edgeId, bytes, isVideo));
       nextCompletionUs = Math.min(nextCompletionUs, link.getNextCompletionUs());
@@ -209,9 +217,7 @@ public final class Tower {
     } else {
       uplinkMessageCount++;
     }
-    double delayMs =
-        settings.minDelayMs()
-            + delayRandom.nextDouble() * (settings.maxDelayMs() - settings.minDelayMs());
+    double delayMs = settings.delayMs().drawValue(delayRandom);
     flow.lastArrivalUs = Math.max(flow.lastArrivalUs, transferredAtUs + Math.round(1000 * delayMs));
     arrivals.add(
         new Arrival(flow.lastArrivalUs, downlinkMessageCount + uplinkMessageCount, message));

@@ -1,5 +1,8 @@
 package org.gareplay.emulator.tower;
 
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * Cumulative counters of the whole tower. Bytes are message bytes, without TCP/IP headers.
  *
@@ -13,4 +16,11 @@ public record TowerTotals(
     long downlinkMessageCount,
     long uplinkMessageCount,
     int collapseCount,
-    int peakDownloaderCount) {}
+    int peakDownloaderCount) {
+
+  /** Returns the counters under their names in report.json. */
+  public Map<String, Long> toMap() {
+    return new TreeMap<>(Map.of("downlink_bytes", downlinkBytes, "video_bytes", videoBytes, "uplink_bytes", uplinkBytes,
+      "downlink_messages", downlinkMessageCount, "uplink_messages", uplinkMessageCount, "peak_downloader_count", (long) peakDownloaderCount));
+  }
+}

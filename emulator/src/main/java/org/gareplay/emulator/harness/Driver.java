@@ -1,0 +1,59 @@
+package org.gareplay.emulator.harness;
+
+import org.gareplay.server.origin.OriginConfig;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.media.LayerChunk;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalInt;
+
+/**
+ * Runs the nodes on behalf of the {@link Harness}, in virtual or in real time. Commands take effect
+ * now and return nothing; queries may answer from recent state. No method calls the harness.
+ */
+public interface Driver {
+  /** Starts or restarts a phone, with an empty content store if {@code wipe} is set. */
+  void startPhone(PhoneSetup setup, boolean wipe);
+
+  void startEdge(EdgeConfig config);
+
+  /** Starts or restarts a replica, with an empty disk if {@code wipe} is set. */
+  void startOrigin(OriginConfig config, boolean wipe);
+
+  /** Stops a running or paused node silently. Its unsynced writes are lost. */
+  void crashNode(NodeId node);
+
+  /** Freezes or resumes a node. It handles its messages and commands when it resumes. */
+  void setPaused(NodeId node, boolean isPaused);
+
+  /** Passes a command to {@link EmulatedPhone#applyCommand} of a phone that is not crashed. */
+  void sendCommand(int phone, PhoneCommand command);
+
+  /** Reconfigures an edge that is not crashed. */
+  void setEdgeCapacity(int edgeId, EdgeConfig.Capacity capacity);
+
+  /** Cuts or restores the links between one replica and the others. It outlasts restarts. */
+  void setReplicaLinksCut(int replicaId, boolean isCut);
+
+  /** Sets the duration of a replica's disk sync. It outlasts restarts. */
+  void setFsyncUs(int replicaId, long fsyncUs);
+
+  /** Passes a captured chunk to the publisher of {@code stream}. */
+  void addChunk(String stream, LayerChunk chunk, boolean endOfFeed);
+
+  /** Tries once to cut a clip. The harness repeats the call until the clip is published. */
+  void cutClip(String name, String stream, int first, int last);
+
+  /** Tries once to upload a clip, one chunk per segment; repeated like {@link #cutClip}. */
+  void uploadClip(String name, List<LayerChunk> segments);
+
+  /** Returns a recent {@link EmulatedPhone#takeSample}, or null if there is none. */
+  @Nullable PhoneSample getPhoneSample(int phone);
+
+  /** Returns the replica that leads the origin, if any does. */
+  OptionalInt getOriginLeader();
+
+  /** Returns the counters of a phone or an edge, summed over its restarts. */
+  Map<String, Long> getCounters(NodeId node);
+}

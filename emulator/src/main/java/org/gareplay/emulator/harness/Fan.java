@@ -1,0 +1,184 @@
+package org.gareplay.emulator.harness;
+
+import org.gareplay.emulator.scenario.Action;
+import java.util.ArrayList;
+import java.util.BitSet;
+import org.gareplay.emulator.scenario.ClipSettings;
+import org.gareplay.emulator.history.HistoryEvent;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.emulator.scenario.StreamSettings;
+
+/** The application on one phone: it subscribes, requests replays and recovers missed segments. */
+final class Fan {
+  private static final int NO_ABSENCE = -1;
+
+  private final RunContext context;
+  private final PhoneState phone;
+  private final @Nullable String initialStream;
+
+  /** The requested segments that have not arrived. A restarted application asks for them again. */
+  private final Map<HistoryEvent.Source, BitSet> pendingSegments = new LinkedHashMap<>();
+
+  /** The clips that the fan requests as soon as the phone runs. */
+  private final List<ClipSettings> deferredClips = new ArrayList<>(0);
+
+  private final BitSet playedWhileAbsent = new BitSet(0);
+  private final int[] outcomeCounts = new int[Outcome.values().length];
+  private @Nullable String stream;
+  private @Nullable String onlineStream;
+  private int nextSegment;
+  private int firstMissedSegment = NO_ABSENCE;
+
+  Fan(RunContext context, PhoneState phone, @Nullable String initialStream) {
+    this.context = context;
+    this.phone = phone;
+    this.initialStream = initialStream;
+    stream = initialStream;
+  }
+
+  @Nullable String getOnlineStream() {
+ return onlineStream;
+}
+
+ int getOutcomeCount(Outcome outcome) {
+    return outcomeCounts[outcome.ordinal()];
+  }
+
+  /** Marks the start of a fault after which the application recovers what it missed. */
+  void beginAbsence() {
+    if (firstMissedSegment == NO_ABSENCE) {
+      firstMissedSegment = nextSegment;
+    }
+  }
+
+  void onPhoneChanged(boolean hasRestarted) {
+    updateSubscription(hasRestarted);
+    updateOnlineStream();
+    if (hasRestarted) {
+      pendingSegments.forEach(this::sendRequests);
+    }
+    if (phone.isRunning() && firstMissedSegment != NO_ABSENCE && phone.activeActions.stream().noneMatch(Action::recover)) {
+      recoverMissedSegments();
+    }
+    requestDeferredClips();
+  }
+
+  void requestClip(ClipSettings clip) {
+    deferredClips.add(clip);
+    requestDeferredClips();
+  }
+
+  void onOutput(PhoneOutput output) {
+    if (output instanceof PhoneOutput.Played played) {
+      recordPlayed(played);
+    } else if (output instanceof PhoneOutput.Fetched fetched) {
+      recordFetched(new HistoryEvent.Fetched(fetched.timeUs(), phone.index, HistoryEvent.Source.ofStream(fetched.stream()), fetched.segment(), fetched.sha256()));
+    } else if (output instanceof PhoneOutput.ClipFetched fetched) {
+      recordFetched(new HistoryEvent.Fetched(fetched.timeUs(), phone.index, HistoryEvent.Source.ofClip(fetched.clip()), fetched.index(), fetched.sha256()));
+    }
+  }
+
+  private void recordPlayed(PhoneOutput.Played played) {
+    context.history.accept(new HistoryEvent.Played(played.timeUs(), phone.index, played.stream(), played.segment(), played.outcome(), played.sha256(), played.verifiedUs()));
+    outcomeCounts[played.outcome().ordinal()]++;
+    if (played.stream().equals(stream)) {
+      nextSegment = played.segment() + 1;
+      if (firstMissedSegment != NO_ABSENCE && played.outcome() == Outcome.FULL) {
+        playedWhileAbsent.set(played.segment());
+      }
+    }
+  }
+
+  private void recordFetched(HistoryEvent.Fetched fetched) {
+    context.history.accept(fetched);
+    pendingSegments.computeIfPresent(fetched.source(), (source, segments) -> {
+      segments.clear(fetched.segment());
+      return segments.isEmpty() ? null : segments;
+    });
+  }
+
+  private void updateSubscription(boolean hasRestarted) {
+    String selected = phone.findLatestAction(Action.Subscribe.class).map(Action.Subscribe::stream).orElse(initialStream);
+    boolean hasSwitched = !Objects.equals(selected, stream);
+    if (hasSwitched) {
+      stream = selected;
+      nextSegment = selected == null ? 0 : Math.max(0, countStartedSegments(selected) - 1);
+      firstMissedSegment = firstMissedSegment == NO_ABSENCE ? NO_ABSENCE : nextSegment;
+      playedWhileAbsent.clear();
+    }
+    if (phone.isStarted && (hasSwitched || hasRestarted)) {
+      context.driver.sendCommand(phone.index, new PhoneCommand.Subscribe(stream));
+    }
+  }
+
+  private void updateOnlineStream() {
+    boolean isIsolated = phone.isCut(Action.Link.RADIO_RX) && phone.isCut(Action.Link.TOWER);
+    String watched = phone.isRunning() && !isIsolated ? stream : null;
+    if (Objects.equals(watched, onlineStream)) {
+      return;
+    }
+    if (onlineStream != null) {
+      context.history.accept(new HistoryEvent.Offline(context.getNowUs(), phone.index, phone.seat.cluster(), onlineStream));
+    }
+    if (watched != null) {
+      context.history.accept(new HistoryEvent.Online(context.getNowUs(), phone.index, phone.seat.cluster(), watched));
+    }
+    onlineStream = watched;
+  }
+
+  private void recoverMissedSegments() {
+    if (stream != null) {
+      BitSet missed = new BitSet();
+      missed.set(firstMissedSegment, Math.max(firstMissedSegment, countStartedSegments(stream)));
+      missed.andNot(playedWhileAbsent);
+      requestSegments(HistoryEvent.Source.ofStream(stream), missed);
+    }
+    firstMissedSegment = NO_ABSENCE;
+    playedWhileAbsent.clear();
+  }
+
+  private void requestDeferredClips() {
+    if (phone.isRunning()) {
+      for (ClipSettings clip : deferredClips) {
+        BitSet segments = new BitSet();
+        segments.set(0, clip.getSegmentCount());
+        requestSegments(HistoryEvent.Source.ofClip(clip.name()), segments);
+      }
+      deferredClips.clear();
+    }
+  }
+
+  private void requestSegments(HistoryEvent.Source source, BitSet segments) {
+    BitSet pending = pendingSegments.computeIfAbsent(source, key -> new BitSet());
+    segments.andNot(pending);
+    pending.or(segments);
+    segments.stream().forEach(segment -> context.history.accept(new HistoryEvent.Requested(context.getNowUs(), phone.index, source, segment)));
+    sendRequests(source, segments);
+  }
+
+  private void sendRequests(HistoryEvent.Source source, BitSet segments) {
+    if (source.isClip()) {
+      context.driver.sendCommand(phone.index, new PhoneCommand.RequestClip(source.name()));
+      return;
+    }
+    int first = segments.nextSetBit(0);
+    while (first >= 0) {
+      int end = segments.nextClearBit(first);
+      context.driver.sendCommand(phone.index, new PhoneCommand.RequestSegments(source.name(), first, end - 1));
+      first = segments.nextSetBit(end);
+    }
+  }
+
+  /** Returns the number of segments of a stream whose capture began before now. */
+  private int countStartedSegments(String name) {
+    StreamSettings settings = context.scenario.streams().stream().filter(candidate -> candidate.name().equals(name)).findFirst().orElseThrow();
+    double elapsedUs = context.getNowUs() - (double) Scheduler.toMicroseconds(settings.offsetS());
+    int count = (int) Math.ceil(Math.max(0, elapsedUs) / HistoryEvent.SEGMENT_US);
+    return Math.min(count, context.scenario.getSegmentCount(settings));
+  }
+}

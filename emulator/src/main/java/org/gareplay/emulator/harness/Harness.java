@@ -1,0 +1,176 @@
+package org.gareplay.emulator.harness;
+
+import org.gareplay.emulator.channel.Channel;
+import java.io.Closeable;
+import org.gareplay.protocol.wire.Counters;
+import java.util.HashMap;
+import org.gareplay.emulator.history.HistoryEvent;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.emulator.report.Measurements;
+import java.nio.file.Path;
+import org.gareplay.emulator.history.ReorderBuffer;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.report.RunRecorder;
+import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.protocol.record.SignedRecord;
+import java.util.stream.Stream;
+import org.gareplay.emulator.tower.Tower;
+import org.gareplay.emulator.tower.TowerTotals;
+import org.gareplay.emulator.channel.TransmitListener;
+import org.gareplay.emulator.scenario.Venue;
+import org.gareplay.emulator.channel.Frame;
+
+/**
+ * The part of a run that is the same in virtual and in real time: the channel and the tower, the
+ * cameras, the fans, the scenario's events, all measurements and the history. Not thread-safe.
+ *
+ * <p>The {@link Driver} moves frames and messages through {@link #getChannel} and {@link
+ * #getTower}, calls {@link #advanceTo} at {@link #getNextEventUs} between two channel windows, and
+ * reports what the nodes do. All times are true microseconds since the start of the run.
+ */
+public final class Harness implements TransmitListener, Closeable {
+  /**
+   * The driver's parameters.
+   *
+   * @param signingKeyHex the origin's 32-byte Ed25519 private key
+   * @param hostLatencyUs see {@link org.gareplay.emulator.channel.ChannelConfig}
+   */
+  public record Options(Path outputDirectory, String ticketSecretHex, String signingKeyHex, int hostLatencyUs, int partitionSize) {}
+
+  private final RunContext context;
+  private final ProtocolPlugin plugin;
+  private final Map<String, CameraFeed> cameras = new HashMap<>();
+  private final Publications publications;
+  private final Fans fans;
+  private final HeadMonitor headMonitor;
+  private final RecentTransmissions transmissions;
+  private final EventRunner eventRunner;
+  private final UsageMeter usageMeter;
+  private final ClockErrorMeter clockErrorMeter;
+  private final RunRecorder recorder;
+  private final ReorderBuffer history = new ReorderBuffer(this::writeEvent);
+
+  /** Prepares a run. The driver receives its first call during {@code advanceTo(0)}. */
+  public Harness(Scenario scenario, Driver driver, Options options) throws IOException {
+    plugin = ProtocolPlugins.getPlugin(scenario.protocol());
+    context = new RunContext(scenario, driver, options, history);
+    fans = new Fans(context);
+    headMonitor = new HeadMonitor(context, this::hasVideoToReceive);
+    NodeController controller = new NodeController(context, options, fans, headMonitor);
+    context.scheduler.scheduleTask(0, scenario.events().size(), controller::startNodes);
+    for (int index = 0; index < scenario.streams().size(); index++) {
+      cameras.put(scenario.streams().get(index).name(), new CameraFeed(context, index));
+    }
+    publications = new Publications(context, cameras);
+    transmissions = new RecentTransmissions(context.phones.size());
+    eventRunner = new EventRunner(context, controller, new TargetResolver(context, headMonitor, transmissions));
+    usageMeter = new UsageMeter(context, eventRunner::crashPhone);
+    clockErrorMeter = new ClockErrorMeter(context, transmissions);
+    recorder = RunRecorder.create(scenario, options.outputDirectory());
+  }
+
+  public Channel getChannel() {
+    return context.channel;
+  }
+
+  public Tower getTower() {
+    return context.tower;
+  }
+
+  public Venue getVenue() {
+    return context.venue;
+  }
+
+  public long getEndUs() {
+    return Scheduler.toMicroseconds(context.scenario.durationS());
+  }
+
+  public long getNextEventUs() {
+    return context.scheduler.getNextTaskUs();
+  }
+
+  /** Runs the events, cameras, requests and measurements that are due at or before {@code nowUs}. */
+  public void advanceTo(long nowUs) {
+    context.scheduler.advanceTo(nowUs);
+  }
+
+  /** Writes the history before {@code timeUs}. The driver must report nothing earlier afterwards. */
+  public void flushHistory(long timeUs) {
+    history.flushBefore(timeUs);
+  }
+
+  @Override
+  public void onTransmit(int sender, long startUs, Frame frame) {
+    transmissions.addFrame(startUs, sender, frame.sizeBytes());
+    if (plugin.isHeadVideo(frame.payload())) {
+      headMonitor.onHeadVideo(startUs, sender);
+    }
+  }
+
+  public void onPhoneOutput(PhoneOutput output) {
+    fans.getFan(output.phone()).onOutput(output);
+  }
+
+  /** Handles a record that any origin replica committed. Repetitions are ignored. */
+  public void onPublished(long timeUs, SignedRecord record) {
+    publications.onPublished(timeUs, record);
+  }
+
+  /** Handles {@link org.gareplay.protocol.edge.EdgeHost#onHeadRemoved}. */
+  public void onHeadRemoved(long timeUs, int phone, boolean planned) {
+    headMonitor.onHeadRemoved(timeUs, phone, planned);
+  }
+
+  /** Writes per-phone diagnostics; {@code epochUs} is the server time at the start of the run. */
+  public void writePhoneCsv(Path file, long epochUs) throws IOException {
+    PhoneCsv.writeFile(file, context, fans, epochUs);
+  }
+
+  /**
+   * Ends the run at {@link #getEndUs} and writes its files.
+   *
+   * @param warnings sentences from the driver that qualify the results
+   * @param extras further keys for report.json
+   */
+  public Report finishRun(Measurements.Run run, List<String> warnings, Map<String, ?> extras) throws IOException {
+    advanceTo(getEndUs());
+    usageMeter.takeSample();
+    flushHistory(getEndUs() + 1);
+    TowerTotals towerTotals = context.tower.getTotals();
+    Map<String, Object> allExtras = new LinkedHashMap<>(extras);
+    allExtras.put("tower_counters", towerTotals.toMap());
+    allExtras.put("phone_counters", sumCounters(context.phones));
+    allExtras.put("edge_counters", sumCounters(context.edges));
+    List<Double> controlShares = context.phones.stream().map(phone -> context.channel.getUsage(phone.index).controlUs() / (double) getEndUs()).toList();
+    return recorder.finishRun(new Measurements(run,
+        new Measurements.Radio(context.channel.getTotals(), controlShares),
+        new Measurements.Tower(towerTotals.downlinkBytes(), towerTotals.collapseCount()),
+        new Measurements.Phones(clockErrorMeter.getP99Ms(), headMonitor.getFalseTakeoverCount(), context.phones.stream().map(phone -> phone.batteryDrain).toList()),
+        usageMeter.getTimeline(),
+        Stream.concat(warnings.stream(), eventRunner.getWarnings().stream()).toList(),
+        allExtras));
+  }
+
+  @Override
+  public void close() throws IOException {
+    recorder.close();
+  }
+
+  private void writeEvent(HistoryEvent event) {
+    recorder.accept(event);
+  }
+
+  private boolean hasVideoToReceive(PhoneState phone) {
+    CameraFeed camera = cameras.get(fans.getFan(phone.index).getOnlineStream());
+    return camera != null && camera.isActive();
+  }
+
+  private Map<String, Long> sumCounters(List<? extends NodeState> nodes) {
+    Counters sums = new Counters();
+    nodes.forEach(node -> context.driver.getCounters(node.id).forEach(sums::add));
+    return sums.toMap();
+  }
+}

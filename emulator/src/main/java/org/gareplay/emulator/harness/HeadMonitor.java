@@ -1,0 +1,140 @@
+package org.gareplay.emulator.harness;
+
+import org.gareplay.emulator.scenario.Action;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.gareplay.emulator.history.HistoryEvent;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.TreeMap;
+
+/** Observes which phones are heads, when faults disable them, and when replacements transmit. */
+final class HeadMonitor {
+  private static final long ROLE_POLL_INTERVAL_US = 500_000;
+  private static final long FAILOVER_CLOCK_INTERVAL_US = 10_000;
+
+  /** How long a removed head may transmit before the edge's message reaches it. */
+  private static final long REMOVAL_LATENCY_US = 200_000;
+
+  /** A removal this soon after the end of a fault still counts as a reaction to the fault. */
+  private static final long DETECTION_TIMEOUT_US = 1_000_000;
+
+  private static final long NEVER_US = Long.MIN_VALUE / 2;
+
+  private final RunContext context;
+  private final Predicate<PhoneState> hasVideoToReceive;
+
+  /** The heads that have a {@code head_started} event in their current term. */
+  private final BitSet startedHeads = new BitSet();
+
+  private final BitSet operationalPhones = new BitSet();
+  private final BitSet stoppedClocks = new BitSet();
+  private final long[] removedAtUs;
+  private final long[] degradedUntilUs;
+  private final Map<Integer, Integer> unreplacedCountByCluster = new TreeMap<>();
+  private int falseTakeoverCount;
+
+  HeadMonitor(RunContext context, Predicate<PhoneState> hasVideoToReceive) {
+    this.context = context;
+    this.hasVideoToReceive = hasVideoToReceive;
+    removedAtUs = new long[context.phones.size()];
+    Arrays.fill(removedAtUs, NEVER_US);
+    degradedUntilUs = removedAtUs.clone();
+    context.scheduler.scheduleRepeatedTask(ROLE_POLL_INTERVAL_US, this::pollRoles);
+    context.scheduler.scheduleRepeatedTask(FAILOVER_CLOCK_INTERVAL_US, this::updateFailoverClocks);
+  }
+
+  int getFalseTakeoverCount() {
+    return falseTakeoverCount;
+  }
+
+  /** Returns the phone's sample if it runs as a head, otherwise null. */
+  @Nullable PhoneSample sampleIfHead(PhoneState phone) {
+    if (!phone.isRunning() || isBeingRemoved(phone.index, context.getNowUs())) {
+      return null;
+    }
+    PhoneSample sample = context.driver.getPhoneSample(phone.index);
+    return sample != null && sample.head() ? sample : null;
+  }
+
+  /** Handles a change of the actions on a phone; {@code headSample} precedes the change. */
+  void onPhoneChanged(PhoneState phone, @Nullable PhoneSample headSample) {
+    long nowUs = context.getNowUs();
+    if (!phone.isOperational()) {
+      startedHeads.clear(phone.index);
+      if (headSample != null && operationalPhones.get(phone.index)) {
+        context.history.accept(new HistoryEvent.HeadLost(nowUs, phone.index, headSample.cluster()));
+        unreplacedCountByCluster.merge(headSample.cluster(), 1, Integer::sum);
+      }
+    }
+    operationalPhones.set(phone.index, phone.isOperational());
+    degradedUntilUs[phone.index] = phone.isDegraded() ? Long.MAX_VALUE : Math.min(degradedUntilUs[phone.index], nowUs);
+  }
+
+  /** Handles a video frame on the air that claims to come from a head. */
+  void onHeadVideo(long timeUs, int sender) {
+    if (startedHeads.get(sender) || !operationalPhones.get(sender) || isBeingRemoved(sender, timeUs)) {
+      return;
+    }
+    PhoneState phone = context.phones.get(sender);
+    if (phone.hasBeenAdversary && sampleIfHead(phone) == null) {
+      return;
+    }
+    int cluster = getCurrentCluster(phone);
+    startedHeads.set(sender);
+    context.history.accept(new HistoryEvent.HeadStarted(timeUs, sender, cluster));
+    unreplacedCountByCluster.computeIfPresent(cluster, (key, count) -> count > 1 ? count - 1 : null);
+  }
+
+  void onHeadRemoved(long timeUs, int phone, boolean planned) {
+    removedAtUs[phone] = timeUs;
+    startedHeads.clear(phone);
+    boolean isHealthy = timeUs - DETECTION_TIMEOUT_US > degradedUntilUs[phone] && context.tower.isReachable(phone);
+    if (isHealthy && !planned) {
+      falseTakeoverCount++;
+    }
+  }
+
+  private boolean isBeingRemoved(int phone, long timeUs) {
+    return timeUs < removedAtUs[phone] + REMOVAL_LATENCY_US;
+  }
+
+  private int getCurrentCluster(PhoneState phone) {
+    PhoneSample sample = context.driver.getPhoneSample(phone.index);
+    return sample == null ? phone.seat.cluster() : sample.cluster();
+  }
+
+  /** Detects heads that resigned without an edge removing them. */
+  private void pollRoles() {
+    for (int phone : startedHeads.stream().toArray()) {
+      if (sampleIfHead(context.phones.get(phone)) == null) {
+        startedHeads.clear(phone);
+      }
+    }
+  }
+
+  private void updateFailoverClocks() {
+    for (int cluster : unreplacedCountByCluster.keySet()) {
+      boolean isRunning = hasVideoToSend(cluster) && hasCandidate(cluster);
+      if (isRunning == stoppedClocks.get(cluster)) {
+        stoppedClocks.set(cluster, !isRunning);
+        context.history.accept(new HistoryEvent.FailoverClock(context.getNowUs(), cluster, isRunning));
+      }
+    }
+  }
+
+  private boolean hasVideoToSend(int cluster) {
+    return context.driver.getOriginLeader().isPresent()
+        && context.getClusterEdges(cluster).stream().anyMatch(edge -> edge.isRunning() && !edge.isCut(Action.Link.TOWER))
+        && context.getClusterPhones(cluster).stream().anyMatch(phone -> hasVideoToReceive.test(phone) && getCurrentCluster(phone) == cluster);
+  }
+
+  private boolean hasCandidate(int cluster) {
+    return context.getClusterPhones(cluster).stream()
+        .anyMatch(phone -> operationalPhones.get(phone.index)
+            && !startedHeads.get(phone.index)
+            && context.tower.isReachable(phone.index)
+            && getCurrentCluster(phone) == cluster);
+  }
+}

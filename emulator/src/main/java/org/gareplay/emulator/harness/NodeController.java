@@ -1,0 +1,181 @@
+package org.gareplay.emulator.harness;
+
+import org.gareplay.emulator.scenario.Action;
+import org.gareplay.protocol.edge.EdgeConfig;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import org.gareplay.server.origin.OriginConfig;
+import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.emulator.scenario.PhoneProfile;
+import org.gareplay.emulator.scenario.Scenario;
+import java.util.Set;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.replication.StartMode;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.emulator.tower.Tower;
+import org.gareplay.protocol.venue.VenueMap;
+
+/** Makes the driver, the channel and the tower agree with the actions in force on each node. */
+final class NodeController {
+  private final RunContext context;
+  private final Fans fans;
+  private final HeadMonitor headMonitor;
+  private final String ticketSecretHex;
+  private final byte[] signingKey;
+  private final String publicKeyHex;
+  private boolean isRunStarted;
+
+  NodeController(RunContext context, Harness.Options options, Fans fans, HeadMonitor headMonitor) {
+    this.context = context;
+    this.fans = fans;
+    this.headMonitor = headMonitor;
+    ticketSecretHex = options.ticketSecretHex();
+    signingKey = HexFormat.of().parseHex(options.signingKeyHex());
+    publicKeyHex = HexFormat.of().formatHex(SignedRecord.derivePublicKey(signingKey));
+  }
+
+  /** Starts every node that the events at time 0 have not crashed. */
+  void startNodes() {
+    isRunStarted = true;
+    context.replicas.forEach(this::reconcileNode);
+    context.edges.forEach(this::reconcileNode);
+    context.phones.forEach(this::reconcileNode);
+  }
+
+  void applyAction(NodeState node, Action action) {
+    node.activeActions.add(action);
+    node.isWipePending |= action instanceof Action.Crash crash && crash.wipe();
+    if (action.recover() && node instanceof PhoneState phone) {
+      fans.getFan(phone.index).beginAbsence();
+    }
+    reconcileNode(node);
+  }
+
+  void undoAction(NodeState node, Action action) {
+    node.activeActions.remove(action);
+    reconcileNode(node);
+  }
+
+  /** Applies a change of {@link SettingOverrides#globalActions}. */
+  void reconcileGlobalSettings() {
+    Scenario scenario = context.overrides.getGlobalScenario();
+    context.channel.setSettings(scenario.radio());
+    context.tower.setSettings(context.getNowUs(), scenario.tower());
+    context.replicas.forEach(this::reconcileNode);
+    for (NodeState edge : context.edges) {
+      if (edge.isStarted) {
+        context.driver.setEdgeCapacity(edge.id.index(), createCapacity(edge.id.index()));
+      }
+    }
+  }
+
+  private void reconcileNode(NodeState node) {
+    if (!isRunStarted) {
+      return;
+    }
+    int index = node.id.index();
+    if (node instanceof PhoneState phone) {
+      reconcilePhone(phone);
+    } else if (node.id.kind() == NodeId.Kind.EDGE) {
+      context.tower.setEdgeConnected(index, !node.isCut(Action.Link.TOWER));
+      reconcileProcess(node);
+    } else {
+      double fsyncMs = context.overrides.getNodeScenario(node).origin().fsyncMs();
+      context.driver.setFsyncUs(index, Math.round(1000 * fsyncMs));
+      context.driver.setReplicaLinksCut(index, node.isCut(Action.Link.REPLICAS));
+      reconcileProcess(node);
+    }
+  }
+
+  private void reconcilePhone(PhoneState phone) {
+    PhoneSample headSample = headMonitor.sampleIfHead(phone);
+    int previousStartCount = phone.startCount;
+    reconcileProfile(phone);
+    reconcileProcess(phone);
+    context.channel.setPowered(phone.index, phone.isRunning());
+    context.channel.setTransmitCut(phone.index, phone.isCut(Action.Link.RADIO_TX));
+    context.channel.setReceiveCut(phone.index, phone.isCut(Action.Link.RADIO_RX));
+    context.tower.setConnected(context.getNowUs(), phone.index, phone.isStarted && !phone.isCut(Action.Link.TOWER));
+    phone.hasBeenAdversary |= phone.isAdversary();
+    if (phone.isStarted && phone.hasBeenAdversary) {
+      reconcileAdversary(phone);
+    }
+    headMonitor.onPhoneChanged(phone, headSample);
+    fans.getFan(phone.index).onPhoneChanged(phone.startCount > previousStartCount);
+  }
+
+  private void reconcileProfile(PhoneState phone) {
+    PhoneProfile previous = phone.profile;
+    PhoneProfile profile = context.overrides.getNodeScenario(phone).drawPhone(phone.index);
+    if (phone.startCount > 0 && profile.equals(previous)) {
+      return;
+    }
+    phone.profile = profile;
+    context.channel.setBaseLoss(phone.index, profile.loss(), profile.lossBurstMs());
+    context.tower.setPhoneRates(context.getNowUs(), phone.index, profile.downlinkMbps(), profile.uplinkMbps());
+    if (profile.battery() != previous.battery()) {
+      phone.batteryLevel = profile.battery();
+    }
+    if (phone.isStarted) {
+      context.driver.sendCommand(phone.index, new PhoneCommand.SetBattery(phone.batteryLevel));
+      context.driver.sendCommand(phone.index, new PhoneCommand.SetClock(getClockOffsetUs(phone), profile.clockDriftPpm()));
+    }
+  }
+
+  private void reconcileAdversary(PhoneState phone) {
+    double share = phone.findLatestAction(Action.Pollute.class).map(Action.Pollute::share).orElse(0.0);
+    Set<Action.ForgeKind> kinds = EnumSet.noneOf(Action.ForgeKind.class);
+    phone.findActions(Action.Forge.class).forEach(forge -> kinds.addAll(forge.kinds()));
+    context.driver.sendCommand(phone.index, new PhoneCommand.SetPollution(share));
+    context.driver.sendCommand(phone.index, new PhoneCommand.SetForgery(kinds));
+  }
+
+  private void reconcileProcess(NodeState node) {
+    boolean isCrashed = node.hasAction(Action.Crash.class);
+    if (node.isStarted && isCrashed) {
+      context.driver.crashNode(node.id);
+      node.isStarted = false;
+      node.isPaused = false;
+    } else if (!node.isStarted && !isCrashed) {
+      startNode(node);
+      node.isStarted = true;
+      node.isWipePending = false;
+      node.startCount++;
+    }
+    if (node.isStarted && node.isPaused != node.hasAction(Action.Pause.class)) {
+      node.isPaused = !node.isPaused;
+      context.driver.setPaused(node.id, node.isPaused);
+    }
+  }
+
+  private void startNode(NodeState node) {
+    int index = node.id.index();
+    VenueMap map = context.venue.map();
+    long seed = context.scenario.createRandom(node.id.kind() + " start " + node.startCount, index).nextLong();
+    if (node instanceof PhoneState phone) {
+      Ticket ticket = Ticket.issueTicket(HexFormat.of().parseHex(ticketSecretHex), index, phone.seat.cluster());
+      PhoneConfig config = new PhoneConfig(ticket, map, publicKeyHex, phone.profile.getCacheBytes(), seed);
+      context.driver.startPhone(
+          new PhoneSetup(context.scenario.protocol(), config, getClockOffsetUs(phone), phone.profile.clockDriftPpm(), phone.batteryLevel),
+          node.isWipePending);
+    } else if (node.id.kind() == NodeId.Kind.EDGE) {
+      context.driver.startEdge(new EdgeConfig(index, map, ticketSecretHex, createCapacity(index), seed));
+    } else {
+      context.driver.startOrigin(
+          new OriginConfig(index, context.replicas.size(), signingKey, context.scenario.playoutDelayMs(), map.getGenerationTargetBytes(),
+              node.startCount == 0 ? StartMode.NEW_CLUSTER : StartMode.NORMAL, seed),
+          node.isWipePending);
+    }
+  }
+
+  /** Returns the figures that an operator would configure for the edge's sector. */
+  private EdgeConfig.Capacity createCapacity(int edgeId) {
+    Scenario scenario = context.overrides.getGlobalScenario();
+    int phoneCount = context.venue.getSectorPhoneCount(edgeId / scenario.tower().edgesPerSector());
+    return new EdgeConfig.Capacity(scenario.radio().getRadioProfile(), scenario.tower().sectorMbps(), Tower.getDownloaderLimit(phoneCount));
+  }
+
+  private static long getClockOffsetUs(PhoneState phone) {
+    return Math.round(1000 * phone.profile.clockOffsetMs());
+  }
+}

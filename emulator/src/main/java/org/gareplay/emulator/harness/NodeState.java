@@ -1,0 +1,44 @@
+package org.gareplay.emulator.harness;
+
+import org.gareplay.emulator.scenario.Action;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The scenario actions that are in force on one node. Overlapping actions are undone separately. */
+class NodeState {
+  final NodeId id;
+
+  /** In order of application. */
+  final List<Action> activeActions = new ArrayList<>(0);
+
+  boolean isStarted;
+  boolean isPaused;
+  boolean isWipePending;
+  int startCount;
+
+  NodeState(NodeId id) {
+    this.id = id;
+  }
+
+  final <T extends Action> Stream<T> findActions(Class<T> type) {
+    return activeActions.stream().filter(type::isInstance).map(type::cast);
+  }
+
+  final <T extends Action> Optional<T> findLatestAction(Class<T> type) {
+    return findActions(type).reduce((earlier, later) -> later);
+  }
+
+  final boolean hasAction(Class<? extends Action> type) {
+    return !activeActions.isEmpty() && activeActions.stream().anyMatch(type::isInstance);
+  }
+
+  final boolean isCut(Action.Link link) {
+    return !activeActions.isEmpty() && findActions(Action.Cut.class).anyMatch(cut -> cut.links().contains(link));
+  }
+
+  final boolean isRunning() {
+    return isStarted && !isPaused;
+  }
+}

@@ -1,0 +1,92 @@
+package org.gareplay.emulator.harness;
+
+import java.util.ArrayList;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.emulator.scenario.ClipSettings;
+import org.gareplay.protocol.record.Directory;
+import java.util.HashMap;
+import java.util.HashSet;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.Layers;
+import java.util.List;
+import org.gareplay.protocol.record.Manifest;
+import java.util.Map;
+import java.util.Objects;
+import org.gareplay.protocol.record.SegmentId;
+import java.util.Set;
+import org.gareplay.protocol.record.SignedRecord;
+
+/** Submits the scenario's clips, and records the first publication of each segment and clip. */
+final class Publications {
+  private static final long CLIP_RETRY_INTERVAL_US = 1_000_000;
+
+  private final RunContext context;
+  private final Map<String, CameraFeed> cameras;
+  private final Map<Integer, String> streamNames = new HashMap<>();
+  private final Set<SegmentId> publishedSegments = new HashSet<>();
+  private final Map<String, ClipSettings> unpublishedClips = new HashMap<>();
+
+  Publications(RunContext context, Map<String, CameraFeed> cameras) {
+    this.context = context;
+    this.cameras = cameras;
+    for (ClipSettings clip : context.scenario.clips()) {
+      unpublishedClips.put(clip.name(), clip);
+      context.scheduler.scheduleTask(Scheduler.toMicroseconds(clip.atS()), () -> submitClip(clip));
+    }
+  }
+
+  void onPublished(long timeUs, SignedRecord record) {
+    if (record.getBody() instanceof Directory directory) {
+      directory.streams().forEach(entry -> streamNames.put(entry.streamId(), entry.name()));
+    } else if (record.getBody() instanceof Manifest manifest) {
+      String stream = streamNames.get(manifest.segment().streamId());
+      if (stream != null && publishedSegments.add(manifest.segment())) {
+        context.history.accept(new HistoryEvent.Published(timeUs, stream, manifest.segment().number(),
+            manifest.sha256().toString(), manifest.keySha256().toString(), timeUs + 1000L * context.scenario.playoutDelayMs()));
+      }
+    } else if (record.getBody() instanceof ClipEntry entry) {
+      ClipSettings clip = unpublishedClips.remove(entry.name());
+      if (clip != null) {
+        context.history.accept(describeClip(timeUs, clip));
+      }
+    }
+  }
+
+  private void submitClip(ClipSettings clip) {
+    if (!unpublishedClips.containsKey(clip.name())) {
+      return;
+    }
+    ClipSettings.Source from = clip.from();
+    if (from == null) {
+      context.driver.uploadClip(clip.name(), createUpload(clip));
+    } else {
+      context.driver.cutClip(clip.name(), from.stream(), from.first(), from.last());
+    }
+    context.scheduler.scheduleTask(context.getNowUs() + CLIP_RETRY_INTERVAL_US, () -> submitClip(clip));
+  }
+
+  private HistoryEvent describeClip(long timeUs, ClipSettings clip) {
+    List<String> hashes = new ArrayList<>();
+    List<Integer> byteCounts = new ArrayList<>();
+    ClipSettings.Source from = clip.from();
+    if (from == null) {
+      for (LayerChunk segment : createUpload(clip)) {
+        byte[] bytes = Layers.joinLayers(segment.keyBytes(), segment.dependentBytes());
+        hashes.add(Hashes.hashToHex(bytes));
+        byteCounts.add(bytes.length);
+      }
+    } else {
+      CameraFeed camera = Objects.requireNonNull(cameras.get(from.stream()));
+      for (HistoryEvent.Captured segment : camera.getCapturedSegments().subList(from.first(), from.last() + 1)) {
+        hashes.add(segment.sha256());
+        byteCounts.add(segment.byteCount());
+      }
+    }
+    return new HistoryEvent.ClipPublished(timeUs, clip.name(), hashes, byteCounts);
+  }
+
+  private List<LayerChunk> createUpload(ClipSettings clip) {
+    return SyntheticVideo.createClip(clip, context.scenario.createRandom("clip video", context.scenario.clips().indexOf(clip)));
+  }
+}

@@ -1,0 +1,38 @@
+package org.gareplay.emulator.harness;
+
+import org.gareplay.emulator.scenario.Action;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.emulator.scenario.Scenario;
+import java.util.stream.Stream;
+
+/** The scenario with the {@code set} actions that are in force; the latest one wins. */
+final class SettingOverrides {
+  /** The active overrides that apply to all nodes, in order of application. */
+  final List<Action.SetValues> globalActions = new ArrayList<>();
+
+  private final Scenario initialScenario;
+  private final Map<Map<String, String>, Scenario> parsedScenarios = new HashMap<>();
+
+  SettingOverrides(Scenario initialScenario) {
+    this.initialScenario = initialScenario;
+    parsedScenarios.put(Map.of(), initialScenario);
+  }
+
+  Scenario getGlobalScenario() {
+    return applyActions(globalActions.stream());
+  }
+
+  Scenario getNodeScenario(NodeState node) {
+    return applyActions(Stream.concat(globalActions.stream(), node.findActions(Action.SetValues.class)));
+  }
+
+  private Scenario applyActions(Stream<Action.SetValues> actions) {
+    Map<String, String> values = new LinkedHashMap<>();
+    actions.forEachOrdered(action -> values.putAll(action.values()));
+    return parsedScenarios.computeIfAbsent(values, initialScenario::withValues);
+  }
+}

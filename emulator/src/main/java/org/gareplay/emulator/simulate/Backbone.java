@@ -1,0 +1,53 @@
+package org.gareplay.emulator.simulate;
+
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.emulator.harness.NodeId;
+import java.util.OptionalInt;
+import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.scenario.StreamSettings;
+
+/** The servers of a run. A server's index in {@link #servers} is its connection identifier. */
+final class Backbone implements AutoCloseable {
+  final List<VirtualServer<?>> servers = new ArrayList<>();
+  final List<VirtualOrigin> replicas = new ArrayList<>();
+  final List<VirtualEdge> edges = new ArrayList<>();
+  final Map<String, VirtualPublisher> publishers = new LinkedHashMap<>();
+
+  Backbone(SimulationContext context, Scenario scenario) {
+    for (int replicaId = 0; replicaId < scenario.origin().replicaCount(); replicaId++) {
+      replicas.add(addServer(new VirtualOrigin(context, this, servers.size(), replicaId)));
+    }
+    for (StreamSettings stream : scenario.streams()) {
+      publishers.put(stream.name(), addServer(new VirtualPublisher(this, servers.size(), scenario, stream.name())));
+    }
+    for (int edgeId = 0; edgeId < scenario.tower().getEdgeCount(); edgeId++) {
+      edges.add(addServer(new VirtualEdge(context, this, servers.size(), edgeId)));
+    }
+  }
+
+  VirtualServer<?> getServer(NodeId node) {
+    return node.kind() == NodeId.Kind.EDGE ? edges.get(node.index()) : replicas.get(node.index());
+  }
+
+  /** Returns the leader. One that is cut off from its peers cannot commit, and does not count. */
+  OptionalInt findLeader() {
+    return IntStream.range(0, replicas.size())
+        .filter(id -> replicas.get(id).isLeader() && (replicas.size() == 1 || !replicas.get(id).areReplicaLinksCut))
+        .findFirst();
+  }
+
+  @Override
+  public void close() {
+    replicas.forEach(VirtualOrigin::close);
+    publishers.values().forEach(VirtualPublisher::close);
+  }
+
+  private <S extends VirtualServer<?>> S addServer(S server) {
+    servers.add(server);
+    return server;
+  }
+}

@@ -1,0 +1,108 @@
+package org.gareplay.emulator.simulate;
+
+import java.util.function.DoubleConsumer;
+import java.util.ArrayList;
+import java.util.Collections;
+import org.gareplay.emulator.harness.Harness;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.emulator.report.Measurements;
+import java.nio.file.Path;
+import org.gareplay.emulator.harness.ProtocolPlugin;
+import org.gareplay.emulator.harness.ProtocolPlugins;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.channel.TransmitListener;
+import org.gareplay.emulator.channel.WindowExecutor;
+
+/**
+ * Runs a scenario in virtual time, as a conservative parallel discrete-event simulation. No node
+ * affects another sooner than one window later, so all nodes run each window independently.
+ */
+public final class Simulation {
+  /** The lookahead: the time that a frame takes from the application to the radio's MAC. */
+  static final int WINDOW_US = 500;
+
+  private static final long PROGRESS_INTERVAL_US = 100_000;
+
+  private final VirtualDriver driver;
+  private final Harness harness;
+  private final WindowExecutor executor;
+  private final List<WindowTask> tasks;
+  private final List<Effect> effects = new ArrayList<>();
+  private final TransmitListener transmitListener;
+
+  private Simulation(VirtualDriver driver, WindowExecutor executor) {
+    this.driver = driver;
+    this.executor = executor;
+    harness = driver.context.harness();
+    tasks = driver.listTasks();
+    transmitListener = (sender, startUs, frame) -> {
+      harness.onTransmit(sender, startUs, frame);
+      driver.context.trace().onTransmit(sender, startUs, frame);
+    };
+  }
+
+  /** Runs a scenario without diagnostics. Several runs may share a JVM. */
+  public static Report runSimulation(Scenario scenario, Path outputDirectory, int threadCount) throws IOException {
+    return runSimulation(scenario, SimulationOptions.createDefault(outputDirectory, threadCount));
+  }
+
+  public static Report runSimulation(Scenario scenario, SimulationOptions options) throws IOException {
+    return runSimulation(scenario, options, ProtocolPlugins.getPlugin(scenario.protocol()));
+  }
+
+  /** Runs {@code plugin}, which must use the wire format of the scenario's protocol. */
+  static Report runSimulation(Scenario scenario, SimulationOptions options, ProtocolPlugin plugin) throws IOException {
+    long startNs = System.nanoTime();
+    try (VirtualDriver driver = new VirtualDriver(scenario, options, plugin);
+        WindowExecutor executor = new WindowExecutor(options.threadCount())) {
+      try {
+        new Simulation(driver, executor).runWindows(options.progressListener());
+      } catch (IllegalArgumentException e) {
+        // The scenario is valid at this point, so the caller must not report bad input.
+        throw new IllegalStateException("simulation failed", e);
+      }
+      Harness harness = driver.context.harness();
+      if (options.phoneCsv()) {
+        harness.writePhoneCsv(options.outputDirectory().resolve("phones.csv"), VirtualServer.EPOCH_US);
+      }
+      if (options.traceRangeS() != null) {
+        driver.context.trace().writeFile(options.outputDirectory().resolve("transmissions.csv"));
+      }
+      double wallS = (System.nanoTime() - startNs) / 1e9;
+      return harness.finishRun(new Measurements.Run("simulate", driver.getPayloadPhoneCount(), wallS), List.of(), Map.of());
+    }
+  }
+
+  private void runWindows(DoubleConsumer progressListener) {
+    long nextProgressUs = PROGRESS_INTERVAL_US;
+    long startUs = 0;
+    while (startUs < harness.getEndUs()) {
+      harness.advanceTo(startUs);
+      long endUs = Math.min(startUs + WINDOW_US, Math.min(harness.getNextEventUs(), harness.getEndUs()));
+      runWindow(startUs, endUs);
+      startUs = endUs;
+      if (startUs >= nextProgressUs) {
+        progressListener.accept(startUs / 1e6);
+        nextProgressUs += PROGRESS_INTERVAL_US;
+      }
+    }
+  }
+
+  private void runWindow(long startUs, long endUs) {
+    harness.getTower().advanceTo(startUs);
+    harness.getTower().deliverMessages(endUs, driver);
+    harness.getChannel().advanceTo(endUs, transmitListener);
+    executor.runTasks(tasks.size(), index -> {
+      WindowTask task = tasks.get(index);
+      task.runWindow(startUs, endUs);
+      task.moveEffects(effects);
+    });
+    Collections.sort(effects);
+    effects.forEach(effect -> effect.action().run());
+    effects.clear();
+    harness.flushHistory(endUs);
+  }
+}

@@ -1,0 +1,101 @@
+package org.gareplay.emulator.simulate;
+
+import org.jspecify.annotations.Nullable;
+import org.gareplay.server.origin.Origin;
+import org.gareplay.server.origin.OriginConfig;
+import org.gareplay.server.origin.OriginHost;
+import org.gareplay.server.origin.OriginMessage;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.storage.SimulatedDisk;
+
+/** An origin replica with a disk that loses its unsynced writes in a crash. */
+final class VirtualOrigin extends VirtualServer<Origin> implements OriginHost, AutoCloseable {
+  private final SimulationContext context;
+  private final Backbone backbone;
+  private final int replicaId;
+  private SimulatedDisk disk = new SimulatedDisk();
+  long fsyncUs;
+  boolean areReplicaLinksCut;
+
+  /** The latest message to an edge. All edges receive the same array and share its parsed form. */
+  private byte @Nullable [] lastEdgeBytes;
+
+  private @Nullable OriginMessage lastEdgeMessage;
+
+  VirtualOrigin(SimulationContext context, Backbone backbone, int serverId, int replicaId) {
+    super(serverId);
+    this.context = context;
+    this.backbone = backbone;
+    this.replicaId = replicaId;
+  }
+
+  void startReplica(long timeUs, OriginConfig config, boolean wipe) {
+    if (wipe) {
+      disk.close();
+      disk = new SimulatedDisk();
+    }
+    startProcess(timeUs, serverTimeUs -> new Origin(config, this, disk, serverTimeUs));
+  }
+
+  boolean isLeader() {
+    Origin origin = getProcess();
+    return origin != null && !isPaused() && origin.isLeader();
+  }
+
+  @Override
+  void crashProcess() {
+    super.crashProcess();
+    disk.cutPower();
+  }
+
+  @Override
+  void onTimer(Origin origin, long serverTimeUs) {
+    origin.onTimer(serverTimeUs);
+  }
+
+  @Override
+  long getNextTimerUs(Origin origin) {
+    return origin.getNextTimerUs();
+  }
+
+  @Override
+  public void sendToReplica(int peerId, byte[] message) {
+    VirtualOrigin peer = backbone.replicas.get(peerId);
+    if (!areReplicaLinksCut && !peer.areReplicaLinksCut) {
+      sendMessage(peer, (origin, nowUs) -> origin.onReplicaMessage(nowUs, replicaId, message));
+    }
+  }
+
+  @Override
+  public void sendToClient(int connectionId, byte[] message) {
+    VirtualServer<?> client = backbone.servers.get(connectionId);
+    if (client instanceof VirtualPublisher publisher) {
+      sendMessage(publisher, (process, nowUs) -> process.onMessage(nowUs, replicaId, message));
+    } else if (client instanceof VirtualEdge edge) {
+      if (message != lastEdgeBytes || lastEdgeMessage == null) {
+        lastEdgeBytes = message;
+        lastEdgeMessage = OriginMessage.parseMessage(message);
+      }
+      OriginMessage parsed = lastEdgeMessage;
+      sendMessage(edge, (process, nowUs) -> process.feed().onMessage(nowUs, replicaId, parsed));
+    }
+  }
+
+  @Override
+  public void requestDiskSync() {
+    scheduleInput(getNowUs() + fsyncUs, (origin, nowUs) -> {
+      disk.completeSync();
+      origin.onDiskSynced(nowUs);
+    });
+  }
+
+  @Override
+  public void onPublished(SignedRecord record) {
+    addEffect(timeUs -> context.harness().onPublished(timeUs, record));
+  }
+
+  @Override
+  public void close() {
+    disk.close();
+  }
+}

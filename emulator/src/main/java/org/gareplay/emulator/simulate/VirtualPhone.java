@@ -1,0 +1,153 @@
+package org.gareplay.emulator.simulate;
+
+import java.util.ArrayList;
+import org.gareplay.emulator.channel.Channel;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.phone.ContentStore;
+import org.gareplay.protocol.wire.Counters;
+import org.gareplay.emulator.harness.EmulatedPhone;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.protocol.phone.MemoryContentStore;
+import org.jspecify.annotations.Nullable;
+import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.emulator.harness.PhoneSample;
+import org.gareplay.emulator.harness.PhoneSetup;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.emulator.channel.Frame;
+
+/** One device in virtual time. Its content store and counters outlast restarts. */
+final class VirtualPhone implements PhoneHost {
+  private final SimulationContext context;
+  private final PhonePartition partition;
+  private final Channel channel;
+  private final int index;
+  private final ContentEngine engine;
+  private final Counters earlierCounters = new Counters();
+
+  /** The inputs that arrived during a pause. */
+  private final List<PhoneInput> deferredInputs = new ArrayList<>(0);
+
+  private ContentStore store = new MemoryContentStore();
+  private @Nullable EmulatedPhone process;
+  private boolean isPaused;
+  private long nowUs;
+  private long timerUs = Long.MAX_VALUE;
+
+  /** A call into the phone's process. */
+  interface PhoneInput {
+    void applyTo(EmulatedPhone process, long nowUs);
+  }
+
+  VirtualPhone(SimulationContext context, PhonePartition partition, int index, ContentEngine engine) {
+    this.context = context;
+    this.partition = partition;
+    this.index = index;
+    this.engine = engine;
+    channel = context.harness().getChannel();
+  }
+
+  void startProcess(long timeUs, PhoneSetup setup, boolean wipe) {
+    if (wipe) {
+      store = new MemoryContentStore();
+    }
+    process = new EmulatedPhone(context.plugin(), setup, this, store, engine,
+        output -> partition.addEffect(nowUs, index, () -> context.harness().onPhoneOutput(output)));
+    handleInput(timeUs, EmulatedPhone::start);
+  }
+
+  void crashProcess(long timeUs) {
+    if (process != null) {
+      process.getStatus(timeUs).counters().forEach(earlierCounters::add);
+    }
+    process = null;
+    isPaused = false;
+    deferredInputs.clear();
+    setTimer(Long.MAX_VALUE);
+  }
+
+  void setPaused(long timeUs, boolean paused) {
+    isPaused = paused;
+    setTimer(paused ? Long.MAX_VALUE : timeUs);
+    if (!paused) {
+      deferredInputs.forEach(input -> handleInput(timeUs, input));
+      deferredInputs.clear();
+    }
+  }
+
+  @Nullable PhoneSample takeSample(long timeUs) {
+    return process == null ? null : process.takeSample(timeUs);
+  }
+
+  Map<String, Long> getCounters(long timeUs) {
+    Map<String, Long> sums = earlierCounters.toMap();
+    if (process != null) {
+      process.getStatus(timeUs).counters().forEach((name, count) -> sums.merge(name, count, Long::sum));
+    }
+    return sums;
+  }
+
+  void handleInput(long timeUs, PhoneInput input) {
+    if (isPaused) {
+      deferredInputs.add(input);
+    } else if (process != null) {
+      runTimers(timeUs);
+      nowUs = timeUs;
+      input.applyTo(process, timeUs);
+      setTimer(Math.max(timeUs, process.getNextTimerUs()));
+    }
+  }
+
+  void receiveFrame(long timeUs, byte[] frame, float rssiDbm) {
+    if (process != null && !isPaused) {
+      runTimers(timeUs);
+      nowUs = timeUs;
+      process.onRadioFrame(timeUs, frame, rssiDbm);
+      setTimer(Math.max(timeUs, process.getNextTimerUs()));
+    }
+  }
+
+  /** Fires the timers that are due at or before {@code timeUs}. */
+  void runTimers(long timeUs) {
+    while (timerUs <= timeUs && process != null) {
+      nowUs = timerUs;
+      process.onTimer(nowUs);
+      setTimer(Math.max(nowUs + WindowTask.MIN_TIMER_INTERVAL_US, process.getNextTimerUs()));
+    }
+  }
+
+  @Override
+  public RadioProfile getRadioProfile() {
+    return channel.getRadioProfile();
+  }
+
+  @Override
+  public void sendFrame(byte[] frame, Rate rate, int powerDbm) {
+    int controlBytes = context.plugin().countControlBytes(frame);
+    channel.send(index, nowUs, new Frame(frame, frame.length, controlBytes, rate, powerDbm, context.trace().createAttachment(nowUs)));
+  }
+
+  @Override
+  public int getQueuedFrameCount() {
+    return channel.getQueuedFrameCount(index, nowUs);
+  }
+
+  @Override
+  public void sendToEdge(int edgeId, byte[] message) {
+    long sentAtUs = nowUs;
+    partition.addEffect(sentAtUs, index, () -> context.harness().getTower().sendUplink(sentAtUs, index, edgeId, message));
+  }
+
+  @Override
+  public double getBatteryLevel() {
+    throw new UnsupportedOperationException("EmulatedPhone holds the battery level");
+  }
+
+  private void setTimer(long timeUs) {
+    if (timeUs != timerUs) {
+      timerUs = timeUs;
+      partition.setTimer(index, timeUs);
+    }
+  }
+}
