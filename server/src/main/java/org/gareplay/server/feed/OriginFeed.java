@@ -24,7 +24,7 @@ public final class OriginFeed {
   private int clipSequence;
   private int leaderId = -1;
   private long leaderHeardAtUs;
-  
+
   private long malformedMessageCount;
 
   public OriginFeed(int replicaCount, OriginTransport transport, EdgeNode edge) {
@@ -75,7 +75,9 @@ public final class OriginFeed {
     }
     for (SignedRecord record : message.records()) {
       edge.onRecord(nowUs, record);
-      if (record.getBody() instanceof ClipEntry entry && entry.sequence() == clipSequence + 1 && isInContext(message)) {
+      if (record.getBody() instanceof ClipEntry entry
+          && entry.sequence() == clipSequence + 1
+          && isInContext(message)) {
         clipSequence++;
       }
     }
@@ -119,6 +121,7 @@ public final class OriginFeed {
   }
 
   private void sendSubscription(int replicaId) {
-    transport.sendToOrigin(replicaId, new OriginMessage.Subscription(matchId, position, clipSequence).toBytes());
+    transport.sendToOrigin(
+        replicaId, new OriginMessage.Subscription(matchId, position, clipSequence).toBytes());
   }
 }

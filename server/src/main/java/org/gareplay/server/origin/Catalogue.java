@@ -55,7 +55,8 @@ public final class Catalogue {
   public Clip getClip(String name) {
     Clip clip = findClip(Names.checkClipName(name));
     if (clip == null) {
-      throw new CommandException(CommandResult.Status.NOT_FOUND, "clip \"" + name + "\" does not exist");
+      throw new CommandException(
+          CommandResult.Status.NOT_FOUND, "clip \"" + name + "\" does not exist");
     }
     return clip;
   }

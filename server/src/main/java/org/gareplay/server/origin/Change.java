@@ -13,15 +13,19 @@ import org.jspecify.annotations.Nullable;
  * @param privateKey the new key if {@code record} is a key rotation, otherwise empty
  */
 @SuppressWarnings("ArrayRecordComponent") // The array keeps the key out of toString.
-record Change(long requestId, @Nullable SignedRecord record, @Nullable Clip clip, byte[] privateKey) {
+record Change(
+    long requestId, @Nullable SignedRecord record, @Nullable Clip clip, byte[] privateKey) {
   Change(long requestId, @Nullable SignedRecord record, @Nullable Clip clip) {
     this(requestId, record, clip, new byte[0]);
   }
 
   static Change parseChange(byte[] bytes) {
     WireReader in = new WireReader(bytes);
-    return new Change(in.readInt64(), in.readBoolean() ? SignedRecord.parseRecord(in.readBlob()) : null,
-        in.readBoolean() ? Clip.readFrom(in) : null, in.readBlob());
+    return new Change(
+        in.readInt64(),
+        in.readBoolean() ? SignedRecord.parseRecord(in.readBlob()) : null,
+        in.readBoolean() ? Clip.readFrom(in) : null,
+        in.readBlob());
   }
 
   byte[] toBytes() {

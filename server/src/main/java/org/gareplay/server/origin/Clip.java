@@ -11,8 +11,16 @@ import org.gareplay.protocol.wire.WireWriter;
  *
  * @param phoneId the ticket of the fan who submitted it, or {@link #OPERATOR}
  */
-public record Clip(String name, String title, Kind kind, State state, int phoneId, long createdAtMs,
-    int durationMs, SegmentId firstSegment, int segmentCount) {
+public record Clip(
+    String name,
+    String title,
+    Kind kind,
+    State state,
+    int phoneId,
+    long createdAtMs,
+    int durationMs,
+    SegmentId firstSegment,
+    int segmentCount) {
   public static final int OPERATOR = -1;
 
   /** Where the video comes from. */
@@ -26,7 +34,11 @@ public record Clip(String name, String title, Kind kind, State state, int phoneI
   }
 
   /** The stage of moderation. Withdrawal is final. */
-  public enum State { PENDING, PUBLISHED, WITHDRAWN }
+  public enum State {
+    PENDING,
+    PUBLISHED,
+    WITHDRAWN
+  }
 
   public Clip {
     Names.checkClipName(name);
@@ -34,24 +46,38 @@ public record Clip(String name, String title, Kind kind, State state, int phoneI
   }
 
   public List<SegmentId> listSegments() {
-    return IntStream.range(0, segmentCount).mapToObj(index -> new SegmentId(firstSegment.streamId(), firstSegment.number() + index)).toList();
+    return IntStream.range(0, segmentCount)
+        .mapToObj(index -> new SegmentId(firstSegment.streamId(), firstSegment.number() + index))
+        .toList();
   }
 
   Clip withState(State newState) {
-    return new Clip(name, title, kind, newState, phoneId, createdAtMs, durationMs, firstSegment, segmentCount);
+    return new Clip(
+        name, title, kind, newState, phoneId, createdAtMs, durationMs, firstSegment, segmentCount);
   }
 
   Clip withTitle(String newTitle) {
-    return new Clip(name, newTitle, kind, state, phoneId, createdAtMs, durationMs, firstSegment, segmentCount);
+    return new Clip(
+        name, newTitle, kind, state, phoneId, createdAtMs, durationMs, firstSegment, segmentCount);
   }
 
   static Clip readFrom(WireReader in) {
-    return new Clip(in.readString(), in.readString(), Kind.valueOf(in.readString()), State.valueOf(in.readString()),
-        in.readInt32(), in.readInt64(), in.readInt32(), SegmentId.readFrom(in), in.readUint8());
+    return new Clip(
+        in.readString(),
+        in.readString(),
+        Kind.valueOf(in.readString()),
+        State.valueOf(in.readString()),
+        in.readInt32(),
+        in.readInt64(),
+        in.readInt32(),
+        SegmentId.readFrom(in),
+        in.readUint8());
   }
 
   void writeTo(WireWriter writer) {
     writer.writeString(name).writeString(title).writeString(kind.name()).writeString(state.name());
-    firstSegment.writeTo(writer.writeInt32(phoneId).writeInt64(createdAtMs).writeInt32(durationMs)).writeInt8(segmentCount);
+    firstSegment
+        .writeTo(writer.writeInt32(phoneId).writeInt64(createdAtMs).writeInt32(durationMs))
+        .writeInt8(segmentCount);
   }
 }

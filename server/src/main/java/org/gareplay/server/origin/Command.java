@@ -19,9 +19,13 @@ public sealed interface Command {
   static Command readFrom(WireReader in) {
     int typeCode = in.readUint8();
     return switch (typeCode) {
-      case 1 -> new CutClip(in.readString(), in.readString(), in.readString(), in.readInt32(), in.readInt32());
-      case 2 -> new CutRecentClip(in.readString(), in.readString(), in.readString(), in.readInt32());
-      case 3 -> new StoreSegment(SegmentId.readFrom(in), in.readBoolean(), OriginMessage.readChunk(in));
+      case 1 ->
+          new CutClip(
+              in.readString(), in.readString(), in.readString(), in.readInt32(), in.readInt32());
+      case 2 ->
+          new CutRecentClip(in.readString(), in.readString(), in.readString(), in.readInt32());
+      case 3 ->
+          new StoreSegment(SegmentId.readFrom(in), in.readBoolean(), OriginMessage.readChunk(in));
       case 4 -> new AddClip(Clip.readFrom(in));
       case 5 -> new ModerateClip(in.readString(), in.readBoolean());
       case 6 -> new CreateStream(in.readString());
@@ -52,19 +56,31 @@ public sealed interface Command {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt8(1).writeString(name).writeString(title).writeString(stream).writeInt32(first).writeInt32(last);
+      writer
+          .writeInt8(1)
+          .writeString(name)
+          .writeString(title)
+          .writeString(stream)
+          .writeInt32(first)
+          .writeInt32(last);
     }
   }
 
   /** A {@link CutClip} of the latest segments that cover {@code durationMs}. */
-  record CutRecentClip(String name, String title, String stream, int durationMs) implements Command {
+  record CutRecentClip(String name, String title, String stream, int durationMs)
+      implements Command {
     public CutRecentClip {
       checkCut(name, title, stream);
     }
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt8(2).writeString(name).writeString(title).writeString(stream).writeInt32(durationMs);
+      writer
+          .writeInt8(2)
+          .writeString(name)
+          .writeString(title)
+          .writeString(stream)
+          .writeInt32(durationMs);
     }
   }
 
@@ -123,8 +139,10 @@ public sealed interface Command {
   /** Moves {@code streams} to the top of the directory, in this order. */
   record RankStreams(List<String> streams) implements Command {
     public RankStreams {
-      if (streams.size() > Directory.MAX_STREAM_COUNT || Set.copyOf(streams).size() < streams.size()) {
-        throw new IllegalArgumentException("names must be at most " + Directory.MAX_STREAM_COUNT + " distinct stream names");
+      if (streams.size() > Directory.MAX_STREAM_COUNT
+          || Set.copyOf(streams).size() < streams.size()) {
+        throw new IllegalArgumentException(
+            "names must be at most " + Directory.MAX_STREAM_COUNT + " distinct stream names");
       }
       streams.forEach(Names::checkStreamName);
     }

@@ -7,7 +7,14 @@ package org.gareplay.server.origin;
  */
 public record CommandResult(Status status, String message) {
   /** Only after {@code UNAVAILABLE} may a failed command still take effect. */
-  public enum Status { OK, INVALID, NOT_FOUND, CONFLICT, DISK_FULL, UNAVAILABLE }
+  public enum Status {
+    OK,
+    INVALID,
+    NOT_FOUND,
+    CONFLICT,
+    DISK_FULL,
+    UNAVAILABLE
+  }
 
   public boolean isOk() {
     return status == Status.OK;

@@ -9,10 +9,10 @@ import org.gareplay.media.Layers;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.origin.CommandResult.Status;
 import org.gareplay.server.replication.ReplicaContext;
 import org.gareplay.server.replication.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
-import org.gareplay.server.origin.CommandResult.Status;
 
 /**
  * Executes each command once. The submitting replica retries at the leader until it gets a result,
@@ -70,21 +70,28 @@ final class CommandService {
 
   void submitCommand(Command command, Consumer<CommandResult> callback) {
     if (submissions.size() >= MAX_PENDING_COUNT) {
-      callback.accept(new CommandResult(Status.UNAVAILABLE, "the replica has " + MAX_PENDING_COUNT + " commands pending"));
+      callback.accept(
+          new CommandResult(
+              Status.UNAVAILABLE, "the replica has " + MAX_PENDING_COUNT + " commands pending"));
     } else {
-      submissions.put(drawRequestId(), new Submission(command, callback, context.getNowUs() + TIMEOUT_US));
+      submissions.put(
+          drawRequestId(), new Submission(command, callback, context.getNowUs() + TIMEOUT_US));
     }
   }
 
-  /** Submits {@code commands} one after another, and reports the first failure or the last result. */
+  /**
+   * Submits {@code commands} one after another, and reports the first failure or the last result.
+   */
   void submitInOrder(Iterator<Command> commands, Consumer<CommandResult> callback) {
-    submitCommand(commands.next(), result -> {
-      if (result.isOk() && commands.hasNext()) {
-        submitInOrder(commands, callback);
-      } else {
-        callback.accept(result);
-      }
-    });
+    submitCommand(
+        commands.next(),
+        result -> {
+          if (result.isOk() && commands.hasNext()) {
+            submitInOrder(commands, callback);
+          } else {
+            callback.accept(result);
+          }
+        });
   }
 
   int drawStreamId() {
@@ -101,7 +108,10 @@ final class CommandService {
     if (type == REQUEST) {
       onRequest(requestId, new Request(replicaId, Command.readFrom(message)));
     } else if (type == REPLY) {
-      onReply(requestId, message.readInt32(), new CommandResult(Status.valueOf(message.readString()), message.readString()));
+      onReply(
+          requestId,
+          message.readInt32(),
+          new CommandResult(Status.valueOf(message.readString()), message.readString()));
     }
   }
 
@@ -133,7 +143,9 @@ final class CommandService {
 
   private void forwardSubmission(long requestId, Submission submission) {
     int leaderId = log.getLeaderId();
-    if (submission.result != null || leaderId < 0 || (leaderId == submission.leaderId && context.getNowUs() < submission.retryUs)) {
+    if (submission.result != null
+        || leaderId < 0
+        || (leaderId == submission.leaderId && context.getNowUs() < submission.retryUs)) {
       return;
     }
     submission.leaderId = leaderId;
@@ -141,7 +153,9 @@ final class CommandService {
     if (leaderId == config.replicaId()) {
       onRequest(requestId, new Request(leaderId, submission.command));
     } else {
-      log.sendPeerMessage(leaderId, writer -> submission.command.writeTo(writer.writeInt8(REQUEST).writeInt64(requestId)));
+      log.sendPeerMessage(
+          leaderId,
+          writer -> submission.command.writeTo(writer.writeInt8(REQUEST).writeInt64(requestId)));
     }
   }
 
@@ -150,10 +164,17 @@ final class CommandService {
     for (Iterator<Submission> iterator = submissions.values().iterator(); iterator.hasNext(); ) {
       Submission submission = iterator.next();
       CommandResult result = submission.result;
-      if ((result != null && log.getAppliedIndex() >= submission.resultLogIndex) || context.getNowUs() >= submission.deadlineUs) {
+      if ((result != null && log.getAppliedIndex() >= submission.resultLogIndex)
+          || context.getNowUs() >= submission.deadlineUs) {
         iterator.remove();
-        submission.callback.accept(result != null ? result
-            : new CommandResult(Status.UNAVAILABLE, "no majority of the origin replicas answered within " + TIMEOUT_US / 1_000_000 + " s"));
+        submission.callback.accept(
+            result != null
+                ? result
+                : new CommandResult(
+                    Status.UNAVAILABLE,
+                    "no majority of the origin replicas answered within "
+                        + TIMEOUT_US / 1_000_000
+                        + " s"));
         return true;
       }
     }
@@ -161,14 +182,18 @@ final class CommandService {
   }
 
   private void onRequest(long requestId, Request request) {
-    if (log.getLeaderId() == config.replicaId() && requests.size() < config.replicaCount() * MAX_PENDING_COUNT) {
+    if (log.getLeaderId() == config.replicaId()
+        && requests.size() < config.replicaCount() * MAX_PENDING_COUNT) {
       requests.putIfAbsent(requestId, request);
     }
   }
 
   private void executeRequests() {
-    if (committingRequestId == 0 && planner.isDirectoryOutdated() && log.findSpaceProblem(false) == null) {
-      proposeChange(new Change(drawRequestId(), planner.signDirectory(state.getDirectory().streams()), null));
+    if (committingRequestId == 0
+        && planner.isDirectoryOutdated()
+        && log.findSpaceProblem(false) == null) {
+      proposeChange(
+          new Change(drawRequestId(), planner.signDirectory(state.getDirectory().streams()), null));
     }
     while (committingRequestId == 0 && !requests.isEmpty()) {
       Map.Entry<Long, Request> request = requests.entrySet().iterator().next();
@@ -216,8 +241,10 @@ final class CommandService {
 
   private void storeSegment(long requestId, Command.StoreSegment command) {
     SegmentId segment = command.segment();
-    if (state.isPublic(segment.streamId()) || segment.number() != state.getSegmentCount(segment.streamId())) {
-      throw new CommandException(Status.CONFLICT, segment + " is not the next segment of an upload");
+    if (state.isPublic(segment.streamId())
+        || segment.number() != state.getSegmentCount(segment.streamId())) {
+      throw new CommandException(
+          Status.CONFLICT, segment + " is not the next segment of an upload");
     }
     SegmentBuilder builder = new SegmentBuilder(segment, config.generationTargetBytes());
     try {
@@ -226,18 +253,31 @@ final class CommandService {
       throw new CommandException(Status.INVALID, String.valueOf(e.getMessage()));
     }
     committingRequestId = requestId;
-    builder.replicateContent(log, blob -> {
-      Manifest manifest = builder.createManifest(context.getNowMs(), 0, command.last());
-      log.proposeEntry(new Change(requestId, state.getSigner().signRecord(manifest, context.getNowMs()), null).toBytes(), blob);
-    });
+    builder.replicateContent(
+        log,
+        blob -> {
+          Manifest manifest = builder.createManifest(context.getNowMs(), 0, command.last());
+          log.proposeEntry(
+              new Change(
+                      requestId, state.getSigner().signRecord(manifest, context.getNowMs()), null)
+                  .toBytes(),
+              blob);
+        });
   }
 
   private void sendReply(int replicaId, long requestId, CommandResult result) {
     if (replicaId == config.replicaId()) {
       onReply(requestId, log.getAppliedIndex(), result);
     } else {
-      log.sendPeerMessage(replicaId, writer -> writer.writeInt8(REPLY).writeInt64(requestId).writeInt32(log.getAppliedIndex())
-          .writeString(result.status().name()).writeString(result.message()));
+      log.sendPeerMessage(
+          replicaId,
+          writer ->
+              writer
+                  .writeInt8(REPLY)
+                  .writeInt64(requestId)
+                  .writeInt32(log.getAppliedIndex())
+                  .writeString(result.status().name())
+                  .writeString(result.message()));
     }
   }
 

@@ -16,6 +16,8 @@ final class CommitLatency {
   }
 
   long estimateMs(long defaultMs) {
-    return samplesMs.isEmpty() ? defaultMs : samplesMs.stream().sorted().toList().get((samplesMs.size() - 1) / 2);
+    return samplesMs.isEmpty()
+        ? defaultMs
+        : samplesMs.stream().sorted().toList().get((samplesMs.size() - 1) / 2);
   }
 }

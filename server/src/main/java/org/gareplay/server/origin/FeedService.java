@@ -51,13 +51,16 @@ final class FeedService {
 
   void pushRecord(SignedRecord record) {
     position++;
-    pushMessage(new OriginMessage.Records(state.getDirectory().matchId(), position - 1, position, List.of(record)));
+    pushMessage(
+        new OriginMessage.Records(
+            state.getDirectory().matchId(), position - 1, position, List.of(record)));
   }
 
   /** Makes edges ask for the records that the previous leader committed but did not push. */
   void onLeadershipChanged() {
     if (position > 0) {
-      pushMessage(new OriginMessage.Records(state.getDirectory().matchId(), position, position, List.of()));
+      pushMessage(
+          new OriginMessage.Records(state.getDirectory().matchId(), position, position, List.of()));
     }
   }
 
@@ -74,7 +77,8 @@ final class FeedService {
   }
 
   void onSubscription(int connectionId, OriginMessage.Subscription subscription) {
-    if (expiryUsByConnection.put(connectionId, context.getNowUs() + SUBSCRIPTION_TIMEOUT_US) == null) {
+    if (expiryUsByConnection.put(connectionId, context.getNowUs() + SUBSCRIPTION_TIMEOUT_US)
+        == null) {
       removeExpiredSubscribers();
     }
     SignedRecord directory = state.getDirectoryRecord();
@@ -88,18 +92,27 @@ final class FeedService {
     if (!sameMatch || subscription.position() < position) {
       records.addAll(state.getSigner().getRotations());
       records.add(directory);
-      state.getDirectory().streams().forEach(stream -> records.addAll(readRecentManifests(stream.streamId())));
+      state
+          .getDirectory()
+          .streams()
+          .forEach(stream -> records.addAll(readRecentManifests(stream.streamId())));
       complete = addClipPage(records, sameMatch ? subscription.clipSequence() : 0);
     }
-    // An incomplete replay does not advance the edge's position, so the edge asks for the next page.
-    host.sendToClient(connectionId, new OriginMessage.Records(matchId, complete ? 0 : position, position, records).toBytes());
+    // An incomplete replay does not advance the edge's position, so the edge asks for the next
+    // page.
+    host.sendToClient(
+        connectionId,
+        new OriginMessage.Records(matchId, complete ? 0 : position, position, records).toBytes());
   }
 
   private Collection<SignedRecord> readRecentManifests(int streamId) {
     ArrayDeque<SignedRecord> manifests = new ArrayDeque<>();
-    for (int number = state.getSegmentCount(streamId) - 1; number >= 0 && manifests.size() < MAX_REPLAY_MANIFEST_COUNT; number--) {
+    for (int number = state.getSegmentCount(streamId) - 1;
+        number >= 0 && manifests.size() < MAX_REPLAY_MANIFEST_COUNT;
+        number--) {
       SignedRecord manifest = state.readManifestRecord(new SegmentId(streamId, number));
-      if (!manifests.isEmpty() && manifest.getSignedAtMs() < context.getNowMs() - REPLAY_WINDOW_MS) {
+      if (!manifests.isEmpty()
+          && manifest.getSignedAtMs() < context.getNowMs() - REPLAY_WINDOW_MS) {
         break;
       }
       manifests.addFirst(manifest);

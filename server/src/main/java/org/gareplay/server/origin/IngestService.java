@@ -57,19 +57,29 @@ final class IngestService {
     Session session = admitPublisher(connectionId, position);
     if (session != null) {
       int receivedCount = session.builder == null ? 0 : session.builder.getChunkCount();
-      sendMessage(connectionId, new OriginMessage.ProbeReply(probe.attempt(), position.chunkIndex(), receivedCount));
+      sendMessage(
+          connectionId,
+          new OriginMessage.ProbeReply(probe.attempt(), position.chunkIndex(), receivedCount));
     }
   }
 
   void onChunk(int connectionId, OriginMessage.Chunk message) {
     Session session = admitPublisher(connectionId, message.position());
     SegmentBuilder builder = session == null ? null : session.builder;
-    if (session == null || builder == null || builder.getChunkCount() != message.position().chunkIndex()) {
+    if (session == null
+        || builder == null
+        || builder.getChunkCount() != message.position().chunkIndex()) {
       return;
     }
     try {
-      builder.addChunk(message.chunk(), (generation, content) ->
-          feed.pushGeneration(state.getSigner().signRecord(new GenerationAnnouncement(generation), context.getNowMs()), content));
+      builder.addChunk(
+          message.chunk(),
+          (generation, content) ->
+              feed.pushGeneration(
+                  state
+                      .getSigner()
+                      .signRecord(new GenerationAnnouncement(generation), context.getNowMs()),
+                  content));
     } catch (IllegalArgumentException e) {
       refuseSegment(session, true, String.valueOf(e.getMessage()));
       return;
@@ -77,19 +87,30 @@ final class IngestService {
     if (message.chunk().endOfSegment()) {
       session.committing = true;
       long capturedAtMs = context.getNowMs() - message.ageMs();
-      builder.replicateContent(log, blob -> {
-        Manifest manifest = builder.createManifest(capturedAtMs, chooseDeadlineMs(builder.getSegment()), message.endOfFeed());
-        SignedRecord record = state.getSigner().signRecord(manifest, context.getNowMs());
-        log.proposeEntry(new Change(session.segmentToken, record, null).toBytes(), blob);
-      });
+      builder.replicateContent(
+          log,
+          blob -> {
+            Manifest manifest =
+                builder.createManifest(
+                    capturedAtMs, chooseDeadlineMs(builder.getSegment()), message.endOfFeed());
+            SignedRecord record = state.getSigner().signRecord(manifest, context.getNowMs());
+            log.proposeEntry(new Change(session.segmentToken, record, null).toBytes(), blob);
+          });
     }
   }
 
   /** The deadline is part of the entry, so it rests on the expected time of publication. */
   private long chooseDeadlineMs(SegmentId segment) {
-    long deadlineMs = context.getNowMs() + commitLatency.estimateMs(context.getSyncDurationUs() / 1000) + config.playoutDelayMs();
-    return segment.number() == 0 ? deadlineMs
-        : Math.max(deadlineMs, state.readManifest(new SegmentId(segment.streamId(), segment.number() - 1)).deadlineMs() + 1);
+    long deadlineMs =
+        context.getNowMs()
+            + commitLatency.estimateMs(context.getSyncDurationUs() / 1000)
+            + config.playoutDelayMs();
+    return segment.number() == 0
+        ? deadlineMs
+        : Math.max(
+            deadlineMs,
+            state.readManifest(new SegmentId(segment.streamId(), segment.number() - 1)).deadlineMs()
+                + 1);
   }
 
   void onSegmentSaved(long segmentToken, SignedRecord manifest) {
@@ -98,22 +119,32 @@ final class IngestService {
         session.committing = false;
         session.builder = null;
         commitLatency.addSample(context.getNowMs() - manifest.getSignedAtMs());
-        sendMessage(session.connectionId, new OriginMessage.Acknowledgement(segmentToken, manifest));
+        sendMessage(
+            session.connectionId, new OriginMessage.Acknowledgement(segmentToken, manifest));
       }
     }
   }
 
   /** Returns the publisher's session if it may send chunks now; otherwise answers it as needed. */
-  private @Nullable Session admitPublisher(int connectionId, OriginMessage.IngestPosition position) {
+  private @Nullable Session admitPublisher(
+      int connectionId, OriginMessage.IngestPosition position) {
     String stream = Names.checkStreamName(position.stream());
-    sessionsByStream.values().removeIf(session -> !session.committing && context.getNowUs() - session.heardAtUs > PUBLISHER_TIMEOUT_US);
+    sessionsByStream
+        .values()
+        .removeIf(
+            session ->
+                !session.committing
+                    && context.getNowUs() - session.heardAtUs > PUBLISHER_TIMEOUT_US);
     Session session = sessionsByStream.get(stream);
     if (session == null) {
       session = new Session();
       session.publisherId = position.publisherId();
       sessionsByStream.put(stream, session);
     } else if (session.publisherId != position.publisherId()) {
-      sendMessage(connectionId, new OriginMessage.Refusal(position.segmentToken(), false, "stream \"" + stream + "\" has another publisher"));
+      sendMessage(
+          connectionId,
+          new OriginMessage.Refusal(
+              position.segmentToken(), false, "stream \"" + stream + "\" has another publisher"));
       return null;
     }
     session.connectionId = connectionId;
@@ -137,34 +168,44 @@ final class IngestService {
     SegmentIndex index = state.getIndex(stream.streamId());
     int savedNumber = session.builder == null ? index.findNumber(session.segmentToken) : -1;
     if (savedNumber >= 0) {
-      SignedRecord manifest = state.readManifestRecord(new SegmentId(stream.streamId(), savedNumber));
-      sendMessage(session.connectionId, new OriginMessage.Acknowledgement(session.segmentToken, manifest));
+      SignedRecord manifest =
+          state.readManifestRecord(new SegmentId(stream.streamId(), savedNumber));
+      sendMessage(
+          session.connectionId, new OriginMessage.Acknowledgement(session.segmentToken, manifest));
       return false;
     }
-    String problem = stream.stopped() ? "an operator stopped stream \"" + stream.name() + "\"" : log.findSpaceProblem(true);
+    String problem =
+        stream.stopped()
+            ? "an operator stopped stream \"" + stream.name() + "\""
+            : log.findSpaceProblem(true);
     if (problem != null) {
       refuseSegment(session, stream.stopped(), problem);
       return false;
     }
     if (session.builder == null) {
-      session.builder = new SegmentBuilder(new SegmentId(stream.streamId(), index.getCount()), config.generationTargetBytes());
+      session.builder =
+          new SegmentBuilder(
+              new SegmentId(stream.streamId(), index.getCount()), config.generationTargetBytes());
     }
     return true;
   }
 
   private void createStream(Session session, String stream) {
     session.committing = true;
-    commands.submitCommand(new Command.CreateStream(stream), result -> {
-      session.committing = false;
-      if (!result.isOk()) {
-        refuseSegment(session, false, result.message());
-      }
-    });
+    commands.submitCommand(
+        new Command.CreateStream(stream),
+        result -> {
+          session.committing = false;
+          if (!result.isOk()) {
+            refuseSegment(session, false, result.message());
+          }
+        });
   }
 
   private void refuseSegment(Session session, boolean permanent, String reason) {
     session.builder = null;
-    sendMessage(session.connectionId, new OriginMessage.Refusal(session.segmentToken, permanent, reason));
+    sendMessage(
+        session.connectionId, new OriginMessage.Refusal(session.segmentToken, permanent, reason));
   }
 
   private void sendMessage(int connectionId, OriginMessage message) {

@@ -38,7 +38,9 @@ public final class MatchState {
     SignedRecord record = change.record();
     if (record != null) {
       if (record.getBody() instanceof Manifest manifest) {
-        indexesByStreamId.computeIfAbsent(manifest.segment().streamId(), id -> new SegmentIndex()).addSegment(logIndex, change.requestId());
+        indexesByStreamId
+            .computeIfAbsent(manifest.segment().streamId(), id -> new SegmentIndex())
+            .addSegment(logIndex, change.requestId());
         segmentCount++;
       } else if (record.getBody() instanceof Directory directory) {
         applyDirectory(record, directory);
@@ -82,13 +84,16 @@ public final class MatchState {
 
   /** Returns a directory of version 0 without streams until the match has begun. */
   public Directory getDirectory() {
-    return directoryRecord == null ? new Directory(0, 0, 0, List.of()) : (Directory) directoryRecord.getBody();
+    return directoryRecord == null
+        ? new Directory(0, 0, 0, List.of())
+        : (Directory) directoryRecord.getBody();
   }
 
   public Directory.Entry getStream(String name) {
     Directory.Entry entry = getDirectory().findStream(Names.checkStreamName(name));
     if (entry == null) {
-      throw new CommandException(CommandResult.Status.NOT_FOUND, "stream \"" + name + "\" does not exist");
+      throw new CommandException(
+          CommandResult.Status.NOT_FOUND, "stream \"" + name + "\" does not exist");
     }
     return entry;
   }
@@ -126,7 +131,9 @@ public final class MatchState {
     }
     SignedRecord record = readManifestRecord(segment);
     List<GenerationInfo> generations = ((Manifest) record.getBody()).generations();
-    return new OriginMessage.StoredSegment(record, generations.stream().map(generation -> blob.readBytes(generation.length())).toList());
+    return new OriginMessage.StoredSegment(
+        record,
+        generations.stream().map(generation -> blob.readBytes(generation.length())).toList());
   }
 
   @Nullable SignedRecord getDirectoryRecord() {

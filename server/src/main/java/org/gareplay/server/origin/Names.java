@@ -22,8 +22,11 @@ public final class Names {
 
   private static String checkName(String kind, String name, int maxLength) {
     if (name.length() > maxLength || !NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException(kind + " name must have 1 to " + maxLength
-          + " ASCII letters, digits, '.', '_' or '-', and start with a letter or digit");
+      throw new IllegalArgumentException(
+          kind
+              + " name must have 1 to "
+              + maxLength
+              + " ASCII letters, digits, '.', '_' or '-', and start with a letter or digit");
     }
     return name;
   }
@@ -31,7 +34,8 @@ public final class Names {
   public static String checkTitle(String title) {
     int length = title.getBytes(StandardCharsets.UTF_8).length;
     if (length > ClipEntry.MAX_TITLE_BYTES) {
-      throw new IllegalArgumentException("title has " + length + " bytes in UTF-8, limit is " + ClipEntry.MAX_TITLE_BYTES);
+      throw new IllegalArgumentException(
+          "title has " + length + " bytes in UTF-8, limit is " + ClipEntry.MAX_TITLE_BYTES);
     }
     if (title.chars().anyMatch(Character::isISOControl)) {
       throw new IllegalArgumentException("title must not contain control characters");

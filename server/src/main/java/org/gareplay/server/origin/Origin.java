@@ -47,8 +47,16 @@ public final class Origin {
     this.host = host;
     syncQueue = new SyncQueue(disk, host::requestDiskSync);
     // Request ids and incarnations must differ between replicas and restarts, even with one seed.
-    SplittableRandom random = new SplittableRandom(new SplittableRandom(config.randomSeed()).nextLong() + 4 * nowUs + config.replicaId());
-    context = new ReplicaContext(new ReplicaConfig(config.replicaId(), config.replicaCount(), config.startMode()), disk, syncQueue, host, random);
+    SplittableRandom random =
+        new SplittableRandom(
+            new SplittableRandom(config.randomSeed()).nextLong() + 4 * nowUs + config.replicaId());
+    context =
+        new ReplicaContext(
+            new ReplicaConfig(config.replicaId(), config.replicaCount(), config.startMode()),
+            disk,
+            syncQueue,
+            host,
+            random);
     context.setNowUs(nowUs);
     log = new ReplicatedLog(context);
     state = new MatchState(log, new Signer(config.signingKey()));
@@ -65,26 +73,30 @@ public final class Origin {
 
   /** Handles a message from an authenticated publisher. */
   public void onPublisherMessage(long nowUs, int connectionId, byte[] bytes) {
-    handleMessage(nowUs, () -> {
-      OriginMessage message = OriginMessage.parseMessage(bytes);
-      if (message instanceof OriginMessage.Probe probe && log.isLeader()) {
-        ingest.onProbe(connectionId, probe);
-      } else if (message instanceof OriginMessage.Chunk chunk && log.isLeader()) {
-        ingest.onChunk(connectionId, chunk);
-      }
-    });
+    handleMessage(
+        nowUs,
+        () -> {
+          OriginMessage message = OriginMessage.parseMessage(bytes);
+          if (message instanceof OriginMessage.Probe probe && log.isLeader()) {
+            ingest.onProbe(connectionId, probe);
+          } else if (message instanceof OriginMessage.Chunk chunk && log.isLeader()) {
+            ingest.onChunk(connectionId, chunk);
+          }
+        });
   }
 
   /** Handles a message from an authenticated edge. */
   public void onEdgeMessage(long nowUs, int connectionId, byte[] bytes) {
-    handleMessage(nowUs, () -> {
-      OriginMessage message = OriginMessage.parseMessage(bytes);
-      if (message instanceof OriginMessage.Subscription subscription) {
-        feed.onSubscription(connectionId, subscription);
-      } else if (message instanceof OriginMessage.Fetch fetch) {
-        feed.onFetch(connectionId, fetch.segment());
-      }
-    });
+    handleMessage(
+        nowUs,
+        () -> {
+          OriginMessage message = OriginMessage.parseMessage(bytes);
+          if (message instanceof OriginMessage.Subscription subscription) {
+            feed.onSubscription(connectionId, subscription);
+          } else if (message instanceof OriginMessage.Fetch fetch) {
+            feed.onFetch(connectionId, fetch.segment());
+          }
+        });
   }
 
   public void onDiskSynced(long nowUs) {
@@ -104,13 +116,26 @@ public final class Origin {
     handleEvent(nowUs, () -> commands.submitCommand(command, callback));
   }
 
-  /** Stores and publishes an operator's clip; each element of {@code segments} is a whole segment. */
-  public void uploadClip(long nowUs, String name, String title, List<LayerChunk> segments, Consumer<CommandResult> callback) {
-    uploadClip(nowUs, new Upload(name, title, Clip.OPERATOR, Clip.State.PUBLISHED, segments), callback);
+  /**
+   * Stores and publishes an operator's clip; each element of {@code segments} is a whole segment.
+   */
+  public void uploadClip(
+      long nowUs,
+      String name,
+      String title,
+      List<LayerChunk> segments,
+      Consumer<CommandResult> callback) {
+    uploadClip(
+        nowUs, new Upload(name, title, Clip.OPERATOR, Clip.State.PUBLISHED, segments), callback);
   }
 
   public void uploadClip(long nowUs, Upload upload, Consumer<CommandResult> callback) {
-    handleEvent(nowUs, () -> commands.submitInOrder(upload.createCommands(commands.drawStreamId(), context.getNowMs()).iterator(), callback));
+    handleEvent(
+        nowUs,
+        () ->
+            commands.submitInOrder(
+                upload.createCommands(commands.drawStreamId(), context.getNowMs()).iterator(),
+                callback));
   }
 
   public boolean isLeader() {
@@ -124,28 +149,38 @@ public final class Origin {
    */
   public MatchState getMatch() {
     if (!log.isCaughtUp()) {
-      throw new CommandException(CommandResult.Status.UNAVAILABLE, "the replica has not caught up with its peers yet");
+      throw new CommandException(
+          CommandResult.Status.UNAVAILABLE, "the replica has not caught up with its peers yet");
     }
     return state;
   }
 
   public OriginStatus getStatus() {
-    return new OriginStatus(log.getStatus(), log.findProblem(), state.getTotalSegmentCount(), state.getCatalogue().getClipCount(),
-        state.getKeyIndex(), feed.getSubscriberCount(), malformedMessageCount);
+    return new OriginStatus(
+        log.getStatus(),
+        log.findProblem(),
+        state.getTotalSegmentCount(),
+        state.getCatalogue().getClipCount(),
+        state.getKeyIndex(),
+        feed.getSubscriberCount(),
+        malformedMessageCount);
   }
 
   private void handleMessage(long nowUs, Runnable handler) {
-    handleEvent(nowUs, () -> {
-      try {
-        handler.run();
-      } catch (StorageFormatException e) {
-        throw e;
-      } catch (MalformedMessageException | IllegalArgumentException e) {
-        if (Long.bitCount(++malformedMessageCount) == 1) {
-          LOGGER.warn("Dropped malformed message {}: {}", malformedMessageCount, e.getMessage());
-        }
-      }
-    });
+    handleEvent(
+        nowUs,
+        () -> {
+          try {
+            handler.run();
+          } catch (StorageFormatException e) {
+            throw e;
+          } catch (MalformedMessageException | IllegalArgumentException e) {
+            if (Long.bitCount(++malformedMessageCount) == 1) {
+              LOGGER.warn(
+                  "Dropped malformed message {}: {}", malformedMessageCount, e.getMessage());
+            }
+          }
+        });
   }
 
   private void handleEvent(long nowUs, Runnable handler) {

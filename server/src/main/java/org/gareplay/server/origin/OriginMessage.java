@@ -35,19 +35,35 @@ public sealed interface OriginMessage {
     return switch (typeCode) {
       case 1 -> new Probe(IngestPosition.readFrom(in), in.readInt32());
       case 2 -> new ProbeReply(in.readInt32(), in.readUint16(), in.readUint16());
-      case 3 -> new Chunk(IngestPosition.readFrom(in), in.readInt32("chunk age", 0, Integer.MAX_VALUE), in.readBoolean(), readChunk(in));
+      case 3 ->
+          new Chunk(
+              IngestPosition.readFrom(in),
+              in.readInt32("chunk age", 0, Integer.MAX_VALUE),
+              in.readBoolean(),
+              readChunk(in));
       case 4 -> new Acknowledgement(in.readInt64(), readRecord(in, Manifest.class));
       case 5 -> new Refusal(in.readInt64(), in.readBoolean(), in.readString());
-      case 6 -> new Subscription(in.readInt64(), in.readInt32(), in.readInt32("clip sequence", 0, 1 << 24));
-      case 7 -> new Records(in.readInt64(), in.readInt32(), in.readInt32(), in.readList(4096, element -> readRecord(element, RecordBody.class)));
+      case 6 ->
+          new Subscription(
+              in.readInt64(), in.readInt32(), in.readInt32("clip sequence", 0, 1 << 24));
+      case 7 ->
+          new Records(
+              in.readInt64(),
+              in.readInt32(),
+              in.readInt32(),
+              in.readList(4096, element -> readRecord(element, RecordBody.class)));
       case 8 -> new Generation(readRecord(in, GenerationAnnouncement.class), in.readBlob());
       case 9 -> new Fetch(SegmentId.readFrom(in));
-      case 10 -> new StoredSegment(readRecord(in, Manifest.class), in.readList(Manifest.MAX_GENERATION_COUNT, WireReader::readBlob));
+      case 10 ->
+          new StoredSegment(
+              readRecord(in, Manifest.class),
+              in.readList(Manifest.MAX_GENERATION_COUNT, WireReader::readBlob));
       default -> throw new UnknownTypeException("origin message", typeCode);
     };
   }
 
-  private static SignedRecord readRecord(WireReader reader, Class<? extends RecordBody> expectedType) {
+  private static SignedRecord readRecord(
+      WireReader reader, Class<? extends RecordBody> expectedType) {
     SignedRecord record = SignedRecord.parseRecord(reader.readBlob());
     if (!expectedType.isInstance(record.getBody())) {
       throw new MalformedMessageException("record is not a " + expectedType.getSimpleName());
@@ -62,7 +78,11 @@ public sealed interface OriginMessage {
   }
 
   static WireWriter writeChunk(WireWriter writer, LayerChunk chunk) {
-    return writer.writeInt32(chunk.durationMs()).writeBoolean(chunk.endOfSegment()).writeBlob(chunk.keyBytes()).writeBlob(chunk.dependentBytes());
+    return writer
+        .writeInt32(chunk.durationMs())
+        .writeBoolean(chunk.endOfSegment())
+        .writeBlob(chunk.keyBytes())
+        .writeBlob(chunk.dependentBytes());
   }
 
   /**
@@ -78,7 +98,11 @@ public sealed interface OriginMessage {
     }
 
     WireWriter writeTo(WireWriter writer) {
-      return writer.writeString(stream).writeInt64(publisherId).writeInt64(segmentToken).writeInt16(chunkIndex);
+      return writer
+          .writeString(stream)
+          .writeInt64(publisherId)
+          .writeInt64(segmentToken)
+          .writeInt16(chunkIndex);
     }
   }
 
@@ -99,10 +123,12 @@ public sealed interface OriginMessage {
   }
 
   /** Video that was captured {@code ageMs} ago. The publisher's clock need not be synchronised. */
-  record Chunk(IngestPosition position, int ageMs, boolean endOfFeed, LayerChunk chunk) implements OriginMessage {
+  record Chunk(IngestPosition position, int ageMs, boolean endOfFeed, LayerChunk chunk)
+      implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
-      writeChunk(position.writeTo(writer.writeInt8(3)).writeInt32(ageMs).writeBoolean(endOfFeed), chunk);
+      writeChunk(
+          position.writeTo(writer.writeInt8(3)).writeInt32(ageMs).writeBoolean(endOfFeed), chunk);
     }
   }
 
@@ -134,7 +160,8 @@ public sealed interface OriginMessage {
    * Brings an edge that has reached {@code requiredPosition} to {@code position}. A position counts
    * the committed records of the match.
    */
-  record Records(long matchId, int requiredPosition, int position, List<SignedRecord> records) implements OriginMessage {
+  record Records(long matchId, int requiredPosition, int position, List<SignedRecord> records)
+      implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(7).writeInt64(matchId).writeInt32(requiredPosition).writeInt32(position);
@@ -167,13 +194,17 @@ public sealed interface OriginMessage {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt8(10).writeBlob(manifest.getBytes()).writeList(contents, WireWriter::writeBlob);
+      writer
+          .writeInt8(10)
+          .writeBlob(manifest.getBytes())
+          .writeList(contents, WireWriter::writeBlob);
     }
 
     /** Returns the bytes that the camera produced. */
     public byte[] joinLayers() {
       List<GenerationInfo> generations = ((Manifest) manifest.getBody()).generations();
-      return Layers.joinLayers(SegmentBuilder.concatenateLayer(generations, contents, true),
+      return Layers.joinLayers(
+          SegmentBuilder.concatenateLayer(generations, contents, true),
           SegmentBuilder.concatenateLayer(generations, contents, false));
     }
   }

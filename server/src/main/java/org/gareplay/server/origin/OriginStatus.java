@@ -9,5 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param problem why the replica cannot accept video now, or null
  * @param keyIndex number of signing-key rotations
  */
-public record OriginStatus(ReplicaStatus replica, @Nullable String problem, int segmentCount, int clipCount,
-    int keyIndex, int edgeCount, long malformedMessageCount) {}
+public record OriginStatus(
+    ReplicaStatus replica,
+    @Nullable String problem,
+    int segmentCount,
+    int clipCount,
+    int keyIndex,
+    int edgeCount,
+    long malformedMessageCount) {}

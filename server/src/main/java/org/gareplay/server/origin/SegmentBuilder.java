@@ -44,11 +44,14 @@ final class SegmentBuilder {
   void addChunk(LayerChunk chunk, BiConsumer<GenerationInfo, byte[]> listener) {
     durationMs += chunk.durationMs();
     if (durationMs > MAX_DURATION_MS || ++chunkCount > MAX_CHUNK_COUNT) {
-      throw new IllegalArgumentException("segment exceeds " + MAX_DURATION_MS + " ms or " + MAX_CHUNK_COUNT + " chunks");
+      throw new IllegalArgumentException(
+          "segment exceeds " + MAX_DURATION_MS + " ms or " + MAX_CHUNK_COUNT + " chunks");
     }
     byte[] source = Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes());
     for (GenerationCutter.Generation generation : cutter.addChunk(chunk)) {
-      GenerationInfo info = GenerationInfo.describeContent(segment, generations.size(), generation.keyLayer(), generation.content());
+      GenerationInfo info =
+          GenerationInfo.describeContent(
+              segment, generations.size(), generation.keyLayer(), generation.content());
       generations.add(info);
       contents.add(generation.content());
       listener.accept(info, generation.content());
@@ -75,11 +78,19 @@ final class SegmentBuilder {
 
   /** Finishes the hashes, so it may be called only once. */
   Manifest createManifest(long capturedAtMs, long deadlineMs, boolean last) {
-    return new Manifest(segment, durationMs, capturedAtMs, deadlineMs, last,
-        Sha256.fromDigest(sourceDigest.digest()), Sha256.fromDigest(keyDigest.digest()), generations);
+    return new Manifest(
+        segment,
+        durationMs,
+        capturedAtMs,
+        deadlineMs,
+        last,
+        Sha256.fromDigest(sourceDigest.digest()),
+        Sha256.fromDigest(keyDigest.digest()),
+        generations);
   }
 
-  static byte[] concatenateLayer(List<GenerationInfo> generations, List<byte[]> contents, boolean keyLayer) {
+  static byte[] concatenateLayer(
+      List<GenerationInfo> generations, List<byte[]> contents, boolean keyLayer) {
     ByteArrayOutputStream layer = new ByteArrayOutputStream();
     for (GenerationInfo generation : generations) {
       if (generation.keyLayer() == keyLayer) {

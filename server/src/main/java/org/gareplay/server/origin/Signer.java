@@ -25,7 +25,8 @@ final class Signer {
 
   SignedRecord signRecord(RecordBody body, long nowMs) {
     int keyIndex = 0;
-    while (keyIndex < rotations.size() && rotations.get(keyIndex).getSignedAtMs() + ACTIVATION_DELAY_MS <= nowMs) {
+    while (keyIndex < rotations.size()
+        && rotations.get(keyIndex).getSignedAtMs() + ACTIVATION_DELAY_MS <= nowMs) {
       keyIndex++;
     }
     return SignedRecord.signRecord(body, nowMs, keyIndex, privateKeys.get(keyIndex));
@@ -34,9 +35,12 @@ final class Signer {
   SignedRecord signRotation(byte[] nextKey, long nowMs) {
     int keyIndex = rotations.size();
     if (keyIndex == MAX_KEY_INDEX) {
-      throw new CommandException(CommandResult.Status.CONFLICT, "a match allows at most " + MAX_KEY_INDEX + " key rotations");
+      throw new CommandException(
+          CommandResult.Status.CONFLICT,
+          "a match allows at most " + MAX_KEY_INDEX + " key rotations");
     }
-    KeyRotation rotation = new KeyRotation(HexFormat.of().formatHex(SignedRecord.derivePublicKey(nextKey)));
+    KeyRotation rotation =
+        new KeyRotation(HexFormat.of().formatHex(SignedRecord.derivePublicKey(nextKey)));
     return SignedRecord.signRecord(rotation, nowMs, keyIndex, privateKeys.get(keyIndex));
   }
 
@@ -47,7 +51,8 @@ final class Signer {
 
   void checkFirstKey(SignedRecord firstRecord) {
     if (!firstRecord.isSignedBy(SignedRecord.derivePublicKey(privateKeys.get(0)))) {
-      throw new StorageFormatException("the match was signed with a different key; use its keys or a new data directory");
+      throw new StorageFormatException(
+          "the match was signed with a different key; use its keys or a new data directory");
     }
   }
 

@@ -37,7 +37,8 @@ public final class Publisher {
 
   private String lastRefusalReason = "";
 
-  public Publisher(String stream, int replicaCount, long randomSeed, PublisherHost host, Disk disk) {
+  public Publisher(
+      String stream, int replicaCount, long randomSeed, PublisherHost host, Disk disk) {
     this.stream = Names.checkStreamName(stream);
     this.replicaCount = replicaCount;
     this.randomSeed = randomSeed;
@@ -49,7 +50,9 @@ public final class Publisher {
   /** Mixes the start time into the seed, so that a restart with the same seed reuses no token. */
   private SplittableRandom ensureStarted(long nowUs) {
     if (random == null) {
-      random = new SplittableRandom(new SplittableRandom(randomSeed + stream.hashCode()).nextLong() + nowUs);
+      random =
+          new SplittableRandom(
+              new SplittableRandom(randomSeed + stream.hashCode()).nextLong() + nowUs);
       publisherId = random.nextLong();
     }
     return random;
@@ -72,15 +75,18 @@ public final class Publisher {
       return;
     }
     if (message instanceof OriginMessage.ProbeReply reply) {
-      if (reply.attempt() == attempt && (replicaId != leaderId || reply.receivedCount() < reply.sentCount())) {
+      if (reply.attempt() == attempt
+          && (replicaId != leaderId || reply.receivedCount() < reply.sentCount())) {
         restartSending(nowUs, replicaId, reply.receivedCount());
       }
-    } else if (message instanceof OriginMessage.Acknowledgement acknowledgement && isOldestSegment(acknowledgement.segmentToken())) {
+    } else if (message instanceof OriginMessage.Acknowledgement acknowledgement
+        && isOldestSegment(acknowledgement.segmentToken())) {
       lastRefusalReason = "";
       spool.removeOldestSegment();
       host.onAcknowledged((Manifest) acknowledgement.manifest().getBody());
       restartSending(nowUs, replicaId, 0);
-    } else if (message instanceof OriginMessage.Refusal refusal && isOldestSegment(refusal.segmentToken())) {
+    } else if (message instanceof OriginMessage.Refusal refusal
+        && isOldestSegment(refusal.segmentToken())) {
       // The rest of a segment is useless without its start, so a segment is discarded only whole.
       boolean discarded = refusal.permanent() && spool.isOldestComplete();
       if (discarded) {
@@ -112,13 +118,19 @@ public final class Publisher {
   private void sendChunks(long nowUs) {
     for (; leaderId >= 0 && sentChunkCount < spool.getOldestChunkCount(); sentChunkCount++) {
       Spool.Entry entry = spool.readOldestChunk(sentChunkCount);
-      int ageMs = (int) Math.max(0, Math.min(Integer.MAX_VALUE, (nowUs - entry.capturedAtUs()) / 1000));
-      host.sendToOrigin(leaderId, new OriginMessage.Chunk(getPosition(sentChunkCount), ageMs, entry.endOfFeed(), entry.chunk()).toBytes());
+      int ageMs =
+          (int) Math.max(0, Math.min(Integer.MAX_VALUE, (nowUs - entry.capturedAtUs()) / 1000));
+      host.sendToOrigin(
+          leaderId,
+          new OriginMessage.Chunk(
+                  getPosition(sentChunkCount), ageMs, entry.endOfFeed(), entry.chunk())
+              .toBytes());
     }
   }
 
   private OriginMessage.IngestPosition getPosition(int chunkIndex) {
-    return new OriginMessage.IngestPosition(stream, publisherId, spool.getOldestToken(), chunkIndex);
+    return new OriginMessage.IngestPosition(
+        stream, publisherId, spool.getOldestToken(), chunkIndex);
   }
 
   public void onDiskSynced(long nowUs) {
@@ -131,7 +143,11 @@ public final class Publisher {
     if (nowUs >= nextProbeUs) {
       nextProbeUs = nowUs + PROBE_INTERVAL_US;
       for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
-        host.sendToOrigin(replicaId, new OriginMessage.Probe(getPosition(replicaId == leaderId ? sentChunkCount : 0), attempt).toBytes());
+        host.sendToOrigin(
+            replicaId,
+            new OriginMessage.Probe(
+                    getPosition(replicaId == leaderId ? sentChunkCount : 0), attempt)
+                .toBytes());
       }
     }
   }

@@ -5,7 +5,9 @@ import org.gareplay.server.feed.OriginTransport;
 
 /** The facilities that a {@link Publisher} uses. No method blocks or calls back. */
 public interface PublisherHost extends OriginTransport {
-  /** Asks for {@code Disk.completeSync}, then {@link Publisher#onDiskSynced}. One runs at a time. */
+  /**
+   * Asks for {@code Disk.completeSync}, then {@link Publisher#onDiskSynced}. One runs at a time.
+   */
   void requestDiskSync();
 
   /** Reports that a segment is durable on a majority of the replicas. */

@@ -64,7 +64,8 @@ final class Spool {
   private void recoverFile(SegmentFile file) {
     byte[] bytes = disk.readBytes(file.name, 0, Math.toIntExact(disk.getSize(file.name)));
     WireReader frame;
-    while (!file.complete && (frame = Frames.openFrame(bytes, file.getSize(), Integer.MAX_VALUE)) != null) {
+    while (!file.complete
+        && (frame = Frames.openFrame(bytes, file.getSize(), Integer.MAX_VALUE)) != null) {
       int frameBytes = Frames.HEADER_BYTES + frame.getRemaining();
       file.addEntry(parseEntry(frame), frameBytes);
     }
@@ -75,20 +76,28 @@ final class Spool {
     files.add(file);
     if (!file.complete) {
       disk.truncateFile(file.name, file.getSize());
-      appendChunk(file.capturedAtUs, new LayerChunk(new byte[0], new byte[0], 0, true), false, file.token);
+      appendChunk(
+          file.capturedAtUs, new LayerChunk(new byte[0], new byte[0], 0, true), false, file.token);
     }
   }
 
   private Entry parseEntry(WireReader frame) {
     int version = frame.readUint8();
     if (version != FORMAT_VERSION) {
-      throw new StorageFormatException("spool has format version " + version + ", expected " + FORMAT_VERSION);
+      throw new StorageFormatException(
+          "spool has format version " + version + ", expected " + FORMAT_VERSION);
     }
     String spooledStream = frame.readString();
     if (!spooledStream.equals(stream)) {
-      throw new StorageFormatException("spool holds unsent video of stream \"" + spooledStream + "\", not of \"" + stream + "\"");
+      throw new StorageFormatException(
+          "spool holds unsent video of stream \""
+              + spooledStream
+              + "\", not of \""
+              + stream
+              + "\"");
     }
-    return new Entry(frame.readInt64(), frame.readInt64(), frame.readBoolean(), OriginMessage.readChunk(frame));
+    return new Entry(
+        frame.readInt64(), frame.readInt64(), frame.readBoolean(), OriginMessage.readChunk(frame));
   }
 
   /** Appends to the open segment, or starts a segment under {@code unusedToken}. */
@@ -125,7 +134,11 @@ final class Spool {
   Entry readOldestChunk(int index) {
     SegmentFile file = files.getFirst();
     int offset = file.frameOffsets.get(index);
-    WireReader frame = Frames.openFrame(disk.readBytes(file.name, offset, file.frameOffsets.get(index + 1) - offset), 0, Integer.MAX_VALUE);
+    WireReader frame =
+        Frames.openFrame(
+            disk.readBytes(file.name, offset, file.frameOffsets.get(index + 1) - offset),
+            0,
+            Integer.MAX_VALUE);
     if (frame == null) {
       throw new StorageFormatException("spool file " + file.name + " is damaged at byte " + offset);
     }

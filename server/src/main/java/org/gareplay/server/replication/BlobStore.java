@@ -139,13 +139,18 @@ final class BlobStore {
   void onBlobRequest(int replicaId, WireReader reader) {
     BlobId id = BlobId.readFrom(reader);
     byte[] file = readValidFile(id);
-    context.sendToReplica(replicaId,
-        file != null ? createBlobMessage(id, file) : id.writeTo(PeerMessageType.BLOB_ABSENT.startMessage()).toByteArray());
+    context.sendToReplica(
+        replicaId,
+        file != null
+            ? createBlobMessage(id, file)
+            : id.writeTo(PeerMessageType.BLOB_ABSENT.startMessage()).toByteArray());
   }
 
   void onBlobAbsent(int replicaId, WireReader reader) {
     BlobId id = BlobId.readFrom(reader);
-    if (requestDeadlinesUs.containsKey(id) && !requestFromNextPeer(id, replicaId) && missingBlobs.remove(id)) {
+    if (requestDeadlinesUs.containsKey(id)
+        && !requestFromNextPeer(id, replicaId)
+        && missingBlobs.remove(id)) {
       requestDeadlinesUs.remove(id);
       unavailableBlobs.add(id);
       nextRetryUs = context.getNowUs() + RETRY_INTERVAL_US;
@@ -156,7 +161,8 @@ final class BlobStore {
     for (int peerId : peers.getReachablePeerIds()) {
       if (peerId > previousPeerId) {
         requestDeadlinesUs.put(id, context.getNowUs() + REQUEST_TIMEOUT_US);
-        context.sendToReplica(peerId, id.writeTo(PeerMessageType.BLOB_REQUEST.startMessage()).toByteArray());
+        context.sendToReplica(
+            peerId, id.writeTo(PeerMessageType.BLOB_REQUEST.startMessage()).toByteArray());
         return true;
       }
     }
@@ -170,7 +176,8 @@ final class BlobStore {
       unavailableBlobs.clear();
     }
     for (BlobId id : missingBlobs) {
-      if (requestDeadlinesUs.size() >= MAX_REPAIR_REQUEST_COUNT || !hasSpace()
+      if (requestDeadlinesUs.size() >= MAX_REPAIR_REQUEST_COUNT
+          || !hasSpace()
           || !(requestDeadlinesUs.containsKey(id) || requestFromNextPeer(id, -1))) {
         return;
       }
@@ -192,7 +199,9 @@ final class BlobStore {
 
   private byte[] readFile(BlobId id) {
     String name = id.getFileName();
-    return disk.getSize(name) == id.fileBytes() ? disk.readBytes(name, 0, id.fileBytes()) : new byte[0];
+    return disk.getSize(name) == id.fileBytes()
+        ? disk.readBytes(name, 0, id.fileBytes())
+        : new byte[0];
   }
 
   private byte @Nullable [] readValidFile(BlobId id) {
@@ -202,7 +211,11 @@ final class BlobStore {
 
   private static @Nullable WireReader openContent(BlobId id, byte[] file) {
     WireReader reader = Frames.openFrame(file, 0, BlobId.MAX_FILE_BYTES);
-    boolean valid = reader != null && reader.getRemaining() >= 9 && reader.readUint8() == FORMAT_VERSION && reader.readInt64() == id.hash();
+    boolean valid =
+        reader != null
+            && reader.getRemaining() >= 9
+            && reader.readUint8() == FORMAT_VERSION
+            && reader.readInt64() == id.hash();
     return valid ? reader : null;
   }
 }

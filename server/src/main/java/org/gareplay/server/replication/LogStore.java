@@ -1,6 +1,11 @@
 package org.gareplay.server.replication;
 
 import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,11 +17,6 @@ import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.StorageFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.microraft.model.log.RaftGroupMembersView;
-import io.microraft.model.log.SnapshotChunk;
-import io.microraft.model.persistence.RaftEndpointPersistentState;
-import io.microraft.model.persistence.RaftTermPersistentState;
-import io.microraft.persistence.RaftStore;
 
 /**
  * The Raft log and vote in one append-only file. MicroRaft expects {@code flush} to block; here it
@@ -71,7 +71,8 @@ final class LogStore implements RaftStore {
     while (offset < size) {
       if (Math.min(size, offset + 2 * MAX_RECORD_BYTES) > windowStart + window.length) {
         windowStart = offset;
-        window = disk.readBytes(FILE_NAME, offset, (int) Math.min(READ_WINDOW_BYTES, size - offset));
+        window =
+            disk.readBytes(FILE_NAME, offset, (int) Math.min(READ_WINDOW_BYTES, size - offset));
       }
       WireReader record = Frames.openFrame(window, (int) (offset - windowStart), MAX_RECORD_BYTES);
       if (record == null) {
@@ -87,14 +88,16 @@ final class LogStore implements RaftStore {
       }
       offset += frameBytes;
     }
-    return writtenBytes > 0 || disk.listFiles().stream().noneMatch(name -> name.startsWith(BlobStore.FILE_PREFIX));
+    return writtenBytes > 0
+        || disk.listFiles().stream().noneMatch(name -> name.startsWith(BlobStore.FILE_PREFIX));
   }
 
   /** Returns the size of the log that was durable when the record was written. */
   private static long readRecordHeader(WireReader record) {
     int version = record.readUint8();
     if (version != FORMAT_VERSION) {
-      throw new StorageFormatException("origin log has format version " + version + ", expected " + FORMAT_VERSION);
+      throw new StorageFormatException(
+          "origin log has format version " + version + ", expected " + FORMAT_VERSION);
     }
     return record.readInt64();
   }
@@ -107,8 +110,9 @@ final class LogStore implements RaftStore {
       int replicaCount = record.readUint8();
       ReplicaConfig config = context.getConfig();
       if (replicaId != config.replicaId() || replicaCount != config.replicaCount()) {
-        throw new StorageFormatException("data directory belongs to replica %d of %d, not to replica %d of %d"
-            .formatted(replicaId, replicaCount, config.replicaId(), config.replicaCount()));
+        throw new StorageFormatException(
+            "data directory belongs to replica %d of %d, not to replica %d of %d"
+                .formatted(replicaId, replicaCount, config.replicaId(), config.replicaCount()));
       }
       term = RaftCodec.readTerm(record);
       votedReplicaId = record.readInt8();
@@ -120,14 +124,19 @@ final class LogStore implements RaftStore {
 
   private void quarantineDamagedLog() {
     if (context.getConfig().replicaCount() == 1) {
-      throw new StorageFormatException("origin log is damaged at byte " + writtenBytes
-          + " and there is no other replica; restore the file \"log\" or use a new data directory");
+      throw new StorageFormatException(
+          "origin log is damaged at byte "
+              + writtenBytes
+              + " and there is no other replica; restore the file \"log\" or use a new data directory");
     }
-    LOGGER.warn("Log is damaged at byte {}; recovering the rest from the other replicas", writtenBytes);
+    LOGGER.warn(
+        "Log is damaged at byte {}; recovering the rest from the other replicas", writtenBytes);
     // A crash must not leave a shorter log that looks trusted, so nothing of it stays in use.
     long size = disk.getSize(FILE_NAME);
     for (long offset = 0; offset < size; offset += READ_WINDOW_BYTES) {
-      disk.appendBytes(FILE_NAME + ".damaged", disk.readBytes(FILE_NAME, offset, (int) Math.min(READ_WINDOW_BYTES, size - offset)));
+      disk.appendBytes(
+          FILE_NAME + ".damaged",
+          disk.readBytes(FILE_NAME, offset, (int) Math.min(READ_WINDOW_BYTES, size - offset)));
     }
     entries.clear();
     writtenBytes = 0;
@@ -154,19 +163,27 @@ final class LogStore implements RaftStore {
     disk.appendBytes(FILE_NAME, frame);
     writtenBytes += frame.length;
     long endOffset = writtenBytes;
-    context.runAfterSync(() -> {
-      durableBytes = endOffset;
-      while (!deferredActions.isEmpty() && deferredActions.element().requiredBytes <= durableBytes) {
-        deferredActions.remove().action.run();
-      }
-    });
+    context.runAfterSync(
+        () -> {
+          durableBytes = endOffset;
+          while (!deferredActions.isEmpty()
+              && deferredActions.element().requiredBytes <= durableBytes) {
+            deferredActions.remove().action.run();
+          }
+        });
     return frame.length;
   }
 
   private void writeState() {
     ReplicaConfig config = context.getConfig();
-    writeRecord(startRecord(STATE_RECORD).writeInt8(config.replicaId()).writeInt8(config.replicaCount())
-        .writeInt32(term).writeInt8(votedReplicaId).writeInt64(dataSetId).writeBoolean(trusted));
+    writeRecord(
+        startRecord(STATE_RECORD)
+            .writeInt8(config.replicaId())
+            .writeInt8(config.replicaCount())
+            .writeInt32(term)
+            .writeInt8(votedReplicaId)
+            .writeInt64(dataSetId)
+            .writeBoolean(trusted));
   }
 
   boolean isDurable() {
@@ -216,9 +233,16 @@ final class LogStore implements RaftStore {
 
   byte[] readPayload(LogEntry entry) {
     Operation operation = Operation.fromEntry(entry);
-    WireReader record = Frames.openFrame(disk.readBytes(FILE_NAME, operation.frameOffset, operation.frameBytes), 0, MAX_RECORD_BYTES);
+    WireReader record =
+        Frames.openFrame(
+            disk.readBytes(FILE_NAME, operation.frameOffset, operation.frameBytes),
+            0,
+            MAX_RECORD_BYTES);
     if (record == null) {
-      throw new StorageFormatException("origin log is damaged at byte " + operation.frameOffset + "; restart the replica to repair it");
+      throw new StorageFormatException(
+          "origin log is damaged at byte "
+              + operation.frameOffset
+              + "; restart the replica to repair it");
     }
     readRecordHeader(record);
     record.skipBytes(1);
@@ -270,7 +294,10 @@ final class LogStore implements RaftStore {
     for (LogEntry entry : newEntries) {
       byte[] payload = Objects.requireNonNull(Operation.fromEntry(entry).payload);
       long frameOffset = writtenBytes;
-      addEntry(entry, frameOffset, writeRecord(RaftCodec.writeEntry(startRecord(ENTRY_RECORD), entry, payload)));
+      addEntry(
+          entry,
+          frameOffset,
+          writeRecord(RaftCodec.writeEntry(startRecord(ENTRY_RECORD), entry, payload)));
     }
   }
 

@@ -6,7 +6,12 @@ import org.gareplay.protocol.wire.WireWriter;
 
 /** The second byte of each message between replicas; the first is the protocol version. */
 enum PeerMessageType {
-  STATUS(1), RAFT(2), BLOB(3), BLOB_REQUEST(4), BLOB_ABSENT(5), APPLICATION(6);
+  STATUS(1),
+  RAFT(2),
+  BLOB(3),
+  BLOB_REQUEST(4),
+  BLOB_ABSENT(5),
+  APPLICATION(6);
 
   private static final int VERSION = 1;
 

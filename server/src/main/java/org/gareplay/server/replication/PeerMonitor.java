@@ -90,7 +90,8 @@ final class PeerMonitor {
       sendStatus(replicaId, peer);
     }
     long dataSetId = reader.readInt64();
-    boolean foreign = dataSetId != 0 && store.getDataSetId() != 0 && dataSetId != store.getDataSetId();
+    boolean foreign =
+        dataSetId != 0 && store.getDataSetId() != 0 && dataSetId != store.getDataSetId();
     if (foreign && !peer.foreign) {
       LOGGER.error("Ignoring replica {}: its data directory holds a different match", replicaId);
     }
@@ -116,7 +117,11 @@ final class PeerMonitor {
 
   private void checkOwnLogSize(int witnessId, long witnessedBytes) {
     if (!joined && store.isTrusted() && witnessedBytes > store.getLoadedBytes()) {
-      LOGGER.warn("Log has {} bytes, but replica {} saw {}; catching up before voting", store.getLoadedBytes(), witnessId, witnessedBytes);
+      LOGGER.warn(
+          "Log has {} bytes, but replica {} saw {}; catching up before voting",
+          store.getLoadedBytes(),
+          witnessId,
+          witnessedBytes);
       store.setTrusted(false);
     }
   }
@@ -127,10 +132,14 @@ final class PeerMonitor {
       return false;
     }
     long answerCount = peers.values().stream().filter(peer -> peer.position != null).count();
-    joined = answerCount == peers.size()
-        || (store.isTrusted() && answerCount > 0 && context.getNowUs() >= startUs + PEER_TIMEOUT_US);
+    joined =
+        answerCount == peers.size()
+            || (store.isTrusted()
+                && answerCount > 0
+                && context.getNowUs() >= startUs + PEER_TIMEOUT_US);
     if (joined) {
-      int term = peers.values().stream().mapToInt(peer -> peer.term).reduce(store.getTerm(), Math::max);
+      int term =
+          peers.values().stream().mapToInt(peer -> peer.term).reduce(store.getTerm(), Math::max);
       if (term > store.getTerm() || (term > 0 && !store.isTrusted())) {
         // A recorded vote for itself stands in for any vote that the replica has forgotten.
         store.setVote(term, context.getConfig().replicaId());
@@ -139,7 +148,9 @@ final class PeerMonitor {
     return joined;
   }
 
-  /** Returns whether a log that ends at {@code position} has all that the peers had at the restart. */
+  /**
+   * Returns whether a log that ends at {@code position} has all that the peers had at the restart.
+   */
   boolean coversPeerLogs(LogPosition position) {
     for (Peer peer : peers.values()) {
       boolean relevant = !store.isTrusted() || isReachable(peer);
@@ -152,7 +163,9 @@ final class PeerMonitor {
 
   /** Returns whether the local disk is full or stalled while the peers can do without it. */
   boolean shouldAvoidLeadership() {
-    return isDiskDegraded() && !peers.isEmpty() && peers.values().stream().allMatch(peer -> isReachable(peer) && peer.healthy);
+    return isDiskDegraded()
+        && !peers.isEmpty()
+        && peers.values().stream().allMatch(peer -> isReachable(peer) && peer.healthy);
   }
 
   private boolean isDiskDegraded() {

@@ -2,6 +2,7 @@ package org.gareplay.server.replication;
 
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
+import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -14,7 +15,6 @@ import io.microraft.model.message.VoteResponse;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
-import io.microraft.model.impl.DefaultRaftModelFactory;
 
 /** The wire format of MicroRaft's messages. Snapshots and membership changes are not used. */
 final class RaftCodec {
@@ -35,9 +35,14 @@ final class RaftCodec {
   static void writeMessage(WireWriter writer, RaftMessage message, LogStore store) {
     writer.writeInt32(message.getTerm());
     if (message instanceof AppendEntriesRequest request) {
-      new LogPosition(request.getPreviousLogTerm(), request.getPreviousLogIndex()).writeTo(writer.writeInt8(APPEND_REQUEST));
-      writer.writeInt32((int) request.getCommitIndex()).writeInt64(request.getFlowControlSequenceNumber());
-      writer.writeList(request.getLogEntries(), (out, entry) -> writeEntry(out, entry, store.readPayload(entry)));
+      new LogPosition(request.getPreviousLogTerm(), request.getPreviousLogIndex())
+          .writeTo(writer.writeInt8(APPEND_REQUEST));
+      writer
+          .writeInt32((int) request.getCommitIndex())
+          .writeInt64(request.getFlowControlSequenceNumber());
+      writer.writeList(
+          request.getLogEntries(),
+          (out, entry) -> writeEntry(out, entry, store.readPayload(entry)));
     } else if (message instanceof AppendEntriesSuccessResponse response) {
       writer.writeInt8(APPEND_SUCCESS).writeInt32((int) response.getLastLogIndex());
       writer.writeInt64(response.getFlowControlSequenceNumber());
@@ -45,11 +50,13 @@ final class RaftCodec {
       writer.writeInt8(APPEND_FAILURE).writeInt32((int) response.getExpectedNextIndex());
       writer.writeInt64(response.getFlowControlSequenceNumber());
     } else if (message instanceof PreVoteRequest request) {
-      new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()).writeTo(writer.writeInt8(PRE_VOTE_REQUEST));
+      new LogPosition(request.getLastLogTerm(), request.getLastLogIndex())
+          .writeTo(writer.writeInt8(PRE_VOTE_REQUEST));
     } else if (message instanceof PreVoteResponse response) {
       writer.writeInt8(PRE_VOTE_RESPONSE).writeBoolean(response.isGranted());
     } else if (message instanceof VoteRequest request) {
-      new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()).writeTo(writer.writeInt8(VOTE_REQUEST));
+      new LogPosition(request.getLastLogTerm(), request.getLastLogIndex())
+          .writeTo(writer.writeInt8(VOTE_REQUEST));
     } else {
       writer.writeInt8(VOTE_RESPONSE).writeBoolean(((VoteResponse) message).isGranted());
     }
@@ -59,39 +66,97 @@ final class RaftCodec {
     int term = readTerm(reader);
     int typeCode = reader.readUint8();
     return switch (typeCode) {
-      case APPEND_REQUEST -> MODELS.createAppendEntriesRequestBuilder().setGroupId(GROUP_ID).setSender(sender).setTerm(term)
-          .setPreviousLogTerm(readTerm(reader)).setPreviousLogIndex(readIndex(reader)).setCommitIndex(readIndex(reader))
-          .setFlowControlSequenceNumber(reader.readInt64())
-          .setLogEntries(reader.readList(MAX_BATCH_SIZE + 1, RaftCodec::readEntry)).build();
-      case APPEND_SUCCESS -> createAppendSuccess(sender, term, readIndex(reader), reader.readInt64());
-      case APPEND_FAILURE -> createAppendFailure(sender, term, readIndex(reader), reader.readInt64());
-      case PRE_VOTE_REQUEST -> MODELS.createPreVoteRequestBuilder().setGroupId(GROUP_ID).setSender(sender).setTerm(term)
-          .setLastLogTerm(readTerm(reader)).setLastLogIndex(readIndex(reader)).build();
-      case PRE_VOTE_RESPONSE -> MODELS.createPreVoteResponseBuilder().setGroupId(GROUP_ID).setSender(sender).setTerm(term)
-          .setGranted(reader.readBoolean()).build();
-      case VOTE_REQUEST -> MODELS.createVoteRequestBuilder().setGroupId(GROUP_ID).setSender(sender).setTerm(term)
-          .setLastLogTerm(readTerm(reader)).setLastLogIndex(readIndex(reader)).setSticky(true).build();
-      case VOTE_RESPONSE -> MODELS.createVoteResponseBuilder().setGroupId(GROUP_ID).setSender(sender).setTerm(term)
-          .setGranted(reader.readBoolean()).build();
+      case APPEND_REQUEST ->
+          MODELS
+              .createAppendEntriesRequestBuilder()
+              .setGroupId(GROUP_ID)
+              .setSender(sender)
+              .setTerm(term)
+              .setPreviousLogTerm(readTerm(reader))
+              .setPreviousLogIndex(readIndex(reader))
+              .setCommitIndex(readIndex(reader))
+              .setFlowControlSequenceNumber(reader.readInt64())
+              .setLogEntries(reader.readList(MAX_BATCH_SIZE + 1, RaftCodec::readEntry))
+              .build();
+      case APPEND_SUCCESS ->
+          createAppendSuccess(sender, term, readIndex(reader), reader.readInt64());
+      case APPEND_FAILURE ->
+          createAppendFailure(sender, term, readIndex(reader), reader.readInt64());
+      case PRE_VOTE_REQUEST ->
+          MODELS
+              .createPreVoteRequestBuilder()
+              .setGroupId(GROUP_ID)
+              .setSender(sender)
+              .setTerm(term)
+              .setLastLogTerm(readTerm(reader))
+              .setLastLogIndex(readIndex(reader))
+              .build();
+      case PRE_VOTE_RESPONSE ->
+          MODELS
+              .createPreVoteResponseBuilder()
+              .setGroupId(GROUP_ID)
+              .setSender(sender)
+              .setTerm(term)
+              .setGranted(reader.readBoolean())
+              .build();
+      case VOTE_REQUEST ->
+          MODELS
+              .createVoteRequestBuilder()
+              .setGroupId(GROUP_ID)
+              .setSender(sender)
+              .setTerm(term)
+              .setLastLogTerm(readTerm(reader))
+              .setLastLogIndex(readIndex(reader))
+              .setSticky(true)
+              .build();
+      case VOTE_RESPONSE ->
+          MODELS
+              .createVoteResponseBuilder()
+              .setGroupId(GROUP_ID)
+              .setSender(sender)
+              .setTerm(term)
+              .setGranted(reader.readBoolean())
+              .build();
       default -> throw new UnknownTypeException("Raft message", typeCode);
     };
   }
 
-  static RaftMessage createAppendSuccess(RaftEndpoint sender, int term, long lastIndex, long sequenceNumber) {
-    return MODELS.createAppendEntriesSuccessResponseBuilder().setGroupId(GROUP_ID).setSender(sender).setTerm(term)
-        .setLastLogIndex(lastIndex).setFlowControlSequenceNumber(sequenceNumber).build();
+  static RaftMessage createAppendSuccess(
+      RaftEndpoint sender, int term, long lastIndex, long sequenceNumber) {
+    return MODELS
+        .createAppendEntriesSuccessResponseBuilder()
+        .setGroupId(GROUP_ID)
+        .setSender(sender)
+        .setTerm(term)
+        .setLastLogIndex(lastIndex)
+        .setFlowControlSequenceNumber(sequenceNumber)
+        .build();
   }
 
-  static RaftMessage createAppendFailure(RaftEndpoint sender, int term, long nextIndex, long sequenceNumber) {
-    return MODELS.createAppendEntriesFailureResponseBuilder().setGroupId(GROUP_ID).setSender(sender).setTerm(term)
-        .setExpectedNextIndex(nextIndex).setFlowControlSequenceNumber(sequenceNumber).build();
+  static RaftMessage createAppendFailure(
+      RaftEndpoint sender, int term, long nextIndex, long sequenceNumber) {
+    return MODELS
+        .createAppendEntriesFailureResponseBuilder()
+        .setGroupId(GROUP_ID)
+        .setSender(sender)
+        .setTerm(term)
+        .setExpectedNextIndex(nextIndex)
+        .setFlowControlSequenceNumber(sequenceNumber)
+        .build();
   }
 
-  static AppendEntriesRequest.AppendEntriesRequestBuilder copyRequest(AppendEntriesRequest request) {
-    return MODELS.createAppendEntriesRequestBuilder().setGroupId(GROUP_ID).setSender(request.getSender())
-        .setTerm(request.getTerm()).setPreviousLogTerm(request.getPreviousLogTerm())
-        .setPreviousLogIndex(request.getPreviousLogIndex()).setCommitIndex(request.getCommitIndex())
-        .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber()).setLogEntries(request.getLogEntries());
+  static AppendEntriesRequest.AppendEntriesRequestBuilder copyRequest(
+      AppendEntriesRequest request) {
+    return MODELS
+        .createAppendEntriesRequestBuilder()
+        .setGroupId(GROUP_ID)
+        .setSender(request.getSender())
+        .setTerm(request.getTerm())
+        .setPreviousLogTerm(request.getPreviousLogTerm())
+        .setPreviousLogIndex(request.getPreviousLogIndex())
+        .setCommitIndex(request.getCommitIndex())
+        .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
+        .setLogEntries(request.getLogEntries());
   }
 
   static WireWriter writeEntry(WireWriter writer, LogEntry entry, byte[] payload) {
@@ -106,8 +171,17 @@ final class RaftCodec {
 
   static LogEntry readEntry(WireReader reader) {
     LogPosition position = LogPosition.readFrom(reader);
-    Operation operation = new Operation(readIndex(reader), reader.readBoolean() ? BlobId.readFrom(reader) : null, reader.readBlob());
-    return MODELS.createLogEntryBuilder().setTerm(position.term()).setIndex(position.index()).setOperation(operation).build();
+    Operation operation =
+        new Operation(
+            readIndex(reader),
+            reader.readBoolean() ? BlobId.readFrom(reader) : null,
+            reader.readBlob());
+    return MODELS
+        .createLogEntryBuilder()
+        .setTerm(position.term())
+        .setIndex(position.index())
+        .setOperation(operation)
+        .build();
   }
 
   static int readTerm(WireReader reader) {

@@ -3,6 +3,9 @@ package org.gareplay.server.replication;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -10,6 +13,9 @@ import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
+import io.microraft.persistence.RestoredRaftState;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -19,12 +25,6 @@ import java.util.stream.IntStream;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
-import io.microraft.RaftNodeStatus;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.persistence.RestoredRaftState;
-import io.microraft.statemachine.StateMachine;
-import io.microraft.transport.Transport;
 
 /**
  * Drives one MicroRaft node, and filters its messages to add three guarantees:
@@ -72,10 +72,24 @@ final class RaftDriver implements Transport, StateMachine {
     this.peers = peers;
     this.blobs = blobs;
     scheduler = new RaftScheduler(context);
-    knownCommitIndex = store.getEntries().stream().mapToLong(entry -> Operation.fromEntry(entry).knownCommitIndex).max().orElse(0);
-    node = (RaftNodeImpl) RaftNode.newBuilder().setGroupId(RaftCodec.GROUP_ID).setRestoredState(restoreState(context.getConfig(), store))
-        .setConfig(createConfig()).setExecutor(scheduler).setClock(scheduler.getClock())
-        .setRandom(new Random(context.getRandom().nextLong())).setStore(store).setTransport(this).setStateMachine(this).build();
+    knownCommitIndex =
+        store.getEntries().stream()
+            .mapToLong(entry -> Operation.fromEntry(entry).knownCommitIndex)
+            .max()
+            .orElse(0);
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(RaftCodec.GROUP_ID)
+                .setRestoredState(restoreState(context.getConfig(), store))
+                .setConfig(createConfig())
+                .setExecutor(scheduler)
+                .setClock(scheduler.getClock())
+                .setRandom(new Random(context.getRandom().nextLong()))
+                .setStore(store)
+                .setTransport(this)
+                .setStateMachine(this)
+                .build();
     node.start();
   }
 
@@ -91,14 +105,30 @@ final class RaftDriver implements Transport, StateMachine {
   }
 
   private static RestoredRaftState restoreState(ReplicaConfig config, LogStore store) {
-    List<RaftEndpoint> members = IntStream.range(0, config.replicaCount()).<RaftEndpoint>mapToObj(ReplicaEndpoint::new).toList();
+    List<RaftEndpoint> members =
+        IntStream.range(0, config.replicaCount())
+            .<RaftEndpoint>mapToObj(ReplicaEndpoint::new)
+            .toList();
     int votedReplicaId = store.getVotedReplicaId();
     return new RestoredRaftState(
-        RaftCodec.MODELS.createRaftEndpointPersistentStateBuilder().setLocalEndpoint(members.get(config.replicaId())).setVoting(true).build(),
-        RaftCodec.MODELS.createRaftGroupMembersViewBuilder().setLogIndex(0).setMembers(members).setVotingMembers(members).build(),
-        RaftCodec.MODELS.createRaftTermPersistentStateBuilder().setTerm(store.getTerm())
-            .setVotedFor(votedReplicaId < 0 ? null : new ReplicaEndpoint(votedReplicaId)).build(),
-        null, store.getEntries());
+        RaftCodec.MODELS
+            .createRaftEndpointPersistentStateBuilder()
+            .setLocalEndpoint(members.get(config.replicaId()))
+            .setVoting(true)
+            .build(),
+        RaftCodec.MODELS
+            .createRaftGroupMembersViewBuilder()
+            .setLogIndex(0)
+            .setMembers(members)
+            .setVotingMembers(members)
+            .build(),
+        RaftCodec.MODELS
+            .createRaftTermPersistentStateBuilder()
+            .setTerm(store.getTerm())
+            .setVotedFor(votedReplicaId < 0 ? null : new ReplicaEndpoint(votedReplicaId))
+            .build(),
+        null,
+        store.getEntries());
   }
 
   int getTerm() {
@@ -141,7 +171,8 @@ final class RaftDriver implements Transport, StateMachine {
       throw failure;
     }
     if (node.getStatus() == RaftNodeStatus.TERMINATED) {
-      throw new UncheckedIOException(new IOException("the replica stopped because it cannot write its log"));
+      throw new UncheckedIOException(
+          new IOException("the replica stopped because it cannot write its log"));
     }
   }
 
@@ -162,19 +193,25 @@ final class RaftDriver implements Transport, StateMachine {
   /** Returns false for the request of a candidate that may lack entries that this replica lost. */
   private boolean isSupportable(RaftMessage message) {
     if (message instanceof PreVoteRequest request) {
-      return peers.coversPeerLogs(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+      return peers.coversPeerLogs(
+          new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
     }
     return !(message instanceof VoteRequest request)
-        || peers.coversPeerLogs(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+        || peers.coversPeerLogs(
+            new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
   }
 
   private void onAppendRequest(AppendEntriesRequest request) {
     int count = countAcceptableEntries(request);
     boolean blocked = count == 0 && !request.getLogEntries().isEmpty();
     blockedRequest = blocked ? request : null;
-    // Without its sequence number a request is a heartbeat: the leader keeps waiting for the answer.
-    node.handle(RaftCodec.copyRequest(request).setLogEntries(request.getLogEntries().subList(0, count))
-        .setFlowControlSequenceNumber(blocked ? 0 : request.getFlowControlSequenceNumber()).build());
+    // Without its sequence number a request is a heartbeat: the leader keeps waiting for the
+    // answer.
+    node.handle(
+        RaftCodec.copyRequest(request)
+            .setLogEntries(request.getLogEntries().subList(0, count))
+            .setFlowControlSequenceNumber(blocked ? 0 : request.getFlowControlSequenceNumber())
+            .build());
   }
 
   private int countAcceptableEntries(AppendEntriesRequest request) {
@@ -193,7 +230,8 @@ final class RaftDriver implements Transport, StateMachine {
    * MicroRaft steps back one entry per round trip, and never behind an acknowledged entry. This
    * jumps to the end of the follower's log, also if the follower has lost acknowledged entries.
    */
-  private RaftMessage rewindFollower(AppendEntriesFailureResponse response, long followerLastIndex) {
+  private RaftMessage rewindFollower(
+      AppendEntriesFailureResponse response, long followerLastIndex) {
     if (!isLeader() || response.getTerm() != getTerm()) {
       return response;
     }
@@ -206,7 +244,11 @@ final class RaftDriver implements Transport, StateMachine {
       follower.matchIndex(0);
     }
     follower.nextIndex(nextIndex + 1);
-    return RaftCodec.createAppendFailure(response.getSender(), response.getTerm(), nextIndex + 1, response.getFlowControlSequenceNumber());
+    return RaftCodec.createAppendFailure(
+        response.getSender(),
+        response.getTerm(),
+        nextIndex + 1,
+        response.getFlowControlSequenceNumber());
   }
 
   @Override
@@ -216,7 +258,8 @@ final class RaftDriver implements Transport, StateMachine {
       sendNow(target, RaftCodec.copyRequest(request).setCommitIndex(getCommitIndex()).build());
       return;
     }
-    if (!isSupportable(message) || (message instanceof PreVoteRequest && peers.shouldAvoidLeadership())) {
+    if (!isSupportable(message)
+        || (message instanceof PreVoteRequest && peers.shouldAvoidLeadership())) {
       return;
     }
     if (message instanceof AppendEntriesSuccessResponse && !store.isDurable()) {

@@ -1,14 +1,14 @@
 package org.gareplay.server.replication;
 
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Clock;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
-import io.microraft.executor.RaftNodeExecutor;
-import io.microraft.impl.task.LeaderElectionTimeoutTask;
-import java.time.InstantSource;
 
 /**
  * Runs MicroRaft's tasks on the caller's thread and clock. MicroRaft counts heartbeats in whole
@@ -19,7 +19,8 @@ final class RaftScheduler implements RaftNodeExecutor {
 
   private record Task(long dueUs, long sequence, Runnable action) {}
 
-  private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::dueUs).thenComparingLong(Task::sequence));
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::dueUs).thenComparingLong(Task::sequence));
   private final ReplicaContext context;
   private long nextSequence;
 
@@ -29,7 +30,8 @@ final class RaftScheduler implements RaftNodeExecutor {
 
   Clock getClock() {
     // The offset makes MicroRaft's initial heartbeat time of 0 lie in the past in virtual time too.
-    InstantSource source = () -> Instant.ofEpochMilli(1_000_000 + context.getNowUs() * CLOCK_RATE / 1000);
+    InstantSource source =
+        () -> Instant.ofEpochMilli(1_000_000 + context.getNowUs() * CLOCK_RATE / 1000);
     return source.withZone(ZoneOffset.UTC);
   }
 

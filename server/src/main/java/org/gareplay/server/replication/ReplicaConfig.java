@@ -10,7 +10,8 @@ public record ReplicaConfig(int replicaId, int replicaCount, StartMode startMode
       throw new IllegalArgumentException("replica count is " + replicaCount + ", expected 1 or 3");
     }
     if (replicaId < 0 || replicaId >= replicaCount) {
-      throw new IllegalArgumentException("replica id is " + replicaId + ", expected 0 to " + (replicaCount - 1));
+      throw new IllegalArgumentException(
+          "replica id is " + replicaId + ", expected 0 to " + (replicaCount - 1));
     }
   }
 

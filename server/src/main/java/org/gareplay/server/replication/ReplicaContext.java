@@ -13,7 +13,12 @@ public final class ReplicaContext {
   private final SplittableRandom random;
   private long nowUs;
 
-  public ReplicaContext(ReplicaConfig config, Disk disk, SyncQueue syncQueue, PeerTransport transport, SplittableRandom random) {
+  public ReplicaContext(
+      ReplicaConfig config,
+      Disk disk,
+      SyncQueue syncQueue,
+      PeerTransport transport,
+      SplittableRandom random) {
     this.config = config;
     this.disk = disk;
     this.syncQueue = syncQueue;

@@ -8,8 +8,21 @@ import java.util.List;
  * @param leaderId -1 if no leader is known
  * @param missingFileCount segment files that are still to be fetched from a peer
  */
-public record ReplicaStatus(int replicaId, Role role, int leaderId, int term, long appliedIndex,
-    List<Integer> reachablePeerIds, int missingFileCount, long freeBytes, long lastSyncUs) {
+public record ReplicaStatus(
+    int replicaId,
+    Role role,
+    int leaderId,
+    int term,
+    long appliedIndex,
+    List<Integer> reachablePeerIds,
+    int missingFileCount,
+    long freeBytes,
+    long lastSyncUs) {
   /** What the replica is doing. */
-  public enum Role { WAITING_FOR_PEERS, CATCHING_UP, FOLLOWER, LEADER }
+  public enum Role {
+    WAITING_FOR_PEERS,
+    CATCHING_UP,
+    FOLLOWER,
+    LEADER
+  }
 }

@@ -113,7 +113,11 @@ public final class ReplicatedLog {
     int term = ready ? driver.getTerm() : 0;
     if (term != leaderTerm) {
       leaderTerm = term;
-      LOGGER.info("Replica {} {} in term {}", context.getConfig().replicaId(), ready ? "became the leader" : "stopped leading", driver.getTerm());
+      LOGGER.info(
+          "Replica {} {} in term {}",
+          context.getConfig().replicaId(),
+          ready ? "became the leader" : "stopped leading",
+          driver.getTerm());
       listener.onLeadershipChanged();
     }
   }
@@ -144,7 +148,9 @@ public final class ReplicatedLog {
   /** Returns why this replica cannot help to publish now, or null if it can. */
   public @Nullable String findProblem() {
     if (raft == null) {
-      return store.isTrusted() ? "waiting for another replica" : "the data directory is new, damaged or outdated; waiting for both other replicas";
+      return store.isTrusted()
+          ? "waiting for another replica"
+          : "the data directory is new, damaged or outdated; waiting for both other replicas";
     }
     if (getLeaderId() < 0) {
       return "no leader: a majority of the replicas must be reachable";
@@ -156,12 +162,19 @@ public final class ReplicatedLog {
   /** Returns why the leader has no space for another entry, or null if it has. */
   public @Nullable String findSpaceProblem(boolean withBlob) {
     if (store.getEntries().size() >= MAX_ENTRY_COUNT) {
-      return "the log has reached its limit of " + MAX_ENTRY_COUNT + " entries; start a new match in new data directories";
+      return "the log has reached its limit of "
+          + MAX_ENTRY_COUNT
+          + " entries; start a new match in new data directories";
     }
     boolean needsSpace = withBlob || context.getDisk().getFreeBytes() < RaftDriver.MIN_FREE_BYTES;
     List<Integer> fullReplicaIds = needsSpace ? peers.findFullReplicas() : List.of();
-    return fullReplicaIds.isEmpty() ? null
-        : "disk full on origin replicas " + fullReplicaIds + ": less than " + (PeerMonitor.RESERVED_BYTES >> 20) + " MiB free";
+    return fullReplicaIds.isEmpty()
+        ? null
+        : "disk full on origin replicas "
+            + fullReplicaIds
+            + ": less than "
+            + (PeerMonitor.RESERVED_BYTES >> 20)
+            + " MiB free";
   }
 
   /**
@@ -171,11 +184,12 @@ public final class ReplicatedLog {
   public void replicateBlob(long hash, List<byte[]> parts, Consumer<BlobId> proposer) {
     int term = leaderTerm;
     BlobId id = blobs.replicateBlob(hash, parts);
-    context.runAfterSync(() -> {
-      if (leaderTerm == term) {
-        proposer.accept(id);
-      }
-    });
+    context.runAfterSync(
+        () -> {
+          if (leaderTerm == term) {
+            proposer.accept(id);
+          }
+        });
   }
 
   /** Appends an entry. Only the leader may call this. */
@@ -212,8 +226,16 @@ public final class ReplicatedLog {
   }
 
   public ReplicaStatus getStatus() {
-    return new ReplicaStatus(context.getConfig().replicaId(), getRole(), getLeaderId(), store.getTerm(), appliedIndex,
-        peers.getReachablePeerIds(), blobs.getMissingCount(), context.getDisk().getFreeBytes(), context.getSyncDurationUs());
+    return new ReplicaStatus(
+        context.getConfig().replicaId(),
+        getRole(),
+        getLeaderId(),
+        store.getTerm(),
+        appliedIndex,
+        peers.getReachablePeerIds(),
+        blobs.getMissingCount(),
+        context.getDisk().getFreeBytes(),
+        context.getSyncDurationUs());
   }
 
   private ReplicaStatus.Role getRole() {

@@ -15,7 +15,9 @@ public interface Disk extends AutoCloseable {
 
   byte[] readBytes(String name, long offset, int length);
 
-  /** Creates the file if necessary. The next sync covers all of it, even if {@code bytes} is empty. */
+  /**
+   * Creates the file if necessary. The next sync covers all of it, even if {@code bytes} is empty.
+   */
   void appendBytes(String name, byte[] bytes);
 
   void truncateFile(String name, long size);

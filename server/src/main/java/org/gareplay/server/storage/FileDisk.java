@@ -56,17 +56,25 @@ public final class FileDisk implements Disk {
   }
 
   private FileChannel openForAppend(String name) throws IOException {
-    return FileChannel.open(directory.resolve(name), Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
+    return FileChannel.open(
+        directory.resolve(name),
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
   @Override
   public List<String> listFiles() {
-    return runOperation("", () -> {
-      try (Stream<Path> paths = Files.list(directory)) {
-        return paths.map(path -> path.getFileName().toString()).filter(name -> !name.equals(LOCK_FILE)).sorted().toList();
-      }
-    });
+    return runOperation(
+        "",
+        () -> {
+          try (Stream<Path> paths = Files.list(directory)) {
+            return paths
+                .map(path -> path.getFileName().toString())
+                .filter(name -> !name.equals(LOCK_FILE))
+                .sorted()
+                .toList();
+          }
+        });
   }
 
   @Override
@@ -76,13 +84,15 @@ public final class FileDisk implements Disk {
 
   @Override
   public byte[] readBytes(String name, long offset, int length) {
-    return runOperation(name, () -> {
-      try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
-        byte[] bytes = new byte[length];
-        readFully(channel, offset, ByteBuffer.wrap(bytes));
-        return bytes;
-      }
-    });
+    return runOperation(
+        name,
+        () -> {
+          try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
+            byte[] bytes = new byte[length];
+            readFully(channel, offset, ByteBuffer.wrap(bytes));
+            return bytes;
+          }
+        });
   }
 
   @Override
@@ -91,22 +101,26 @@ public final class FileDisk implements Disk {
     if (bytes.length == 0 || getSize(name) == 0) {
       modifiedPaths.add(directory);
     }
-    runOperation(name, () -> {
-      try (FileChannel channel = openForAppend(name)) {
-        writeFully(channel, ByteBuffer.wrap(bytes));
-        return true;
-      }
-    });
+    runOperation(
+        name,
+        () -> {
+          try (FileChannel channel = openForAppend(name)) {
+            writeFully(channel, ByteBuffer.wrap(bytes));
+            return true;
+          }
+        });
   }
 
   @Override
   public void truncateFile(String name, long size) {
     modifiedPaths.add(directory.resolve(name));
-    runOperation(name, () -> {
-      try (FileChannel channel = openForAppend(name)) {
-        return channel.truncate(size);
-      }
-    });
+    runOperation(
+        name,
+        () -> {
+          try (FileChannel channel = openForAppend(name)) {
+            return channel.truncate(size);
+          }
+        });
   }
 
   @Override
@@ -142,17 +156,20 @@ public final class FileDisk implements Disk {
 
   @Override
   public void close() {
-    runOperation(LOCK_FILE, () -> {
-      lockChannel.close();
-      return true;
-    });
+    runOperation(
+        LOCK_FILE,
+        () -> {
+          lockChannel.close();
+          return true;
+        });
   }
 
   private <T> T runOperation(String name, FileOperation<T> operation) {
     try {
       return operation.run();
     } catch (IOException e) {
-      throw new UncheckedIOException("I/O error on " + directory.resolve(name) + ": " + e.getMessage(), e);
+      throw new UncheckedIOException(
+          "I/O error on " + directory.resolve(name) + ": " + e.getMessage(), e);
     }
   }
 

@@ -12,8 +12,11 @@ public final class Frames {
   private Frames() {}
 
   public static byte[] encodeFrame(byte[] payload) {
-    return new WireWriter(HEADER_BYTES + payload.length).writeInt32(payload.length)
-        .writeInt32(computeChecksum(payload, 0, payload.length)).writeBytes(payload).toByteArray();
+    return new WireWriter(HEADER_BYTES + payload.length)
+        .writeInt32(payload.length)
+        .writeInt32(computeChecksum(payload, 0, payload.length))
+        .writeBytes(payload)
+        .toByteArray();
   }
 
   /** Returns a reader of the payload at {@code offset}, or null if the frame is torn or corrupt. */
@@ -25,8 +28,10 @@ public final class Frames {
     int length = header.readInt32();
     int checksum = header.readInt32();
     int start = header.getPosition();
-    boolean valid = length > 0 && length <= Math.min(maxPayloadBytes, header.getRemaining())
-        && checksum == computeChecksum(bytes, start, length);
+    boolean valid =
+        length > 0
+            && length <= Math.min(maxPayloadBytes, header.getRemaining())
+            && checksum == computeChecksum(bytes, start, length);
     return valid ? new WireReader(bytes, start, start + length) : null;
   }
 

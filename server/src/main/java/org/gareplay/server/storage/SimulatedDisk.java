@@ -33,8 +33,12 @@ public final class SimulatedDisk implements Disk {
 
   public SimulatedDisk() {
     try {
-      backingFile = FileChannel.open(Files.createTempFile("gareplay-disk", null),
-          StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+      backingFile =
+          FileChannel.open(
+              Files.createTempFile("gareplay-disk", null),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -88,11 +92,15 @@ public final class SimulatedDisk implements Disk {
     Objects.checkFromIndexSize(offset, length, getSize(name));
     byte[] bytes = new byte[length];
     try {
-      for (Extent extent = files.get(name); extent != null && extent.end > offset; extent = extent.previous) {
+      for (Extent extent = files.get(name);
+          extent != null && extent.end > offset;
+          extent = extent.previous) {
         long start = Math.max(extent.start, offset);
         long end = Math.min(extent.end, offset + length);
         if (start < end) {
-          FileDisk.readFully(backingFile, extent.backingOffset + start - extent.start,
+          FileDisk.readFully(
+              backingFile,
+              extent.backingOffset + start - extent.start,
               ByteBuffer.wrap(bytes, (int) (start - offset), (int) (end - start)));
         }
       }
@@ -109,7 +117,8 @@ public final class SimulatedDisk implements Disk {
         throw new IOException("No space left on device");
       }
       long size = getSize(name);
-      files.put(name, new Extent(files.get(name), size, size + bytes.length, backingFile.position()));
+      files.put(
+          name, new Extent(files.get(name), size, size + bytes.length, backingFile.position()));
       FileDisk.writeFully(backingFile, ByteBuffer.wrap(bytes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -151,7 +160,8 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void completeSync() {
-    syncingFiles.forEach((name, last) -> durableFiles.compute(name, (key, previous) -> last.orElse(null)));
+    syncingFiles.forEach(
+        (name, last) -> durableFiles.compute(name, (key, previous) -> last.orElse(null)));
     syncingFiles.clear();
   }
 

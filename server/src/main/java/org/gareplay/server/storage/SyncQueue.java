@@ -39,7 +39,8 @@ public final class SyncQueue {
   }
 
   public void onDiskSynced(long nowUs) {
-    ArrayDeque<Runnable> actions = Objects.requireNonNull(runningSyncActions, "no sync was requested");
+    ArrayDeque<Runnable> actions =
+        Objects.requireNonNull(runningSyncActions, "no sync was requested");
     runningSyncActions = null;
     lastDurationUs = nowUs - syncStartUs;
     actions.forEach(Runnable::run);

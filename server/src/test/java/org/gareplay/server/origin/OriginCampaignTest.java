@@ -1,6 +1,9 @@
 package org.gareplay.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.server.origin.VirtualCluster.EDGE;
+import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -9,15 +12,15 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.server.replication.ReplicaStatus.Role;
 import org.gareplay.server.storage.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.gareplay.server.origin.VirtualCluster.EDGE;
-import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
-import org.gareplay.server.replication.ReplicaStatus.Role;
 
-/** Random faults, then a quiet phase that must recover. {@code -Dorigin.seeds=N} runs more seeds. */
+/**
+ * Random faults, then a quiet phase that must recover. {@code -Dorigin.seeds=N} runs more seeds.
+ */
 class OriginCampaignTest {
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("origin.seeds", 60));
@@ -40,8 +43,12 @@ class OriginCampaignTest {
       Set<Integer> rebuildingIds = new HashSet<>();
       while (cluster.nowUs < 40_000_000) {
         // A quarter of the faults occur just after a chunk, when a commit may be in progress.
-        cluster.advanceMs(cluster.random.nextInt(4) > 0 ? cluster.random.nextInt(400) : 200 - cluster.nowUs / 1000 % 200 + cluster.random.nextInt(15));
-        rebuildingIds.removeIf(id -> cluster.nodes.get(id).running && cluster.getRole(id) == Role.FOLLOWER);
+        cluster.advanceMs(
+            cluster.random.nextInt(4) > 0
+                ? cluster.random.nextInt(400)
+                : 200 - cluster.nowUs / 1000 % 200 + cluster.random.nextInt(15));
+        rebuildingIds.removeIf(
+            id -> cluster.nodes.get(id).running && cluster.getRole(id) == Role.FOLLOWER);
         injectFault(cluster, rebuildingIds);
         cutClip(cluster, clipNames);
       }
@@ -51,8 +58,11 @@ class OriginCampaignTest {
       }
       cluster.advanceMs(12_000);
       cluster.assertConverged();
-      assertThat(cluster.edge.clipEntries.values()).extracting(ClipEntry::name).doesNotHaveDuplicates();
-      assertThat(clipNames).isSubsetOf(cluster.edge.clipEntries.values().stream().map(ClipEntry::name).toList());
+      assertThat(cluster.edge.clipEntries.values())
+          .extracting(ClipEntry::name)
+          .doesNotHaveDuplicates();
+      assertThat(clipNames)
+          .isSubsetOf(cluster.edge.clipEntries.values().stream().map(ClipEntry::name).toList());
       return cluster.trafficDigest.digest();
     }
   }
@@ -63,10 +73,13 @@ class OriginCampaignTest {
     VirtualCluster.Node node = cluster.nodes.get(id);
     switch (random.nextInt(36)) {
       case 0, 1 -> cluster.crashNode(id);
-      case 2 -> IntStream.range(0, 3).forEach(replicaId -> {
-        cluster.crashNode(replicaId);
-        cluster.startNode(replicaId);
-      });
+      case 2 ->
+          IntStream.range(0, 3)
+              .forEach(
+                  replicaId -> {
+                    cluster.crashNode(replicaId);
+                    cluster.startNode(replicaId);
+                  });
       case 3 -> {
         // Three replicas tolerate the loss of one disk at a time.
         if (id >= PUBLISHER || (rebuildingIds.isEmpty() && rebuildingIds.add(id))) {
@@ -74,7 +87,9 @@ class OriginCampaignTest {
           cluster.startNode(id);
         }
       }
-      case 4 -> node.pausedUntilUs = Math.max(node.pausedUntilUs, cluster.nowUs + random.nextInt(2_000_000));
+      case 4 ->
+          node.pausedUntilUs =
+              Math.max(node.pausedUntilUs, cluster.nowUs + random.nextInt(2_000_000));
       case 5 -> cluster.setIsolated(id, true);
       case 6 -> cluster.cutLinks[id][random.nextInt(EDGE + 1)] = true;
       case 7 -> node.fsyncUs = random.nextInt(1, 600_000);
@@ -96,10 +111,16 @@ class OriginCampaignTest {
 
   private static void cutClip(VirtualCluster cluster, List<String> clipNames) {
     VirtualCluster.Node node = cluster.nodes.get(cluster.random.nextInt(3));
-    node.scheduleCall(cluster.nowUs, () -> node.origin.submitCommand(cluster.nowUs, new Command.CutRecentClip("", "", "live", 4000), result -> {
-      if (result.isOk()) {
-        clipNames.add(result.message());
-      }
-    }));
+    node.scheduleCall(
+        cluster.nowUs,
+        () ->
+            node.origin.submitCommand(
+                cluster.nowUs,
+                new Command.CutRecentClip("", "", "live", 4000),
+                result -> {
+                  if (result.isOk()) {
+                    clipNames.add(result.message());
+                  }
+                }));
   }
 }

@@ -1,20 +1,21 @@
 package org.gareplay.server.origin;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gareplay.server.origin.VirtualCluster.EDGE;
+import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.server.replication.ReplicaStatus.Role;
 import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.storage.SimulatedDisk;
 import org.gareplay.server.storage.StorageFormatException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.gareplay.server.origin.VirtualCluster.EDGE;
-import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
-import org.gareplay.server.replication.ReplicaStatus.Role;
 
 class OriginFaultTest {
   @ParameterizedTest
@@ -24,14 +25,19 @@ class OriginFaultTest {
       cluster.chunkBytes = 300_000;
       cluster.advanceMs(8100);
 
-      assertThat(cluster.edge.manifests.values()).extracting(Manifest::sha256).hasSize(4).isEqualTo(cluster.capturedHashes);
+      assertThat(cluster.edge.manifests.values())
+          .extracting(Manifest::sha256)
+          .hasSize(4)
+          .isEqualTo(cluster.capturedHashes);
       for (Manifest manifest : cluster.edge.manifests.values()) {
         long captureEndMs = 2000L * (manifest.segment().number() + 1);
         long publishedMs = cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000 - 1;
         assertThat(publishedMs - captureEndMs).isBetween(10L, 15L);
         assertThat(manifest.deadlineMs() - publishedMs).isBetween(1997L, 2000L);
         assertThat(cluster.edge.generationTimesUs.keySet()).containsAll(manifest.generations());
-        assertThat(cluster.edge.generationTimesUs.get(manifest.generations().get(0)) / 1000).as("arrival within one fsync of the first chunk").isLessThan(captureEndMs - 1800 + 5);
+        assertThat(cluster.edge.generationTimesUs.get(manifest.generations().get(0)) / 1000)
+            .as("arrival within one fsync of the first chunk")
+            .isLessThan(captureEndMs - 1800 + 5);
       }
       cluster.assertConverged();
     }
@@ -58,7 +64,9 @@ class OriginFaultTest {
           cluster.startNode(leaderId);
         }
         cluster.assertConverged();
-        assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
+        assertThat(cluster.acknowledged)
+            .extracting(Manifest::sha256)
+            .isEqualTo(cluster.capturedHashes);
       }
     }
   }
@@ -86,7 +94,8 @@ class OriginFaultTest {
         cluster.published.keySet().forEach(cluster.feed::fetchSegment);
         cluster.advanceMs(10);
         assertThat(cluster.getLeaderId()).isNotNegative();
-        assertThat(cluster.edge.fetchedHashes.values()).as("case %d", index)
+        assertThat(cluster.edge.fetchedHashes.values())
+            .as("case %d", index)
             .containsExactlyElementsOf(cluster.capturedHashes.subList(0, cluster.published.size()));
       }
     }
@@ -130,16 +139,20 @@ class OriginFaultTest {
         case "truncated" -> cluster.nodes.get(damagedId).disk.truncateFile("log", 500);
         default -> cluster.replaceDisk(damagedId, oldDisk);
       }
-      cluster.startNode(damagedId, damage.equals("restored") ? StartMode.RESTORED : StartMode.NORMAL);
+      cluster.startNode(
+          damagedId, damage.equals("restored") ? StartMode.RESTORED : StartMode.NORMAL);
       cluster.setIsolated(laggingId, false);
       cluster.advanceMs(5000);
 
       assertThat(cluster.getLeaderId()).isEqualTo(-1);
       assertThat(cluster.getRole(damagedId)).isEqualTo(Role.WAITING_FOR_PEERS);
-      assertThatThrownBy(cluster.getOrigin(damagedId)::getMatch).hasMessageContaining("not caught up");
+      assertThatThrownBy(cluster.getOrigin(damagedId)::getMatch)
+          .hasMessageContaining("not caught up");
       cluster.startNode(leaderId);
       cluster.assertConverged();
-      assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
+      assertThat(cluster.acknowledged)
+          .extracting(Manifest::sha256)
+          .isEqualTo(cluster.capturedHashes);
     }
   }
 
@@ -160,14 +173,17 @@ class OriginFaultTest {
 
   @Test
   void shouldIgnoreAReplicaWithTheDiskOfAnotherMatch() {
-    try (VirtualCluster cluster = new VirtualCluster(3, 1); VirtualCluster otherMatch = new VirtualCluster(3, 2)) {
+    try (VirtualCluster cluster = new VirtualCluster(3, 1);
+        VirtualCluster otherMatch = new VirtualCluster(3, 2)) {
       otherMatch.advanceMs(60_000);
       cluster.advanceMs(3000);
       cluster.replaceDisk(0, otherMatch.copyDisk(0));
       cluster.startNode(0);
       cluster.advanceMs(6000);
       assertThat(cluster.getRole(0)).isEqualTo(Role.WAITING_FOR_PEERS);
-      assertThat(cluster.published.values()).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
+      assertThat(cluster.published.values())
+          .extracting(Manifest::sha256)
+          .isEqualTo(cluster.capturedHashes);
     }
   }
 
@@ -193,7 +209,9 @@ class OriginFaultTest {
       cluster.crashNode(0);
       cluster.corruptFile(0, "log", 300);
       long size = cluster.nodes.get(0).disk.getSize("log");
-      assertThatThrownBy(() -> cluster.startNode(0)).isInstanceOf(StorageFormatException.class).hasMessageContaining("damaged at byte");
+      assertThatThrownBy(() -> cluster.startNode(0))
+          .isInstanceOf(StorageFormatException.class)
+          .hasMessageContaining("damaged at byte");
       assertThat(cluster.nodes.get(0).disk.getSize("log")).isEqualTo(size);
     }
   }
@@ -210,7 +228,9 @@ class OriginFaultTest {
 
       cluster.nodes.subList(0, 2).forEach(node -> node.disk.setFreeBytes(1 << 30));
       cluster.assertConverged();
-      assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
+      assertThat(cluster.acknowledged)
+          .extracting(Manifest::sha256)
+          .isEqualTo(cluster.capturedHashes);
     }
   }
 
@@ -241,7 +261,9 @@ class OriginFaultTest {
       cluster.startNode(PUBLISHER);
       cluster.setIsolated(PUBLISHER, false);
       cluster.assertConverged();
-      assertThat(cluster.published.values()).extracting(Manifest::durationMs).containsExactly(2000, 2000, 2000, 1000);
+      assertThat(cluster.published.values())
+          .extracting(Manifest::durationMs)
+          .containsExactly(2000, 2000, 2000, 1000);
     }
   }
 
@@ -253,7 +275,10 @@ class OriginFaultTest {
       cluster.startNode(PUBLISHER);
       cluster.advanceMs(3000);
       cluster.assertConverged();
-      assertThat(cluster.published.values()).extracting(Manifest::sha256).hasSize(4).isEqualTo(cluster.capturedHashes);
+      assertThat(cluster.published.values())
+          .extracting(Manifest::sha256)
+          .hasSize(4)
+          .isEqualTo(cluster.capturedHashes);
     }
   }
 
@@ -266,7 +291,9 @@ class OriginFaultTest {
       assertThat(cluster.feed.isConnected()).isFalse();
       cluster.setIsolated(EDGE, false);
       cluster.advanceMs(300);
-      assertThat(cluster.edge.manifests.keySet()).extracting(SegmentId::number).containsExactly(0, 5, 6, 7, 8, 9);
+      assertThat(cluster.edge.manifests.keySet())
+          .extracting(SegmentId::number)
+          .containsExactly(0, 5, 6, 7, 8, 9);
     }
   }
 
@@ -280,7 +307,8 @@ class OriginFaultTest {
       cluster.advanceMs(1000);
       cluster.feed.fetchSegment(cluster.acknowledged.get(0).segment());
       cluster.advanceMs(10);
-      assertThat(cluster.edge.fetchedHashes.values()).containsExactly(cluster.capturedHashes.get(0));
+      assertThat(cluster.edge.fetchedHashes.values())
+          .containsExactly(cluster.capturedHashes.get(0));
     }
   }
 }

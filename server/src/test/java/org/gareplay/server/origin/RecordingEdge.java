@@ -1,6 +1,7 @@
 package org.gareplay.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +31,9 @@ final class RecordingEdge implements EdgeNode {
   int lastKeyIndex;
   int rejectedRecordCount;
 
-  private final KeyChain keyChain = new KeyChain(SignedRecord.derivePublicKey(VirtualCluster.SIGNING_KEY), SignedRecord::isSignedBy);
+  private final KeyChain keyChain =
+      new KeyChain(
+          SignedRecord.derivePublicKey(VirtualCluster.SIGNING_KEY), SignedRecord::isSignedBy);
 
   @Override
   public void onGeneration(long nowUs, SignedRecord announcement, byte[] content) {
@@ -50,7 +53,8 @@ final class RecordingEdge implements EdgeNode {
       lastKeyIndex = record.getKeyIndex();
     } else if (record.getBody() instanceof ClipEntry entry) {
       clipEntries.put(entry.sequence(), entry);
-    } else if (record.getBody() instanceof Directory next && (directory == null || next.version() > directory.version())) {
+    } else if (record.getBody() instanceof Directory next
+        && (directory == null || next.version() > directory.version())) {
       directory = next;
     }
   }
@@ -58,7 +62,9 @@ final class RecordingEdge implements EdgeNode {
   @Override
   public void onStoredSegment(long nowUs, SignedRecord manifest, List<byte[]> contents) {
     assertThat(keyChain.acceptRecord(manifest)).isTrue();
-    fetchedHashes.put(((Manifest) manifest.getBody()).segment(), Sha256.hashBytes(new OriginMessage.StoredSegment(manifest, contents).joinLayers()));
+    fetchedHashes.put(
+        ((Manifest) manifest.getBody()).segment(),
+        Sha256.hashBytes(new OriginMessage.StoredSegment(manifest, contents).joinLayers()));
   }
 
   @Override

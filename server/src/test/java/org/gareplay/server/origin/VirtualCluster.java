@@ -1,6 +1,7 @@
 package org.gareplay.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.ByteArrayOutputStream;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -70,20 +71,23 @@ final class VirtualCluster implements AutoCloseable {
 
     @Override
     public void requestDiskSync() {
-      scheduleCall(nowUs + fsyncUs, () -> {
-        disk.completeSync();
-        if (id == PUBLISHER) {
-          publisher.onDiskSynced(nowUs);
-        } else {
-          origin.onDiskSynced(nowUs);
-        }
-      });
+      scheduleCall(
+          nowUs + fsyncUs,
+          () -> {
+            disk.completeSync();
+            if (id == PUBLISHER) {
+              publisher.onDiskSynced(nowUs);
+            } else {
+              origin.onDiskSynced(nowUs);
+            }
+          });
     }
 
     @Override
     public void onPublished(SignedRecord record) {
       if (record.getBody() instanceof Manifest manifest) {
-        assertThat(published.computeIfAbsent(manifest.segment(), segment -> manifest)).isEqualTo(manifest);
+        assertThat(published.computeIfAbsent(manifest.segment(), segment -> manifest))
+            .isEqualTo(manifest);
       }
     }
 
@@ -99,30 +103,39 @@ final class VirtualCluster implements AutoCloseable {
 
     void scheduleCall(long timeUs, Runnable call) {
       int expectedIncarnation = incarnation;
-      scheduleEvent(timeUs, () -> {
-        if (!running || incarnation != expectedIncarnation) {
-          return;
-        }
-        if (nowUs < pausedUntilUs) {
-          scheduleCall(pausedUntilUs, call);
-          return;
-        }
-        call.run();
-        scheduleTimer();
-      });
+      scheduleEvent(
+          timeUs,
+          () -> {
+            if (!running || incarnation != expectedIncarnation) {
+              return;
+            }
+            if (nowUs < pausedUntilUs) {
+              scheduleCall(pausedUntilUs, call);
+              return;
+            }
+            call.run();
+            scheduleTimer();
+          });
     }
 
     private void scheduleTimer() {
-      long dueUs = Math.max(nowUs, id == PUBLISHER ? publisher.getNextTimerUs() : id == EDGE ? feed.getNextTimerUs() : origin.getNextTimerUs());
+      long dueUs =
+          Math.max(
+              nowUs,
+              id == PUBLISHER
+                  ? publisher.getNextTimerUs()
+                  : id == EDGE ? feed.getNextTimerUs() : origin.getNextTimerUs());
       if (dueUs != timerUs) {
         timerUs = dueUs;
-        scheduleCall(dueUs, () -> {
-          switch (id) {
-            case PUBLISHER -> publisher.onTimer(nowUs);
-            case EDGE -> feed.onTimer(nowUs);
-            default -> origin.onTimer(nowUs);
-          }
-        });
+        scheduleCall(
+            dueUs,
+            () -> {
+              switch (id) {
+                case PUBLISHER -> publisher.onTimer(nowUs);
+                case EDGE -> feed.onTimer(nowUs);
+                default -> origin.onTimer(nowUs);
+              }
+            });
       }
     }
   }
@@ -151,8 +164,10 @@ final class VirtualCluster implements AutoCloseable {
   long nowUs;
 
   private final int replicaCount;
- private final long seed;
-  private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::timeUs).thenComparingLong(Event::sequence));
+  private final long seed;
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeUs).thenComparingLong(Event::sequence));
   private final ByteArrayOutputStream openSegment = new ByteArrayOutputStream();
   private long nextSequence;
   private int chunkIndex;
@@ -160,7 +175,7 @@ final class VirtualCluster implements AutoCloseable {
 
   VirtualCluster(int replicaCount, long seed) {
     this.replicaCount = replicaCount;
- this.seed = seed;
+    this.seed = seed;
     random = new SplittableRandom(seed);
     for (int id = 0; id <= EDGE; id++) {
       nodes.add(new Node(id));
@@ -184,7 +199,12 @@ final class VirtualCluster implements AutoCloseable {
       edge = new RecordingEdge();
       feed = new OriginFeed(replicaCount, node, edge);
     } else {
-      node.origin = new Origin(new OriginConfig(id, replicaCount, SIGNING_KEY, PLAYOUT_DELAY_MS, 5000, mode, seed), node, node.disk, nowUs);
+      node.origin =
+          new Origin(
+              new OriginConfig(id, replicaCount, SIGNING_KEY, PLAYOUT_DELAY_MS, 5000, mode, seed),
+              node,
+              node.disk,
+              nowUs);
     }
     node.running = true;
     node.incarnation++;
@@ -207,7 +227,10 @@ final class VirtualCluster implements AutoCloseable {
   SimulatedDisk copyDisk(int id) {
     SimulatedDisk source = nodes.get(id).disk;
     SimulatedDisk copy = new SimulatedDisk();
-    source.listFiles().forEach(name -> copy.appendBytes(name, source.readBytes(name, 0, (int) source.getSize(name))));
+    source
+        .listFiles()
+        .forEach(
+            name -> copy.appendBytes(name, source.readBytes(name, 0, (int) source.getSize(name))));
     copy.beginSync();
     copy.completeSync();
     return copy;
@@ -222,7 +245,9 @@ final class VirtualCluster implements AutoCloseable {
   }
 
   List<String> listSegmentFiles(int id) {
-    return nodes.get(id).disk.listFiles().stream().filter(name -> name.startsWith("segment-")).toList();
+    return nodes.get(id).disk.listFiles().stream()
+        .filter(name -> name.startsWith("segment-"))
+        .toList();
   }
 
   /** Cuts or restores the links between a node and the replicas. */
@@ -235,7 +260,10 @@ final class VirtualCluster implements AutoCloseable {
 
   /** Returns -1 if no running replica leads. */
   int getLeaderId() {
-    return IntStream.range(0, replicaCount).filter(id -> nodes.get(id).running && getOrigin(id).isLeader()).findFirst().orElse(-1);
+    return IntStream.range(0, replicaCount)
+        .filter(id -> nodes.get(id).running && getOrigin(id).isLeader())
+        .findFirst()
+        .orElse(-1);
   }
 
   Origin getOrigin(int id) {
@@ -283,16 +311,22 @@ final class VirtualCluster implements AutoCloseable {
     capturing = false;
     advanceMs(6000);
     assertThat(publisher.getSpooledSegmentCount()).as("unacknowledged segments").isZero();
-    List<Manifest> manifests = published.values().stream().filter(manifest -> manifest.deadlineMs() != 0).toList();
+    List<Manifest> manifests =
+        published.values().stream().filter(manifest -> manifest.deadlineMs() != 0).toList();
     assertThat(manifests).isNotEmpty().containsAll(acknowledged);
-    assertThat(manifests.stream().map(manifest -> manifest.segment().number())).containsExactlyElementsOf(IntStream.range(0, manifests.size()).boxed().toList());
-    assertThat(manifests.stream().map(manifest -> captureNumbers.get(manifest.sha256()))).doesNotContainNull().doesNotHaveDuplicates().isSorted();
+    assertThat(manifests.stream().map(manifest -> manifest.segment().number()))
+        .containsExactlyElementsOf(IntStream.range(0, manifests.size()).boxed().toList());
+    assertThat(manifests.stream().map(manifest -> captureNumbers.get(manifest.sha256())))
+        .doesNotContainNull()
+        .doesNotHaveDuplicates()
+        .isSorted();
     assertThat(manifests.stream().map(Manifest::deadlineMs)).isSorted();
     assertThat(edge.manifests).containsValue(manifests.get(manifests.size() - 1));
     for (int id = 0; id < replicaCount; id++) {
       assertThat(getOrigin(id).getStatus().malformedMessageCount()).isZero();
       for (Manifest manifest : manifests) {
-        OriginMessage.StoredSegment segment = getOrigin(id).getMatch().readSegment(manifest.segment());
+        OriginMessage.StoredSegment segment =
+            getOrigin(id).getMatch().readSegment(manifest.segment());
         assertThat(segment).as("%s on replica %d", manifest.segment(), id).isNotNull();
         assertThat(Sha256.hashBytes(segment.joinLayers())).isEqualTo(manifest.sha256());
       }
@@ -301,46 +335,62 @@ final class VirtualCluster implements AutoCloseable {
 
   private void captureChunk() {
     scheduleEvent(nowUs + 200_000, this::captureChunk);
-    nodes.get(PUBLISHER).scheduleCall(nowUs, () -> {
-      if (chunkIndex == 0) {
-        if (!capturing) {
-          return;
-        }
-        openSegment.reset();
-        captureNumber++;
-      }
-      byte[] bytes = new byte[chunkBytes];
-      random.nextBytes(bytes);
-      openSegment.writeBytes(bytes);
-      Sha256 hash = Sha256.hashBytes(openSegment.toByteArray());
-      captureNumbers.put(hash, captureNumber);
-      publisher.addChunk(nowUs, Layers.createChunk(bytes, chunkIndex == 0 ? chunkBytes : 100, 200, chunkIndex == 9), false);
-      chunkIndex = (chunkIndex + 1) % 10;
-      if (chunkIndex == 0) {
-        capturedHashes.add(hash);
-      }
-    });
+    nodes
+        .get(PUBLISHER)
+        .scheduleCall(
+            nowUs,
+            () -> {
+              if (chunkIndex == 0) {
+                if (!capturing) {
+                  return;
+                }
+                openSegment.reset();
+                captureNumber++;
+              }
+              byte[] bytes = new byte[chunkBytes];
+              random.nextBytes(bytes);
+              openSegment.writeBytes(bytes);
+              Sha256 hash = Sha256.hashBytes(openSegment.toByteArray());
+              captureNumbers.put(hash, captureNumber);
+              publisher.addChunk(
+                  nowUs,
+                  Layers.createChunk(
+                      bytes, chunkIndex == 0 ? chunkBytes : 100, 200, chunkIndex == 9),
+                  false);
+              chunkIndex = (chunkIndex + 1) % 10;
+              if (chunkIndex == 0) {
+                capturedHashes.add(hash);
+              }
+            });
   }
 
   private void sendMessage(Node sender, Node receiver, byte[] message) {
-    trafficDigest.update(new WireWriter().writeInt64(nowUs).writeInt8(sender.id).writeInt8(receiver.id).writeBytes(message).toByteArray());
+    trafficDigest.update(
+        new WireWriter()
+            .writeInt64(nowUs)
+            .writeInt8(sender.id)
+            .writeInt8(receiver.id)
+            .writeBytes(message)
+            .toByteArray());
     messageObserver.accept(message);
     if (cutLinks[sender.id][receiver.id] || (lossShare > 0 && random.nextDouble() < lossShare)) {
       return;
     }
-    receiver.scheduleCall(nowUs + 1000, () -> {
-      if (receiver.id == PUBLISHER) {
-        publisher.onMessage(nowUs, sender.id, message);
-      } else if (receiver.id == EDGE) {
-        feed.onMessage(nowUs, sender.id, message);
-      } else if (sender.id == PUBLISHER) {
-        receiver.origin.onPublisherMessage(nowUs, sender.id, message);
-      } else if (sender.id == EDGE) {
-        receiver.origin.onEdgeMessage(nowUs, sender.id, message);
-      } else {
-        receiver.origin.onReplicaMessage(nowUs, sender.id, message);
-      }
-    });
+    receiver.scheduleCall(
+        nowUs + 1000,
+        () -> {
+          if (receiver.id == PUBLISHER) {
+            publisher.onMessage(nowUs, sender.id, message);
+          } else if (receiver.id == EDGE) {
+            feed.onMessage(nowUs, sender.id, message);
+          } else if (sender.id == PUBLISHER) {
+            receiver.origin.onPublisherMessage(nowUs, sender.id, message);
+          } else if (sender.id == EDGE) {
+            receiver.origin.onEdgeMessage(nowUs, sender.id, message);
+          } else {
+            receiver.origin.onReplicaMessage(nowUs, sender.id, message);
+          }
+        });
   }
 
   @Override
