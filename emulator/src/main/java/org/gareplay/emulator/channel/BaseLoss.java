@@ -11,7 +11,10 @@ final class BaseLoss {
   private final double[] shares;
   private final double[] burstUs;
   private final long[] randomStates;
-  private final boolean[] isBad;
+
+  /** 1 in the good state and 0 in the bad state, so that callers need no branch. */
+  private final byte[] states;
+
   private final double[] transitionUs;
 
   BaseLoss(long seed, int firstPhone, int phoneCount) {
@@ -20,7 +23,7 @@ final class BaseLoss {
     shares = new double[phoneCount];
     burstUs = new double[phoneCount];
     randomStates = new long[phoneCount];
-    isBad = new boolean[phoneCount];
+    states = new byte[phoneCount];
     transitionUs = new double[phoneCount];
   }
 
@@ -31,28 +34,40 @@ final class BaseLoss {
     long phoneKey = CounterRandom.Stream.BASE_LOSS.createKey(seed, firstPhone + index);
     randomStates[index] = CounterRandom.hash(phoneKey, nowUs);
     // The first transition is at nowUs, and inverts this state.
-    isBad[index] = drawUniform(index) >= share;
+    states[index] = (byte) (drawUniform(index) < share ? 1 : 0);
     transitionUs[index] = (double) nowUs;
   }
 
+  /** Removes the receivers that lose the frame that ends at {@code timeUs}. */
+  void removeLost(IndexList receivers, long timeUs, long frameKey) {
+    int count = 0;
+    for (int position = 0; position < receivers.size; position++) {
+      int index = receivers.indexes[position];
+      receivers.indexes[count] = index;
+      count += countKept(index, timeUs, frameKey);
+    }
+    receivers.size = count;
+  }
+
   /**
-   * Returns whether the frame that ends at {@code timeUs} is dropped.
+   * Returns 0 if a phone loses the frame that ends at {@code timeUs}, else 1.
    *
    * @param frameKey the key of the draw if losses are independent per frame
    */
-  boolean isLost(int index, long timeUs, long frameKey) {
-    if (timeUs < transitionUs[index]) {
-      return isBad[index];
-    }
+  int countKept(int index, long timeUs, long frameKey) {
+    return timeUs < transitionUs[index] ? states[index] : drawState(index, timeUs, frameKey);
+  }
+
+  private int drawState(int index, long timeUs, long frameKey) {
     if (burstUs[index] == 0) {
-      return CounterRandom.drawUniform(frameKey, firstPhone + index) < shares[index];
+      return CounterRandom.drawUniform(frameKey, firstPhone + index) < shares[index] ? 0 : 1;
     }
     while (timeUs >= transitionUs[index]) {
-      isBad[index] = !isBad[index];
-      double meanUs = burstUs[index] * (isBad[index] ? 1 : 1 / shares[index] - 1);
+      states[index] ^= 1;
+      double meanUs = burstUs[index] * (states[index] == 0 ? 1 : 1 / shares[index] - 1);
       transitionUs[index] -= meanUs * Math.log(1 - drawUniform(index));
     }
-    return isBad[index];
+    return states[index];
   }
 
   private double drawUniform(int index) {

@@ -1,9 +1,7 @@
 package org.gareplay.emulator.channel;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.gareplay.protocol.radio.RadioProfile;
 
@@ -35,7 +33,6 @@ public final class Channel {
   private final Partition[] partitions;
   private final PhoneStation[] stations;
   private final Map<Integer, ForeignNode> interferers = new LinkedHashMap<>();
-  private final List<AirEvent> windowEvents = new ArrayList<>();
   private int nextInterfererId;
   private long timeUs;
   private boolean mayHaveLateFrames;
@@ -100,14 +97,15 @@ public final class Channel {
     if (endUs < timeUs) {
       throw new IllegalArgumentException("endUs " + endUs + " precedes channel time " + timeUs);
     }
-    windowEvents.clear();
-    mediumAccess.runWindow(timeUs, endUs, windowEvents);
+    mediumAccess.runWindow(timeUs, endUs);
     timeUs = endUs;
     isCarrierStale = false;
     for (ForeignNode node : interferers.values()) {
-      node.partition().runWindow(windowEvents, endUs, (receiver, atUs, frame, rssiDbm) -> {});
+      node.partition().runWindow(endUs, (receiver, atUs, frame, rssiDbm) -> {});
     }
-    for (AirEvent event : windowEvents) {
+    EventLog log = environment.eventLog;
+    for (int index = log.getWindowStartIndex(); index < log.getEventCount(); index++) {
+      AirEvent event = log.getEvent(index);
       Transmission transmission = event.transmission();
       if (event.isStart() && transmission.powerMw > 0 && transmission.frames.length > 0) {
         transmissionCount++;
@@ -123,7 +121,7 @@ public final class Channel {
 
   /** Resolves the current window's receptions in one partition, in time order. */
   public void deliverFrames(int partitionIndex, FrameSink sink) {
-    partitions[partitionIndex].runWindow(windowEvents, timeUs, sink);
+    partitions[partitionIndex].runWindow(timeUs, sink);
   }
 
   /**

@@ -2,9 +2,10 @@ package org.gareplay.emulator.channel;
 
 import org.gareplay.protocol.radio.RadioProfile;
 
-/** The current settings and the models derived from them. Changes only between windows. */
+/** The state that all partitions read. It changes only in the serial phases of a window. */
 final class Environment {
   final ChannelConfig config;
+  final EventLog eventLog = new EventLog();
   ChannelSettings settings;
   RadioProfile profile;
   Thresholds thresholds;

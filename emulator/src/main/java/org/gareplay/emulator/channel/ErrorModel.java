@@ -1,5 +1,6 @@
 package org.gareplay.emulator.channel;
 
+import java.util.Arrays;
 import org.apache.commons.math3.special.Erf;
 import org.gareplay.protocol.radio.Rate;
 
@@ -51,8 +52,11 @@ final class ErrorModel {
   private static final int CURVE_LENGTH = getRawIndex(2) - FIRST_INDEX;
   private static final float[] HAZARD_PER_US = createTable();
 
-  /** Above this hazard the success probability is below the resolution of a draw. */
-  private static final double MAX_HAZARD = 37;
+  /** Below this hazard, fewer than one frame in a million has an error. */
+  private static final double NEGLIGIBLE_HAZARD_PER_US = 4e-10;
+
+  private static final double[] ERROR_FREE_SINRS =
+      Arrays.stream(Rate.values()).mapToDouble(ErrorModel::findErrorFreeSinr).toArray();
 
   private ErrorModel() {}
 
@@ -88,7 +92,21 @@ final class ErrorModel {
 
   /** Returns whether a frame with the given hazard decodes, for a {@code uniform} in [0, 1). */
   static boolean isDecoded(double hazard, double uniform) {
-    return uniform < 1 - hazard || (hazard < MAX_HAZARD && uniform < Math.exp(-hazard));
+    // 1 - h <= exp(-h) <= 1 / (1 + h), so the exponential is rarely needed.
+    return uniform < 1 - hazard || (uniform * (1 + hazard) < 1 && uniform < Math.exp(-hazard));
+  }
+
+  /** Returns the linear SINR above which frames decode without a draw. */
+  static double getErrorFreeSinr(int curveOffset) {
+    return ERROR_FREE_SINRS[curveOffset / CURVE_LENGTH];
+  }
+
+  private static double findErrorFreeSinr(Rate rate) {
+    int index = 0;
+    while (HAZARD_PER_US[getCurveOffset(rate) + index] < NEGLIGIBLE_HAZARD_PER_US) {
+      index++;
+    }
+    return 1 / Double.longBitsToDouble((long) (FIRST_INDEX + index) << INDEX_SHIFT);
   }
 
   private static int getRawIndex(double value) {

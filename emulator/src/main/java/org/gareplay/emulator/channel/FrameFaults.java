@@ -20,11 +20,16 @@ final class FrameFaults {
           Comparator.comparingLong(LateDelivery::dueUs)
               .thenComparingLong(late -> late.original().timeUs()));
 
-  static boolean isEnabled(ChannelSettings settings) {
-    return settings.corruptShare() + settings.duplicateShare() + settings.lateShare() > 0;
+  /** Returns a sink that applies the configured faults to one frame's deliveries. */
+  FrameSink wrapSink(FrameSink sink, ChannelSettings settings, long frameKey) {
+    if (settings.corruptShare() + settings.duplicateShare() + settings.lateShare() == 0) {
+      return sink;
+    }
+    return (receiver, timeUs, frame, rssiDbm) ->
+        deliverFrame(new Delivery(receiver, timeUs, frame, rssiDbm), settings, frameKey, sink);
   }
 
-  void deliverFrame(Delivery delivery, ChannelSettings settings, long frameKey, FrameSink sink) {
+  private void deliverFrame(Delivery delivery, ChannelSettings settings, long frameKey, FrameSink sink) {
     SplittableRandom random =
         new SplittableRandom(CounterRandom.hash(frameKey, delivery.receiver()));
     Frame frame = delivery.frame();

@@ -1,7 +1,7 @@
 package org.gareplay.emulator.channel;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -23,7 +23,6 @@ final class MediumAccess {
       new PriorityQueue<>(
           Comparator.comparingLong(AirEvent::timeUs)
               .thenComparingInt(event -> event.transmission().sender));
-  private final BitSet usedSignalIndexes = new BitSet();
   private ReceiverBank receivers;
 
   MediumAccess(Environment environment) {
@@ -50,8 +49,14 @@ final class MediumAccess {
     return nextUs;
   }
 
-  /** Appends the events of {@code [startUs, endUs)} to {@code events}, in time order. */
-  void runWindow(long startUs, long endUs, List<AirEvent> events) {
+  /** Appends the events of {@code [startUs, endUs)} to the log, in time order. */
+  void runWindow(long startUs, long endUs) {
+    long retainFromUs = Long.MAX_VALUE;
+    for (AirEvent event : frameEnds) {
+      long frameStartUs = event.timeUs() - event.transmission().getFrameDurationUs(event.frameIndex());
+      retainFromUs = Math.min(retainFromUs, frameStartUs - Transmission.HEADER_US);
+    }
+    environment.eventLog.startWindow(retainFromUs);
     loadStations(startUs);
     long nowUs = startUs;
     while (true) {
@@ -71,9 +76,9 @@ final class MediumAccess {
       }
       nowUs = nextUs;
       if (nextIndex == ReceiverBank.NONE) {
-        events.add(endFrame());
+        endFrame();
       } else if (stations.get(nextIndex).tryAccess(nowUs, receivers.getErrorEndUs(nextIndex))) {
-        events.add(startTransmission(nextIndex, nowUs));
+        startTransmission(nextIndex, nowUs);
       }
     }
     for (Station station : stations) {
@@ -93,15 +98,9 @@ final class MediumAccess {
     if (receivers.nodes.length < stations.size()) {
       receivers = new ReceiverBank(environment, 2 * stations.size());
     }
-    receivers.size = 0;
-    receivers.lastStartUs = nowUs;
-    int[] signalIndexes = new int[frameEnds.size()];
-    int count = 0;
-    for (AirEvent event : frameEnds) {
-      signalIndexes[count++] = event.transmission().signalIndex;
-    }
+    receivers.removeReceivers();
     for (Station station : stations) {
-      receivers.copyReceiver(station.bank, station.bankIndex, signalIndexes);
+      receivers.copyReceiver(station.bank, station.bankIndex);
     }
   }
 
@@ -109,38 +108,27 @@ final class MediumAccess {
     return frameEnds.isEmpty() ? Station.NEVER_US : frameEnds.element().timeUs();
   }
 
-  private AirEvent startTransmission(int stationIndex, long nowUs) {
+  private void startTransmission(int stationIndex, long nowUs) {
     Station station = stations.get(stationIndex);
-    int signalIndex = usedSignalIndexes.nextClearBit(0);
-    usedSignalIndexes.set(signalIndex);
+    int signalIndex = environment.eventLog.allocateSignalIndex();
     Transmission transmission =
         new Transmission(
             environment.config.seed(), signalIndex, station, nowUs, station.takeWaveform(nowUs));
-    receivers.startSignal(transmission, stationIndex);
     AirEvent event = new AirEvent(nowUs, transmission, AirEvent.START);
+    receivers.startSignal(environment.eventLog.appendEvent(event), stationIndex);
     frameEnds.add(event.createNext());
-    return event;
   }
 
-  private AirEvent endFrame() {
+  private void endFrame() {
     AirEvent event = frameEnds.remove();
-    Transmission transmission = event.transmission();
-    long randomKey = transmission.getRandomKey(event.frameIndex());
-    int senderIndex = ReceiverBank.NONE;
-    for (int index = 0; index < receivers.size; index++) {
-      int node = receivers.nodes[index];
-      if (receivers.isLocked(index, transmission)) {
-        receivers.finishFrame(index, event, CounterRandom.drawUniform(randomKey, node));
-      } else if (node == transmission.sender) {
-        senderIndex = index;
-      }
-    }
+    receivers.finishFrame(environment.eventLog.appendEvent(event));
     if (event.isEnd()) {
-      receivers.endSignal(transmission, senderIndex);
-      usedSignalIndexes.clear(transmission.signalIndex);
+      Transmission transmission = event.transmission();
+      // The sender is absent if it was powered off during the transmission.
+      int senderIndex = Arrays.binarySearch(receivers.nodes, 0, receivers.size, transmission.sender);
+      receivers.endSignal(transmission, Math.max(senderIndex, ReceiverBank.NONE));
     } else {
       frameEnds.add(event.createNext());
     }
-    return event;
   }
 }

@@ -1,6 +1,6 @@
 package org.gareplay.emulator.channel;
 
-import java.util.List;
+import java.util.Arrays;
 
 /**
  * The parallel phase of a window for a range of consecutive nodes: resolves their receptions,
@@ -8,6 +8,10 @@ import java.util.List;
  */
 final class Partition {
   private static final float NEAR_DISTANCE_M = 25;
+
+  // Negative, because a frame's key is also hashed with each receiver's node number.
+  private static final int BASE_LOSS_COUNTER = -2;
+  private static final int FAULT_COUNTER = -3;
 
   final ReceiverBank receivers;
   final BaseLoss baseLoss;
@@ -21,6 +25,7 @@ final class Partition {
 
   private final Environment environment;
   private final int firstNode;
+  private final boolean[] isDecoded;
 
   Partition(Environment environment, int firstNode, double[] xM, double[] yM) {
     this.environment = environment;
@@ -30,12 +35,15 @@ final class Partition {
       receivers.addReceiver(firstNode + index, xM[index], yM[index]);
     }
     baseLoss = new BaseLoss(environment.config.seed(), firstNode, xM.length);
+    isDecoded = new boolean[xM.length];
     heardTime = new IntervalUnion(xM.length);
     controlTime = new IntervalUnion(xM.length);
   }
 
-  void runWindow(List<AirEvent> events, long endUs, FrameSink sink) {
-    for (AirEvent event : events) {
+  void runWindow(long endUs, FrameSink sink) {
+    EventLog log = environment.eventLog;
+    for (int eventIndex = log.getWindowStartIndex(); eventIndex < log.getEventCount(); eventIndex++) {
+      AirEvent event = log.getEvent(eventIndex);
       deliverLateFrames(event.timeUs(), sink);
       Transmission transmission = event.transmission();
       int senderIndex = transmission.sender - firstNode;
@@ -43,9 +51,12 @@ final class Partition {
         senderIndex = ReceiverBank.NONE;
       }
       if (event.isStart()) {
-        countHeardTime(transmission, receivers.startSignal(transmission, senderIndex));
+        receivers.startSignal(eventIndex, senderIndex);
+        recordHeard(transmission);
       } else {
-        finishFrame(event, sink);
+        receivers.finishFrame(eventIndex);
+        countCollisions(event);
+        deliverDecoded(event, sink);
         if (event.isEnd()) {
           receivers.endSignal(transmission, senderIndex);
         }
@@ -54,70 +65,74 @@ final class Partition {
     deliverLateFrames(endUs, sink);
   }
 
-  private void countHeardTime(Transmission transmission, ReceiverBank.Signal signal) {
+  private void recordHeard(Transmission transmission) {
     long startUs = transmission.startUs;
-    for (int heard = 0; heard < signal.heardCount; heard++) {
-      int index = signal.heardIndexes[heard];
+    IndexList near = receivers.getSignal(transmission.signalIndex).near;
+    near.size = 0;
+    for (int position = 0; position < receivers.heard.size; position++) {
+      int index = receivers.heard.indexes[position];
       if (receivers.isEnabled(index)) {
         heardTime.addInterval(index, startUs, transmission.endUs);
         controlTime.addInterval(index, startUs, startUs + transmission.controlUs);
-      }
-    }
-  }
-
-  private void finishFrame(AirEvent event, FrameSink sink) {
-    Transmission transmission = event.transmission();
-    ReceiverBank.Signal signal = receivers.getSignal(transmission.signalIndex);
-    if (signal.heardCount == 0) {
-      return;
-    }
-    Frame frame = transmission.frames[event.frameIndex()];
-    long errorKey = transmission.getRandomKey(event.frameIndex());
-    long lossKey = CounterRandom.hash(errorKey, -2);
-    long faultKey = CounterRandom.hash(errorKey, -3);
-    boolean hasFaults = FrameFaults.isEnabled(environment.settings);
-    for (int heard = 0; heard < signal.heardCount; heard++) {
-      int index = signal.heardIndexes[heard];
-      int node = firstNode + index;
-      double uniform = CounterRandom.drawUniform(errorKey, node);
-      boolean decoded =
-          receivers.isLocked(index, transmission) && receivers.finishFrame(index, event, uniform);
-      if (baseLoss.isLost(index, event.timeUs(), lossKey)) {
-        continue;
-      }
-      double powerMw = signal.powersMw[index];
-      if (isNear(index, transmission)
-          && (decoded || (receivers.isEnabled(index) && decodesAlone(event, powerMw, uniform)))) {
-        nearReceptionCount++;
-        collisionCount += decoded ? 0 : 1;
-      }
-      if (decoded) {
-        deliveryCount++;
-        float rssiDbm = Decibels.fromLinear(powerMw);
-        if (hasFaults) {
-          FrameFaults.Delivery delivery =
-              new FrameFaults.Delivery(node, event.timeUs(), frame, rssiDbm);
-          faults.deliverFrame(delivery, environment.settings, faultKey, sink);
-        } else {
-          sink.onFrame(node, event.timeUs(), frame, rssiDbm);
+        if (receivers.buffers.squaredDistances[index] <= NEAR_DISTANCE_M * NEAR_DISTANCE_M) {
+          near.add(index);
         }
       }
     }
   }
 
-  private boolean isNear(int index, Transmission transmission) {
-    float deltaX = receivers.xM[index] - transmission.xM;
-    float deltaY = receivers.yM[index] - transmission.yM;
-    return deltaX * deltaX + deltaY * deltaY <= NEAR_DISTANCE_M * NEAR_DISTANCE_M;
+  private void countCollisions(AirEvent event) {
+    ReceiverBank.Signal signal = receivers.getSignal(event.transmission().signalIndex);
+    if (signal.near.size == 0) {
+      return;
+    }
+    Arrays.fill(isDecoded, false);
+    for (int position = 0; position < receivers.decoded.size; position++) {
+      isDecoded[receivers.decoded.indexes[position]] = true;
+    }
+    long lossKey = getFrameKey(event, BASE_LOSS_COUNTER);
+    for (int position = 0; position < signal.near.size; position++) {
+      int index = signal.near.indexes[position];
+      int keptCount = baseLoss.countKept(index, event.timeUs(), lossKey);
+      if (isDecoded[index]) {
+        nearReceptionCount += keptCount;
+      } else if (receivers.isEnabled(index) && decodesAlone(event, index, signal.powersMw[index])) {
+        nearReceptionCount += keptCount;
+        collisionCount += keptCount;
+      }
+    }
   }
 
-  /** Returns whether the frame decodes against noise alone, with the same draw. */
-  private boolean decodesAlone(AirEvent event, double powerMw, double uniform) {
+  /** Returns whether the frame decodes against noise alone, with the receiver's own draw. */
+  private boolean decodesAlone(AirEvent event, int index, double powerMw) {
     Transmission transmission = event.transmission();
     double inverseSnr = environment.thresholds.noiseMw() / powerMw;
     double hazardPerUs = ErrorModel.getHazardPerUs(transmission.curveOffset, inverseSnr);
     int durationUs = transmission.getFrameDurationUs(event.frameIndex());
-    return ErrorModel.isDecoded(hazardPerUs * durationUs * transmission.widthFactor, uniform);
+    return ErrorModel.isDecoded(
+        hazardPerUs * durationUs * transmission.widthFactor,
+        CounterRandom.drawUniform(transmission.getRandomKey(event.frameIndex()), firstNode + index));
+  }
+
+  private void deliverDecoded(AirEvent event, FrameSink sink) {
+    IndexList decoded = receivers.decoded;
+    if (decoded.size == 0) {
+      return;
+    }
+    long timeUs = event.timeUs();
+    baseLoss.removeLost(decoded, timeUs, getFrameKey(event, BASE_LOSS_COUNTER));
+    deliveryCount += decoded.size;
+    Frame frame = event.transmission().frames[event.frameIndex()];
+    double[] powersMw = receivers.getSignal(event.transmission().signalIndex).powersMw;
+    FrameSink target = faults.wrapSink(sink, environment.settings, getFrameKey(event, FAULT_COUNTER));
+    for (int position = 0; position < decoded.size; position++) {
+      int index = decoded.indexes[position];
+      target.onFrame(firstNode + index, timeUs, frame, Decibels.fromLinear(powersMw[index]));
+    }
+  }
+
+  private static long getFrameKey(AirEvent event, int counter) {
+    return CounterRandom.hash(event.transmission().getRandomKey(event.frameIndex()), counter);
   }
 
   private void deliverLateFrames(long beforeUs, FrameSink sink) {

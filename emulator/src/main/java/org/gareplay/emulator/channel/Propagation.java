@@ -10,22 +10,38 @@ import org.apache.commons.math3.special.Erf;
  * <p>No per-link state is stored. Shadowing is a hash of the two nodes' keys, and fading is a hash
  * of the same keys and the coherence block, so both are reciprocal and independent of traffic. Each
  * hash selects one of {@value #QUANTILE_COUNT} equally likely quantiles.
+ *
+ * <p>Each step is a separate short loop, because the JIT compiler vectorises only those.
  */
 final class Propagation {
-  private static final double LOSS_AT_1_M_DB = 46.7;
+  private static final double GAIN_AT_1_M = Decibels.toLinear(-46.7);
   private static final int QUANTILE_BITS = 12;
   private static final int QUANTILE_COUNT = 1 << QUANTILE_BITS;
 
-  // The path gain table is indexed by the exponent and the top 7 mantissa bits of the squared
-  // distance, from 1 m to 1,000 km. At exponent 3 the error is at most 0.026 dB.
-  private static final int DISTANCE_SHIFT = 16;
-  private static final int FIRST_DISTANCE_INDEX = Float.floatToRawIntBits(1) >> DISTANCE_SHIFT;
-  private static final int DISTANCE_INDEX_COUNT = 40 << 7;
+  /** The power of the squared distance is rounded to a multiple of 1 / EXPONENT_SCALE. */
+  private static final int EXPONENT_SCALE = 1024;
+
+  /** Intermediate results, one element per receiver. */
+  static final class Buffers {
+    final float[] squaredDistances;
+    private final float[] roots;
+    private final float[] medianPowersMw;
+    private final int[] linkHashes;
+    private final int[] fadingHashes;
+
+    Buffers(int capacity) {
+      squaredDistances = new float[capacity];
+      roots = new float[capacity];
+      medianPowersMw = new float[capacity];
+      linkHashes = new int[capacity];
+      fadingHashes = new int[capacity];
+    }
+  }
 
   private final long fadingKey;
   private final long coherenceUs;
   private final List<Wall> walls;
-  private final float[] pathGains;
+  private final int scaledHalfExponent;
   private final float[] shadowingGains;
   private final float[] fadingGains;
 
@@ -33,7 +49,7 @@ final class Propagation {
     this.fadingKey = CounterRandom.Stream.FADING.createKey(seed, 0);
     this.coherenceUs = Math.max(1, Math.round(settings.coherenceMs() * 1000));
     this.walls = List.copyOf(walls);
-    this.pathGains = createPathGains(settings.pathLossExponent());
+    this.scaledHalfExponent = (int) Math.round(settings.pathLossExponent() / 2 * EXPONENT_SCALE);
     this.shadowingGains = createShadowingGains(settings.shadowingDb());
     Double ricianKDb = settings.ricianKDb();
     this.fadingGains = ricianKDb == null ? createShadowingGains(0) : createFadingGains(ricianKDb);
@@ -41,53 +57,84 @@ final class Propagation {
 
   /** Writes the power at which each of {@code receivers} receives {@code transmission}. */
   void computePowers(Transmission transmission, ReceiverBank receivers, double[] powersMw) {
-    float senderX = transmission.xM;
-    float senderY = transmission.yM;
-    long senderKey = transmission.linkKey;
-    long blockKey = CounterRandom.hash(fadingKey, transmission.startUs / coherenceUs);
-    float transmitMw = (float) transmission.powerMw;
-    float[] xM = receivers.xM;
-    float[] yM = receivers.yM;
-    long[] linkKeys = receivers.linkKeys;
     int count = receivers.size;
-    for (int index = 0; index < count; index++) {
-      float deltaX = xM[index] - senderX;
-      float deltaY = yM[index] - senderY;
-      int distanceIndex =
-          (Float.floatToRawIntBits(deltaX * deltaX + deltaY * deltaY) >> DISTANCE_SHIFT)
-              - FIRST_DISTANCE_INDEX;
-      long linkHash = mixBits(senderKey + linkKeys[index]);
-      long fadingHash = mixBits(linkHash + blockKey);
-      powersMw[index] =
-          transmitMw
-              * pathGains[Math.min(Math.max(distanceIndex, 0), DISTANCE_INDEX_COUNT - 1)]
-              * shadowingGains[(int) (linkHash >>> (64 - QUANTILE_BITS))]
-              * fadingGains[(int) (fadingHash >>> (64 - QUANTILE_BITS))];
-    }
+    Buffers buffers = receivers.buffers;
+    computeSquaredDistances(transmission, receivers, buffers.squaredDistances);
+    computeMedianPowers((float) (transmission.powerMw * GAIN_AT_1_M), buffers, count);
+    int blockKey = (int) CounterRandom.hash(fadingKey, transmission.startUs / coherenceUs);
+    hashSums(receivers.linkKeys, transmission.linkKey, buffers.linkHashes, count);
+    hashSums(buffers.linkHashes, blockKey, buffers.fadingHashes, count);
+    applyRandomGains(buffers, powersMw, count);
     for (Wall wall : walls) {
       double gain = Decibels.toLinear(-wall.lossDb());
       for (int index = 0; index < count; index++) {
-        if (wall.intersectsLink(senderX, senderY, xM[index], yM[index])) {
+        if (wall.intersectsLink(
+            transmission.xM, transmission.yM, receivers.xM[index], receivers.yM[index])) {
           powersMw[index] *= gain;
         }
       }
     }
   }
 
-  /** One xorshift-multiply round; sufficient because the inputs are sums of hashed keys. */
-  private static long mixBits(long bits) {
-    return (bits ^ (bits >>> 32)) * 0xd6e8feb86659fd93L;
+  private static void computeSquaredDistances(
+      Transmission transmission, ReceiverBank receivers, float[] squaredDistances) {
+    float senderX = transmission.xM;
+    float senderY = transmission.yM;
+    float[] xM = receivers.xM;
+    float[] yM = receivers.yM;
+    int count = receivers.size;
+    for (int index = 0; index < count; index++) {
+      float deltaX = xM[index] - senderX;
+      float deltaY = yM[index] - senderY;
+      squaredDistances[index] = Math.max(1f, deltaX * deltaX + deltaY * deltaY);
+    }
   }
 
-  private static float[] createPathGains(double exponent) {
-    float[] gains = new float[DISTANCE_INDEX_COUNT];
-    double gainAt1M = Decibels.toLinear(-LOSS_AT_1_M_DB);
-    for (int index = 0; index < gains.length; index++) {
-      int midpointBits = (2 * (FIRST_DISTANCE_INDEX + index) + 1) << (DISTANCE_SHIFT - 1);
-      double squaredDistance = index == 0 ? 1 : Float.intBitsToFloat(midpointBits);
-      gains[index] = (float) (gainAt1M * StrictMath.pow(squaredDistance, -exponent / 2));
+  /** Raises to the path loss exponent with one square root per fractional binary digit. */
+  private void computeMedianPowers(float powerAt1MMw, Buffers buffers, int count) {
+    Arrays.fill(buffers.medianPowersMw, 0, count, powerAt1MMw);
+    float[] factors = buffers.squaredDistances;
+    int digit = EXPONENT_SCALE;
+    int remainder = scaledHalfExponent;
+    while (remainder > 0) {
+      if (remainder >= digit) {
+        divideElements(buffers.medianPowersMw, factors, count);
+        remainder -= digit;
+      } else {
+        computeSquareRoots(factors, buffers.roots, count);
+        factors = buffers.roots;
+        digit /= 2;
+      }
     }
-    return gains;
+  }
+
+  private static void divideElements(float[] values, float[] divisors, int count) {
+    for (int index = 0; index < count; index++) {
+      values[index] /= divisors[index];
+    }
+  }
+
+  private static void computeSquareRoots(float[] values, float[] roots, int count) {
+    for (int index = 0; index < count; index++) {
+      roots[index] = (float) Math.sqrt(values[index]);
+    }
+  }
+
+  private static void hashSums(int[] keys, int addend, int[] hashes, int count) {
+    for (int index = 0; index < count; index++) {
+      int bits = keys[index] + addend;
+      bits = (bits ^ (bits >>> 16)) * 0x85ebca6b;
+      hashes[index] = (bits ^ (bits >>> 13)) * 0xc2b2ae35;
+    }
+  }
+
+  private void applyRandomGains(Buffers buffers, double[] powersMw, int count) {
+    for (int index = 0; index < count; index++) {
+      powersMw[index] =
+          buffers.medianPowersMw[index]
+              * shadowingGains[buffers.linkHashes[index] >>> (32 - QUANTILE_BITS)]
+              * fadingGains[buffers.fadingHashes[index] >>> (32 - QUANTILE_BITS)];
+    }
   }
 
   private static float[] createShadowingGains(double deviationDb) {

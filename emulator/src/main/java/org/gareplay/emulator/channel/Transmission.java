@@ -19,7 +19,7 @@ final class Transmission {
   record Waveform(
       Frame[] frames, int[] endOffsetsUs, double powerMw, int curveOffset, int widthFactor) {}
 
-  /** A small index that no other transmission uses while this one is on the air. */
+  /** A small index that no other transmission uses while this one is in the {@link EventLog}. */
   final int signalIndex;
 
   final int sender;
@@ -27,7 +27,7 @@ final class Transmission {
   final long endUs;
   final float xM;
   final float yM;
-  final long linkKey;
+  final int linkKey;
   final double powerMw;
   final int curveOffset;
   final int widthFactor;
