@@ -99,7 +99,8 @@ public final class Calibration {
         channel.send(
             index,
             nowUs,
-            new Frame(frame.payload(), frame.sizeBytes(), 0, frame.rate(), frame.powerDbm(), index));
+            new Frame(
+                frame.payload(), frame.sizeBytes(), 0, frame.rate(), frame.powerDbm(), index));
       }
     }
     for (PeriodicSource source : periodicSources) {

@@ -1,5 +1,7 @@
 package org.gareplay.emulator.channel;
 
+import java.util.Arrays;
+
 /**
  * The receiver-side base loss of a partition's phones: a two-state Markov process in continuous
  * time whose bad state drops every frame. The state sequence depends only on the seed, the phone
@@ -11,11 +13,14 @@ final class BaseLoss {
   private final double[] shares;
   private final double[] burstUs;
   private final long[] randomStates;
-
-  /** 1 in the good state and 0 in the bad state, so that callers need no branch. */
-  private final byte[] states;
-
   private final double[] transitionUs;
+  private final long[] badMask;
+
+  /** The phones whose losses are independent per frame. */
+  private final long[] independentMask;
+
+  /** The earliest of {@link #transitionUs} in each word of the masks. */
+  private final double[] wordTransitionUs;
 
   BaseLoss(long seed, int firstPhone, int phoneCount) {
     this.seed = seed;
@@ -23,51 +28,62 @@ final class BaseLoss {
     shares = new double[phoneCount];
     burstUs = new double[phoneCount];
     randomStates = new long[phoneCount];
-    states = new byte[phoneCount];
     transitionUs = new double[phoneCount];
+    Arrays.fill(transitionUs, Double.POSITIVE_INFINITY);
+    badMask = BitMasks.createMask(phoneCount);
+    independentMask = BitMasks.createMask(phoneCount);
+    wordTransitionUs = new double[badMask.length];
   }
 
   /** Restarts a phone's process from its stationary distribution. */
   void setLoss(int index, double share, double meanBurstUs, long nowUs) {
     shares[index] = share;
-    burstUs[index] = share > 0 && share < 1 && meanBurstUs >= 1 ? meanBurstUs : 0;
+    burstUs[index] = meanBurstUs;
     long phoneKey = CounterRandom.Stream.BASE_LOSS.createKey(seed, firstPhone + index);
     randomStates[index] = CounterRandom.hash(phoneKey, nowUs);
-    // The first transition is at nowUs, and inverts this state.
-    states[index] = (byte) (drawUniform(index) < share ? 1 : 0);
-    transitionUs[index] = (double) nowUs;
-  }
-
-  /** Removes the receivers that lose the frame that ends at {@code timeUs}. */
-  void removeLost(IndexList receivers, long timeUs, long frameKey) {
-    int count = 0;
-    for (int position = 0; position < receivers.size; position++) {
-      int index = receivers.indexes[position];
-      receivers.indexes[count] = index;
-      count += countKept(index, timeUs, frameKey);
-    }
-    receivers.size = count;
+    boolean hasBursts = share > 0 && share < 1 && meanBurstUs >= 1;
+    BitMasks.setBit(independentMask, index, share > 0 && !hasBursts);
+    BitMasks.setBit(badMask, index, hasBursts && drawUniform(index) < share);
+    transitionUs[index] = hasBursts ? nowUs + drawStateDurationUs(index) : Double.POSITIVE_INFINITY;
+    wordTransitionUs[index / Long.SIZE] = 0;
   }
 
   /**
-   * Returns 0 if a phone loses the frame that ends at {@code timeUs}, else 1.
+   * Returns one word of the mask of phones that lose the frame that ends at {@code timeUs}.
    *
-   * @param frameKey the key of the draw if losses are independent per frame
+   * @param frameKey the key of the draws for losses that are independent per frame
    */
-  int countKept(int index, long timeUs, long frameKey) {
-    return timeUs < transitionUs[index] ? states[index] : drawState(index, timeUs, frameKey);
+  long getLostMask(int word, long timeUs, long frameKey) {
+    if (timeUs >= wordTransitionUs[word]) {
+      advanceStates(word, (double) timeUs);
+    }
+    long lost = badMask[word];
+    for (long bits = independentMask[word]; bits != 0; bits &= bits - 1) {
+      int index = BitMasks.getLowestIndex(word, bits);
+      double uniform = CounterRandom.drawUniform(frameKey, firstPhone + index);
+      lost |= BitMasks.getSignBit(uniform - shares[index]) << index;
+    }
+    return lost;
   }
 
-  private int drawState(int index, long timeUs, long frameKey) {
-    if (burstUs[index] == 0) {
-      return CounterRandom.drawUniform(frameKey, firstPhone + index) < shares[index] ? 0 : 1;
+  private void advanceStates(int word, double timeUs) {
+    double earliestUs = Double.POSITIVE_INFINITY;
+    int endIndex = Math.min(shares.length, (word + 1) * Long.SIZE);
+    for (int index = word * Long.SIZE; index < endIndex; index++) {
+      while (transitionUs[index] <= timeUs) {
+        badMask[word] ^= 1L << index;
+        transitionUs[index] += drawStateDurationUs(index);
+      }
+      if (transitionUs[index] < earliestUs) {
+        earliestUs = transitionUs[index];
+      }
     }
-    while (timeUs >= transitionUs[index]) {
-      states[index] ^= 1;
-      double meanUs = burstUs[index] * (states[index] == 0 ? 1 : 1 / shares[index] - 1);
-      transitionUs[index] -= meanUs * Math.log(1 - drawUniform(index));
-    }
-    return states[index];
+    wordTransitionUs[word] = earliestUs;
+  }
+
+  private double drawStateDurationUs(int index) {
+    double meanUs = burstUs[index] * (BitMasks.getBit(badMask, index) ? 1 : 1 / shares[index] - 1);
+    return -meanUs * Math.log(1 - drawUniform(index));
   }
 
   private double drawUniform(int index) {

@@ -58,6 +58,9 @@ final class ErrorModel {
   private static final double[] ERROR_FREE_SINRS =
       Arrays.stream(Rate.values()).mapToDouble(ErrorModel::findErrorFreeSinr).toArray();
 
+  /** At this hazard, the success probability is below the resolution of a draw. */
+  static final float MAX_HAZARD = 37;
+
   private ErrorModel() {}
 
   /** Returns the bit error rate after decoding, at the linear {@code sinr}. */

@@ -29,7 +29,8 @@ final class FrameFaults {
         deliverFrame(new Delivery(receiver, timeUs, frame, rssiDbm), settings, frameKey, sink);
   }
 
-  private void deliverFrame(Delivery delivery, ChannelSettings settings, long frameKey, FrameSink sink) {
+  private void deliverFrame(
+      Delivery delivery, ChannelSettings settings, long frameKey, FrameSink sink) {
     SplittableRandom random =
         new SplittableRandom(CounterRandom.hash(frameKey, delivery.receiver()));
     Frame frame = delivery.frame();

@@ -1,46 +1,47 @@
 package org.gareplay.emulator.channel;
 
-/** Sums the error hazard of one frame over its intervals of constant SINR, for some receivers. */
+import java.util.Arrays;
+
+/** Sums the error hazard of one frame over its intervals of constant SINR, latest first. */
 final class HazardIntegrator {
-  private final double[] inverseSignalMw;
-  private final double[] inverseSinrs;
-  private final float[] hazards;
-  private int count;
+  private double[][] changesMw = new double[16][];
+  private double[] signs = new double[16];
+  private float[] weights = new float[16];
+  private int intervalCount;
 
-  HazardIntegrator(int capacity) {
-    inverseSignalMw = new double[capacity];
-    inverseSinrs = new double[capacity];
-    hazards = new float[capacity];
+  void clearIntervals() {
+    intervalCount = 0;
   }
 
-  /** Resets the hazards. {@code totalMw} includes {@code signalMw} and excludes the noise. */
-  void startFrame(IndexList receivers, double[] signalMw, double[] totalMw, double noiseMw) {
-    count = receivers.size;
-    for (int position = 0; position < count; position++) {
-      int index = receivers.indexes[position];
-      inverseSignalMw[position] = 1 / signalMw[index];
-      inverseSinrs[position] = (totalMw[index] + noiseMw) * inverseSignalMw[position] - 1;
-      hazards[position] = 0;
+  /**
+   * Appends the next earlier interval.
+   *
+   * @param weight its duration in microseconds, times the channel's width factor
+   * @param powersMw the signal that started or ended at the interval's start
+   * @param sign -1 if that signal started, 1 if it ended
+   */
+  void addInterval(float weight, double[] powersMw, int sign) {
+    if (intervalCount == weights.length) {
+      changesMw = Arrays.copyOf(changesMw, 2 * intervalCount);
+      signs = Arrays.copyOf(signs, 2 * intervalCount);
+      weights = Arrays.copyOf(weights, 2 * intervalCount);
     }
+    changesMw[intervalCount] = powersMw;
+    signs[intervalCount] = sign;
+    weights[intervalCount++] = weight;
   }
 
-  /** Adds an interval at the current SINRs. */
-  void addInterval(Transmission transmission, int durationUs) {
-    int curveOffset = transmission.curveOffset;
-    float weight = durationUs * transmission.widthFactor;
-    for (int position = 0; position < count; position++) {
-      hazards[position] += weight * ErrorModel.getHazardPerUs(curveOffset, inverseSinrs[position]);
+  /** Returns the hazard at one receiver, given its interference plus noise at the frame's end. */
+  float computeHazard(int index, int curveOffset, double signalMw, double finalInterferenceMw) {
+    double inverseSignalMw = 1 / signalMw;
+    double interferenceMw = finalInterferenceMw;
+    float hazard = 0;
+    for (int interval = 0; interval < intervalCount && hazard < ErrorModel.MAX_HAZARD; interval++) {
+      hazard +=
+          weights[interval]
+              * ErrorModel.getHazardPerUs(curveOffset, interferenceMw * inverseSignalMw);
+      interferenceMw += signs[interval] * changesMw[interval][index];
     }
-  }
-
-  /** Adds {@code sign} times another signal to the interference. */
-  void addPowers(IndexList receivers, double[] powersMw, double sign) {
-    for (int position = 0; position < count; position++) {
-      inverseSinrs[position] += sign * powersMw[receivers.indexes[position]] * inverseSignalMw[position];
-    }
-  }
-
-  float getHazard(int position) {
-    return hazards[position];
+    return hazard;
   }
 }

@@ -10,10 +10,17 @@ final class IntervalUnion {
     lastEndUs = new long[receiverCount];
   }
 
-  void addInterval(int index, long startUs, long endUs) {
-    long newEndUs = Math.max(endUs, lastEndUs[index]);
-    lengthUs[index] += newEndUs - Math.max(startUs, lastEndUs[index]);
-    lastEndUs[index] = newEndUs;
+  /** Adds an interval for each receiver in the bit mask {@code receivers}. */
+  void addInterval(long[] receivers, long startUs, long endUs) {
+    for (int word = 0; word < receivers.length; word++) {
+      for (long bits = receivers[word]; bits != 0; bits &= bits - 1) {
+        int index = BitMasks.getLowestIndex(word, bits);
+        long previousEndUs = lastEndUs[index];
+        long newEndUs = Math.max(endUs, previousEndUs);
+        lengthUs[index] += newEndUs - Math.max(startUs, previousEndUs);
+        lastEndUs[index] = newEndUs;
+      }
+    }
   }
 
   long getLengthUs(int index) {

@@ -53,7 +53,8 @@ final class MediumAccess {
   void runWindow(long startUs, long endUs) {
     long retainFromUs = Long.MAX_VALUE;
     for (AirEvent event : frameEnds) {
-      long frameStartUs = event.timeUs() - event.transmission().getFrameDurationUs(event.frameIndex());
+      long frameStartUs =
+          event.timeUs() - event.transmission().getFrameDurationUs(event.frameIndex());
       retainFromUs = Math.min(retainFromUs, frameStartUs - Transmission.HEADER_US);
     }
     environment.eventLog.startWindow(retainFromUs);
@@ -125,7 +126,8 @@ final class MediumAccess {
     if (event.isEnd()) {
       Transmission transmission = event.transmission();
       // The sender is absent if it was powered off during the transmission.
-      int senderIndex = Arrays.binarySearch(receivers.nodes, 0, receivers.size, transmission.sender);
+      int senderIndex =
+          Arrays.binarySearch(receivers.nodes, 0, receivers.size, transmission.sender);
       receivers.endSignal(transmission, Math.max(senderIndex, ReceiverBank.NONE));
     } else {
       frameEnds.add(event.createNext());

@@ -1,6 +1,7 @@
 package org.gareplay.emulator.channel;
 
-import java.util.Arrays;
+import static org.gareplay.emulator.channel.BitMasks.getLowestIndex;
+import static org.gareplay.emulator.channel.BitMasks.getSignBit;
 
 /**
  * The parallel phase of a window for a range of consecutive nodes: resolves their receptions,
@@ -25,7 +26,6 @@ final class Partition {
 
   private final Environment environment;
   private final int firstNode;
-  private final boolean[] isDecoded;
 
   Partition(Environment environment, int firstNode, double[] xM, double[] yM) {
     this.environment = environment;
@@ -35,14 +35,15 @@ final class Partition {
       receivers.addReceiver(firstNode + index, xM[index], yM[index]);
     }
     baseLoss = new BaseLoss(environment.config.seed(), firstNode, xM.length);
-    isDecoded = new boolean[xM.length];
     heardTime = new IntervalUnion(xM.length);
     controlTime = new IntervalUnion(xM.length);
   }
 
   void runWindow(long endUs, FrameSink sink) {
     EventLog log = environment.eventLog;
-    for (int eventIndex = log.getWindowStartIndex(); eventIndex < log.getEventCount(); eventIndex++) {
+    for (int eventIndex = log.getWindowStartIndex();
+        eventIndex < log.getEventCount();
+        eventIndex++) {
       AirEvent event = log.getEvent(eventIndex);
       deliverLateFrames(event.timeUs(), sink);
       Transmission transmission = event.transmission();
@@ -55,7 +56,6 @@ final class Partition {
         recordHeard(transmission);
       } else {
         receivers.finishFrame(eventIndex);
-        countCollisions(event);
         deliverDecoded(event, sink);
         if (event.isEnd()) {
           receivers.endSignal(transmission, senderIndex);
@@ -67,38 +67,49 @@ final class Partition {
 
   private void recordHeard(Transmission transmission) {
     long startUs = transmission.startUs;
-    IndexList near = receivers.getSignal(transmission.signalIndex).near;
-    near.size = 0;
-    for (int position = 0; position < receivers.heard.size; position++) {
-      int index = receivers.heard.indexes[position];
-      if (receivers.isEnabled(index)) {
-        heardTime.addInterval(index, startUs, transmission.endUs);
-        controlTime.addInterval(index, startUs, startUs + transmission.controlUs);
-        if (receivers.buffers.squaredDistances[index] <= NEAR_DISTANCE_M * NEAR_DISTANCE_M) {
-          near.add(index);
-        }
+    long[] near = receivers.getSignal(transmission.signalIndex).near;
+    float[] squaredDistances = receivers.buffers.squaredDistances;
+    for (int word = 0; word < near.length; word++) {
+      long far = 0;
+      for (long bits = receivers.heard[word]; bits != 0; bits &= bits - 1) {
+        int index = getLowestIndex(word, bits);
+        far |= getSignBit(NEAR_DISTANCE_M * NEAR_DISTANCE_M - squaredDistances[index]) << index;
+      }
+      near[word] = receivers.heard[word] & ~far;
+    }
+    heardTime.addInterval(receivers.heard, startUs, transmission.endUs);
+    controlTime.addInterval(receivers.heard, startUs, startUs + transmission.controlUs);
+  }
+
+  private void deliverDecoded(AirEvent event, FrameSink sink) {
+    ReceiverBank.Signal signal = receivers.getSignal(event.transmission().signalIndex);
+    long timeUs = event.timeUs();
+    for (int word = 0; word < signal.near.length; word++) {
+      if ((receivers.decoded[word] | signal.near[word]) == 0) {
+        continue;
+      }
+      long kept = ~baseLoss.getLostMask(word, timeUs, getFrameKey(event, BASE_LOSS_COUNTER));
+      countCollisions(event, word, signal.near[word] & kept, signal.powersMw);
+      long delivered = receivers.decoded[word] & kept;
+      deliveryCount += Long.bitCount(delivered);
+      Frame frame = event.transmission().frames[event.frameIndex()];
+      FrameSink target =
+          faults.wrapSink(sink, environment.settings, getFrameKey(event, FAULT_COUNTER));
+      for (long bits = delivered; bits != 0; bits &= bits - 1) {
+        int index = getLowestIndex(word, bits);
+        target.onFrame(
+            firstNode + index, timeUs, frame, Decibels.fromLinear(signal.powersMw[index]));
       }
     }
   }
 
-  private void countCollisions(AirEvent event) {
-    ReceiverBank.Signal signal = receivers.getSignal(event.transmission().signalIndex);
-    if (signal.near.size == 0) {
-      return;
-    }
-    Arrays.fill(isDecoded, false);
-    for (int position = 0; position < receivers.decoded.size; position++) {
-      isDecoded[receivers.decoded.indexes[position]] = true;
-    }
-    long lossKey = getFrameKey(event, BASE_LOSS_COUNTER);
-    for (int position = 0; position < signal.near.size; position++) {
-      int index = signal.near.indexes[position];
-      int keptCount = baseLoss.countKept(index, event.timeUs(), lossKey);
-      if (isDecoded[index]) {
-        nearReceptionCount += keptCount;
-      } else if (receivers.isEnabled(index) && decodesAlone(event, index, signal.powersMw[index])) {
-        nearReceptionCount += keptCount;
-        collisionCount += keptCount;
+  private void countCollisions(AirEvent event, int word, long candidates, double[] powersMw) {
+    nearReceptionCount += Long.bitCount(candidates & receivers.decoded[word]);
+    for (long bits = candidates & ~receivers.decoded[word]; bits != 0; bits &= bits - 1) {
+      int index = getLowestIndex(word, bits);
+      if (receivers.isEnabled(index) && decodesAlone(event, index, powersMw[index])) {
+        nearReceptionCount++;
+        collisionCount++;
       }
     }
   }
@@ -107,28 +118,15 @@ final class Partition {
   private boolean decodesAlone(AirEvent event, int index, double powerMw) {
     Transmission transmission = event.transmission();
     double inverseSnr = environment.thresholds.noiseMw() / powerMw;
+    if (inverseSnr * ErrorModel.getErrorFreeSinr(transmission.curveOffset) < 1) {
+      return true;
+    }
     double hazardPerUs = ErrorModel.getHazardPerUs(transmission.curveOffset, inverseSnr);
     int durationUs = transmission.getFrameDurationUs(event.frameIndex());
     return ErrorModel.isDecoded(
         hazardPerUs * durationUs * transmission.widthFactor,
-        CounterRandom.drawUniform(transmission.getRandomKey(event.frameIndex()), firstNode + index));
-  }
-
-  private void deliverDecoded(AirEvent event, FrameSink sink) {
-    IndexList decoded = receivers.decoded;
-    if (decoded.size == 0) {
-      return;
-    }
-    long timeUs = event.timeUs();
-    baseLoss.removeLost(decoded, timeUs, getFrameKey(event, BASE_LOSS_COUNTER));
-    deliveryCount += decoded.size;
-    Frame frame = event.transmission().frames[event.frameIndex()];
-    double[] powersMw = receivers.getSignal(event.transmission().signalIndex).powersMw;
-    FrameSink target = faults.wrapSink(sink, environment.settings, getFrameKey(event, FAULT_COUNTER));
-    for (int position = 0; position < decoded.size; position++) {
-      int index = decoded.indexes[position];
-      target.onFrame(firstNode + index, timeUs, frame, Decibels.fromLinear(powersMw[index]));
-    }
+        CounterRandom.drawUniform(
+            transmission.getRandomKey(event.frameIndex()), firstNode + index));
   }
 
   private static long getFrameKey(AirEvent event, int counter) {

@@ -129,11 +129,16 @@ final class Propagation {
   }
 
   private void applyRandomGains(Buffers buffers, double[] powersMw, int count) {
+    float[] medianPowersMw = buffers.medianPowersMw;
+    int[] linkHashes = buffers.linkHashes;
+    int[] fadingHashes = buffers.fadingHashes;
+    float[] shadowing = shadowingGains;
+    float[] fading = fadingGains;
     for (int index = 0; index < count; index++) {
       powersMw[index] =
-          buffers.medianPowersMw[index]
-              * shadowingGains[buffers.linkHashes[index] >>> (32 - QUANTILE_BITS)]
-              * fadingGains[buffers.fadingHashes[index] >>> (32 - QUANTILE_BITS)];
+          medianPowersMw[index]
+              * shadowing[linkHashes[index] >>> (32 - QUANTILE_BITS)]
+              * fading[fadingHashes[index] >>> (32 - QUANTILE_BITS)];
     }
   }
 

@@ -1,5 +1,12 @@
 package org.gareplay.emulator.channel;
 
+import static org.gareplay.emulator.channel.BitMasks.createMask;
+import static org.gareplay.emulator.channel.BitMasks.getBit;
+import static org.gareplay.emulator.channel.BitMasks.getLowestIndex;
+import static org.gareplay.emulator.channel.BitMasks.getSignBit;
+import static org.gareplay.emulator.channel.BitMasks.getWordCount;
+import static org.gareplay.emulator.channel.BitMasks.setBit;
+
 import java.util.Arrays;
 import org.gareplay.protocol.radio.Rate;
 
@@ -8,8 +15,8 @@ import org.gareplay.protocol.radio.Rate;
  * capture, half duplex and error accumulation.
  *
  * <p>A receiver's state depends only on the sequence of {@link AirEvent}s, not on the bank that
- * holds it. The MAC therefore runs ahead on a copy of its contending nodes, and the partitions later
- * reach the same states.
+ * holds it. The MAC therefore runs ahead on a copy of its contending nodes, and the partitions
+ * later reach the same states.
  */
 final class ReceiverBank {
   /** The time that preamble detection and carrier sense need to notice a new signal. */
@@ -25,16 +32,16 @@ final class ReceiverBank {
   static final class Signal {
     final double[] powersMw;
 
-    /** The receivers that synchronised to the signal; some may have lost it since. */
-    private final IndexList locked;
+    /** The receivers that are synchronised to the signal. */
+    private final long[] locked;
 
     /** The receivers that count for the collision share; filled by the partition. */
-    final IndexList near;
+    final long[] near;
 
     Signal(int capacity) {
       powersMw = new double[capacity];
-      locked = new IndexList(capacity);
-      near = new IndexList(capacity);
+      locked = createMask(capacity);
+      near = createMask(capacity);
     }
   }
 
@@ -46,14 +53,14 @@ final class ReceiverBank {
   final Propagation.Buffers buffers;
 
   /** After {@link #startSignal}: the receivers at or above the detection threshold. */
-  final IndexList heard;
+  final long[] heard;
 
   /** After {@link #finishFrame}: the receivers that decoded the frame. */
-  final IndexList decoded;
+  final long[] decoded;
 
   private final Environment environment;
-  private final boolean[] enabled;
-  private final boolean[] transmitting;
+  private final long[] enabled;
+  private final long[] transmitting;
   private final double[] totalMw;
   private final long[] errorEndUs;
   private final long[] receiveUs;
@@ -66,9 +73,6 @@ final class ReceiverBank {
   /** The maximum of {@link #totalMw} during the current frame. */
   private final double[] peakMw;
 
-  /** The receivers whose worst SINR during a frame allows errors. */
-  private final IndexList marginal;
-
   private final HazardIntegrator integrator;
   private Signal[] signals = new Signal[0];
 
@@ -79,10 +83,10 @@ final class ReceiverBank {
     yM = new float[capacity];
     linkKeys = new int[capacity];
     buffers = new Propagation.Buffers(capacity);
-    heard = new IndexList(capacity);
-    decoded = new IndexList(capacity);
-    enabled = new boolean[capacity];
-    transmitting = new boolean[capacity];
+    heard = createMask(capacity);
+    decoded = createMask(capacity);
+    enabled = createMask(capacity);
+    transmitting = createMask(capacity);
     totalMw = new double[capacity];
     errorEndUs = new long[capacity];
     receiveUs = new long[capacity];
@@ -90,8 +94,7 @@ final class ReceiverBank {
     lockStartUs = new long[capacity];
     lockPowerMw = new double[capacity];
     peakMw = new double[capacity];
-    marginal = new IndexList(capacity);
-    integrator = new HazardIntegrator(capacity);
+    integrator = new HazardIntegrator();
   }
 
   /** Appends an idle receiver. */
@@ -100,15 +103,16 @@ final class ReceiverBank {
     nodes[index] = node;
     setPosition(index, x, y);
     linkKeys[index] = (int) CounterRandom.Stream.LINK.createKey(environment.config.seed(), node);
-    enabled[index] = true;
+    setBit(enabled, index, true);
     errorEndUs[index] = NEVER_US;
     lockedSignals[index] = NONE;
   }
 
   void removeReceivers() {
     size = 0;
+    Arrays.fill(enabled, 0);
     for (Signal signal : signals) {
-      signal.locked.size = 0;
+      Arrays.fill(signal.locked, 0);
     }
   }
 
@@ -119,8 +123,8 @@ final class ReceiverBank {
     xM[index] = source.xM[sourceIndex];
     yM[index] = source.yM[sourceIndex];
     linkKeys[index] = source.linkKeys[sourceIndex];
-    enabled[index] = source.enabled[sourceIndex];
-    transmitting[index] = source.transmitting[sourceIndex];
+    setBit(enabled, index, source.isEnabled(sourceIndex));
+    setBit(transmitting, index, getBit(source.transmitting, sourceIndex));
     totalMw[index] = source.totalMw[sourceIndex];
     errorEndUs[index] = source.errorEndUs[sourceIndex];
     lockedSignals[index] = source.lockedSignals[sourceIndex];
@@ -128,10 +132,12 @@ final class ReceiverBank {
     lockPowerMw[index] = source.lockPowerMw[sourceIndex];
     peakMw[index] = source.peakMw[sourceIndex];
     if (lockedSignals[index] != NONE) {
-      getSignal(lockedSignals[index]).locked.add(index);
+      setBit(getSignal(lockedSignals[index]).locked, index, true);
     }
     EventLog log = environment.eventLog;
-    for (int signal = log.findSignalIndex(0); signal >= 0; signal = log.findSignalIndex(signal + 1)) {
+    for (int signal = log.findSignalIndex(0);
+        signal >= 0;
+        signal = log.findSignalIndex(signal + 1)) {
       getSignal(signal).powersMw[index] = source.getSignal(signal).powersMw[sourceIndex];
     }
   }
@@ -143,20 +149,20 @@ final class ReceiverBank {
 
   /** A disabled receiver neither decodes nor senses the carrier. */
   void setEnabled(int index, boolean isEnabled, long nowUs) {
-    enabled[index] = isEnabled;
+    setBit(enabled, index, isEnabled);
     if (!isEnabled) {
       releaseLock(index, nowUs);
     }
   }
 
   boolean isEnabled(int index) {
-    return enabled[index];
+    return getBit(enabled, index);
   }
 
   boolean isBusy(int index) {
-    return transmitting[index]
+    return getBit(transmitting, index)
         || lockedSignals[index] != NONE
-        || (enabled[index] && totalMw[index] >= environment.thresholds.busyMw());
+        || (getBit(enabled, index) && totalMw[index] >= environment.thresholds.busyMw());
   }
 
   /** Returns the end of the last reception if it had a payload error, else a time long past. */
@@ -186,13 +192,17 @@ final class ReceiverBank {
     environment.propagation.computePowers(transmission, this, signal.powersMw);
     if (senderIndex != NONE) {
       signal.powersMw[senderIndex] = 0;
-      transmitting[senderIndex] = true;
+      setBit(transmitting, senderIndex, true);
       releaseLock(senderIndex, transmission.startUs);
     }
-    addPowers(signal.powersMw);
-    updatePeaks();
-    heard.size = transmission.frames.length == 0 ? 0 : selectHeard(signal.powersMw);
-    detectPreambles(transmission, signal);
+    addPowers(signal.powersMw, totalMw, peakMw, size);
+    for (int word = 0; word < getWordCount(size); word++) {
+      heard[word] = transmission.frames.length == 0 ? 0 : selectHeard(word, signal.powersMw);
+      long detected = selectDetected(word, heard[word] & ~transmitting[word], signal.powersMw);
+      for (long bits = detected; bits != 0; bits &= bits - 1) {
+        acquireLock(getLowestIndex(word, bits), transmission, signal);
+      }
+    }
     for (int earlier = eventIndex - 1; earlier >= 0; earlier--) {
       AirEvent event = environment.eventLog.getEvent(earlier);
       if (transmission.startUs - event.timeUs() >= Transmission.HEADER_US) {
@@ -206,166 +216,183 @@ final class ReceiverBank {
   /** Decides which of the receivers that are locked to a frame decode it. */
   void finishFrame(int eventIndex) {
     AirEvent event = environment.eventLog.getEvent(eventIndex);
-    Transmission transmission = event.transmission();
-    Signal signal = getSignal(transmission.signalIndex);
-    removeUnlocked(signal.locked, transmission.signalIndex);
-    classifyByWorstSinr(signal, ErrorModel.getErrorFreeSinr(transmission.curveOffset));
-    boolean isEnd = event.isEnd();
-    for (int position = 0; isEnd && position < signal.locked.size; position++) {
-      errorEndUs[signal.locked.indexes[position]] = NEVER_US;
-      releaseLock(signal.locked.indexes[position], event.timeUs());
-    }
-    if (marginal.size > 0) {
-      integrateHazards(eventIndex, signal.powersMw);
-    }
-    long randomKey = transmission.getRandomKey(event.frameIndex());
-    for (int position = 0; position < marginal.size; position++) {
-      int index = marginal.indexes[position];
-      double uniform = CounterRandom.drawUniform(randomKey, nodes[index]);
-      if (ErrorModel.isDecoded(integrator.getHazard(position), uniform)) {
-        decoded.add(index);
-      } else if (isEnd) {
-        errorEndUs[index] = event.timeUs();
+    Signal signal = getSignal(event.transmission().signalIndex);
+    boolean hasIntervals = false;
+    for (int word = 0; word < getWordCount(size); word++) {
+      long locked = signal.locked[word];
+      decoded[word] = locked == 0 ? 0 : selectErrorFree(word, locked, event.transmission());
+      long marginal = locked & ~decoded[word];
+      if (marginal != 0) {
+        if (!hasIntervals) {
+          loadIntervals(eventIndex);
+          hasIntervals = true;
+        }
+        decoded[word] |= drawDecoded(word, marginal, event);
+      }
+      if (event.isEnd()) {
+        completeReceptions(word, signal, event.transmission());
       }
     }
   }
 
   /** Applies the end of {@code transmission}, after {@link #finishFrame} for its last frame. */
   void endSignal(Transmission transmission, int senderIndex) {
-    double[] powersMw = getSignal(transmission.signalIndex).powersMw;
-    for (int index = 0; index < size; index++) {
+    subtractPowers(getSignal(transmission.signalIndex).powersMw, totalMw, size);
+    if (senderIndex != NONE) {
+      setBit(transmitting, senderIndex, false);
+    }
+  }
+
+  private static void addPowers(double[] powersMw, double[] totalMw, double[] peakMw, int count) {
+    for (int index = 0; index < count; index++) {
+      double sumMw = totalMw[index] + powersMw[index];
+      totalMw[index] = sumMw;
+      peakMw[index] = Math.max(peakMw[index], sumMw);
+    }
+  }
+
+  private static void subtractPowers(double[] powersMw, double[] totalMw, int count) {
+    for (int index = 0; index < count; index++) {
       totalMw[index] -= powersMw[index];
     }
-    if (senderIndex != NONE) {
-      transmitting[senderIndex] = false;
-    }
   }
 
-  private void addPowers(double[] powersMw) {
-    for (int index = 0; index < size; index++) {
-      totalMw[index] += powersMw[index];
-    }
-  }
-
-  private void updatePeaks() {
-    for (int index = 0; index < size; index++) {
-      peakMw[index] = Math.max(peakMw[index], totalMw[index]);
-    }
-  }
-
-  private int selectHeard(double[] powersMw) {
+  private long selectHeard(int word, double[] powersMw) {
     double detectionMw = environment.thresholds.detectionMw();
-    int count = 0;
-    for (int index = 0; index < size; index++) {
-      heard.indexes[count] = index;
-      count += 1 - getSignBit(powersMw[index] - detectionMw);
+    int firstIndex = word * Long.SIZE;
+    long below = 0;
+    for (int index = Math.min(size, firstIndex + Long.SIZE) - 1; index >= firstIndex; index--) {
+      below = 2 * below + getSignBit(powersMw[index] - detectionMw);
     }
-    return count;
+    return enabled[word] & ~below;
   }
 
-  private void removeUnlocked(IndexList locked, int signalIndex) {
-    int[] indexes = locked.indexes;
-    int count = 0;
-    for (int position = 0; position < locked.size; position++) {
-      int index = indexes[position];
-      indexes[count] = index;
-      count += lockedSignals[index] == signalIndex ? 1 : 0;
+  private long selectDetected(int word, long candidates, double[] powersMw) {
+    long masked = 0;
+    for (long bits = candidates; bits != 0; bits &= bits - 1) {
+      int index = getLowestIndex(word, bits);
+      masked |= getSignBit(getPreambleMarginMw(index, powersMw[index])) << index;
     }
-    locked.size = count;
+    return candidates & ~masked;
   }
 
-  /** Splits the locked receivers into {@link #decoded} and {@link #marginal}. */
-  private void classifyByWorstSinr(Signal signal, double errorFreeSinr) {
+  /** Returns the receivers whose worst SINR was error-free, and resets the peaks. */
+  private long selectErrorFree(int word, long locked, Transmission transmission) {
     double noiseMw = environment.thresholds.noiseMw();
-    double maxTotalRatio = 1 + 1 / errorFreeSinr;
-    int[] indexes = signal.locked.indexes;
-    int lockedCount = signal.locked.size;
-    int decodedCount = 0;
-    for (int position = 0; position < lockedCount; position++) {
-      int index = indexes[position];
-      decoded.indexes[decodedCount] = index;
-      marginal.indexes[position - decodedCount] = index;
-      decodedCount += getSignBit(peakMw[index] + noiseMw - signal.powersMw[index] * maxTotalRatio);
+    double maxTotalRatio = 1 + 1 / ErrorModel.getErrorFreeSinr(transmission.curveOffset);
+    long errorFree = 0;
+    for (long bits = locked; bits != 0; bits &= bits - 1) {
+      int index = getLowestIndex(word, bits);
+      errorFree |=
+          getSignBit(peakMw[index] + noiseMw - lockPowerMw[index] * maxTotalRatio) << index;
       peakMw[index] = totalMw[index];
     }
-    decoded.size = decodedCount;
-    marginal.size = lockedCount - decodedCount;
+    return errorFree;
   }
 
-  /** Replays a frame's intervals of constant SINR backwards, for the marginal receivers. */
-  private void integrateHazards(int eventIndex, double[] powersMw) {
+  /** Replays the log backwards to find a frame's intervals of constant SINR. */
+  private void loadIntervals(int eventIndex) {
     AirEvent frameEnd = environment.eventLog.getEvent(eventIndex);
     Transmission transmission = frameEnd.transmission();
+    float widthFactor = transmission.widthFactor;
     long endUs = frameEnd.timeUs();
     long startUs = endUs - transmission.getFrameDurationUs(frameEnd.frameIndex());
-    integrator.startFrame(marginal, powersMw, totalMw, environment.thresholds.noiseMw());
+    integrator.clearIntervals();
     for (int earlier = eventIndex - 1; earlier >= 0; earlier--) {
       AirEvent event = environment.eventLog.getEvent(earlier);
       if (event.timeUs() <= startUs) {
         break;
       } else if (event.isStart() || event.isEnd()) {
-        integrator.addInterval(transmission, (int) (endUs - event.timeUs()));
-        integrator.addPowers(
-            marginal, getSignal(event.transmission().signalIndex).powersMw, event.isStart() ? -1 : 1);
+        integrator.addInterval(
+            widthFactor * (endUs - event.timeUs()),
+            getSignal(event.transmission().signalIndex).powersMw,
+            event.isStart() ? -1 : 1);
         endUs = event.timeUs();
       }
     }
-    integrator.addInterval(transmission, (int) (endUs - startUs));
+    integrator.addInterval(
+        widthFactor * (endUs - startUs), getSignal(transmission.signalIndex).powersMw, -1);
   }
 
-  private void detectPreambles(Transmission transmission, Signal signal) {
-    long nowUs = transmission.startUs;
-    double captureRatio = environment.thresholds.captureRatio();
-    signal.locked.size = 0;
-    for (int position = 0; position < heard.size; position++) {
-      int index = heard.indexes[position];
-      double powerMw = signal.powersMw[index];
-      if (!enabled[index] || transmitting[index] || !hasPreambleSinr(index, powerMw)) {
-        continue;
+  private long drawDecoded(int word, long marginal, AirEvent frameEnd) {
+    double noiseMw = environment.thresholds.noiseMw();
+    int curveOffset = frameEnd.transmission().curveOffset;
+    long randomKey = frameEnd.transmission().getRandomKey(frameEnd.frameIndex());
+    long result = 0;
+    for (long bits = marginal; bits != 0; bits &= bits - 1) {
+      int index = getLowestIndex(word, bits);
+      double interferenceMw = totalMw[index] - lockPowerMw[index] + noiseMw;
+      float hazard =
+          integrator.computeHazard(index, curveOffset, lockPowerMw[index], interferenceMw);
+      if (hazard < ErrorModel.MAX_HAZARD
+          && ErrorModel.isDecoded(hazard, CounterRandom.drawUniform(randomKey, nodes[index]))) {
+        result |= 1L << index;
       }
-      if (lockedSignals[index] == NONE
-          || nowUs - lockStartUs[index] < DETECTION_US
-          || powerMw >= captureRatio * lockPowerMw[index]) {
-        releaseLock(index, nowUs);
-        lockedSignals[index] = transmission.signalIndex;
-        lockStartUs[index] = nowUs;
-        lockPowerMw[index] = powerMw;
-        peakMw[index] = totalMw[index];
-        signal.locked.add(index);
-      }
+    }
+    return result;
+  }
+
+  private void completeReceptions(int word, Signal signal, Transmission transmission) {
+    long durationUs = transmission.endUs - transmission.startUs;
+    for (long bits = signal.locked[word]; bits != 0; bits &= bits - 1) {
+      int index = getLowestIndex(word, bits);
+      receiveUs[index] += durationUs;
+      lockedSignals[index] = NONE;
+      errorEndUs[index] = NEVER_US;
+    }
+    for (long bits = signal.locked[word] & ~decoded[word]; bits != 0; bits &= bits - 1) {
+      errorEndUs[getLowestIndex(word, bits)] = transmission.endUs;
+    }
+    signal.locked[word] = 0;
+  }
+
+  /** Locks a receiver to a detected preamble if it is free, still detecting, or captured. */
+  private void acquireLock(int index, Transmission transmission, Signal signal) {
+    double powerMw = signal.powersMw[index];
+    if (lockedSignals[index] == NONE
+        || transmission.startUs - lockStartUs[index] < DETECTION_US
+        || powerMw >= environment.thresholds.captureRatio() * lockPowerMw[index]) {
+      releaseLock(index, transmission.startUs);
+      lockedSignals[index] = transmission.signalIndex;
+      lockStartUs[index] = transmission.startUs;
+      lockPowerMw[index] = powerMw;
+      peakMw[index] = totalMw[index];
+      setBit(signal.locked, index, true);
     }
   }
 
-  /** Aborts the receptions of {@code target} whose preamble or L-SIG {@code interferer} destroys. */
+  /**
+   * Aborts the receptions of {@code target} whose preamble or L-SIG {@code interferer} destroys.
+   */
   private void checkHeaders(Transmission target, Transmission interferer) {
     long randomKey = interferer.getRandomKey(AirEvent.START);
-    IndexList locked = getSignal(target.signalIndex).locked;
-    for (int position = 0; position < locked.size; position++) {
-      int index = locked.indexes[position];
-      if (lockedSignals[index] != target.signalIndex || hasPreambleSinr(index, lockPowerMw[index])) {
-        continue;
-      }
-      double inverseSinr = (totalMw[index] + environment.thresholds.noiseMw()) / lockPowerMw[index] - 1;
-      double hazard = LSIG_US * ErrorModel.getHazardPerUs(LSIG_CURVE_OFFSET, inverseSinr);
-      if (interferer.startUs - target.startUs < DETECTION_US
-          || !ErrorModel.isDecoded(hazard, CounterRandom.drawUniform(randomKey, nodes[index]))) {
-        releaseLock(index, interferer.startUs);
+    Signal signal = getSignal(target.signalIndex);
+    for (int word = 0; word < getWordCount(size); word++) {
+      long masked =
+          signal.locked[word] & ~selectDetected(word, signal.locked[word], signal.powersMw);
+      for (long bits = masked; bits != 0; bits &= bits - 1) {
+        int index = getLowestIndex(word, bits);
+        double inverseSinr =
+            (totalMw[index] + environment.thresholds.noiseMw()) / lockPowerMw[index] - 1;
+        double hazard = LSIG_US * ErrorModel.getHazardPerUs(LSIG_CURVE_OFFSET, inverseSinr);
+        if (interferer.startUs - target.startUs < DETECTION_US
+            || !ErrorModel.isDecoded(hazard, CounterRandom.drawUniform(randomKey, nodes[index]))) {
+          releaseLock(index, interferer.startUs);
+        }
       }
     }
   }
 
-  private static int getSignBit(double value) {
-    return (int) (Double.doubleToRawLongBits(value) >>> 63);
-  }
-
-  private boolean hasPreambleSinr(int index, double powerMw) {
+  /** Returns a negative value if the SINR is too low for preamble detection. */
+  private double getPreambleMarginMw(int index, double powerMw) {
     double interferenceMw = totalMw[index] - powerMw + environment.thresholds.noiseMw();
-    return powerMw >= Thresholds.PREAMBLE_SINR * interferenceMw;
+    return powerMw - Thresholds.PREAMBLE_SINR * interferenceMw;
   }
 
   private void releaseLock(int index, long nowUs) {
     if (lockedSignals[index] != NONE) {
       receiveUs[index] += nowUs - lockStartUs[index];
+      setBit(signals[lockedSignals[index]].locked, index, false);
       lockedSignals[index] = NONE;
     }
   }

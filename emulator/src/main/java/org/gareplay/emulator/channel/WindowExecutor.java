@@ -45,8 +45,9 @@ public final class WindowExecutor implements AutoCloseable {
   }
 
   /**
-   * Runs {@code task} for each index below {@code taskCount} and waits for all of them. The caller's
-   * earlier writes are visible to the tasks, and theirs to the caller. Rethrows a task's exception.
+   * Runs {@code task} for each index below {@code taskCount} and waits for all of them. The
+   * caller's earlier writes are visible to the tasks, and theirs to the caller. Rethrows a task's
+   * exception.
    */
   public void runTasks(int taskCount, IntConsumer task) {
     if (threadCount == 1 || taskCount <= 1) {

@@ -138,8 +138,8 @@ class Ns3ReferenceTest {
    * Returns the summed absolute error of {@code received_fps} over its sum. A link without a row
    * receives nothing. The divisor is at least 1 frame/s, because some reference sums are zero.
    */
-  private static double computeSpatialError(List<Map<String, String>> rows, ChannelSettings settings)
-      throws IOException {
+  private static double computeSpatialError(
+      List<Map<String, String>> rows, ChannelSettings settings) throws IOException {
     Map<String, Double> expectedFpsByLink = new HashMap<>();
     for (Map<String, String> row : rows) {
       expectedFpsByLink.put(
@@ -152,7 +152,8 @@ class Ns3ReferenceTest {
     double errorSum = 0;
     double expectedSum = 0;
     for (LinkRate link : calibration.measureLinks(rate, 1400, 9)) {
-      double expectedFps = expectedFpsByLink.getOrDefault(link.sender() + ">" + link.receiver(), 0.0);
+      double expectedFps =
+          expectedFpsByLink.getOrDefault(link.sender() + ">" + link.receiver(), 0.0);
       errorSum += Math.abs(link.receivedFps() - expectedFps);
       expectedSum += expectedFps;
     }

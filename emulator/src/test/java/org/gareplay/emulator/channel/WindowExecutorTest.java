@@ -1,0 +1,63 @@
+package org.gareplay.emulator.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WindowExecutorTest {
+  @ParameterizedTest
+  @CsvSource({"1, 10", "4, 3", "4, 101", "48, 101"})
+  void runsEveryTaskOncePerBatch(int threadCount, int taskCount) {
+    int[] runCounts = new int[taskCount];
+    try (WindowExecutor executor = new WindowExecutor(threadCount)) {
+      for (int batch = 0; batch < 500; batch++) {
+        executor.runTasks(taskCount, index -> runCounts[index]++);
+      }
+    }
+
+    assertThat(runCounts).containsOnly(500);
+  }
+
+  @Test
+  void stealsTasksFromBlockedThread() {
+    AtomicInteger completedCount = new AtomicInteger();
+    CompletableFuture<Boolean> othersCompleted = new CompletableFuture<>();
+    try (WindowExecutor executor = new WindowExecutor(2)) {
+      executor.runTasks(
+          10,
+          index -> {
+            if (index == 0) {
+              othersCompleted.join();
+            } else if (completedCount.incrementAndGet() == 9) {
+              othersCompleted.complete(true);
+            }
+          });
+    }
+
+    assertThat(completedCount).hasValue(9);
+  }
+
+  @Test
+  void rethrowsTaskException() {
+    try (WindowExecutor executor = new WindowExecutor(3)) {
+      assertThatIllegalStateException()
+          .isThrownBy(
+              () ->
+                  executor.runTasks(
+                      9,
+                      index -> {
+                        if (index == 7) {
+                          throw new IllegalStateException("task 7 failed");
+                        }
+                      }))
+          .withMessage("task 7 failed");
+    }
+  }
+}
