@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       EdgeCommand.class,
       KeygenCommand.class,
       SimulateCommand.class,
+      CalibrateCommand.class,
       HelpCommand.class,
     })
 public final class Main {

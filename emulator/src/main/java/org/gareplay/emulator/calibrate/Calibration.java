@@ -10,10 +10,6 @@ import org.gareplay.protocol.radio.Rate;
 
 /** Measures per-link frame rates of synthetic traffic, for comparison with ns-3. */
 public final class Calibration {
-  /** The parameters of the ns-3 reference runs: no shadowing, fading or capture. */
-  public static final ChannelSettings NS3_SETTINGS =
-      new ChannelSettings(20, Rate.MBPS_54, 15, 3, 0, null, 50, -82, null, 0, 0, 0);
-
   /** MAC header, LLC/SNAP and FCS; the reference frames have no IP or UDP header. */
   private static final int HEADER_BYTES = 36;
 

@@ -58,7 +58,7 @@ final class MediumAccess {
       retainFromUs = Math.min(retainFromUs, frameStartUs - Transmission.HEADER_US);
     }
     environment.eventLog.startWindow(retainFromUs);
-    loadStations(startUs);
+    loadStations();
     long nowUs = startUs;
     while (true) {
       int nextIndex = ReceiverBank.NONE;
@@ -88,7 +88,7 @@ final class MediumAccess {
     stations.removeIf(station -> !station.isActive);
   }
 
-  private void loadStations(long nowUs) {
+  private void loadStations() {
     if (!activatedStations.isEmpty()) {
       for (Station station; (station = activatedStations.poll()) != null; ) {
         station.resetAccess(station.bank.isBusy(station.bankIndex));

@@ -36,6 +36,8 @@ import org.junit.jupiter.api.TestFactory;
 class Ns3ReferenceTest {
   private static final Path REFERENCE_DIRECTORY =
       Path.of(System.getProperty("ns3.directory", "src/test/resources/ns3"));
+  private static final ChannelSettings NS3_SETTINGS =
+      CalibrationConfig.parseAssignments(List.of()).settings();
   private static final int FEEDBACK_RUN_COUNT = 12;
   private static final int REPORT_PERIOD_US = 50_000;
   private static final List<String> comparisonLines = new ArrayList<>(List.of("metric,case,error"));
@@ -59,20 +61,20 @@ class Ns3ReferenceTest {
 
   @TestFactory
   Stream<DynamicTest> matchesLinkRatesWithEnergyDetectionAtMinus82Dbm() throws IOException {
-    return createSpatialTests("spatial.csv", Calibration.NS3_SETTINGS);
+    return createSpatialTests("spatial.csv", NS3_SETTINGS);
   }
 
   @TestFactory
   Stream<DynamicTest> matchesLinkRatesWithEnergyDetectionAtMinus62Dbm() throws IOException {
     return createSpatialTests(
         "spatial_ed62.csv",
-        new ChannelSettings(20, Rate.MBPS_54, 15, 3, 0, null, 50, -62, null, 0, 0, 0));
+        CalibrationConfig.parseAssignments(List.of("radio.busy_dbm=-62")).settings());
   }
 
   private static void checkSaturation(Map<String, String> row) {
     int senderCount = parseInt(row.get("senders"));
     List<LinkRate> links =
-        new Calibration(createColocatedNodes(senderCount, 1), Calibration.NS3_SETTINGS, 1)
+        new Calibration(createColocatedNodes(senderCount, 1), NS3_SETTINGS, 1)
                 .measureLinks(
                     Rate.findAtMost(parseInt(row.get("rate_mbps"))),
                     parseInt(row.get("payload_bytes")),
@@ -98,8 +100,7 @@ class Ns3ReferenceTest {
     Rate rate = Rate.findAtMost(parseInt(row.get("video_rate_mbps")));
     double goodputMbps = 0;
     for (int seed = 1; seed <= FEEDBACK_RUN_COUNT; seed++) {
-      Calibration calibration =
-          new Calibration(createColocatedNodes(1, 101), Calibration.NS3_SETTINGS, seed);
+      Calibration calibration = new Calibration(createColocatedNodes(1, 101), NS3_SETTINGS, seed);
       SplittableRandom random = new SplittableRandom(seed);
       for (int node = 2; node < 102 && !reports.equals("none"); node++) {
         int phaseUs = reports.equals("random") ? random.nextInt(REPORT_PERIOD_US) : 0;

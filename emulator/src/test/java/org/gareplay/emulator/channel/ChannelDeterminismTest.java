@@ -60,7 +60,11 @@ class ChannelDeterminismTest {
           }
         };
     try (WindowExecutor executor = new WindowExecutor(threadCount)) {
-      while (channel.getTimeUs() < 1_000_000) {
+      while (channel.getTimeUs() < 300_000) {
+        if (channel.getTimeUs() % 1000 == 0) {
+          channel.send(
+              random.nextInt(PHONE_COUNT), channel.getTimeUs(), createFrame(random.nextLong()));
+        }
         channel.advanceTo(channel.getTimeUs() + windowUs, (sender, startUs, frame) -> {});
         executor.runTasks(channel.getPartitionCount(), index -> channel.deliverFrames(index, sink));
       }
