@@ -1,23 +1,23 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.scenario.Action;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import org.gareplay.protocol.radio.Deficit;
-import org.gareplay.protocol.radio.FrameBody;
-import org.gareplay.protocol.record.GenerationInfo;
 import java.util.List;
-import org.gareplay.protocol.wire.MalformedMessageException;
-import org.jspecify.annotations.Nullable;
-import org.gareplay.protocol.phone.PhoneHost;
-import org.gareplay.protocol.phone.PhoneStatus;
-import org.gareplay.protocol.radio.Rate;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.gareplay.protocol.venue.Ticket;
-import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.emulator.scenario.Action;
+import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An attacker who controls one enrolled phone. It alters what the honest protocol sends, and adds
@@ -93,7 +93,14 @@ final class Adversary {
     FrameBody body = createForgedBody();
     int claimedPowerDbm = links.getRadioProfile().maxPowerDbm();
     boolean isSuppression = body instanceof FrameBody.Feedback && random.nextBoolean();
-    Frame frame = new Frame(ticket.phoneId(), status.block(), status.head(), claimedPowerDbm, (int) protocolTimeUs, body);
+    Frame frame =
+        new Frame(
+            ticket.phoneId(),
+            status.block(),
+            status.head(),
+            claimedPowerDbm,
+            (int) protocolTimeUs,
+            body);
     links.sendFrame(
         falsifyFrame(frame).toBytes(),
         body instanceof FrameBody.Data ? Rate.MBPS_24 : Rate.MBPS_12,
@@ -104,7 +111,8 @@ final class Adversary {
   byte @Nullable [] tamperFrame(byte[] bytes) {
     Frame frame = Frame.parseFrame(bytes);
     // A false head accepts its stripes and relays none of them.
-    boolean isWithheld = kinds.contains(Action.ForgeKind.HEAD_CLAIM) && frame.body() instanceof FrameBody.Data;
+    boolean isWithheld =
+        kinds.contains(Action.ForgeKind.HEAD_CLAIM) && frame.body() instanceof FrameBody.Data;
     return isWithheld ? null : falsifyFrame(frame).toBytes();
   }
 
@@ -114,17 +122,18 @@ final class Adversary {
     if (message instanceof UplinkMessage.Status status) {
       return falsifyStatus(status).toBytes();
     }
-    if (message instanceof UplinkMessage.Heartbeat heartbeat && kinds.contains(Action.ForgeKind.FEEDBACK)) {
+    if (message instanceof UplinkMessage.Heartbeat heartbeat
+        && kinds.contains(Action.ForgeKind.FEEDBACK)) {
       return falsifyHeartbeat(heartbeat).toBytes();
     }
     return bytes;
   }
 
   private Frame drawRecentFrame() {
- return recentFrames.get(random.nextInt(recentFrames.size()));
-}
+    return recentFrames.get(random.nextInt(recentFrames.size()));
+  }
 
- private FrameBody createForgedBody() {
+  private FrameBody createForgedBody() {
     if (kinds.contains(Action.ForgeKind.FEEDBACK) && (kinds.size() == 1 || random.nextBoolean())) {
       return createFeedback();
     }
@@ -136,36 +145,47 @@ final class Adversary {
 
   /** Claims large deficits in recent generations, to be repaired by heads, members or nobody. */
   private FrameBody createFeedback() {
-    int symbolCount = random.nextBoolean() ? GenerationInfo.MAX_SYMBOL_COUNT : random.nextInt(8, 40);
+    int symbolCount =
+        random.nextBoolean() ? GenerationInfo.MAX_SYMBOL_COUNT : random.nextInt(8, 40);
     List<Deficit> deficits =
         recentFrames.stream()
             .map(frame -> new Deficit(((FrameBody.Data) frame.body()).generationId(), symbolCount))
             .distinct()
             .limit(FrameBody.Feedback.MAX_ENTRY_COUNT)
             .toList();
-    int[] relayIds = {FrameBody.Feedback.HEADS_ONLY, FrameBody.Feedback.ANY_MEMBER, ABSENT_PHONE_ID};
+    int[] relayIds = {
+      FrameBody.Feedback.HEADS_ONLY, FrameBody.Feedback.ANY_MEMBER, ABSENT_PHONE_ID
+    };
     return new FrameBody.Feedback(relayIds[random.nextInt(relayIds.length)], deficits, List.of());
   }
 
   private Frame falsifyFrame(Frame frame) {
-    Frame identity = kinds.contains(Action.ForgeKind.ADDRESS) && !recentFrames.isEmpty() ? drawRecentFrame() : frame;
+    Frame identity =
+        kinds.contains(Action.ForgeKind.ADDRESS) && !recentFrames.isEmpty()
+            ? drawRecentFrame()
+            : frame;
     int clockUs = frame.clockUs();
     if (kinds.contains(Action.ForgeKind.TIME)) {
       clockUs += random.nextInt(4) == 0 ? random.nextInt() : clockBiasUs;
     }
     // Phones follow the clocks of heads, so a false clock also claims that role.
-    boolean fromHead = identity.fromHead() || kinds.contains(Action.ForgeKind.HEAD_CLAIM) || kinds.contains(Action.ForgeKind.TIME);
+    boolean fromHead =
+        identity.fromHead()
+            || kinds.contains(Action.ForgeKind.HEAD_CLAIM)
+            || kinds.contains(Action.ForgeKind.TIME);
     FrameBody body = frame.body();
     if (body instanceof FrameBody.Data data && random.nextDouble() < pollutedShare) {
       body = polluteSymbol(data);
     }
-    return new Frame(identity.senderId(), identity.block(), fromHead, frame.powerDbm(), clockUs, body);
+    return new Frame(
+        identity.senderId(), identity.block(), fromHead, frame.powerDbm(), clockUs, body);
   }
 
   /** Alters one byte or many, in the second half of the symbol, which is always payload. */
   private FrameBody.Data polluteSymbol(FrameBody.Data data) {
     byte[] symbol = Arrays.copyOfRange(data.bytes(), data.offset(), data.offset() + data.length());
-    int first = symbol.length - 1 - random.nextInt(Math.max(1, (symbol.length - Integer.BYTES) / 2));
+    int first =
+        symbol.length - 1 - random.nextInt(Math.max(1, (symbol.length - Integer.BYTES) / 2));
     int end = random.nextBoolean() ? first + 1 : symbol.length;
     for (int offset = first; offset < end; offset++) {
       symbol[offset] ^= (byte) random.nextInt(1, 256);
@@ -180,22 +200,38 @@ final class Adversary {
         new UplinkMessage.RadioReport(
             claimsHead ? 50 : status.radio().spreadDb(),
             claimsLoss ? 40 : status.radio().excessLossDb(),
-            claimsLoss ? Collections.nCopies(Rate.values().length, 1) : status.radio().successPercents());
+            claimsLoss
+                ? Collections.nCopies(Rate.values().length, 1)
+                : status.radio().successPercents());
     return new UplinkMessage.Status(
-        status.sentAtUs(), status.requested(), status.ticket(), status.block(), status.streamId(),
+        status.sentAtUs(),
+        status.requested(),
+        status.ticket(),
+        status.block(),
+        status.streamId(),
         claimsHead ? 100 : status.batteryPercent(),
         claimsHead || status.headDutyAllowed(),
-        status.versions(), radio,
+        status.versions(),
+        radio,
         claimsLoss ? List.of(0, 0, 255) : status.outcomeCounts(),
-        claimsHead ? new UplinkMessage.HeadClaim(protocolTimeUs, List.of(status.streamId())) : status.claim());
+        claimsHead
+            ? new UplinkMessage.HeadClaim(protocolTimeUs, List.of(status.streamId()))
+            : status.claim());
   }
 
   /** Reports total loss, and accuses the other heads of silence and of pollution. */
   private static UplinkMessage.Heartbeat falsifyHeartbeat(UplinkMessage.Heartbeat heartbeat) {
     List<UplinkMessage.PeerReport> peers =
-        heartbeat.peers().stream().map(peer -> new UplinkMessage.PeerReport(peer.phoneId(), 60_000)).toList();
+        heartbeat.peers().stream()
+            .map(peer -> new UplinkMessage.PeerReport(peer.phoneId(), 60_000))
+            .toList();
     return new UplinkMessage.Heartbeat(
-        heartbeat.sentAtUs(), heartbeat.receivedUpToUs(), 0, heartbeat.sourceSymbolCount(), heartbeat.sourceSymbolCount(),
-        peers.isEmpty() ? -1 : peers.get(0).phoneId(), peers);
+        heartbeat.sentAtUs(),
+        heartbeat.receivedUpToUs(),
+        0,
+        heartbeat.sourceSymbolCount(),
+        heartbeat.sourceSymbolCount(),
+        peers.isEmpty() ? -1 : peers.get(0).phoneId(),
+        peers);
   }
 }

@@ -1,13 +1,13 @@
 package org.gareplay.emulator.harness;
 
-import java.util.ArrayList;
-import org.gareplay.emulator.history.HistoryEvent;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.gareplay.emulator.scenario.StreamSettings;
 
 /** The camera of one live stream. It passes chunks to the driver at the pace of the capture. */
 final class CameraFeed {
@@ -28,7 +28,10 @@ final class CameraFeed {
     StreamSettings stream = context.scenario.streams().get(streamIndex);
     name = stream.name();
     segmentCount = context.scenario.getSegmentCount(stream);
-    file = stream.file() == null ? null : new FileVideo(streamIndex, stream.file(), stream.mbps(), segmentCount);
+    file =
+        stream.file() == null
+            ? null
+            : new FileVideo(streamIndex, stream.file(), stream.mbps(), segmentCount);
     context.scheduler.scheduleTask(Scheduler.toMicroseconds(stream.offsetS()), this::beginSegment);
   }
 
@@ -46,11 +49,14 @@ final class CameraFeed {
       return;
     }
     StreamSettings stream = context.overrides.getGlobalScenario().streams().get(streamIndex);
-    List<LayerChunk> pieces = file == null
-        ? SyntheticVideo.createLiveSegment(stream, context.scenario.createRandom("video of stream " + streamIndex, segment))
-        : file.readSegment();
+    List<LayerChunk> pieces =
+        file == null
+            ? SyntheticVideo.createLiveSegment(
+                stream, context.scenario.createRandom("video of stream " + streamIndex, segment))
+            : file.readSegment();
     LayerChunk whole = Layers.mergeChunks(pieces);
-    List<LayerChunk> chunks = stream.ingest() == StreamSettings.Ingest.WHOLE ? List.of(whole) : pieces;
+    List<LayerChunk> chunks =
+        stream.ingest() == StreamSettings.Ingest.WHOLE ? List.of(whole) : pieces;
     for (int index = 0; index < chunks.size(); index++) {
       LayerChunk chunk = chunks.get(index);
       long timeUs = context.getNowUs() + HistoryEvent.SEGMENT_US * (index + 1) / chunks.size();
@@ -61,8 +67,14 @@ final class CameraFeed {
   private void emitChunk(LayerChunk chunk, LayerChunk whole) {
     if (chunk.endOfSegment()) {
       byte[] bytes = Layers.joinLayers(whole.keyBytes(), whole.dependentBytes());
-      HistoryEvent.Captured captured = new HistoryEvent.Captured(context.getNowUs(), name, capturedSegments.size(),
-          Hashes.hashToHex(bytes), Hashes.hashToHex(whole.keyBytes()), bytes.length);
+      HistoryEvent.Captured captured =
+          new HistoryEvent.Captured(
+              context.getNowUs(),
+              name,
+              capturedSegments.size(),
+              Hashes.hashToHex(bytes),
+              Hashes.hashToHex(whole.keyBytes()),
+              bytes.length);
       capturedSegments.add(captured);
       context.history.accept(captured);
       context.scheduler.scheduleTask(context.getNowUs(), this::beginSegment);

@@ -1,11 +1,11 @@
 package org.gareplay.emulator.harness;
 
 import java.util.ArrayList;
-import org.gareplay.emulator.channel.ChannelSettings;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.SplittableRandom;
 import org.HdrHistogram.Histogram;
+import org.gareplay.emulator.channel.ChannelSettings;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the difference between the protocol clocks of recent senders within radio range. */
 final class ClockErrorMeter {
@@ -39,7 +39,10 @@ final class ClockErrorMeter {
     List<Sender> senders = new ArrayList<>();
     long[] byteCounts = transmissions.countBytesSince(context.getNowUs() - SAMPLE_INTERVAL_US);
     for (PhoneState phone : context.phones) {
-      PhoneSample sample = byteCounts[phone.index] > 0 && phone.isRunning() ? context.driver.getPhoneSample(phone.index) : null;
+      PhoneSample sample =
+          byteCounts[phone.index] > 0 && phone.isRunning()
+              ? context.driver.getPhoneSample(phone.index)
+              : null;
       if (sample != null) {
         senders.add(new Sender(phone, sample.clockOffsetUs()));
       }
@@ -48,7 +51,8 @@ final class ClockErrorMeter {
     for (Sender sender : senders) {
       for (int draw = 0; draw < PARTNER_DRAW_COUNT; draw++) {
         Sender partner = senders.get(random.nextInt(senders.size()));
-        if (partner.phone().index != sender.phone().index && sender.phone().getDistanceM(partner.phone().position) <= rangeM) {
+        if (partner.phone().index != sender.phone().index
+            && sender.phone().getDistanceM(partner.phone().position) <= rangeM) {
           errorsUs.recordValue(Math.abs(sender.clockOffsetUs() - partner.clockOffsetUs()));
         }
       }
@@ -57,7 +61,11 @@ final class ClockErrorMeter {
 
   /** Returns the median distance at which a preamble sent at full power is detected. */
   private static double computeRangeM(ChannelSettings radio) {
-    double budgetDb = radio.maxPowerDbm() - REFERENCE_LOSS_DB - radio.getRadioProfile().getNoiseDbm() - DETECTION_SNR_DB;
+    double budgetDb =
+        radio.maxPowerDbm()
+            - REFERENCE_LOSS_DB
+            - radio.getRadioProfile().getNoiseDbm()
+            - DETECTION_SNR_DB;
     return StrictMath.pow(10, budgetDb / (10 * radio.pathLossExponent()));
   }
 }

@@ -1,11 +1,13 @@
 package org.gareplay.emulator.harness;
 
-import org.jspecify.annotations.Nullable;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
+import org.jspecify.annotations.Nullable;
 
-/** The device as the protocol sees it: the driver's links, the battery and any {@link Adversary}. */
+/**
+ * The device as the protocol sees it: the driver's links, the battery and any {@link Adversary}.
+ */
 final class DeviceHost implements PhoneHost {
   final PhoneHost links;
   double batteryLevel;

@@ -1,12 +1,12 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.server.origin.OriginConfig;
-import org.gareplay.protocol.edge.EdgeConfig;
-import org.gareplay.media.LayerChunk;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.OptionalInt;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.server.origin.OriginConfig;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the nodes on behalf of the {@link Harness}, in virtual or in real time. Commands take effect
@@ -23,6 +23,9 @@ public interface Driver {
 
   /** Stops a running or paused node silently. Its unsynced writes are lost. */
   void crashNode(NodeId node);
+
+  /** Announces, up to 5 s ahead and possibly before the crash, that a node will be restarted. */
+  default void prepareRestart(NodeId node) {}
 
   /** Freezes or resumes a node. It handles its messages and commands when it resumes. */
   void setPaused(NodeId node, boolean isPaused);

@@ -1,22 +1,23 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.content.SharedContent;
-import org.gareplay.protocol.record.ClipEntry;
 import java.util.function.Consumer;
+import org.gareplay.emulator.content.SharedContent;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.DutyLimits;
-import org.jspecify.annotations.Nullable;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.record.ClipEntry;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One start of one phone: the protocol under test behind an imperfect clock, with its output hashed.
- * Every time that crosses this class's interface is the true time since the start of the run.
+ * One start of one phone: the protocol under test behind an imperfect clock, with its output
+ * hashed. Every time that crosses this class's interface is the true time since the start of the
+ * run.
  */
 public final class EmulatedPhone implements PhoneNode {
   private final PhoneConfig config;
@@ -29,12 +30,23 @@ public final class EmulatedPhone implements PhoneNode {
   private long trueTimerUs = Long.MAX_VALUE;
 
   /** Creates a phone. The battery level of {@code links} is not used. */
-  public EmulatedPhone(PhoneSetup setup, PhoneHost links, ContentStore store, ContentEngine engine, Consumer<PhoneOutput> outputSink) {
+  public EmulatedPhone(
+      PhoneSetup setup,
+      PhoneHost links,
+      ContentStore store,
+      ContentEngine engine,
+      Consumer<PhoneOutput> outputSink) {
     this(ProtocolPlugins.getPlugin(setup.protocol()), setup, links, store, engine, outputSink);
   }
 
   /** Creates a phone that runs {@code plugin} instead of the protocol named in {@code setup}. */
-  public EmulatedPhone(ProtocolPlugin plugin, PhoneSetup setup, PhoneHost links, ContentStore store, ContentEngine engine, Consumer<PhoneOutput> outputSink) {
+  public EmulatedPhone(
+      ProtocolPlugin plugin,
+      PhoneSetup setup,
+      PhoneHost links,
+      ContentStore store,
+      ContentEngine engine,
+      Consumer<PhoneOutput> outputSink) {
     this.outputSink = outputSink;
     config = setup.config();
     clock = new PhoneClock(setup.clockOffsetUs(), setup.clockDriftPpm());
@@ -63,7 +75,8 @@ public final class EmulatedPhone implements PhoneNode {
 
   public PhoneSample takeSample(long nowUs) {
     PhoneStatus status = getStatus(nowUs);
-    return new PhoneSample(status.enrolled(), status.head(), status.block(), status.protocolTimeUs() - nowUs);
+    return new PhoneSample(
+        status.enrolled(), status.head(), status.block(), status.protocolTimeUs() - nowUs);
   }
 
   @Override
@@ -106,7 +119,9 @@ public final class EmulatedPhone implements PhoneNode {
       localTimerUs = localUs;
       trueTimerUs = clock.toTrueUs(localUs);
     }
-    return host.adversary == null ? trueTimerUs : Math.min(trueTimerUs, host.adversary.getNextForgeryUs());
+    return host.adversary == null
+        ? trueTimerUs
+        : Math.min(trueTimerUs, host.adversary.getNextForgeryUs());
   }
 
   @Override
@@ -152,20 +167,33 @@ public final class EmulatedPhone implements PhoneNode {
 
   private final class HashingListener implements PhoneListener {
     @Override
-    public void onSegmentPlayed(String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+    public void onSegmentPlayed(
+        String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
       boolean isSkipped = outcome == Outcome.SKIPPED;
       long verifiedUs = isSkipped ? trueTimeUs : Math.min(trueTimeUs, clock.toTrueUs(verifiedAtUs));
-      outputSink.accept(new PhoneOutput.Played(trueTimeUs, config.ticket().phoneId(), stream, segment, outcome, isSkipped ? null : hashBytes(bytes), verifiedUs));
+      outputSink.accept(
+          new PhoneOutput.Played(
+              trueTimeUs,
+              config.ticket().phoneId(),
+              stream,
+              segment,
+              outcome,
+              isSkipped ? null : hashBytes(bytes),
+              verifiedUs));
     }
 
     @Override
     public void onSegmentFetched(String stream, int segment, byte[] bytes) {
-      outputSink.accept(new PhoneOutput.Fetched(trueTimeUs, config.ticket().phoneId(), stream, segment, hashBytes(bytes)));
+      outputSink.accept(
+          new PhoneOutput.Fetched(
+              trueTimeUs, config.ticket().phoneId(), stream, segment, hashBytes(bytes)));
     }
 
     @Override
     public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
-      outputSink.accept(new PhoneOutput.ClipFetched(trueTimeUs, config.ticket().phoneId(), clip.name(), index, hashBytes(bytes)));
+      outputSink.accept(
+          new PhoneOutput.ClipFetched(
+              trueTimeUs, config.ticket().phoneId(), clip.name(), index, hashBytes(bytes)));
     }
   }
 }

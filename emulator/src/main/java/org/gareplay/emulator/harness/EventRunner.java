@@ -1,22 +1,25 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.scenario.Action;
 import java.util.ArrayList;
-import org.gareplay.emulator.history.HistoryEvent;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.Range;
 import org.gareplay.emulator.scenario.ScenarioEvent;
-import java.util.SplittableRandom;
-import java.util.function.Supplier;
 import org.gareplay.emulator.scenario.Target;
-import java.util.TreeMap;
 
 /** Fires and undoes the scenario's events, and records them in the history. */
 final class EventRunner {
+  private static final long RESTART_NOTICE_US = 5_000_000;
+
+  private final List<ScenarioEvent> events = new ArrayList<>();
   private final RunContext context;
   private final NodeController controller;
   private final TargetResolver resolver;
@@ -28,12 +31,14 @@ final class EventRunner {
     this.controller = controller;
     this.resolver = resolver;
     walkers = new Walkers(context);
-    List<ScenarioEvent> events = context.scenario.events();
-    for (int index = 0; index < events.size(); index++) {
-      int eventIndex = index;
-      long firstUs = Scheduler.toMicroseconds(events.get(index).atS().min());
-      context.scheduler.scheduleTask(firstUs, index, () -> fireEvent(eventIndex));
-    }
+    context.scenario.events().forEach(this::addEvent);
+  }
+
+  void addEvent(ScenarioEvent event) {
+    int eventIndex = events.size();
+    events.add(event);
+    context.scheduler.scheduleTask(
+        Scheduler.toMicroseconds(event.atS().min()), eventIndex, () -> fireEvent(eventIndex));
   }
 
   /** Returns one sentence for each event that selected no node. */
@@ -43,18 +48,18 @@ final class EventRunner {
 
   /** Crashes a phone for the rest of the run. */
   void crashPhone(PhoneState phone) {
-    Action crash = new Action.Crash(false, false);
-    recordFault(crash, false, List.of(phone));
-    controller.applyAction(phone, crash);
+    applyAction(new Action.Crash(false, false), List.of(phone));
   }
 
   private void fireEvent(int eventIndex) {
-    ScenarioEvent event = context.scenario.events().get(eventIndex);
+    ScenarioEvent event = events.get(eventIndex);
     if (event.action() instanceof Action.Interfere interfere) {
-      scheduleGlobalAction(eventIndex, () -> {
-        int interfererId = context.channel.addInterferer(interfere.interferer());
-        return () -> context.channel.removeInterferer(interfererId);
-      });
+      scheduleGlobalAction(
+          eventIndex,
+          () -> {
+            int interfererId = context.channel.addInterferer(interfere.interferer());
+            return () -> context.channel.removeInterferer(interfererId);
+          });
     } else if (event.action() instanceof Action.SetValues values) {
       fireSetEvent(eventIndex, values, event.target().role().getNodeKind() == Target.Role.ORIGIN);
     } else {
@@ -70,44 +75,54 @@ final class EventRunner {
     globalValues.keySet().removeAll(nodeValues.keySet());
     if (!globalValues.isEmpty()) {
       Action.SetValues globalAction = new Action.SetValues(globalValues);
-      scheduleGlobalAction(eventIndex, () -> {
-        context.overrides.globalActions.add(globalAction);
-        controller.reconcileGlobalSettings();
-        return () -> {
-          context.overrides.globalActions.remove(globalAction);
-          controller.reconcileGlobalSettings();
-        };
-      });
+      scheduleGlobalAction(
+          eventIndex,
+          () -> {
+            context.overrides.globalActions.add(globalAction);
+            controller.reconcileGlobalSettings();
+            return () -> {
+              context.overrides.globalActions.remove(globalAction);
+              controller.reconcileGlobalSettings();
+            };
+          });
     }
-    if (!nodeValues.isEmpty() || context.scenario.events().get(eventIndex).label() != null) {
+    if (!nodeValues.isEmpty() || events.get(eventIndex).label() != null) {
       scheduleNodeActions(eventIndex, new Action.SetValues(nodeValues));
     }
   }
 
   /** Schedules an action without a target; {@code start} applies it and returns its undo step. */
   private void scheduleGlobalAction(int eventIndex, Supplier<Runnable> start) {
-    ScenarioEvent event = context.scenario.events().get(eventIndex);
+    ScenarioEvent event = events.get(eventIndex);
     SplittableRandom random = context.scenario.createRandom("event times", eventIndex);
     long startUs = drawMicroseconds(event.atS(), random);
-    context.scheduler.scheduleTask(startUs, eventIndex, () -> {
-      recordFault(event.action(), false, List.of());
-      Runnable undo = start.get();
-      if (event.durationS() != null) {
-        context.scheduler.scheduleTask(startUs + drawMicroseconds(event.durationS(), random), eventIndex, () -> {
-          recordFault(event.action(), true, List.of());
-          undo.run();
+    context.scheduler.scheduleTask(
+        startUs,
+        eventIndex,
+        () -> {
+          recordFault(event.action(), false, List.of());
+          Runnable undo = start.get();
+          if (event.durationS() != null) {
+            context.scheduler.scheduleTask(
+                startUs + drawMicroseconds(event.durationS(), random),
+                eventIndex,
+                () -> {
+                  recordFault(event.action(), true, List.of());
+                  undo.run();
+                });
+          }
         });
-      }
-    });
   }
 
   private void scheduleNodeActions(int eventIndex, Action action) {
-    ScenarioEvent event = context.scenario.events().get(eventIndex);
-    Random targetRandom = new Random(context.scenario.createRandom("event target", eventIndex).nextLong());
+    ScenarioEvent event = events.get(eventIndex);
+    Random targetRandom =
+        new Random(context.scenario.createRandom("event target", eventIndex).nextLong());
     Map<Long, List<NodeState>> nodesByStartUs = new TreeMap<>();
     Map<Long, List<NodeState>> nodesByEndUs = new TreeMap<>();
     for (NodeState node : resolver.resolveTarget(event, targetRandom)) {
-      SplittableRandom random = context.scenario.createRandom("times of event " + eventIndex, node.id.index());
+      SplittableRandom random =
+          context.scenario.createRandom("times of event " + eventIndex, node.id.index());
       long startUs = drawMicroseconds(event.atS(), random);
       nodesByStartUs.computeIfAbsent(startUs, key -> new ArrayList<>()).add(node);
       if (event.durationS() != null) {
@@ -118,21 +133,35 @@ final class EventRunner {
     if (nodesByStartUs.isEmpty()) {
       warnings.add("events." + eventIndex + ".target selected no node.");
     }
-    nodesByStartUs.forEach((timeUs, nodes) -> context.scheduler.scheduleTask(timeUs, eventIndex, () -> applyAction(eventIndex, action, nodes)));
-    nodesByEndUs.forEach((timeUs, nodes) -> context.scheduler.scheduleTask(timeUs, eventIndex, () -> undoAction(action, nodes)));
+    nodesByStartUs.forEach(
+        (timeUs, nodes) ->
+            context.scheduler.scheduleTask(timeUs, eventIndex, () -> applyAction(action, nodes)));
+    nodesByEndUs.forEach(
+        (timeUs, nodes) ->
+            context.scheduler.scheduleTask(timeUs, eventIndex, () -> undoAction(action, nodes)));
+    if (action instanceof Action.Crash) {
+      nodesByEndUs.forEach(
+          (timeUs, nodes) ->
+              context.scheduler.scheduleTask(
+                  timeUs - RESTART_NOTICE_US,
+                  () -> nodes.forEach(node -> context.driver.prepareRestart(node.id))));
+    }
   }
 
-  private void applyAction(int eventIndex, Action action, List<NodeState> nodes) {
+  void applyAction(Action action, List<NodeState> nodes) {
     recordFault(action, false, nodes);
     for (NodeState node : nodes) {
       if (action instanceof Action.Walk walk && node instanceof PhoneState phone) {
-        walkers.startWalk(phone, walk, context.scenario.createRandom("walk of event " + eventIndex, phone.index));
+        walkers.startWalk(
+            phone,
+            walk,
+            context.scenario.createRandom("walk at " + context.getNowUs(), phone.index));
       }
       controller.applyAction(node, action);
     }
   }
 
-  private void undoAction(Action action, List<NodeState> nodes) {
+  void undoAction(Action action, List<NodeState> nodes) {
     recordFault(action, true, nodes);
     for (NodeState node : nodes) {
       if (action instanceof Action.Walk walk && node instanceof PhoneState phone) {
@@ -144,10 +173,19 @@ final class EventRunner {
 
   private void recordFault(Action action, boolean isUndo, List<NodeState> nodes) {
     List<NodeId> ids = nodes.stream().map(node -> node.id).toList();
-    context.history.accept(new HistoryEvent.Fault(context.getNowUs(), action.getJsonName(), isUndo,
-        ids.stream().filter(NodeId::isPhone).map(NodeId::index).toList(),
-        ids.stream().filter(id -> !id.isPhone()).map(id -> toLowerCase(id.kind()) + "-" + id.index()).toList(),
-        action instanceof Action.Cut cut ? cut.links().stream().map(EventRunner::toLowerCase).toList() : List.of()));
+    context.history.accept(
+        new HistoryEvent.Fault(
+            context.getNowUs(),
+            action.getJsonName(),
+            isUndo,
+            ids.stream().filter(NodeId::isPhone).map(NodeId::index).toList(),
+            ids.stream()
+                .filter(id -> !id.isPhone())
+                .map(id -> toLowerCase(id.kind()) + "-" + id.index())
+                .toList(),
+            action instanceof Action.Cut cut
+                ? cut.links().stream().map(EventRunner::toLowerCase).toList()
+                : List.of()));
   }
 
   private static String toLowerCase(Enum<?> constant) {

@@ -1,17 +1,17 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.scenario.Action;
 import java.util.ArrayList;
 import java.util.BitSet;
-import org.gareplay.emulator.scenario.ClipSettings;
-import org.gareplay.emulator.history.HistoryEvent;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.scenario.Action;
+import org.gareplay.emulator.scenario.ClipSettings;
 import org.gareplay.emulator.scenario.StreamSettings;
+import org.gareplay.protocol.phone.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** The application on one phone: it subscribes, requests replays and recovers missed segments. */
 final class Fan {
@@ -42,10 +42,10 @@ final class Fan {
   }
 
   @Nullable String getOnlineStream() {
- return onlineStream;
-}
+    return onlineStream;
+  }
 
- int getOutcomeCount(Outcome outcome) {
+  int getOutcomeCount(Outcome outcome) {
     return outcomeCounts[outcome.ordinal()];
   }
 
@@ -62,7 +62,9 @@ final class Fan {
     if (hasRestarted) {
       pendingSegments.forEach(this::sendRequests);
     }
-    if (phone.isRunning() && firstMissedSegment != NO_ABSENCE && phone.activeActions.stream().noneMatch(Action::recover)) {
+    if (phone.isRunning()
+        && firstMissedSegment != NO_ABSENCE
+        && phone.activeActions.stream().noneMatch(Action::recover)) {
       recoverMissedSegments();
     }
     requestDeferredClips();
@@ -77,14 +79,34 @@ final class Fan {
     if (output instanceof PhoneOutput.Played played) {
       recordPlayed(played);
     } else if (output instanceof PhoneOutput.Fetched fetched) {
-      recordFetched(new HistoryEvent.Fetched(fetched.timeUs(), phone.index, HistoryEvent.Source.ofStream(fetched.stream()), fetched.segment(), fetched.sha256()));
+      recordFetched(
+          new HistoryEvent.Fetched(
+              fetched.timeUs(),
+              phone.index,
+              HistoryEvent.Source.ofStream(fetched.stream()),
+              fetched.segment(),
+              fetched.sha256()));
     } else if (output instanceof PhoneOutput.ClipFetched fetched) {
-      recordFetched(new HistoryEvent.Fetched(fetched.timeUs(), phone.index, HistoryEvent.Source.ofClip(fetched.clip()), fetched.index(), fetched.sha256()));
+      recordFetched(
+          new HistoryEvent.Fetched(
+              fetched.timeUs(),
+              phone.index,
+              HistoryEvent.Source.ofClip(fetched.clip()),
+              fetched.index(),
+              fetched.sha256()));
     }
   }
 
   private void recordPlayed(PhoneOutput.Played played) {
-    context.history.accept(new HistoryEvent.Played(played.timeUs(), phone.index, played.stream(), played.segment(), played.outcome(), played.sha256(), played.verifiedUs()));
+    context.history.accept(
+        new HistoryEvent.Played(
+            played.timeUs(),
+            phone.index,
+            played.stream(),
+            played.segment(),
+            played.outcome(),
+            played.sha256(),
+            played.verifiedUs()));
     outcomeCounts[played.outcome().ordinal()]++;
     if (played.stream().equals(stream)) {
       nextSegment = played.segment() + 1;
@@ -96,14 +118,20 @@ final class Fan {
 
   private void recordFetched(HistoryEvent.Fetched fetched) {
     context.history.accept(fetched);
-    pendingSegments.computeIfPresent(fetched.source(), (source, segments) -> {
-      segments.clear(fetched.segment());
-      return segments.isEmpty() ? null : segments;
-    });
+    pendingSegments.computeIfPresent(
+        fetched.source(),
+        (source, segments) -> {
+          segments.clear(fetched.segment());
+          return segments.isEmpty() ? null : segments;
+        });
   }
 
   private void updateSubscription(boolean hasRestarted) {
-    String selected = phone.findLatestAction(Action.Subscribe.class).map(Action.Subscribe::stream).orElse(initialStream);
+    String selected =
+        phone
+            .findLatestAction(Action.Subscribe.class)
+            .map(Action.Subscribe::stream)
+            .orElse(initialStream);
     boolean hasSwitched = !Objects.equals(selected, stream);
     if (hasSwitched) {
       stream = selected;
@@ -123,10 +151,13 @@ final class Fan {
       return;
     }
     if (onlineStream != null) {
-      context.history.accept(new HistoryEvent.Offline(context.getNowUs(), phone.index, phone.seat.cluster(), onlineStream));
+      context.history.accept(
+          new HistoryEvent.Offline(
+              context.getNowUs(), phone.index, phone.seat.cluster(), onlineStream));
     }
     if (watched != null) {
-      context.history.accept(new HistoryEvent.Online(context.getNowUs(), phone.index, phone.seat.cluster(), watched));
+      context.history.accept(
+          new HistoryEvent.Online(context.getNowUs(), phone.index, phone.seat.cluster(), watched));
     }
     onlineStream = watched;
   }
@@ -157,7 +188,11 @@ final class Fan {
     BitSet pending = pendingSegments.computeIfAbsent(source, key -> new BitSet());
     segments.andNot(pending);
     pending.or(segments);
-    segments.stream().forEach(segment -> context.history.accept(new HistoryEvent.Requested(context.getNowUs(), phone.index, source, segment)));
+    segments.stream()
+        .forEach(
+            segment ->
+                context.history.accept(
+                    new HistoryEvent.Requested(context.getNowUs(), phone.index, source, segment)));
     sendRequests(source, segments);
   }
 
@@ -169,14 +204,19 @@ final class Fan {
     int first = segments.nextSetBit(0);
     while (first >= 0) {
       int end = segments.nextClearBit(first);
-      context.driver.sendCommand(phone.index, new PhoneCommand.RequestSegments(source.name(), first, end - 1));
+      context.driver.sendCommand(
+          phone.index, new PhoneCommand.RequestSegments(source.name(), first, end - 1));
       first = segments.nextSetBit(end);
     }
   }
 
   /** Returns the number of segments of a stream whose capture began before now. */
   private int countStartedSegments(String name) {
-    StreamSettings settings = context.scenario.streams().stream().filter(candidate -> candidate.name().equals(name)).findFirst().orElseThrow();
+    StreamSettings settings =
+        context.scenario.streams().stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findFirst()
+            .orElseThrow();
     double elapsedUs = context.getNowUs() - (double) Scheduler.toMicroseconds(settings.offsetS());
     int count = (int) Math.ceil(Math.max(0, elapsedUs) / HistoryEvent.SEGMENT_US);
     return Math.min(count, context.scenario.getSegmentCount(settings));

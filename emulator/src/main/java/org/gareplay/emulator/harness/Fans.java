@@ -1,8 +1,8 @@
 package org.gareplay.emulator.harness;
 
 import java.util.ArrayList;
-import org.gareplay.emulator.scenario.ClipSettings;
 import java.util.List;
+import org.gareplay.emulator.scenario.ClipSettings;
 import org.gareplay.emulator.scenario.Scenario;
 
 /** The audience: assigns each phone's initial stream and schedules its clip requests. */
@@ -14,13 +14,16 @@ final class Fans {
     int[] streamIndexes = scenario.drawInitialStreams();
     for (PhoneState phone : context.phones) {
       int streamIndex = streamIndexes[phone.index];
-      fans.add(new Fan(context, phone, streamIndex < 0 ? null : scenario.streams().get(streamIndex).name()));
+      fans.add(
+          new Fan(
+              context, phone, streamIndex < 0 ? null : scenario.streams().get(streamIndex).name()));
     }
     for (int clipIndex = 0; clipIndex < scenario.clips().size(); clipIndex++) {
       ClipSettings clip = scenario.clips().get(clipIndex);
       for (ClipSettings.Request request : scenario.drawClipRequests(clipIndex)) {
         Fan fan = fans.get(request.phone());
-        context.scheduler.scheduleTask(Scheduler.toMicroseconds(request.atS()), () -> fan.requestClip(clip));
+        context.scheduler.scheduleTask(
+            Scheduler.toMicroseconds(request.atS()), () -> fan.requestClip(clip));
       }
     }
   }

@@ -1,15 +1,15 @@
 package org.gareplay.emulator.harness;
 
-import java.util.ArrayList;
 import java.io.IOException;
-import org.gareplay.media.LayerChunk;
-import org.gareplay.media.Layers;
-import java.util.List;
-import java.nio.file.Path;
-import org.gareplay.server.capture.Transcoder;
-import org.gareplay.server.capture.VideoFormat;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.Layers;
+import org.gareplay.server.capture.Transcoder;
+import org.gareplay.server.capture.VideoFormat;
 
 /** A video file, transcoded to a stream's bitrate and repeated for as long as the feed lasts. */
 final class FileVideo {
@@ -20,7 +20,8 @@ final class FileVideo {
 
   FileVideo(int streamIndex, Path file, double mbps, int segmentCount) throws IOException {
     try {
-      VideoFormat format = new VideoFormat(VideoFormat.DEFAULT.width(), VideoFormat.DEFAULT.height(), mbps);
+      VideoFormat format =
+          new VideoFormat(VideoFormat.DEFAULT.width(), VideoFormat.DEFAULT.height(), mbps);
       segments = Transcoder.transcodeFile(file, format, Math.max(1, segmentCount)).segments();
     } catch (IOException | IllegalArgumentException e) {
       throw new IOException("streams." + streamIndex + ".file: " + e.getMessage(), e);
@@ -34,7 +35,9 @@ final class FileVideo {
       ByteBuffer box = ByteBuffer.allocate(FREE_BOX_BYTES).putInt(FREE_BOX_BYTES);
       box.put("free".getBytes(StandardCharsets.US_ASCII)).putInt(nextSegment);
       LayerChunk last = chunks.remove(chunks.size() - 1);
-      chunks.add(Layers.mergeChunks(List.of(last, Layers.createChunk(box.array(), FREE_BOX_BYTES, 0, true))));
+      chunks.add(
+          Layers.mergeChunks(
+              List.of(last, Layers.createChunk(box.array(), FREE_BOX_BYTES, 0, true))));
     }
     nextSegment++;
     return chunks;

@@ -1,27 +1,31 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.channel.Channel;
 import java.io.Closeable;
-import org.gareplay.protocol.wire.Counters;
-import java.util.HashMap;
-import org.gareplay.emulator.history.HistoryEvent;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.gareplay.emulator.report.Measurements;
-import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.gareplay.emulator.channel.Channel;
+import org.gareplay.emulator.channel.Frame;
+import org.gareplay.emulator.channel.TransmitListener;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.ReorderBuffer;
+import org.gareplay.emulator.report.Measurements;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.report.RunRecorder;
+import org.gareplay.emulator.scenario.Action;
+import org.gareplay.emulator.scenario.Range;
 import org.gareplay.emulator.scenario.Scenario;
-import org.gareplay.protocol.record.SignedRecord;
-import java.util.stream.Stream;
+import org.gareplay.emulator.scenario.ScenarioEvent;
+import org.gareplay.emulator.scenario.Venue;
 import org.gareplay.emulator.tower.Tower;
 import org.gareplay.emulator.tower.TowerTotals;
-import org.gareplay.emulator.channel.TransmitListener;
-import org.gareplay.emulator.scenario.Venue;
-import org.gareplay.emulator.channel.Frame;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.wire.Counters;
 
 /**
  * The part of a run that is the same in virtual and in real time: the channel and the tower, the
@@ -38,7 +42,12 @@ public final class Harness implements TransmitListener, Closeable {
    * @param signingKeyHex the origin's 32-byte Ed25519 private key
    * @param hostLatencyUs see {@link org.gareplay.emulator.channel.ChannelConfig}
    */
-  public record Options(Path outputDirectory, String ticketSecretHex, String signingKeyHex, int hostLatencyUs, int partitionSize) {}
+  public record Options(
+      Path outputDirectory,
+      String ticketSecretHex,
+      String signingKeyHex,
+      int hostLatencyUs,
+      int partitionSize) {}
 
   private final RunContext context;
   private final ProtocolPlugin plugin;
@@ -66,7 +75,9 @@ public final class Harness implements TransmitListener, Closeable {
     }
     publications = new Publications(context, cameras);
     transmissions = new RecentTransmissions(context.phones.size());
-    eventRunner = new EventRunner(context, controller, new TargetResolver(context, headMonitor, transmissions));
+    eventRunner =
+        new EventRunner(
+            context, controller, new TargetResolver(context, headMonitor, transmissions));
     usageMeter = new UsageMeter(context, eventRunner::crashPhone);
     clockErrorMeter = new ClockErrorMeter(context, transmissions);
     recorder = RunRecorder.create(scenario, options.outputDirectory());
@@ -92,12 +103,16 @@ public final class Harness implements TransmitListener, Closeable {
     return context.scheduler.getNextTaskUs();
   }
 
-  /** Runs the events, cameras, requests and measurements that are due at or before {@code nowUs}. */
+  /**
+   * Runs the events, cameras, requests and measurements that are due at or before {@code nowUs}.
+   */
   public void advanceTo(long nowUs) {
     context.scheduler.advanceTo(nowUs);
   }
 
-  /** Writes the history before {@code timeUs}. The driver must report nothing earlier afterwards. */
+  /**
+   * Writes the history before {@code timeUs}. The driver must report nothing earlier afterwards.
+   */
   public void flushHistory(long timeUs) {
     history.flushBefore(timeUs);
   }
@@ -124,6 +139,29 @@ public final class Harness implements TransmitListener, Closeable {
     headMonitor.onHeadRemoved(timeUs, phone, planned);
   }
 
+  /** Adds an event to the running scenario. Its {@code at_s} counts from now. */
+  public void injectEvent(ScenarioEvent event) {
+    double nowS = context.getNowUs() / 1e6;
+    Range atS = new Range(nowS + event.atS().min(), nowS + event.atS().max());
+    eventRunner.addEvent(
+        new ScenarioEvent(atS, event.action(), event.target(), event.durationS(), event.label()));
+  }
+
+  /** Applies an action that no event caused, such as the loss of a host. */
+  public void applyAction(List<NodeId> nodes, Action action) {
+    eventRunner.applyAction(action, nodes.stream().map(context::getNode).toList());
+  }
+
+  /** Undoes {@link #applyAction}. */
+  public void undoAction(List<NodeId> nodes, Action action) {
+    eventRunner.undoAction(action, nodes.stream().map(context::getNode).toList());
+  }
+
+  /** Returns a live view of the load samples, one per completed second. */
+  public List<Measurements.Sample> getTimeline() {
+    return Collections.unmodifiableList(usageMeter.getTimeline());
+  }
+
   /** Writes per-phone diagnostics; {@code epochUs} is the server time at the start of the run. */
   public void writePhoneCsv(Path file, long epochUs) throws IOException {
     PhoneCsv.writeFile(file, context, fans, epochUs);
@@ -135,7 +173,8 @@ public final class Harness implements TransmitListener, Closeable {
    * @param warnings sentences from the driver that qualify the results
    * @param extras further keys for report.json
    */
-  public Report finishRun(Measurements.Run run, List<String> warnings, Map<String, ?> extras) throws IOException {
+  public Report finishRun(Measurements.Run run, List<String> warnings, Map<String, ?> extras)
+      throws IOException {
     advanceTo(getEndUs());
     usageMeter.takeSample();
     flushHistory(getEndUs() + 1);
@@ -144,14 +183,22 @@ public final class Harness implements TransmitListener, Closeable {
     allExtras.put("tower_counters", towerTotals.toMap());
     allExtras.put("phone_counters", sumCounters(context.phones));
     allExtras.put("edge_counters", sumCounters(context.edges));
-    List<Double> controlShares = context.phones.stream().map(phone -> context.channel.getUsage(phone.index).controlUs() / (double) getEndUs()).toList();
-    return recorder.finishRun(new Measurements(run,
-        new Measurements.Radio(context.channel.getTotals(), controlShares),
-        new Measurements.Tower(towerTotals.downlinkBytes(), towerTotals.collapseCount()),
-        new Measurements.Phones(clockErrorMeter.getP99Ms(), headMonitor.getFalseTakeoverCount(), context.phones.stream().map(phone -> phone.batteryDrain).toList()),
-        usageMeter.getTimeline(),
-        Stream.concat(warnings.stream(), eventRunner.getWarnings().stream()).toList(),
-        allExtras));
+    List<Double> controlShares =
+        context.phones.stream()
+            .map(phone -> context.channel.getUsage(phone.index).controlUs() / (double) getEndUs())
+            .toList();
+    return recorder.finishRun(
+        new Measurements(
+            run,
+            new Measurements.Radio(context.channel.getTotals(), controlShares),
+            new Measurements.Tower(towerTotals.downlinkBytes(), towerTotals.collapseCount()),
+            new Measurements.Phones(
+                clockErrorMeter.getP99Ms(),
+                headMonitor.getFalseTakeoverCount(),
+                context.phones.stream().map(phone -> phone.batteryDrain).toList()),
+            usageMeter.getTimeline(),
+            Stream.concat(warnings.stream(), eventRunner.getWarnings().stream()).toList(),
+            allExtras));
   }
 
   @Override

@@ -1,8 +1,8 @@
 package org.gareplay.emulator.harness;
 
-import java.util.HexFormat;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 
 /** The harness's own hashing, which shares no code with the protocol that it checks. */
 final class Hashes {

@@ -1,13 +1,13 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.scenario.Action;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.gareplay.emulator.history.HistoryEvent;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.scenario.Action;
+import org.jspecify.annotations.Nullable;
 
 /** Observes which phones are heads, when faults disable them, and when replacements transmit. */
 final class HeadMonitor {
@@ -69,12 +69,15 @@ final class HeadMonitor {
       }
     }
     operationalPhones.set(phone.index, phone.isOperational());
-    degradedUntilUs[phone.index] = phone.isDegraded() ? Long.MAX_VALUE : Math.min(degradedUntilUs[phone.index], nowUs);
+    degradedUntilUs[phone.index] =
+        phone.isDegraded() ? Long.MAX_VALUE : Math.min(degradedUntilUs[phone.index], nowUs);
   }
 
   /** Handles a video frame on the air that claims to come from a head. */
   void onHeadVideo(long timeUs, int sender) {
-    if (startedHeads.get(sender) || !operationalPhones.get(sender) || isBeingRemoved(sender, timeUs)) {
+    if (startedHeads.get(sender)
+        || !operationalPhones.get(sender)
+        || isBeingRemoved(sender, timeUs)) {
       return;
     }
     PhoneState phone = context.phones.get(sender);
@@ -84,13 +87,15 @@ final class HeadMonitor {
     int cluster = getCurrentCluster(phone);
     startedHeads.set(sender);
     context.history.accept(new HistoryEvent.HeadStarted(timeUs, sender, cluster));
-    unreplacedCountByCluster.computeIfPresent(cluster, (key, count) -> count > 1 ? count - 1 : null);
+    unreplacedCountByCluster.computeIfPresent(
+        cluster, (key, count) -> count > 1 ? count - 1 : null);
   }
 
   void onHeadRemoved(long timeUs, int phone, boolean planned) {
     removedAtUs[phone] = timeUs;
     startedHeads.clear(phone);
-    boolean isHealthy = timeUs - DETECTION_TIMEOUT_US > degradedUntilUs[phone] && context.tower.isReachable(phone);
+    boolean isHealthy =
+        timeUs - DETECTION_TIMEOUT_US > degradedUntilUs[phone] && context.tower.isReachable(phone);
     if (isHealthy && !planned) {
       falseTakeoverCount++;
     }
@@ -119,22 +124,28 @@ final class HeadMonitor {
       boolean isRunning = hasVideoToSend(cluster) && hasCandidate(cluster);
       if (isRunning == stoppedClocks.get(cluster)) {
         stoppedClocks.set(cluster, !isRunning);
-        context.history.accept(new HistoryEvent.FailoverClock(context.getNowUs(), cluster, isRunning));
+        context.history.accept(
+            new HistoryEvent.FailoverClock(context.getNowUs(), cluster, isRunning));
       }
     }
   }
 
   private boolean hasVideoToSend(int cluster) {
     return context.driver.getOriginLeader().isPresent()
-        && context.getClusterEdges(cluster).stream().anyMatch(edge -> edge.isRunning() && !edge.isCut(Action.Link.TOWER))
-        && context.getClusterPhones(cluster).stream().anyMatch(phone -> hasVideoToReceive.test(phone) && getCurrentCluster(phone) == cluster);
+        && context.getClusterEdges(cluster).stream()
+            .anyMatch(edge -> edge.isRunning() && !edge.isCut(Action.Link.TOWER))
+        && context.getClusterPhones(cluster).stream()
+            .anyMatch(
+                phone -> hasVideoToReceive.test(phone) && getCurrentCluster(phone) == cluster);
   }
 
   private boolean hasCandidate(int cluster) {
     return context.getClusterPhones(cluster).stream()
-        .anyMatch(phone -> operationalPhones.get(phone.index)
-            && !startedHeads.get(phone.index)
-            && context.tower.isReachable(phone.index)
-            && getCurrentCluster(phone) == cluster);
+        .anyMatch(
+            phone ->
+                operationalPhones.get(phone.index)
+                    && !startedHeads.get(phone.index)
+                    && context.tower.isReachable(phone.index)
+                    && getCurrentCluster(phone) == cluster);
   }
 }

@@ -1,19 +1,19 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.scenario.Action;
-import org.gareplay.protocol.edge.EdgeConfig;
 import java.util.EnumSet;
 import java.util.HexFormat;
-import org.gareplay.server.origin.OriginConfig;
-import org.gareplay.protocol.phone.PhoneConfig;
+import java.util.Set;
+import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.PhoneProfile;
 import org.gareplay.emulator.scenario.Scenario;
-import java.util.Set;
-import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.server.replication.StartMode;
-import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.emulator.tower.Tower;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.venue.VenueMap;
+import org.gareplay.server.origin.OriginConfig;
+import org.gareplay.server.replication.StartMode;
 
 /** Makes the driver, the channel and the tower agree with the actions in force on each node. */
 final class NodeController {
@@ -95,7 +95,8 @@ final class NodeController {
     context.channel.setPowered(phone.index, phone.isRunning());
     context.channel.setTransmitCut(phone.index, phone.isCut(Action.Link.RADIO_TX));
     context.channel.setReceiveCut(phone.index, phone.isCut(Action.Link.RADIO_RX));
-    context.tower.setConnected(context.getNowUs(), phone.index, phone.isStarted && !phone.isCut(Action.Link.TOWER));
+    context.tower.setConnected(
+        context.getNowUs(), phone.index, phone.isStarted && !phone.isCut(Action.Link.TOWER));
     phone.hasBeenAdversary |= phone.isAdversary();
     if (phone.isStarted && phone.hasBeenAdversary) {
       reconcileAdversary(phone);
@@ -112,18 +113,21 @@ final class NodeController {
     }
     phone.profile = profile;
     context.channel.setBaseLoss(phone.index, profile.loss(), profile.lossBurstMs());
-    context.tower.setPhoneRates(context.getNowUs(), phone.index, profile.downlinkMbps(), profile.uplinkMbps());
+    context.tower.setPhoneRates(
+        context.getNowUs(), phone.index, profile.downlinkMbps(), profile.uplinkMbps());
     if (profile.battery() != previous.battery()) {
       phone.batteryLevel = profile.battery();
     }
     if (phone.isStarted) {
       context.driver.sendCommand(phone.index, new PhoneCommand.SetBattery(phone.batteryLevel));
-      context.driver.sendCommand(phone.index, new PhoneCommand.SetClock(getClockOffsetUs(phone), profile.clockDriftPpm()));
+      context.driver.sendCommand(
+          phone.index, new PhoneCommand.SetClock(getClockOffsetUs(phone), profile.clockDriftPpm()));
     }
   }
 
   private void reconcileAdversary(PhoneState phone) {
-    double share = phone.findLatestAction(Action.Pollute.class).map(Action.Pollute::share).orElse(0.0);
+    double share =
+        phone.findLatestAction(Action.Pollute.class).map(Action.Pollute::share).orElse(0.0);
     Set<Action.ForgeKind> kinds = EnumSet.noneOf(Action.ForgeKind.class);
     phone.findActions(Action.Forge.class).forEach(forge -> kinds.addAll(forge.kinds()));
     context.driver.sendCommand(phone.index, new PhoneCommand.SetPollution(share));
@@ -151,19 +155,37 @@ final class NodeController {
   private void startNode(NodeState node) {
     int index = node.id.index();
     VenueMap map = context.venue.map();
-    long seed = context.scenario.createRandom(node.id.kind() + " start " + node.startCount, index).nextLong();
+    long seed =
+        context
+            .scenario
+            .createRandom(node.id.kind() + " start " + node.startCount, index)
+            .nextLong();
     if (node instanceof PhoneState phone) {
-      Ticket ticket = Ticket.issueTicket(HexFormat.of().parseHex(ticketSecretHex), index, phone.seat.cluster());
-      PhoneConfig config = new PhoneConfig(ticket, map, publicKeyHex, phone.profile.getCacheBytes(), seed);
+      Ticket ticket =
+          Ticket.issueTicket(HexFormat.of().parseHex(ticketSecretHex), index, phone.seat.cluster());
+      PhoneConfig config =
+          new PhoneConfig(ticket, map, publicKeyHex, phone.profile.getCacheBytes(), seed);
       context.driver.startPhone(
-          new PhoneSetup(context.scenario.protocol(), config, getClockOffsetUs(phone), phone.profile.clockDriftPpm(), phone.batteryLevel),
+          new PhoneSetup(
+              context.scenario.protocol(),
+              config,
+              getClockOffsetUs(phone),
+              phone.profile.clockDriftPpm(),
+              phone.batteryLevel),
           node.isWipePending);
     } else if (node.id.kind() == NodeId.Kind.EDGE) {
-      context.driver.startEdge(new EdgeConfig(index, map, ticketSecretHex, createCapacity(index), seed));
+      context.driver.startEdge(
+          new EdgeConfig(index, map, ticketSecretHex, createCapacity(index), seed));
     } else {
       context.driver.startOrigin(
-          new OriginConfig(index, context.replicas.size(), signingKey, context.scenario.playoutDelayMs(), map.getGenerationTargetBytes(),
-              node.startCount == 0 ? StartMode.NEW_CLUSTER : StartMode.NORMAL, seed),
+          new OriginConfig(
+              index,
+              context.replicas.size(),
+              signingKey,
+              context.scenario.playoutDelayMs(),
+              map.getGenerationTargetBytes(),
+              node.startCount == 0 ? StartMode.NEW_CLUSTER : StartMode.NORMAL,
+              seed),
           node.isWipePending);
     }
   }
@@ -172,7 +194,10 @@ final class NodeController {
   private EdgeConfig.Capacity createCapacity(int edgeId) {
     Scenario scenario = context.overrides.getGlobalScenario();
     int phoneCount = context.venue.getSectorPhoneCount(edgeId / scenario.tower().edgesPerSector());
-    return new EdgeConfig.Capacity(scenario.radio().getRadioProfile(), scenario.tower().sectorMbps(), Tower.getDownloaderLimit(phoneCount));
+    return new EdgeConfig.Capacity(
+        scenario.radio().getRadioProfile(),
+        scenario.tower().sectorMbps(),
+        Tower.getDownloaderLimit(phoneCount));
   }
 
   private static long getClockOffsetUs(PhoneState phone) {

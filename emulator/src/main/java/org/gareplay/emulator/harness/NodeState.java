@@ -1,12 +1,14 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.scenario.Action;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.gareplay.emulator.scenario.Action;
 
-/** The scenario actions that are in force on one node. Overlapping actions are undone separately. */
+/**
+ * The scenario actions that are in force on one node. Overlapping actions are undone separately.
+ */
 class NodeState {
   final NodeId id;
 
@@ -35,7 +37,8 @@ class NodeState {
   }
 
   final boolean isCut(Action.Link link) {
-    return !activeActions.isEmpty() && findActions(Action.Cut.class).anyMatch(cut -> cut.links().contains(link));
+    return !activeActions.isEmpty()
+        && findActions(Action.Cut.class).anyMatch(cut -> cut.links().contains(link));
   }
 
   final boolean isRunning() {

@@ -15,7 +15,9 @@ final class PhoneClock {
     setError(0, offsetUs, driftPpm);
   }
 
-  /** Steps the clock by the change of offset. After a backward step it stalls until it catches up. */
+  /**
+   * Steps the clock by the change of offset. After a backward step it stalls until it catches up.
+   */
   void setError(long trueUs, long newOffsetUs, double driftPpm) {
     anchorLocalUs = toLocalUs(trueUs) + newOffsetUs - offsetUs;
     anchorTrueUs = trueUs;

@@ -1,8 +1,8 @@
 package org.gareplay.emulator.harness;
 
+import java.util.Set;
 import org.gareplay.emulator.scenario.Action;
 import org.jspecify.annotations.Nullable;
-import java.util.Set;
 
 /** What the fan, the device or an attacker does to a running phone. */
 public sealed interface PhoneCommand {

@@ -1,17 +1,17 @@
 package org.gareplay.emulator.harness;
 
-import java.util.stream.Collectors;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.gareplay.protocol.phone.Outcome;
-import java.nio.file.Path;
-import org.gareplay.emulator.channel.RadioUsage;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeSet;
-import java.io.Writer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.gareplay.emulator.channel.RadioUsage;
+import org.gareplay.protocol.phone.Outcome;
 
 /** Writes one row of diagnostics per phone. Outcome counts include the warm-up. */
 final class PhoneCsv {
@@ -22,7 +22,8 @@ final class PhoneCsv {
   private PhoneCsv() {}
 
   static void writeFile(Path file, RunContext context, Fans fans, long epochUs) throws IOException {
-    List<Map<String, Long>> counters = context.phones.stream().map(phone -> context.driver.getCounters(phone.id)).toList();
+    List<Map<String, Long>> counters =
+        context.phones.stream().map(phone -> context.driver.getCounters(phone.id)).toList();
     Set<String> counterNames = new TreeSet<>();
     counters.forEach(phoneCounters -> counterNames.addAll(phoneCounters.keySet()));
     try (Writer writer = Files.newBufferedWriter(file)) {
@@ -31,13 +32,29 @@ final class PhoneCsv {
         Fan fan = fans.getFan(phone.index);
         RadioUsage usage = context.channel.getUsage(phone.index);
         PhoneSample sample = context.driver.getPhoneSample(phone.index);
-        Stream<Object> fixedValues = Stream.of(
-            phone.index, phone.seat.cluster(), (float) phone.position.xM(), (float) phone.position.yM(), (float) phone.profile.loss(),
-            sample != null && sample.head() ? 1 : 0,
-            fan.getOutcomeCount(Outcome.FULL), fan.getOutcomeCount(Outcome.KEY_ONLY), fan.getOutcomeCount(Outcome.SKIPPED),
-            sample == null ? "" : sample.clockOffsetUs() - epochUs, (float) phone.batteryDrain,
-            usage.transmitUs(), usage.heardUs(), usage.controlUs(), context.tower.getDownlinkBytes(phone.index));
-        writeRow(writer, Stream.concat(fixedValues, counterNames.stream().map(name -> counters.get(phone.index).getOrDefault(name, 0L))));
+        Stream<Object> fixedValues =
+            Stream.of(
+                phone.index,
+                phone.seat.cluster(),
+                (float) phone.position.xM(),
+                (float) phone.position.yM(),
+                (float) phone.profile.loss(),
+                sample != null && sample.head() ? 1 : 0,
+                fan.getOutcomeCount(Outcome.FULL),
+                fan.getOutcomeCount(Outcome.KEY_ONLY),
+                fan.getOutcomeCount(Outcome.SKIPPED),
+                sample == null ? "" : sample.clockOffsetUs() - epochUs,
+                (float) phone.batteryDrain,
+                usage.transmitUs(),
+                usage.heardUs(),
+                usage.controlUs(),
+                context.tower.getDownlinkBytes(phone.index));
+        writeRow(
+            writer,
+            Stream.concat(
+                fixedValues,
+                counterNames.stream()
+                    .map(name -> counters.get(phone.index).getOrDefault(name, 0L))));
       }
     }
   }

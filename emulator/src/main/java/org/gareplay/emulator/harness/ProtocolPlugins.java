@@ -1,13 +1,13 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.protocol.phone.Phone;
 import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.protocol.content.ContentEngine;
-import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.edge.Edge;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.phone.ContentStore;
+import org.gareplay.protocol.phone.Phone;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
@@ -20,13 +20,19 @@ public final class ProtocolPlugins {
   public static ProtocolPlugin getPlugin(ProtocolKind kind) {
     return switch (kind) {
       case GAREPLAY -> new GaReplayPlugin();
-      default -> throw new IllegalArgumentException("protocol: unknown value " + kind.getJsonName());
+      default ->
+          throw new IllegalArgumentException("protocol: unknown value " + kind.getJsonName());
     };
   }
 
   private static final class GaReplayPlugin implements ProtocolPlugin {
     @Override
-    public PhoneNode createPhone(PhoneConfig config, PhoneHost host, PhoneListener listener, ContentStore store, ContentEngine engine) {
+    public PhoneNode createPhone(
+        PhoneConfig config,
+        PhoneHost host,
+        PhoneListener listener,
+        ContentStore store,
+        ContentEngine engine) {
       return new Phone(config, host, listener, store, engine);
     }
 

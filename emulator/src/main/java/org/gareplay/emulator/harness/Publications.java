@@ -1,20 +1,20 @@
 package org.gareplay.emulator.harness;
 
 import java.util.ArrayList;
-import org.gareplay.protocol.record.ClipEntry;
-import org.gareplay.emulator.scenario.ClipSettings;
-import org.gareplay.protocol.record.Directory;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.gareplay.emulator.history.HistoryEvent;
-import org.gareplay.media.LayerChunk;
-import org.gareplay.media.Layers;
 import java.util.List;
-import org.gareplay.protocol.record.Manifest;
 import java.util.Map;
 import java.util.Objects;
-import org.gareplay.protocol.record.SegmentId;
 import java.util.Set;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.scenario.ClipSettings;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.Layers;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 
 /** Submits the scenario's clips, and records the first publication of each segment and clip. */
@@ -42,8 +42,14 @@ final class Publications {
     } else if (record.getBody() instanceof Manifest manifest) {
       String stream = streamNames.get(manifest.segment().streamId());
       if (stream != null && publishedSegments.add(manifest.segment())) {
-        context.history.accept(new HistoryEvent.Published(timeUs, stream, manifest.segment().number(),
-            manifest.sha256().toString(), manifest.keySha256().toString(), timeUs + 1000L * context.scenario.playoutDelayMs()));
+        context.history.accept(
+            new HistoryEvent.Published(
+                timeUs,
+                stream,
+                manifest.segment().number(),
+                manifest.sha256().toString(),
+                manifest.keySha256().toString(),
+                timeUs + 1000L * context.scenario.playoutDelayMs()));
       }
     } else if (record.getBody() instanceof ClipEntry entry) {
       ClipSettings clip = unpublishedClips.remove(entry.name());
@@ -63,7 +69,8 @@ final class Publications {
     } else {
       context.driver.cutClip(clip.name(), from.stream(), from.first(), from.last());
     }
-    context.scheduler.scheduleTask(context.getNowUs() + CLIP_RETRY_INTERVAL_US, () -> submitClip(clip));
+    context.scheduler.scheduleTask(
+        context.getNowUs() + CLIP_RETRY_INTERVAL_US, () -> submitClip(clip));
   }
 
   private HistoryEvent describeClip(long timeUs, ClipSettings clip) {
@@ -78,7 +85,8 @@ final class Publications {
       }
     } else {
       CameraFeed camera = Objects.requireNonNull(cameras.get(from.stream()));
-      for (HistoryEvent.Captured segment : camera.getCapturedSegments().subList(from.first(), from.last() + 1)) {
+      for (HistoryEvent.Captured segment :
+          camera.getCapturedSegments().subList(from.first(), from.last() + 1)) {
         hashes.add(segment.sha256());
         byteCounts.add(segment.byteCount());
       }
@@ -87,6 +95,7 @@ final class Publications {
   }
 
   private List<LayerChunk> createUpload(ClipSettings clip) {
-    return SyntheticVideo.createClip(clip, context.scenario.createRandom("clip video", context.scenario.clips().indexOf(clip)));
+    return SyntheticVideo.createClip(
+        clip, context.scenario.createRandom("clip video", context.scenario.clips().indexOf(clip)));
   }
 }

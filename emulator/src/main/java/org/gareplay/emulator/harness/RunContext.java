@@ -1,14 +1,14 @@
 package org.gareplay.emulator.harness;
 
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.channel.ChannelConfig;
-import java.util.function.Consumer;
 import org.gareplay.emulator.history.HistoryEvent;
-import java.util.stream.IntStream;
-import java.util.List;
 import org.gareplay.emulator.scenario.Scenario;
-import org.gareplay.emulator.tower.Tower;
 import org.gareplay.emulator.scenario.Venue;
+import org.gareplay.emulator.tower.Tower;
 
 /** The models, nodes and services that the parts of the {@link Harness} share. */
 final class RunContext {
@@ -26,25 +26,47 @@ final class RunContext {
   final List<NodeState> edges;
   final List<NodeState> replicas;
 
-  RunContext(Scenario scenario, Driver driver, Harness.Options options, Consumer<HistoryEvent> history) {
+  RunContext(
+      Scenario scenario, Driver driver, Harness.Options options, Consumer<HistoryEvent> history) {
     this.scenario = scenario;
     this.driver = driver;
     this.history = history;
     venue = scenario.drawVenue();
     overrides = new SettingOverrides(scenario);
     List<Venue.Seat> seats = venue.phones();
-    channel = new Channel(
-        new ChannelConfig(scenario.seed(), scenario.radio(), scenario.walls(), options.hostLatencyUs(), options.partitionSize()),
-        seats.stream().mapToDouble(Venue.Seat::xM).toArray(),
-        seats.stream().mapToDouble(Venue.Seat::yM).toArray());
-    tower = new Tower(scenario.tower(), seats.stream().mapToInt(Venue.Seat::sector).toArray(), scenario.createRandom("tower delay", 0).nextLong());
-    phones = IntStream.range(0, seats.size()).mapToObj(phone -> new PhoneState(phone, seats.get(phone), scenario.drawPhone(phone))).toList();
+    channel =
+        new Channel(
+            new ChannelConfig(
+                scenario.seed(),
+                scenario.radio(),
+                scenario.walls(),
+                options.hostLatencyUs(),
+                options.partitionSize()),
+            seats.stream().mapToDouble(Venue.Seat::xM).toArray(),
+            seats.stream().mapToDouble(Venue.Seat::yM).toArray());
+    tower =
+        new Tower(
+            scenario.tower(),
+            seats.stream().mapToInt(Venue.Seat::sector).toArray(),
+            scenario.createRandom("tower delay", 0).nextLong());
+    phones =
+        IntStream.range(0, seats.size())
+            .mapToObj(phone -> new PhoneState(phone, seats.get(phone), scenario.drawPhone(phone)))
+            .toList();
     edges = createServers(NodeId.Kind.EDGE, scenario.tower().getEdgeCount());
     replicas = createServers(NodeId.Kind.ORIGIN, scenario.origin().replicaCount());
   }
 
   long getNowUs() {
     return scheduler.getNowUs();
+  }
+
+  NodeState getNode(NodeId id) {
+    return switch (id.kind()) {
+      case PHONE -> phones.get(id.index());
+      case EDGE -> edges.get(id.index());
+      case ORIGIN -> replicas.get(id.index());
+    };
   }
 
   /** Returns the phones that start in {@code cluster}. */
@@ -61,6 +83,8 @@ final class RunContext {
   }
 
   private static List<NodeState> createServers(NodeId.Kind kind, int count) {
-    return IntStream.range(0, count).mapToObj(index -> new NodeState(new NodeId(kind, index))).toList();
+    return IntStream.range(0, count)
+        .mapToObj(index -> new NodeState(new NodeId(kind, index)))
+        .toList();
   }
 }

@@ -3,7 +3,9 @@ package org.gareplay.emulator.harness;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 
-/** The harness's task queue. Simultaneous tasks run by ascending priority, then in insertion order. */
+/**
+ * The harness's task queue. Simultaneous tasks run by ascending priority, then in insertion order.
+ */
 final class Scheduler {
   /** The priority of all tasks but scenario events, which use their index in the file. */
   private static final int DEFAULT_PRIORITY = Integer.MAX_VALUE;
@@ -11,7 +13,10 @@ final class Scheduler {
   private record Task(long timeUs, int priority, long sequence, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::timeUs).thenComparingInt(Task::priority).thenComparingLong(Task::sequence));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::timeUs)
+              .thenComparingInt(Task::priority)
+              .thenComparingLong(Task::sequence));
   private long nextSequence;
   private long nowUs;
 
@@ -37,10 +42,12 @@ final class Scheduler {
 
   /** Runs {@code action} every {@code intervalUs}, starting one interval from now. */
   void scheduleRepeatedTask(long intervalUs, Runnable action) {
-    scheduleTask(nowUs + intervalUs, () -> {
-      action.run();
-      scheduleRepeatedTask(intervalUs, action);
-    });
+    scheduleTask(
+        nowUs + intervalUs,
+        () -> {
+          action.run();
+          scheduleRepeatedTask(intervalUs, action);
+        });
   }
 
   /** Runs all tasks that are due at or before {@code timeUs}. */

@@ -1,13 +1,13 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.scenario.Action;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.gareplay.emulator.scenario.Scenario;
 import java.util.stream.Stream;
+import org.gareplay.emulator.scenario.Action;
+import org.gareplay.emulator.scenario.Scenario;
 
 /** The scenario with the {@code set} actions that are in force; the latest one wins. */
 final class SettingOverrides {
@@ -27,7 +27,8 @@ final class SettingOverrides {
   }
 
   Scenario getNodeScenario(NodeState node) {
-    return applyActions(Stream.concat(globalActions.stream(), node.findActions(Action.SetValues.class)));
+    return applyActions(
+        Stream.concat(globalActions.stream(), node.findActions(Action.SetValues.class)));
   }
 
   private Scenario applyActions(Stream<Action.SetValues> actions) {

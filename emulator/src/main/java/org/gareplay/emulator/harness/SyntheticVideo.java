@@ -1,13 +1,13 @@
 package org.gareplay.emulator.harness;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.gareplay.emulator.scenario.ClipSettings;
+import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
-import java.util.List;
-import org.gareplay.emulator.scenario.Scenario;
-import java.util.SplittableRandom;
-import org.gareplay.emulator.scenario.StreamSettings;
 
 /** Creates segments of random bytes with a key layer. */
 final class SyntheticVideo {
@@ -27,7 +27,8 @@ final class SyntheticVideo {
       int keyLength = index == 0 ? keyByteCount : 0;
       byte[] bytes = new byte[keyLength + (dependentByteCount + index) / CHUNK_COUNT];
       random.nextBytes(bytes);
-      chunks.add(Layers.createChunk(bytes, keyLength, SEGMENT_MS / CHUNK_COUNT, index == CHUNK_COUNT - 1));
+      chunks.add(
+          Layers.createChunk(bytes, keyLength, SEGMENT_MS / CHUNK_COUNT, index == CHUNK_COUNT - 1));
     }
     return chunks;
   }
@@ -36,10 +37,12 @@ final class SyntheticVideo {
   static List<LayerChunk> createClip(ClipSettings clip, SplittableRandom random) {
     List<LayerChunk> segments = new ArrayList<>();
     for (int index = 0; index < clip.getSegmentCount(); index++) {
-      int durationMs = (int) Math.min(SEGMENT_MS, Math.ceil(1000 * clip.durationS()) - index * SEGMENT_MS);
+      int durationMs =
+          (int) Math.min(SEGMENT_MS, Math.ceil(1000 * clip.durationS()) - index * SEGMENT_MS);
       byte[] bytes = new byte[countBytes(ClipSettings.MBPS, durationMs)];
       random.nextBytes(bytes);
-      segments.add(Layers.createChunk(bytes, (int) (bytes.length * CLIP_KEY_SHARE), durationMs, true));
+      segments.add(
+          Layers.createChunk(bytes, (int) (bytes.length * CLIP_KEY_SHARE), durationMs, true));
     }
     return segments;
   }

@@ -1,17 +1,17 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.scenario.Action;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
-import org.gareplay.emulator.scenario.ScenarioEvent;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.gareplay.emulator.scenario.Action;
+import org.gareplay.emulator.scenario.ScenarioEvent;
 import org.gareplay.emulator.scenario.Target;
 
 /** Selects the nodes of an event, and keeps the labels. */
@@ -51,29 +51,41 @@ final class TargetResolver {
 
   /** Returns the groups to which {@code count} and {@code share} apply separately. */
   private List<? extends List<? extends NodeState>> listGroups(Target target) {
-    List<Integer> clusters = target.clusters() == null
-        ? IntStream.range(0, context.venue.clusters().size()).boxed().toList()
-        : target.clusters().stream().distinct().toList();
+    List<Integer> clusters =
+        target.clusters() == null
+            ? IntStream.range(0, context.venue.clusters().size()).boxed().toList()
+            : target.clusters().stream().distinct().toList();
     return switch (target.role()) {
       case PHONE, HEAD, MEMBER -> clusters.stream().map(context::getClusterPhones).toList();
-      case EDGE -> List.of(clusters.stream().flatMap(cluster -> context.getClusterEdges(cluster).stream()).distinct().toList());
+      case EDGE ->
+          List.of(
+              clusters.stream()
+                  .flatMap(cluster -> context.getClusterEdges(cluster).stream())
+                  .distinct()
+                  .toList());
       case ORIGIN, ORIGIN_LEADER -> List.of(context.replicas);
     };
   }
 
   private boolean matchesFilters(NodeState node, Target target) {
-    if (target.label() != null && !nodesByLabel.getOrDefault(target.label(), Set.of()).contains(node)) {
+    if (target.label() != null
+        && !nodesByLabel.getOrDefault(target.label(), Set.of()).contains(node)) {
       return false;
     }
     if (!(node instanceof PhoneState phone)) {
-      return target.role() != Target.Role.ORIGIN_LEADER || context.driver.getOriginLeader().equals(OptionalInt.of(node.id.index()));
+      return target.role() != Target.Role.ORIGIN_LEADER
+          || context.driver.getOriginLeader().equals(OptionalInt.of(node.id.index()));
     }
-    if (target.area() != null && !target.area().containsPoint(phone.position.xM(), phone.position.yM())) {
+    if (target.area() != null
+        && !target.area().containsPoint(phone.position.xM(), phone.position.yM())) {
       return false;
     }
     return switch (target.role()) {
       case HEAD -> headMonitor.sampleIfHead(phone) != null;
-      case MEMBER -> !phone.hasAction(Action.Crash.class) && !phone.isPaused && headMonitor.sampleIfHead(phone) == null;
+      case MEMBER ->
+          !phone.hasAction(Action.Crash.class)
+              && !phone.isPaused
+              && headMonitor.sampleIfHead(phone) == null;
       default -> true;
     };
   }

@@ -2,10 +2,10 @@ package org.gareplay.emulator.harness;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import java.util.List;
-import org.gareplay.emulator.report.Measurements;
+import java.util.function.Consumer;
 import org.gareplay.emulator.channel.RadioUsage;
+import org.gareplay.emulator.report.Measurements;
 
 /** Once a second, drains the batteries and samples the load of the channel and the tower. */
 final class UsageMeter {
@@ -58,9 +58,12 @@ final class UsageMeter {
     }
     double totalUs = (double) elapsedUs * context.phones.size();
     int second = timeline.size();
-    timeline.add(new Measurements.Sample(heardUs / totalUs, controlUs / totalUs,
-        Arrays.stream(context.tower.getDownlinkMbps(second)).max().orElseThrow(),
-        Arrays.stream(context.tower.getUplinkMbps(second)).max().orElseThrow()));
+    timeline.add(
+        new Measurements.Sample(
+            heardUs / totalUs,
+            controlUs / totalUs,
+            Arrays.stream(context.tower.getDownlinkMbps(second)).max().orElseThrow(),
+            Arrays.stream(context.tower.getUplinkMbps(second)).max().orElseThrow()));
   }
 
   private void drainBattery(PhoneState phone, RadioUsage usage, long elapsedUs) {

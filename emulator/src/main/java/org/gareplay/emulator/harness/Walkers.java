@@ -1,12 +1,12 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.scenario.Action;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.gareplay.emulator.scenario.Point;
 import java.util.SplittableRandom;
+import org.gareplay.emulator.scenario.Action;
+import org.gareplay.emulator.scenario.Point;
 
 /** Moves the phones that walk. */
 final class Walkers {
@@ -28,7 +28,10 @@ final class Walkers {
     Point last = waypoints.removeLast();
     double radiusM = walk.spreadM() * Math.sqrt(random.nextDouble());
     double angle = random.nextDouble(2 * Math.PI);
-    waypoints.add(new Point(last.xM() + radiusM * StrictMath.cos(angle), last.yM() + radiusM * StrictMath.sin(angle)));
+    waypoints.add(
+        new Point(
+            last.xM() + radiusM * StrictMath.cos(angle),
+            last.yM() + radiusM * StrictMath.sin(angle)));
     routes.put(phone, new Route(walk, waypoints, walk.speedMps().drawValue(random)));
   }
 
@@ -52,7 +55,10 @@ final class Walkers {
       } else {
         Point from = phone.position;
         double fraction = remainingM / distanceM;
-        phone.position = new Point(from.xM() + fraction * (next.xM() - from.xM()), from.yM() + fraction * (next.yM() - from.yM()));
+        phone.position =
+            new Point(
+                from.xM() + fraction * (next.xM() - from.xM()),
+                from.yM() + fraction * (next.yM() - from.yM()));
       }
       remainingM -= distanceM;
     }

@@ -1,12 +1,12 @@
 package org.gareplay.emulator.simulate;
 
 import java.util.ArrayList;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.gareplay.emulator.harness.NodeId;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.gareplay.emulator.harness.NodeId;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.StreamSettings;
 
@@ -22,7 +22,9 @@ final class Backbone implements AutoCloseable {
       replicas.add(addServer(new VirtualOrigin(context, this, servers.size(), replicaId)));
     }
     for (StreamSettings stream : scenario.streams()) {
-      publishers.put(stream.name(), addServer(new VirtualPublisher(this, servers.size(), scenario, stream.name())));
+      publishers.put(
+          stream.name(),
+          addServer(new VirtualPublisher(this, servers.size(), scenario, stream.name())));
     }
     for (int edgeId = 0; edgeId < scenario.tower().getEdgeCount(); edgeId++) {
       edges.add(addServer(new VirtualEdge(context, this, servers.size(), edgeId)));
@@ -36,7 +38,10 @@ final class Backbone implements AutoCloseable {
   /** Returns the leader. One that is cut off from its peers cannot commit, and does not count. */
   OptionalInt findLeader() {
     return IntStream.range(0, replicas.size())
-        .filter(id -> replicas.get(id).isLeader() && (replicas.size() == 1 || !replicas.get(id).areReplicaLinksCut))
+        .filter(
+            id ->
+                replicas.get(id).isLeader()
+                    && (replicas.size() == 1 || !replicas.get(id).areReplicaLinksCut))
         .findFirst();
   }
 

@@ -9,6 +9,8 @@ package org.gareplay.emulator.simulate;
 record Effect(long timeUs, int nodeOrder, Runnable action) implements Comparable<Effect> {
   @Override
   public int compareTo(Effect other) {
-    return timeUs == other.timeUs ? Integer.compare(nodeOrder, other.nodeOrder) : Long.compare(timeUs, other.timeUs);
+    return timeUs == other.timeUs
+        ? Integer.compare(nodeOrder, other.nodeOrder)
+        : Long.compare(timeUs, other.timeUs);
   }
 }

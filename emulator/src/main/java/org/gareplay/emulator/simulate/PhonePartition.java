@@ -2,11 +2,11 @@ package org.gareplay.emulator.simulate;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import org.gareplay.emulator.channel.Channel;
-import org.gareplay.protocol.content.ContentEngine;
-import org.gareplay.emulator.channel.FrameSink;
 import java.util.function.IntFunction;
+import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.channel.Frame;
+import org.gareplay.emulator.channel.FrameSink;
+import org.gareplay.protocol.content.ContentEngine;
 
 /**
  * The phones of one channel partition. Phones cannot affect each other within a window, so only
@@ -24,13 +24,21 @@ final class PhonePartition extends WindowTask implements FrameSink {
   /** A lower bound of {@link #timersUs}. */
   private long minTimerUs = Long.MAX_VALUE;
 
-  PhonePartition(SimulationContext context, int firstPhone, int phoneCount, IntFunction<ContentEngine> engines) {
+  PhonePartition(
+      SimulationContext context,
+      int firstPhone,
+      int phoneCount,
+      IntFunction<ContentEngine> engines) {
     this.firstPhone = firstPhone;
     channel = context.harness().getChannel();
     timersUs = new long[phoneCount];
     Arrays.fill(timersUs, Long.MAX_VALUE);
     phones = new VirtualPhone[phoneCount];
-    Arrays.setAll(phones, offset -> new VirtualPhone(context, this, firstPhone + offset, engines.apply(firstPhone + offset)));
+    Arrays.setAll(
+        phones,
+        offset ->
+            new VirtualPhone(
+                context, this, firstPhone + offset, engines.apply(firstPhone + offset)));
   }
 
   VirtualPhone getPhone(int phone) {
@@ -44,7 +52,9 @@ final class PhonePartition extends WindowTask implements FrameSink {
 
   /** Queues a message that arrives during the next window. Calls are in time order. */
   void addTowerMessage(long timeUs, int edgeId, int phone, byte[] message) {
-    deliveries.add(new TowerDelivery(timeUs, phone, (process, nowUs) -> process.onTowerMessage(nowUs, edgeId, message)));
+    deliveries.add(
+        new TowerDelivery(
+            timeUs, phone, (process, nowUs) -> process.onTowerMessage(nowUs, edgeId, message)));
   }
 
   @Override

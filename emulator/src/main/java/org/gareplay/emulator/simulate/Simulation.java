@@ -1,20 +1,20 @@
 package org.gareplay.emulator.simulate;
 
-import java.util.function.DoubleConsumer;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import org.gareplay.emulator.harness.Harness;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.gareplay.emulator.report.Measurements;
-import java.nio.file.Path;
-import org.gareplay.emulator.harness.ProtocolPlugin;
-import org.gareplay.emulator.harness.ProtocolPlugins;
-import org.gareplay.emulator.report.Report;
-import org.gareplay.emulator.scenario.Scenario;
+import java.util.function.DoubleConsumer;
 import org.gareplay.emulator.channel.TransmitListener;
 import org.gareplay.emulator.channel.WindowExecutor;
+import org.gareplay.emulator.harness.Harness;
+import org.gareplay.emulator.harness.ProtocolPlugin;
+import org.gareplay.emulator.harness.ProtocolPlugins;
+import org.gareplay.emulator.report.Measurements;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.Scenario;
 
 /**
  * Runs a scenario in virtual time, as a conservative parallel discrete-event simulation. No node
@@ -38,23 +38,27 @@ public final class Simulation {
     this.executor = executor;
     harness = driver.context.harness();
     tasks = driver.listTasks();
-    transmitListener = (sender, startUs, frame) -> {
-      harness.onTransmit(sender, startUs, frame);
-      driver.context.trace().onTransmit(sender, startUs, frame);
-    };
+    transmitListener =
+        (sender, startUs, frame) -> {
+          harness.onTransmit(sender, startUs, frame);
+          driver.context.trace().onTransmit(sender, startUs, frame);
+        };
   }
 
   /** Runs a scenario without diagnostics. Several runs may share a JVM. */
-  public static Report runSimulation(Scenario scenario, Path outputDirectory, int threadCount) throws IOException {
+  public static Report runSimulation(Scenario scenario, Path outputDirectory, int threadCount)
+      throws IOException {
     return runSimulation(scenario, SimulationOptions.createDefault(outputDirectory, threadCount));
   }
 
-  public static Report runSimulation(Scenario scenario, SimulationOptions options) throws IOException {
+  public static Report runSimulation(Scenario scenario, SimulationOptions options)
+      throws IOException {
     return runSimulation(scenario, options, ProtocolPlugins.getPlugin(scenario.protocol()));
   }
 
   /** Runs {@code plugin}, which must use the wire format of the scenario's protocol. */
-  static Report runSimulation(Scenario scenario, SimulationOptions options, ProtocolPlugin plugin) throws IOException {
+  static Report runSimulation(Scenario scenario, SimulationOptions options, ProtocolPlugin plugin)
+      throws IOException {
     long startNs = System.nanoTime();
     try (VirtualDriver driver = new VirtualDriver(scenario, options, plugin);
         WindowExecutor executor = new WindowExecutor(options.threadCount())) {
@@ -66,13 +70,17 @@ public final class Simulation {
       }
       Harness harness = driver.context.harness();
       if (options.phoneCsv()) {
-        harness.writePhoneCsv(options.outputDirectory().resolve("phones.csv"), VirtualServer.EPOCH_US);
+        harness.writePhoneCsv(
+            options.outputDirectory().resolve("phones.csv"), VirtualServer.EPOCH_US);
       }
       if (options.traceRangeS() != null) {
         driver.context.trace().writeFile(options.outputDirectory().resolve("transmissions.csv"));
       }
       double wallS = (System.nanoTime() - startNs) / 1e9;
-      return harness.finishRun(new Measurements.Run("simulate", driver.getPayloadPhoneCount(), wallS), List.of(), Map.of());
+      return harness.finishRun(
+          new Measurements.Run("simulate", driver.getPayloadPhoneCount(), wallS),
+          List.of(),
+          Map.of());
     }
   }
 
@@ -81,7 +89,8 @@ public final class Simulation {
     long startUs = 0;
     while (startUs < harness.getEndUs()) {
       harness.advanceTo(startUs);
-      long endUs = Math.min(startUs + WINDOW_US, Math.min(harness.getNextEventUs(), harness.getEndUs()));
+      long endUs =
+          Math.min(startUs + WINDOW_US, Math.min(harness.getNextEventUs(), harness.getEndUs()));
       runWindow(startUs, endUs);
       startUs = endUs;
       if (startUs >= nextProgressUs) {
@@ -95,11 +104,13 @@ public final class Simulation {
     harness.getTower().advanceTo(startUs);
     harness.getTower().deliverMessages(endUs, driver);
     harness.getChannel().advanceTo(endUs, transmitListener);
-    executor.runTasks(tasks.size(), index -> {
-      WindowTask task = tasks.get(index);
-      task.runWindow(startUs, endUs);
-      task.moveEffects(effects);
-    });
+    executor.runTasks(
+        tasks.size(),
+        index -> {
+          WindowTask task = tasks.get(index);
+          task.runWindow(startUs, endUs);
+          task.moveEffects(effects);
+        });
     Collections.sort(effects);
     effects.forEach(effect -> effect.action().run());
     effects.clear();

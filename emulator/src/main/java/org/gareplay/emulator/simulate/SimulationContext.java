@@ -1,8 +1,9 @@
 package org.gareplay.emulator.simulate;
 
+import org.gareplay.emulator.content.SharedContent;
 import org.gareplay.emulator.harness.Harness;
 import org.gareplay.emulator.harness.ProtocolPlugin;
-import org.gareplay.emulator.content.SharedContent;
 
 /** What all virtual nodes of one run share. */
-record SimulationContext(Harness harness, ProtocolPlugin plugin, SharedContent content, TransmissionTrace trace) {}
+record SimulationContext(
+    Harness harness, ProtocolPlugin plugin, SharedContent content, TransmissionTrace trace) {}

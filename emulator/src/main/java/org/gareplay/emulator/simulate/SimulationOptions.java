@@ -1,9 +1,9 @@
 package org.gareplay.emulator.simulate;
 
-import java.util.function.DoubleConsumer;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
+import java.util.function.DoubleConsumer;
 import org.gareplay.emulator.scenario.Range;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How to run a scenario in virtual time. No option but {@code payloadMode} changes the history.
@@ -12,8 +12,13 @@ import org.gareplay.emulator.scenario.Range;
  * @param traceRangeS the time range of transmissions.csv, or null for no trace
  * @param progressListener receives the virtual time in seconds, ten times per virtual second
  */
-public record SimulationOptions(Path outputDirectory, int threadCount, PayloadMode payloadMode, boolean phoneCsv,
-    @Nullable Range traceRangeS, DoubleConsumer progressListener) {
+public record SimulationOptions(
+    Path outputDirectory,
+    int threadCount,
+    PayloadMode payloadMode,
+    boolean phoneCsv,
+    @Nullable Range traceRangeS,
+    DoubleConsumer progressListener) {
 
   /** Which phones decode and hash real bytes. The others track only coefficient vectors. */
   public enum PayloadMode {
@@ -30,6 +35,7 @@ public record SimulationOptions(Path outputDirectory, int threadCount, PayloadMo
 
   /** Returns the options of a run without diagnostics. */
   public static SimulationOptions createDefault(Path outputDirectory, int threadCount) {
-    return new SimulationOptions(outputDirectory, threadCount, PayloadMode.AUTO, false, null, timeS -> {});
+    return new SimulationOptions(
+        outputDirectory, threadCount, PayloadMode.AUTO, false, null, timeS -> {});
   }
 }

@@ -1,17 +1,17 @@
 package org.gareplay.emulator.simulate;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gareplay.emulator.channel.Frame;
 import org.gareplay.emulator.harness.ProtocolPlugin;
 import org.gareplay.emulator.scenario.Range;
-import java.io.Writer;
-import org.gareplay.emulator.channel.Frame;
+import org.jspecify.annotations.Nullable;
 
 /** Records the frames that are queued within a time range, and how many phones decode each. */
 final class TransmissionTrace {
@@ -46,8 +46,17 @@ final class TransmissionTrace {
 
   void onTransmit(int sender, long startUs, Frame frame) {
     if (frame.attachment() instanceof Entry entry) {
-      entry.columns = String.format(Locale.ROOT, "%d,%d,%s,%d,%d,%d,%d", startUs, sender, plugin.getFrameType(frame.payload()),
-          plugin.isHeadVideo(frame.payload()) ? 1 : 0, frame.rate().getMbps(), frame.powerDbm(), frame.sizeBytes());
+      entry.columns =
+          String.format(
+              Locale.ROOT,
+              "%d,%d,%s,%d,%d,%d,%d",
+              startUs,
+              sender,
+              plugin.getFrameType(frame.payload()),
+              plugin.isHeadVideo(frame.payload()) ? 1 : 0,
+              frame.rate().getMbps(),
+              frame.powerDbm(),
+              frame.sizeBytes());
       entries.add(entry);
     }
   }

@@ -1,31 +1,31 @@
 package org.gareplay.emulator.simulate;
 
+import java.io.Closeable;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import org.gareplay.emulator.channel.Channel;
-import java.io.Closeable;
-import org.gareplay.server.origin.Command;
-import org.gareplay.emulator.harness.Driver;
-import org.gareplay.protocol.edge.EdgeConfig;
-import org.gareplay.emulator.harness.Harness;
 import java.util.HexFormat;
-import java.io.IOException;
-import org.gareplay.media.LayerChunk;
 import java.util.List;
 import java.util.Map;
-import org.gareplay.emulator.harness.NodeId;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.OptionalInt;
-import org.gareplay.server.origin.Origin;
-import org.gareplay.server.origin.OriginConfig;
+import org.gareplay.emulator.channel.Channel;
+import org.gareplay.emulator.content.SharedContent;
+import org.gareplay.emulator.harness.Driver;
+import org.gareplay.emulator.harness.Harness;
+import org.gareplay.emulator.harness.NodeId;
 import org.gareplay.emulator.harness.PhoneCommand;
 import org.gareplay.emulator.harness.PhoneSample;
 import org.gareplay.emulator.harness.PhoneSetup;
 import org.gareplay.emulator.harness.ProtocolPlugin;
 import org.gareplay.emulator.scenario.Scenario;
-import org.gareplay.emulator.content.SharedContent;
 import org.gareplay.emulator.tower.TowerListener;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.server.origin.Command;
+import org.gareplay.server.origin.Origin;
+import org.gareplay.server.origin.OriginConfig;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the harness's commands on virtual nodes, and routes tower messages to them. */
 final class VirtualDriver implements Driver, TowerListener, Closeable {
@@ -38,21 +38,50 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
   private final List<PhonePartition> partitions = new ArrayList<>();
   private final BitSet payloadPhones = new BitSet();
 
-  VirtualDriver(Scenario scenario, SimulationOptions options, ProtocolPlugin plugin) throws IOException {
+  VirtualDriver(Scenario scenario, SimulationOptions options, ProtocolPlugin plugin)
+      throws IOException {
     int phoneCount = scenario.getPhoneCount();
-    int partitionSize = options.threadCount() == 1 ? MAX_PARTITION_SIZE
-        : Math.max(MIN_PARTITION_SIZE, Math.min(MAX_PARTITION_SIZE, phoneCount / (4 * options.threadCount())));
-    Harness harness = new Harness(scenario, this, new Harness.Options(options.outputDirectory(),
-        drawKeyHex(scenario, "ticket secret"), drawKeyHex(scenario, "signing key"), Simulation.WINDOW_US, partitionSize));
+    int partitionSize =
+        options.threadCount() == 1
+            ? MAX_PARTITION_SIZE
+            : Math.max(
+                MIN_PARTITION_SIZE,
+                Math.min(MAX_PARTITION_SIZE, phoneCount / (4 * options.threadCount())));
+    Harness harness =
+        new Harness(
+            scenario,
+            this,
+            new Harness.Options(
+                options.outputDirectory(),
+                drawKeyHex(scenario, "ticket secret"),
+                drawKeyHex(scenario, "signing key"),
+                Simulation.WINDOW_US,
+                partitionSize));
     channel = harness.getChannel();
     SharedContent content = new SharedContent();
-    context = new SimulationContext(harness, plugin, content, new TransmissionTrace(options.traceRangeS(), plugin));
+    context =
+        new SimulationContext(
+            harness, plugin, content, new TransmissionTrace(options.traceRangeS(), plugin));
     backbone = new Backbone(context, scenario);
     payloadPhones.set(0, phoneCount, options.payloadMode().isExact(phoneCount));
-    harness.getVenue().clusters().forEach(cluster -> payloadPhones.set(cluster.firstPhone(), cluster.firstPhone() + Math.min(1, cluster.phoneCount())));
+    harness
+        .getVenue()
+        .clusters()
+        .forEach(
+            cluster ->
+                payloadPhones.set(
+                    cluster.firstPhone(),
+                    cluster.firstPhone() + Math.min(1, cluster.phoneCount())));
     for (int first = 0; first < phoneCount; first += partitionSize) {
-      partitions.add(new PhonePartition(context, first, Math.min(partitionSize, phoneCount - first),
-          phone -> payloadPhones.get(phone) ? content.getPayloadEngine() : content.getCoefficientEngine()));
+      partitions.add(
+          new PhonePartition(
+              context,
+              first,
+              Math.min(partitionSize, phoneCount - first),
+              phone ->
+                  payloadPhones.get(phone)
+                      ? content.getPayloadEngine()
+                      : content.getCoefficientEngine()));
     }
   }
 
@@ -77,7 +106,11 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
 
   @Override
   public void onUplinkMessage(long arrivalUs, int phone, int edgeId, byte[] message) {
-    backbone.edges.get(edgeId).addInput(arrivalUs, (process, nowUs) -> process.edge().onPhoneMessage(nowUs, phone, message));
+    backbone
+        .edges
+        .get(edgeId)
+        .addInput(
+            arrivalUs, (process, nowUs) -> process.edge().onPhoneMessage(nowUs, phone, message));
   }
 
   @Override
@@ -115,12 +148,16 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
 
   @Override
   public void sendCommand(int phone, PhoneCommand command) {
-    getPhone(phone).handleInput(getNowUs(), (process, nowUs) -> process.applyCommand(nowUs, command));
+    getPhone(phone)
+        .handleInput(getNowUs(), (process, nowUs) -> process.applyCommand(nowUs, command));
   }
 
   @Override
   public void setEdgeCapacity(int edgeId, EdgeConfig.Capacity capacity) {
-    backbone.edges.get(edgeId).addInput(getNowUs(), (process, nowUs) -> process.edge().setCapacity(nowUs, capacity));
+    backbone
+        .edges
+        .get(edgeId)
+        .addInput(getNowUs(), (process, nowUs) -> process.edge().setCapacity(nowUs, capacity));
   }
 
   @Override
@@ -135,7 +172,8 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
 
   @Override
   public void addChunk(String stream, LayerChunk chunk, boolean endOfFeed) {
-    Objects.requireNonNull(backbone.publishers.get(stream)).addInput(getNowUs(), (publisher, nowUs) -> publisher.addChunk(nowUs, chunk, endOfFeed));
+    Objects.requireNonNull(backbone.publishers.get(stream))
+        .addInput(getNowUs(), (publisher, nowUs) -> publisher.addChunk(nowUs, chunk, endOfFeed));
   }
 
   @Override
@@ -161,7 +199,9 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
 
   @Override
   public Map<String, Long> getCounters(NodeId node) {
-    return node.isPhone() ? getPhone(node.index()).getCounters(getNowUs()) : backbone.edges.get(node.index()).getCounters();
+    return node.isPhone()
+        ? getPhone(node.index()).getCounters(getNowUs())
+        : backbone.edges.get(node.index()).getCounters();
   }
 
   @Override

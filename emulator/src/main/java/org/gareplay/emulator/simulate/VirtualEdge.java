@@ -1,13 +1,13 @@
 package org.gareplay.emulator.simulate;
 
-import org.gareplay.protocol.wire.Counters;
+import java.util.Map;
+import java.util.Objects;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
-import java.util.Map;
-import java.util.Objects;
-import org.gareplay.server.feed.OriginFeed;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.wire.Counters;
+import org.gareplay.server.feed.OriginFeed;
 
 /** An edge and its origin feed. A phone's connection identifier is its phone number. */
 final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implements EdgeHost {
@@ -29,10 +29,14 @@ final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implement
   }
 
   void startEdge(long timeUs, EdgeConfig config) {
-    startProcess(timeUs, serverTimeUs -> {
-      EdgeNode edge = context.plugin().createEdge(config, this, context.content().getPayloadEngine());
-      return new EdgeProcess(edge, new OriginFeed(backbone.replicas.size(), this::sendToOrigin, edge));
-    });
+    startProcess(
+        timeUs,
+        serverTimeUs -> {
+          EdgeNode edge =
+              context.plugin().createEdge(config, this, context.content().getPayloadEngine());
+          return new EdgeProcess(
+              edge, new OriginFeed(backbone.replicas.size(), this::sendToOrigin, edge));
+        });
   }
 
   Map<String, Long> getCounters() {
@@ -61,7 +65,12 @@ final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implement
   @Override
   public void sendToPhone(int connectionId, byte[] message) {
     boolean isVideo = context.plugin().isTowerVideo(message);
-    addEffect(timeUs -> context.harness().getTower().sendDownlink(timeUs, edgeId, connectionId, message, isVideo));
+    addEffect(
+        timeUs ->
+            context
+                .harness()
+                .getTower()
+                .sendDownlink(timeUs, edgeId, connectionId, message, isVideo));
   }
 
   @Override
@@ -80,6 +89,8 @@ final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implement
   }
 
   private void sendToOrigin(int replicaId, byte[] message) {
-    sendMessage(backbone.replicas.get(replicaId), (origin, nowUs) -> origin.onEdgeMessage(nowUs, serverId, message));
+    sendMessage(
+        backbone.replicas.get(replicaId),
+        (origin, nowUs) -> origin.onEdgeMessage(nowUs, serverId, message));
   }
 }

@@ -1,12 +1,12 @@
 package org.gareplay.emulator.simulate;
 
-import org.jspecify.annotations.Nullable;
+import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.Origin;
 import org.gareplay.server.origin.OriginConfig;
 import org.gareplay.server.origin.OriginHost;
 import org.gareplay.server.origin.OriginMessage;
-import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.storage.SimulatedDisk;
+import org.jspecify.annotations.Nullable;
 
 /** An origin replica with a disk that loses its unsynced writes in a crash. */
 final class VirtualOrigin extends VirtualServer<Origin> implements OriginHost, AutoCloseable {
@@ -83,10 +83,12 @@ final class VirtualOrigin extends VirtualServer<Origin> implements OriginHost, A
 
   @Override
   public void requestDiskSync() {
-    scheduleInput(getNowUs() + fsyncUs, (origin, nowUs) -> {
-      disk.completeSync();
-      origin.onDiskSynced(nowUs);
-    });
+    scheduleInput(
+        getNowUs() + fsyncUs,
+        (origin, nowUs) -> {
+          disk.completeSync();
+          origin.onDiskSynced(nowUs);
+        });
   }
 
   @Override

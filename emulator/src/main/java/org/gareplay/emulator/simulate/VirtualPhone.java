@@ -1,21 +1,21 @@
 package org.gareplay.emulator.simulate;
 
 import java.util.ArrayList;
-import org.gareplay.emulator.channel.Channel;
-import org.gareplay.protocol.content.ContentEngine;
-import org.gareplay.protocol.phone.ContentStore;
-import org.gareplay.protocol.wire.Counters;
-import org.gareplay.emulator.harness.EmulatedPhone;
 import java.util.List;
 import java.util.Map;
-import org.gareplay.protocol.phone.MemoryContentStore;
-import org.jspecify.annotations.Nullable;
-import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.emulator.channel.Channel;
+import org.gareplay.emulator.channel.Frame;
+import org.gareplay.emulator.harness.EmulatedPhone;
 import org.gareplay.emulator.harness.PhoneSample;
 import org.gareplay.emulator.harness.PhoneSetup;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.phone.ContentStore;
+import org.gareplay.protocol.phone.MemoryContentStore;
+import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
-import org.gareplay.emulator.channel.Frame;
+import org.gareplay.protocol.wire.Counters;
+import org.jspecify.annotations.Nullable;
 
 /** One device in virtual time. Its content store and counters outlast restarts. */
 final class VirtualPhone implements PhoneHost {
@@ -40,7 +40,8 @@ final class VirtualPhone implements PhoneHost {
     void applyTo(EmulatedPhone process, long nowUs);
   }
 
-  VirtualPhone(SimulationContext context, PhonePartition partition, int index, ContentEngine engine) {
+  VirtualPhone(
+      SimulationContext context, PhonePartition partition, int index, ContentEngine engine) {
     this.context = context;
     this.partition = partition;
     this.index = index;
@@ -52,8 +53,15 @@ final class VirtualPhone implements PhoneHost {
     if (wipe) {
       store = new MemoryContentStore();
     }
-    process = new EmulatedPhone(context.plugin(), setup, this, store, engine,
-        output -> partition.addEffect(nowUs, index, () -> context.harness().onPhoneOutput(output)));
+    process =
+        new EmulatedPhone(
+            context.plugin(),
+            setup,
+            this,
+            store,
+            engine,
+            output ->
+                partition.addEffect(nowUs, index, () -> context.harness().onPhoneOutput(output)));
     handleInput(timeUs, EmulatedPhone::start);
   }
 
@@ -83,7 +91,10 @@ final class VirtualPhone implements PhoneHost {
   Map<String, Long> getCounters(long timeUs) {
     Map<String, Long> sums = earlierCounters.toMap();
     if (process != null) {
-      process.getStatus(timeUs).counters().forEach((name, count) -> sums.merge(name, count, Long::sum));
+      process
+          .getStatus(timeUs)
+          .counters()
+          .forEach((name, count) -> sums.merge(name, count, Long::sum));
     }
     return sums;
   }
@@ -125,7 +136,16 @@ final class VirtualPhone implements PhoneHost {
   @Override
   public void sendFrame(byte[] frame, Rate rate, int powerDbm) {
     int controlBytes = context.plugin().countControlBytes(frame);
-    channel.send(index, nowUs, new Frame(frame, frame.length, controlBytes, rate, powerDbm, context.trace().createAttachment(nowUs)));
+    channel.send(
+        index,
+        nowUs,
+        new Frame(
+            frame,
+            frame.length,
+            controlBytes,
+            rate,
+            powerDbm,
+            context.trace().createAttachment(nowUs)));
   }
 
   @Override
@@ -136,7 +156,10 @@ final class VirtualPhone implements PhoneHost {
   @Override
   public void sendToEdge(int edgeId, byte[] message) {
     long sentAtUs = nowUs;
-    partition.addEffect(sentAtUs, index, () -> context.harness().getTower().sendUplink(sentAtUs, index, edgeId, message));
+    partition.addEffect(
+        sentAtUs,
+        index,
+        () -> context.harness().getTower().sendUplink(sentAtUs, index, edgeId, message));
   }
 
   @Override

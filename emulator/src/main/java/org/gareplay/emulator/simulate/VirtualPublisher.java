@@ -1,12 +1,13 @@
 package org.gareplay.emulator.simulate;
 
+import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.publisher.PublisherHost;
-import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.server.storage.SimulatedDisk;
 
 /** The publisher of one stream. Its spool disk syncs as fast as the origin's does initially. */
-final class VirtualPublisher extends VirtualServer<Publisher> implements PublisherHost, AutoCloseable {
+final class VirtualPublisher extends VirtualServer<Publisher>
+    implements PublisherHost, AutoCloseable {
   private final Backbone backbone;
   private final int serverId;
   private final long fsyncUs;
@@ -18,7 +19,9 @@ final class VirtualPublisher extends VirtualServer<Publisher> implements Publish
     this.serverId = serverId;
     fsyncUs = Math.round(1000 * scenario.origin().fsyncMs());
     long seed = scenario.createRandom("publisher", serverId).nextLong();
-    startProcess(0, serverTimeUs -> new Publisher(stream, scenario.origin().replicaCount(), seed, this, disk));
+    startProcess(
+        0,
+        serverTimeUs -> new Publisher(stream, scenario.origin().replicaCount(), seed, this, disk));
   }
 
   @Override
@@ -33,15 +36,19 @@ final class VirtualPublisher extends VirtualServer<Publisher> implements Publish
 
   @Override
   public void sendToOrigin(int replicaId, byte[] message) {
-    sendMessage(backbone.replicas.get(replicaId), (origin, nowUs) -> origin.onPublisherMessage(nowUs, serverId, message));
+    sendMessage(
+        backbone.replicas.get(replicaId),
+        (origin, nowUs) -> origin.onPublisherMessage(nowUs, serverId, message));
   }
 
   @Override
   public void requestDiskSync() {
-    scheduleInput(getNowUs() + fsyncUs, (publisher, nowUs) -> {
-      disk.completeSync();
-      publisher.onDiskSynced(nowUs);
-    });
+    scheduleInput(
+        getNowUs() + fsyncUs,
+        (publisher, nowUs) -> {
+          disk.completeSync();
+          publisher.onDiskSynced(nowUs);
+        });
   }
 
   @Override

@@ -1,10 +1,10 @@
 package org.gareplay.emulator.simulate;
 
-import java.util.function.LongFunction;
 import java.util.Comparator;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server machine in virtual time.
@@ -27,7 +27,9 @@ abstract class VirtualServer<P> extends WindowTask {
 
   private final int nodeOrder;
   private final PriorityQueue<PendingInput<P>> inputs =
-      new PriorityQueue<>(Comparator.<PendingInput<P>>comparingLong(PendingInput::timeUs).thenComparingLong(PendingInput::sequence));
+      new PriorityQueue<>(
+          Comparator.<PendingInput<P>>comparingLong(PendingInput::timeUs)
+              .thenComparingLong(PendingInput::sequence));
   private @Nullable P process;
   private boolean isPaused;
   private long nextSequence;

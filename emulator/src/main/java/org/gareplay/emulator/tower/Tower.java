@@ -1,10 +1,10 @@
 package org.gareplay.emulator.tower;
 
-import org.gareplay.emulator.scenario.TowerSettings;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import org.gareplay.emulator.scenario.TowerSettings;
 
 /**
  * The cellular network between phones and edges, without I/O. Not thread-safe.

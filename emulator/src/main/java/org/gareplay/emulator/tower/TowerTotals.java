@@ -20,7 +20,19 @@ public record TowerTotals(
 
   /** Returns the counters under their names in report.json. */
   public Map<String, Long> toMap() {
-    return new TreeMap<>(Map.of("downlink_bytes", downlinkBytes, "video_bytes", videoBytes, "uplink_bytes", uplinkBytes,
-      "downlink_messages", downlinkMessageCount, "uplink_messages", uplinkMessageCount, "peak_downloader_count", (long) peakDownloaderCount));
+    return new TreeMap<>(
+        Map.of(
+            "downlink_bytes",
+            downlinkBytes,
+            "video_bytes",
+            videoBytes,
+            "uplink_bytes",
+            uplinkBytes,
+            "downlink_messages",
+            downlinkMessageCount,
+            "uplink_messages",
+            uplinkMessageCount,
+            "peak_downloader_count",
+            (long) peakDownloaderCount));
   }
 }
