@@ -2,15 +2,22 @@ package org.gareplay.codec;
 
 import java.util.Arrays;
 
-/** A reusable row-major matrix over GF(2^8), with eight elements per little-endian word. */
+/**
+ * A reusable matrix over GF(2^8). A little-endian word packs eight elements of a row. Words are
+ * stored column-major, so that the inner loop of elimination runs over all rows and is long.
+ */
 final class Matrix {
   private long[] words = new long[0];
   private int[] originalRows = new int[0];
   private int rowCount;
   private int wordsPerRow;
 
-  /** Per word of the pivot row, its products with the 16 low and the 16 high nibbles. */
-  private long[] multiples = new long[0];
+  private byte[] factors = new byte[0];
+
+  /** The products of one word of the pivot row with the 16 low and the 16 high nibbles. */
+  private final long[] lowMultiples = new long[16];
+
+  private final long[] highMultiples = new long[16];
 
   /** Resizes the matrix and sets each element to 0. */
   void resetSize(int newRowCount, int newWordsPerRow) {
@@ -21,9 +28,7 @@ final class Matrix {
     }
     if (originalRows.length < rowCount) {
       originalRows = new int[2 * rowCount];
-    }
-    if (multiples.length < 32 * wordsPerRow) {
-      multiples = new long[64 * wordsPerRow];
+      factors = new byte[2 * rowCount];
     }
     Arrays.fill(words, 0, rowCount * wordsPerRow, 0);
     for (int row = 0; row < rowCount; row++) {
@@ -41,11 +46,11 @@ final class Matrix {
   }
 
   long getWord(int row, int wordIndex) {
-    return words[row * wordsPerRow + wordIndex];
+    return words[wordIndex * rowCount + row];
   }
 
   void setWord(int row, int wordIndex, long word) {
-    words[row * wordsPerRow + wordIndex] = word;
+    words[wordIndex * rowCount + row] = word;
   }
 
   int getElement(int row, int column) {
@@ -78,31 +83,46 @@ final class Matrix {
    */
   void eliminateColumn(int pivotRow, int column, int firstRow, int firstWord, int endWord) {
     int inverse = Gf256.invertElement(getElement(pivotRow, column));
-    for (int wordIndex = firstWord; wordIndex < endWord; wordIndex++) {
-      long word = tabulateNibble(getWord(pivotRow, wordIndex), 32 * wordIndex);
-      tabulateNibble(word, 32 * wordIndex + 16);
-    }
     for (int row = firstRow; row < rowCount; row++) {
-      int factor =
-          row == pivotRow ? inverse ^ 1 : Gf256.multiplyElements(getElement(row, column), inverse);
-      int low = factor & 15;
-      int high = 16 + (factor >> 4);
-      int base = row * wordsPerRow;
-      for (int index = firstWord; index < endWord; index++) {
-        words[base + index] ^= multiples[32 * index + low] ^ multiples[32 * index + high];
+      factors[row] = (byte) Gf256.multiplyElements(getElement(row, column), inverse);
+    }
+    factors[pivotRow] = (byte) (inverse ^ 1);
+    for (int wordIndex = firstWord; wordIndex < endWord; wordIndex++) {
+      long word = getWord(pivotRow, wordIndex);
+      if (word != 0) {
+        addMultiples(word, wordIndex * rowCount, firstRow);
       }
     }
   }
 
-  private long tabulateNibble(long word, int base) {
-    long power = word;
-    for (int size = 1; size < 16; size *= 2) {
-      for (int index = 0; index < size; index++) {
-        multiples[base + size + index] = multiples[base + index] ^ power;
-      }
-      power = Gf256.doubleWord(power);
+  private void addMultiples(long word, int base, int firstRow) {
+    tabulateNibble(tabulateNibble(word, lowMultiples), highMultiples);
+    // Masking with the length removes both bounds checks from the loop.
+    long[] low = lowMultiples;
+    long[] high = highMultiples;
+    for (int row = firstRow; row < rowCount; row++) {
+      int factor = factors[row];
+      words[base + row] ^= low[factor & (low.length - 1)] ^ high[(factor >> 4) & (high.length - 1)];
     }
-    return power;
+  }
+
+  /** Stores the products of {@code word} with 0 to 15 and returns its product with 16. */
+  private static long tabulateNibble(long word, long[] multiples) {
+    long times2 = Gf256.doubleWord(word);
+    long times4 = Gf256.doubleWord(times2);
+    long times8 = Gf256.doubleWord(times4);
+    storeFourSums(multiples, 0, 0, word, times2);
+    storeFourSums(multiples, 4, times4, word, times2);
+    storeFourSums(multiples, 8, times8, word, times2);
+    storeFourSums(multiples, 12, times8 ^ times4, word, times2);
+    return Gf256.doubleWord(times8);
+  }
+
+  private static void storeFourSums(long[] multiples, int index, long common, long first, long second) {
+    multiples[index] = common;
+    multiples[index + 1] = common ^ first;
+    multiples[index + 2] = common ^ second;
+    multiples[index + 3] = common ^ first ^ second;
   }
 
   private void swapRows(int first, int second) {
