@@ -21,4 +21,6 @@ export default [
       "prefer-const": "error",
     },
   },
+  // The report inlines its scripts, so they share one global scope.
+  { files: ["emulator/**/*.js"], languageOptions: { sourceType: "script" } },
 ];
