@@ -19,6 +19,8 @@ import picocli.CommandLine.ScopeType;
       CompareCommand.class,
       EdgeCommand.class,
       KeygenCommand.class,
+      StatusCommand.class,
+      DashboardCommand.class,
       SimulateCommand.class,
       CalibrateCommand.class,
       HelpCommand.class,

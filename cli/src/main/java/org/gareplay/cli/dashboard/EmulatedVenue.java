@@ -1,0 +1,39 @@
+package org.gareplay.cli.dashboard;
+
+import java.util.List;
+import org.gareplay.protocol.phone.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** What the dashboard can also see and do when the phones and the radio are emulated. */
+public interface EmulatedVenue {
+  /** The dashboard's fault buttons. */
+  enum Action {
+    KILL_HEADS,
+    ADD_INTERFERENCE,
+    KILL_EDGE,
+    KILL_ORIGIN_LEADER,
+    USE_FLOODING,
+    USE_GAREPLAY
+  }
+
+  /**
+   * One phone. Coordinates are in metres.
+   *
+   * @param outcome that of its latest segment, or null before the first
+   */
+  record Seat(double x, double y, boolean online, boolean head, @Nullable Outcome outcome) {}
+
+  /**
+   * The emulator's view of the last few seconds.
+   *
+   * @param busyShare mean share of time during which a phone hears or sends a transmission
+   * @param collisionShare share of nearby receptions that were lost to overlapping transmissions
+   * @param warning why the emulation is not accurate now, or null
+   */
+  record Snapshot(boolean flooding, List<Seat> seats, double busyShare, double collisionShare, @Nullable String warning) {}
+
+  /** Called once per second, from one thread. */
+  Snapshot takeSnapshot();
+
+  void runAction(Action action);
+}

@@ -1,0 +1,71 @@
+package org.gareplay.cli.dashboard;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.gareplay.server.edge.EdgeReport;
+import org.gareplay.server.net.Failures;
+import org.gareplay.server.net.Json;
+import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.net.Role;
+import org.gareplay.server.net.VenueFile;
+import com.fasterxml.jackson.databind.ObjectReader;
+import org.gareplay.server.origin.OriginStatus;
+
+/** Reads the status of every server in a venue file, in parallel. */
+public final class StatusClient {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** Ignores unknown fields, so that servers can be upgraded first. */
+  private static final ObjectReader READER = Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  private final VenueFile venue;
+  private final HttpClient client;
+  private final String adminToken;
+  private final String monitorToken;
+
+  public StatusClient(VenueFile venue, KeyDirectory keys) throws IOException {
+    this.venue = venue;
+    adminToken = keys.readToken(Role.ADMIN);
+    monitorToken = keys.readToken(Role.MONITOR);
+    client = keys.createHttpClient();
+  }
+
+  public DeploymentStatus fetchStatus() {
+    var origins = requestReports(venue.origins(), "/api/v1/status", adminToken, OriginStatus.class);
+    var edges = requestReports(venue.edges(), "/status", monitorToken, EdgeReport.class);
+    return new DeploymentStatus(origins.stream().map(CompletableFuture::join).toList(), edges.stream().map(CompletableFuture::join).toList());
+  }
+
+  private <T> List<CompletableFuture<DeploymentStatus.Node<T>>> requestReports(List<VenueFile.Node> nodes, String path, String token, Class<T> reportType) {
+    return IntStream.range(0, nodes.size()).mapToObj(id -> {
+      URI url = nodes.get(id).getHttpAddress().toHttpUri();
+      HttpRequest request = HttpRequest.newBuilder(url.resolve(path)).timeout(TIMEOUT).header("Authorization", "Bearer " + token).build();
+      return client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+          .orTimeout(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS) // The request's own timeout ends with the headers.
+          .thenApply(response -> new DeploymentStatus.Node<>(id, url, parseReport(response, reportType), null))
+          .exceptionally(failure -> new DeploymentStatus.Node<>(id, url, null, failure.getCause() instanceof ConnectException ? "unreachable" : Failures.describeFailure(failure)));
+    }).toList();
+  }
+
+  private static <T> T parseReport(HttpResponse<byte[]> response, Class<T> reportType) {
+    try {
+      if (response.statusCode() != 200) {
+        throw new IOException("HTTP " + response.statusCode() + ": " + READER.readTree(response.body()).path("error").asText());
+      }
+      return READER.readValue(response.body(), reportType);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

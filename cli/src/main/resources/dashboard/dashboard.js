@@ -1,0 +1,143 @@
+import { UnauthorizedError, fetchJson, hasToken, sendRequest, storeToken } from './api.js';
+import { createCharts } from './charts.js';
+import { updateContent } from './content.js';
+import { bindAction, createDescription, createElement, getElement, updateList } from './elements.js';
+import { formatShare, getOutcomeShare } from './outcomes.js';
+import { drawBlocks, drawSeats } from './seat-map.js';
+
+const POLL_INTERVAL_MS = 1000;
+const MAX_DETAILED_EDGE_COUNT = 6;
+const main = document.querySelector('main');
+let venue;
+let drawCharts;
+let contentProblems = [];
+
+const formatCount = (count) => count.toLocaleString('en');
+const formatRate = (mbps) => (mbps >= 1000 ? `${(mbps / 1000).toFixed(1)} Gbit/s` : `${mbps.toFixed(mbps < 100 ? 1 : 0)} Mbit/s`);
+
+function showFigures({ samples, blocks }) {
+  const sample = samples.at(-1);
+  const formatOutcome = (outcome) => formatShare(getOutcomeShare(sample.outcome_counts, outcome));
+  const formatTotal = (field) => formatCount(blocks.reduce((sum, block) => sum + block[field], 0));
+  Object.entries({
+    'full-share': formatOutcome('full'),
+    'outcome-detail': `${formatOutcome('key_only')} key frames only · ${formatOutcome('skipped')} skipped`,
+    'phone-count': formatTotal('phone_count'),
+    'head-count': `${formatTotal('head_count')} of them are heads`,
+    'tower-load': formatRate(sample.tower_mbps),
+    'unicast-load': `Unicast would need ${formatRate(sample.unicast_mbps)}`,
+    'airtime-demand': `${Math.round(100 * sample.airtime_demand)} %`,
+    channel: `Busiest block, ${venue.radio.width_mhz} MHz channel`,
+  }).forEach(([id, text]) => (getElement(id).textContent = text));
+}
+
+function createOriginRow({ id, report, error }) {
+  const detail = report
+    ? `${formatCount(report.segment_count)} segments · fsync ${(report.replica.last_sync_us / 1000).toFixed(1)} ms · ${(report.replica.free_bytes / 1e9).toFixed(0)} GB free`
+    : error;
+  const badge = report
+    ? createElement('span', `badge ${report.problem ? 'key_only' : 'full'}`, report.replica.role.toLowerCase().replaceAll('_', ' '))
+    : createElement('span', 'badge skipped', 'down');
+  return createElement('li', 'row', createDescription(`Replica ${id}`, detail), badge);
+}
+
+function showServers({ origins, edges }) {
+  updateList(getElement('origins'), origins, createOriginRow);
+  const keyIndexes = origins.flatMap((origin) => origin.report?.key_index ?? []);
+  getElement('signing-key').textContent = `Signing key ${keyIndexes.length > 0 ? Math.max(...keyIndexes) : 'unknown'}`;
+  updateList(getElement('edges'), edges, (edge) => {
+    const title = `Edge ${edge.id} · ${edge.healthy ? `${formatCount(edge.phone_count)} phones · ${formatRate(edge.tower_mbps)}` : 'not serving'}`;
+    const label = edges.length <= MAX_DETAILED_EDGE_COUNT ? title : String(edge.id);
+    return Object.assign(createElement('span', `badge ${edge.healthy ? 'full' : 'skipped'}`, label), { title });
+  });
+}
+
+function showProblems(problems) {
+  updateList(getElement('problems'), problems, (problem) => createElement('li', '', problem));
+  const healthy = problems.length === 0;
+  Object.assign(getElement('health'), { className: `badge ${healthy ? 'full' : 'key_only'}`, textContent: healthy ? 'Healthy' : 'Degraded' });
+}
+
+function showEmulation(emulation) {
+  getElement('emulation').hidden = false;
+  getElement('protocol').textContent = emulation.flooding ? 'Switch to GaReplay' : 'Switch to flooding';
+  getElement('protocol').classList.toggle('primary', emulation.flooding);
+  getElement('protocol').dataset.action = emulation.flooding ? 'use_gareplay' : 'use_flooding';
+  drawSeats(emulation.seats);
+}
+
+function setSignedIn(signedIn) {
+  main.hidden = getElement('health').hidden = !signedIn;
+  getElement('sign-in').hidden = signedIn;
+  getElement('sign-in-error').textContent = !signedIn && hasToken() ? 'The token is not valid.' : '';
+}
+
+async function updatePage() {
+  venue ??= await fetchJson('venue');
+  const state = await fetchJson('state');
+  setSignedIn(true);
+  main.classList.remove('stale');
+  showFigures(state);
+  showServers(state);
+  drawCharts ??= createCharts(state.emulation !== null);
+  drawCharts(state.samples);
+  if (state.emulation) showEmulation(state.emulation);
+  else drawBlocks(venue.blocks, state.blocks);
+  showProblems([...state.problems, ...contentProblems]);
+}
+
+function showFailure(error) {
+  setSignedIn(!(error instanceof UnauthorizedError));
+  main.classList.add('stale');
+  showProblems([`no current data: ${error.message}`]);
+}
+
+/** Calls `update` once per interval, and sooner after an operator's action. */
+async function pollForever(update) {
+  let wakeUp;
+  document.addEventListener('refresh', () => wakeUp());
+  for (;;) {
+    const delay = new Promise((resolve) => {
+      wakeUp = resolve;
+      setTimeout(resolve, POLL_INTERVAL_MS);
+    });
+    await update();
+    await delay;
+  }
+}
+
+// A URL fragment never reaches a server or its logs.
+function readFragmentToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get('token');
+  if (token) {
+    storeToken(token);
+    history.replaceState(null, '', location.pathname);
+  }
+}
+
+readFragmentToken();
+addEventListener('hashchange', readFragmentToken);
+getElement('sign-in').addEventListener('submit', (event) => {
+  event.preventDefault();
+  storeToken(getElement('token').value);
+  document.dispatchEvent(new Event('refresh'));
+});
+bindAction(getElement('rotate-key'), async () => {
+  if (!confirm('Replace the signing key? Phones follow without a gap.')) return undefined;
+  await sendRequest('POST', 'origin/keys/rotate');
+  return 'The signing key is rotated.';
+});
+for (const button of document.querySelectorAll('#emulation button')) {
+  bindAction(button, async () => {
+    await sendRequest('POST', `emulation/${button.dataset.action}`);
+    return button.dataset.result;
+  });
+}
+pollForever(() => updatePage().catch(showFailure));
+// A separate loop, so that a stalled origin does not stop the charts.
+pollForever(async () => {
+  contentProblems = await updateContent().then(
+    () => [],
+    (error) => (error instanceof UnauthorizedError ? [] : [`streams and clips are not current: ${error.message}`]),
+  );
+});
