@@ -27,7 +27,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
 
   private final GenerationInfo generation;
   private final ContentRegistry registry;
-  private final SymbolVerifier verifier;
+  private final @Nullable SymbolVerifier verifier;
   private final List<ByteBuffer> recodedSymbols = new ArrayList<>();
 
   /**
@@ -43,7 +43,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   private byte @Nullable [] content;
   private @Nullable GenerationBuffer payloadBuffer;
 
-  CoefficientBuffer(GenerationInfo generation, ContentRegistry registry, SymbolVerifier verifier) {
+  CoefficientBuffer(GenerationInfo generation, ContentRegistry registry, @Nullable SymbolVerifier verifier) {
     super(RlncContentEngine.createFormat(generation));
     this.generation = generation;
     this.registry = registry;
@@ -65,8 +65,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     }
     Encoder reference = getEncoder();
     if (heldCount == computeCapacity(format.symbolCount())
-        || (senderId != TRUSTED_SENDER
-            && !verifier.verifySymbol(reference, bytes, offset, length))) {
+        || (verifier != null && senderId != TRUSTED_SENDER && !verifier.verifySymbol(reference, bytes, offset, length))) {
       payloadBuffer = createPayloadBuffer();
       return payloadBuffer.addSymbol(bytes, offset, length, senderId);
     }

@@ -41,8 +41,18 @@ public final class SharedContent {
    * use {@link #getPayloadEngine}, which registers the content that these phones transmit.
    */
   public ContentEngine getCoefficientEngine() {
+    return getCoefficientEngine(true);
+  }
+
+  /**
+   * Returns the engine of {@link #getCoefficientEngine()}.
+   *
+   * @param verifySymbols whether to compare received symbols with the true content; false saves
+   *     one encoding per frame and is valid only if no phone pollutes
+   */
+  public ContentEngine getCoefficientEngine(boolean verifySymbols) {
     registry.enableRetention();
-    return new CoefficientEngine();
+    return new CoefficientEngine(verifySymbols ? symbolVerifier : null);
   }
 
   private class PayloadEngine implements ContentEngine {
@@ -76,9 +86,15 @@ public final class SharedContent {
   }
 
   private final class CoefficientEngine extends PayloadEngine {
+    private final @Nullable SymbolVerifier verifier;
+
+    CoefficientEngine(@Nullable SymbolVerifier verifier) {
+      this.verifier = verifier;
+    }
+
     @Override
     public GenerationBuffer createBuffer(GenerationInfo generation) {
-      return new CoefficientBuffer(generation, registry, symbolVerifier);
+      return new CoefficientBuffer(generation, registry, verifier);
     }
 
     @Override
