@@ -152,8 +152,7 @@ final class Fan {
     }
     if (onlineStream != null) {
       context.history.accept(
-          new HistoryEvent.Offline(
-              context.getNowUs(), phone.index, phone.seat.cluster(), onlineStream));
+          new HistoryEvent.Offline(context.getActionTimeUs(), phone.index, phone.seat.cluster(), onlineStream));
     }
     if (watched != null) {
       context.history.accept(

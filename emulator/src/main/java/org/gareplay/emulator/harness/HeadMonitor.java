@@ -60,7 +60,7 @@ final class HeadMonitor {
 
   /** Handles a change of the actions on a phone; {@code headSample} precedes the change. */
   void onPhoneChanged(PhoneState phone, @Nullable PhoneSample headSample) {
-    long nowUs = context.getNowUs();
+    long nowUs = context.getActionTimeUs();
     if (!phone.isOperational()) {
       startedHeads.clear(phone.index);
       if (headSample != null && operationalPhones.get(phone.index)) {

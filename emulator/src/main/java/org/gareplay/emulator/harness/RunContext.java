@@ -26,6 +26,9 @@ final class RunContext {
   final List<NodeState> edges;
   final List<NodeState> replicas;
 
+/** Non-zero only while an external fault is being recorded after the fact. */
+long detectionDelayUs;
+
   RunContext(
       Scenario scenario, Driver driver, Harness.Options options, Consumer<HistoryEvent> history) {
     this.scenario = scenario;
@@ -61,7 +64,12 @@ final class RunContext {
     return scheduler.getNowUs();
   }
 
-  NodeState getNode(NodeId id) {
+  /** Returns the time at which the action that is being applied took effect. */
+ long getActionTimeUs() {
+ return getNowUs() - detectionDelayUs;
+ }
+
+ NodeState getNode(NodeId id) {
     return switch (id.kind()) {
       case PHONE -> phones.get(id.index());
       case EDGE -> edges.get(id.index());

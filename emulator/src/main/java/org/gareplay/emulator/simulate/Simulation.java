@@ -32,6 +32,7 @@ public final class Simulation {
   private final List<WindowTask> tasks;
   private final List<Effect> effects = new ArrayList<>();
   private final TransmitListener transmitListener;
+ private final PhaseTimer timer = new PhaseTimer();
 
   private Simulation(VirtualDriver driver, WindowExecutor executor) {
     this.driver = driver;
@@ -62,8 +63,9 @@ public final class Simulation {
     long startNs = System.nanoTime();
     try (VirtualDriver driver = new VirtualDriver(scenario, options, plugin);
         WindowExecutor executor = new WindowExecutor(options.threadCount())) {
-      try {
-        new Simulation(driver, executor).runWindows(options.progressListener());
+      Simulation simulation = new Simulation(driver, executor);
+ try {
+ simulation.runWindows(options.progressListener());
       } catch (IllegalArgumentException e) {
         // The scenario is valid at this point, so the caller must not report bad input.
         throw new IllegalStateException("simulation failed", e);
@@ -80,7 +82,7 @@ public final class Simulation {
       return harness.finishRun(
           new Measurements.Run("simulate", driver.getPayloadPhoneCount(), wallS),
           List.of(),
-          Map.of());
+          Map.of("wall_s_by_phase", simulation.timer.getSecondsByPhase()));
     }
   }
 
@@ -101,9 +103,12 @@ public final class Simulation {
   }
 
   private void runWindow(long startUs, long endUs) {
-    harness.getTower().advanceTo(startUs);
+    timer.endPhase(PhaseTimer.Phase.HARNESS);
+harness.getTower().advanceTo(startUs);
     harness.getTower().deliverMessages(endUs, driver);
-    harness.getChannel().advanceTo(endUs, transmitListener);
+    timer.endPhase(PhaseTimer.Phase.TOWER);
+harness.getChannel().advanceTo(endUs, transmitListener);
+timer.endPhase(PhaseTimer.Phase.MEDIUM_ACCESS);
     executor.runTasks(
         tasks.size(),
         index -> {
@@ -111,9 +116,11 @@ public final class Simulation {
           task.runWindow(startUs, endUs);
           task.moveEffects(effects);
         });
-    Collections.sort(effects);
+    timer.endPhase(PhaseTimer.Phase.NODES);
+Collections.sort(effects);
     effects.forEach(effect -> effect.action().run());
     effects.clear();
-    harness.flushHistory(endUs);
+    timer.endPhase(PhaseTimer.Phase.EFFECTS);
+harness.flushHistory(endUs);
   }
 }
