@@ -15,8 +15,11 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      CampaignCommand.class,
       CheckCommand.class,
       CompareCommand.class,
+      SearchCommand.class,
+      SweepCommand.class,
       EdgeCommand.class,
       KeygenCommand.class,
       StatusCommand.class,
