@@ -1,5 +1,6 @@
 package org.gareplay.emulator.simulate;
 
+import org.gareplay.emulator.scenario.Action;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -72,7 +73,8 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
                 payloadPhones.set(
                     cluster.firstPhone(),
                     cluster.firstPhone() + Math.min(1, cluster.phoneCount())));
-    for (int first = 0; first < phoneCount; first += partitionSize) {
+    boolean hasPolluters = scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Pollute);
+ for (int first = 0; first < phoneCount; first += partitionSize) {
       partitions.add(
           new PhonePartition(
               context,
@@ -81,7 +83,7 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
               phone ->
                   payloadPhones.get(phone)
                       ? content.getPayloadEngine()
-                      : content.getCoefficientEngine()));
+                      : content.getCoefficientEngine(hasPolluters)));
     }
   }
 

@@ -1,0 +1,157 @@
+package org.gareplay.emulator.harness;
+
+import org.gareplay.emulator.history.HistoryEvent;
+import java.io.IOException;
+import java.util.List;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.emulator.report.Report;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class EventTest extends HarnessFixture {
+  @Test
+  void headTarget_selectsBusiestInLastFourSecondsPerCluster() throws IOException {
+    startRun("{'at_s': 6, 'action': 'crash', 'target': {'role': 'head', 'count': 1}}");
+    transmitAsHead(1, 1, 1400);
+    transmitAsHead(3, 2, 500);
+    transmitAsHead(3, 3, 400);
+    transmitAsHead(3, 14, 100);
+    advanceTo(6);
+    assertThat(driver.lifecycleCalls).containsExactly("crash PHONE 2", "crash PHONE 14");
+  }
+
+  @Test
+  void memberShare_excludesHeadsAndRoundsDown() throws IOException {
+    startRun("{'at_s': 2, 'action': 'pause', 'target': {'role': 'member', 'share': 0.9, 'clusters': [1]}}");
+    driver.heads.addAll(List.of(10, 11, 12, 13, 14));
+    finishRun();
+    assertThat(readEvents(HistoryEvent.Fault.class).get(0).phones()).hasSize(4).isSubsetOf(15, 16, 17, 18, 19);
+  }
+
+  @Test
+  void simultaneousEvents_fireInFileOrderAndShareLabels() throws IOException {
+    startRun("""
+        {'at_s': 2, 'action': 'pause', 'target': {'count': 2}, 'label': 'group'},
+        {'at_s': 2, 'action': 'crash', 'target': {'label': 'group'}}""");
+    finishRun();
+    List<HistoryEvent.Fault> faults = readEvents(HistoryEvent.Fault.class);
+    assertThat(faults).extracting(HistoryEvent.Fault::action).containsExactly("pause", "crash");
+    assertThat(faults.get(1).phones()).hasSize(4).isEqualTo(faults.get(0).phones());
+  }
+
+  @Test
+  void timeRanges_areDrawnPerNode() throws IOException {
+    startRun("{'at_s': [2, 4], 'duration_s': [5, 6], 'action': 'pause'}");
+    finishRun();
+    assertThat(readEvents(HistoryEvent.Offline.class)).extracting(HistoryEvent::timeUs).hasSize(20).doesNotHaveDuplicates().allMatch(timeUs -> timeUs >= 2e6 && timeUs <= 4e6);
+    assertThat(readEvents(HistoryEvent.Online.class).subList(20, 40)).allMatch(event -> event.timeUs() >= 7e6 && event.timeUs() <= 10e6);
+  }
+
+  @Test
+  void crashAtTimeZero_createsLateJoiner() throws IOException {
+    startRun("{'at_s': 0, 'duration_s': 3, 'action': 'crash'}");
+    assertThat(driver.commandsByPhone).isEmpty();
+    finishRun();
+    assertThat(readEvents(HistoryEvent.Offline.class)).isEmpty();
+    assertThat(readEvents(HistoryEvent.Online.class)).hasSize(20).allMatch(event -> event.timeUs() == 3_000_000);
+  }
+
+  @Test
+  void overlappingCrashes_restartOnceWithWipedDisk() throws IOException {
+    startRun("""
+        {'at_s': 1, 'duration_s': 2, 'action': 'crash', 'wipe': true,
+         'target': {'role': 'origin_leader'}, 'label': 'leader'},
+        {'at_s': 2, 'duration_s': 3, 'action': 'crash', 'target': {'label': 'leader'}}""");
+    advanceTo(4.9);
+    assertThat(driver.lifecycleCalls).containsExactly("crash ORIGIN 1");
+    advanceTo(5);
+    assertThat(driver.lifecycleCalls).containsExactly("crash ORIGIN 1", "wipe NORMAL ORIGIN 1");
+  }
+
+  @Test
+  void cut_takesPhoneOfflineOnlyWithoutReceiverAndTower() throws IOException {
+    startRun("""
+        {'at_s': 1, 'duration_s': 4, 'action': 'cut', 'links': ['tower']},
+        {'at_s': 3, 'duration_s': 4, 'action': 'cut', 'links': ['radio_rx']}""");
+    advanceTo(2);
+    assertThat(harness.getTower().isReachable(0)).isFalse();
+    finishRun();
+    assertThat(harness.getTower().isReachable(0)).isTrue();
+    assertThat(readEvents(HistoryEvent.Offline.class)).extracting(HistoryEvent::timeUs).containsOnly(3_000_000L);
+    assertThat(readEvents(HistoryEvent.Online.class)).extracting(HistoryEvent::timeUs).containsOnly(0L, 5_000_000L);
+  }
+
+  @Test
+  void walk_movesAtItsSpeedAndAreaUsesCurrentPositions() throws IOException {
+    startRun("""
+        {'at_s': 0, 'action': 'walk', 'path_m': [[60, 5], [60, 45]], 'speed_mps': 10,
+         'spread_m': 2, 'target': {'clusters': [0]}},
+        {'at_s': 8, 'action': 'pause', 'target': {'area_m': [58, 43, 62, 47]}},
+        {'at_s': 11, 'action': 'crash', 'target': {'area_m': [58, 43, 62, 47]}}""");
+    Report report = finishRun();
+    assertThat(driver.lifecycleCalls).hasSize(10).allMatch(call -> call.matches("crash PHONE \\d"));
+    assertThat(report.formatSummary()).contains("events.1.target selected no node");
+  }
+
+  @Test
+  void set_appliesGlobalAndTargetValuesUntilUndone() throws IOException {
+    startRun("""
+        {'at_s': 1, 'duration_s': 2, 'action': 'set', 'target': {'clusters': [1]},
+         'values': {'phones.downlink_mbps': 0, 'radio.max_rate_mbps': 6, 'tower.sector_mbps': 7}},
+        {'at_s': 1, 'duration_s': 2, 'action': 'set', 'target': {'role': 'origin_leader'},
+         'values': {'origin.fsync_ms': 80}}""");
+    advanceTo(2);
+    assertThat(harness.getTower().isReachable(0)).isTrue();
+    assertThat(harness.getTower().isReachable(10)).isFalse();
+    assertThat(harness.getChannel().getSettings().maxRate()).isEqualTo(Rate.MBPS_6);
+    assertThat(driver.capacity.sectorMbps()).isEqualTo(7);
+    assertThat(driver.fsyncUsByReplica.values()).containsExactly(5000L, 80_000L, 5000L);
+    advanceTo(3);
+    assertThat(harness.getTower().isReachable(10)).isTrue();
+    assertThat(driver.capacity.radio().maxRate()).isEqualTo(Rate.MBPS_54);
+    assertThat(driver.fsyncUsByReplica.values()).containsOnly(5000L);
+  }
+
+  @Test
+  void restartedPhone_keepsItsStreamAndItsAttack() throws IOException {
+    startRun("""
+        {'at_s': 1, 'action': 'pollute', 'share': 0.5},
+        {'at_s': 1, 'action': 'subscribe', 'stream': 'other'},
+        {'at_s': 2, 'duration_s': 1, 'action': 'crash'}""",
+        "streams=[{'name': 'live'}, {'name': 'other', 'audience': 0}]");
+    advanceTo(3);
+    assertThat(driver.commandsByPhone.get(0)).contains(new PhoneCommand.SetPollution(0.5), new PhoneCommand.Subscribe("other"));
+  }
+
+  @Test
+  void recover_requestsMissedSegmentsAndRepeatsPendingOnesAfterRestart() throws IOException {
+    startRun("""
+        {'at_s': 5, 'duration_s': 6, 'action': 'cut', 'links': ['radio_rx'], 'recover': true},
+        {'at_s': 12, 'duration_s': 1, 'action': 'crash'}""");
+    reportPlayed(0, Outcome.FULL);
+    reportPlayed(1, Outcome.KEY_ONLY);
+    reportPlayed(2, Outcome.FULL);
+    reportPlayed(3, Outcome.SKIPPED);
+    advanceTo(11);
+    assertThat(driver.commandsByPhone.get(0)).endsWith(new PhoneCommand.RequestSegments("live", 1, 1), new PhoneCommand.RequestSegments("live", 3, 5));
+    harness.onPhoneOutput(new PhoneOutput.Fetched(11_000_000, 0, "live", 1, null));
+    advanceTo(13);
+    assertThat(driver.commandsByPhone.get(0)).containsExactly(new PhoneCommand.Subscribe("live"), new PhoneCommand.RequestSegments("live", 3, 5));
+  }
+
+  @Test
+  void clipRequestOfCrashedPhone_isMadeAfterRestart() throws IOException {
+    startRun("{'at_s': 1, 'duration_s': 9, 'action': 'crash'}",
+        "clips=[{'name': 'goal', 'at_s': 2, 'duration_s': 3, 'audience': 0.5, 'median_delay_s': 0.1}]");
+    finishRun();
+    assertThat(driver.lifecycleCalls).contains("upload clip goal");
+    assertThat(readEvents(HistoryEvent.Requested.class)).hasSize(20).allMatch(event -> event.timeUs() == 10_000_000);
+  }
+
+  private void reportPlayed(int segment, Outcome outcome) {
+    long timeUs = (segment + 2) * HistoryEvent.SEGMENT_US;
+    harness.advanceTo(timeUs);
+    harness.onPhoneOutput(new PhoneOutput.Played(timeUs, 0, "live", segment, outcome, null, timeUs));
+  }
+}

@@ -1,0 +1,68 @@
+package org.gareplay.emulator.harness;
+
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.emulator.history.HistoryEvent;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.emulator.report.Measurements;
+import java.nio.file.Path;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.scenario.ScenarioParser;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.gareplay.protocol.radio.Frame;
+import org.junit.jupiter.api.AfterEach;
+
+/** A harness with a {@link RecordingDriver}: 20 s, two 10 m cells of ten phones each. */
+abstract class HarnessFixture {
+  private static final String SCENARIO_JSON =
+      """
+      {"duration_s": 20, "streams": [{"name": "live", "mbps": 0.4}], "layout": [
+        {"shape": "grid", "columns": 2, "rows": 1, "width_m": 10, "height_m": 10, "phones": 10}]}
+      """;
+
+  @TempDir Path outputDirectory;
+  final RecordingDriver driver = new RecordingDriver();
+  Harness harness;
+
+  @AfterEach
+  void closeHarness() throws IOException {
+    harness.close();
+  }
+
+  /** Starts a run and forgets the initial starts. Single quotes stand for double quotes. */
+  void startRun(String eventsJson, String... assignments) throws IOException {
+    List<String> overrides = Stream.concat(Stream.of("events=[" + eventsJson + "]"), Stream.of(assignments)).map(text -> text.replace('\'', '"')).toList();
+    Scenario scenario = ScenarioParser.parseJson(SCENARIO_JSON, outputDirectory, overrides);
+    harness = new Harness(scenario, driver, new Harness.Options(outputDirectory, "11".repeat(32), "22".repeat(32), 0, 100));
+    harness.advanceTo(0);
+    driver.lifecycleCalls.clear();
+  }
+
+  void advanceTo(double timeS) {
+    harness.advanceTo(Scheduler.toMicroseconds(timeS));
+  }
+
+  /** Makes a phone a head and reports one of its video frames. */
+  void transmitAsHead(double timeS, int phone, int symbolBytes) {
+    driver.heads.add(phone);
+    transmitHeadFrame(timeS, phone, symbolBytes);
+  }
+
+  void transmitHeadFrame(double timeS, int phone, int symbolBytes) {
+    advanceTo(timeS);
+    byte[] bytes = new Frame(phone, 0, true, 15, 0, new FrameBody.Data(1, new byte[symbolBytes], 0, symbolBytes)).toBytes();
+    harness.onTransmit(phone, Scheduler.toMicroseconds(timeS), new org.gareplay.emulator.channel.Frame(bytes, 0, Rate.MBPS_24, 15));
+  }
+
+  Report finishRun() throws IOException {
+    return harness.finishRun(new Measurements.Run("test", 20, 1), List.of(), Map.of());
+  }
+
+  <T extends HistoryEvent> List<T> readEvents(Class<T> type) throws IOException {
+    return Histories.readEvents(outputDirectory, type);
+  }
+}

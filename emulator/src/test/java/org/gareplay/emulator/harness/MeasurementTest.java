@@ -1,0 +1,105 @@
+package org.gareplay.emulator.harness;
+
+import org.gareplay.emulator.history.HistoryEvent;
+import java.io.IOException;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.Layers;
+import java.util.Map;
+import org.gareplay.emulator.report.Report;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+class MeasurementTest extends HarnessFixture {
+  private static final String HEAD_CRASH = "{'at_s': 7, 'action': 'crash', 'target': {'role': 'head', 'count': 1}}";
+
+  @Test
+  void failover_endsAtFirstFrameOfNewHeadInSameCluster() throws IOException {
+    startRun("{'at_s': 7, 'action': 'cut', 'links': ['tower'], 'target': {'role': 'head', 'count': 1}}");
+    transmitAsHead(6, 0, 1000);
+    transmitAsHead(6, 1, 100);
+    transmitAsHead(7.05, 0, 100);
+    transmitAsHead(7.1, 1, 100);
+    transmitAsHead(7.2, 10, 100);
+    transmitAsHead(7.3, 2, 100);
+    assertThat(finishRun().getNumber("failover_max_ms")).isCloseTo(300, within(1.0));
+  }
+
+  @Test
+  void forgedHeadFrame_isNoReplacement() throws IOException {
+    startRun("{'at_s': 1, 'action': 'forge', 'kinds': ['head_claim']}, " + HEAD_CRASH);
+    transmitAsHead(6, 0, 1000);
+    transmitHeadFrame(7.1, 1, 100);
+    Report report = finishRun();
+    assertThat(report.getNumber("failover_max_ms")).isNaN();
+    assertThat(report.formatViolations()).anyMatch(line -> line.startsWith("failover"));
+  }
+
+  @Test
+  void failoverClock_stopsWhileNoPhoneHasWorkingRadio() throws IOException {
+    startRun("{'at_s': 7, 'duration_s': 5, 'action': 'cut', 'links': ['radio_tx']}");
+    transmitAsHead(6, 0, 1000);
+    transmitAsHead(12.2, 0, 1000);
+    assertThat(finishRun().getNumber("failover_max_ms")).isCloseTo(200, within(1.0));
+  }
+
+  @Test
+  void falseTakeover_isUnplannedRemovalOfHealthyHead() throws IOException {
+    startRun(HEAD_CRASH);
+    transmitAsHead(6, 0, 1000);
+    advanceTo(7.2);
+    harness.onHeadRemoved(7_200_000, 0, false);
+    harness.onHeadRemoved(7_200_000, 1, true);
+    harness.onHeadRemoved(7_200_000, 2, false);
+    assertThat(finishRun().getNumber("false_takeovers")).isEqualTo(1);
+  }
+
+  @Test
+  void clockError_comparesOnlySendersWithinRange() throws IOException {
+    startRun("", """
+        layout=[{'shape': 'disc', 'radius_m': 5, 'phones': 10},
+                {'shape': 'disc', 'radius_m': 5, 'phones': 10, 'x_m': 200}]""");
+    driver.clockOffsetsUs.putAll(Map.of(1, 1500L, 2, 90_000L, 10, 50_000L));
+    for (int phone : new int[] {0, 1, 10}) {
+      transmitAsHead(8.5, phone, 100);
+    }
+    assertThat(finishRun().getNumber("clock_error_p99_ms")).isCloseTo(1.5, within(0.01));
+  }
+
+  @Test
+  void battery_drainsIdleAndDownloadCurrent() throws IOException {
+    startRun("");
+    harness.getTower().sendDownlink(0, 0, 0, new byte[2_000_000], true);
+    Report report = finishRun();
+    assertThat(report.getNumber("worst_battery_per_hour")).isCloseTo((38 + 145 * 0.1) / 4400, within(1e-5));
+    assertThat(report.json().at("/phone_counters/events").asLong()).isEqualTo(40);
+  }
+
+  @Test
+  void emptyBattery_crashesPhone() throws IOException {
+    startRun("", "phones.battery=0.00001");
+    finishRun();
+    assertThat(driver.lifecycleCalls).hasSize(20).allMatch(call -> call.startsWith("crash PHONE"));
+    assertThat(readEvents(HistoryEvent.Offline.class)).extracting(HistoryEvent::timeUs).containsOnly(5_000_000L);
+  }
+
+  @Test
+  void progressiveCamera_emitsTenChunksAndStopsFourSecondsEarly() throws IOException {
+    startRun("", "streams.0.size_factor=1");
+    advanceTo(0.4);
+    assertThat(driver.chunks).extracting(chunk -> Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes()).length).containsExactly(23_500, 8500);
+    finishRun();
+    assertThat(driver.chunks).hasSize(80);
+    assertThat(driver.feedEndCount).isEqualTo(1);
+    assertThat(readEvents(HistoryEvent.Captured.class)).hasSize(8).allMatch(event -> event.byteCount() == 100_000 && event.timeUs() == (event.segment() + 1) * 2_000_000L);
+  }
+
+  @Test
+  void wholeCamera_emitsOneChunkAtCaptureEnd() throws IOException {
+    startRun("", "streams.0.ingest=whole", "streams.0.offset_s=0.5");
+    advanceTo(2.499);
+    assertThat(driver.chunks).isEmpty();
+    advanceTo(2.5);
+    assertThat(driver.chunks).singleElement().matches(LayerChunk::endOfSegment);
+  }
+}

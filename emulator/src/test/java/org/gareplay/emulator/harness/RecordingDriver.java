@@ -1,0 +1,115 @@
+package org.gareplay.emulator.harness;
+
+import java.util.ArrayList;
+import org.gareplay.protocol.edge.EdgeConfig;
+import java.util.HashMap;
+import java.util.HashSet;
+import org.gareplay.media.LayerChunk;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.gareplay.server.origin.OriginConfig;
+import java.util.Set;
+import org.gareplay.protocol.venue.Ticket;
+import java.util.TreeMap;
+
+/** A driver without nodes, which records the harness's commands. */
+final class RecordingDriver implements Driver {
+  final List<String> lifecycleCalls = new ArrayList<>();
+  final Map<Integer, List<PhoneCommand>> commandsByPhone = new HashMap<>();
+  final Map<Integer, Long> fsyncUsByReplica = new TreeMap<>();
+  final List<LayerChunk> chunks = new ArrayList<>();
+  final Set<Integer> heads = new HashSet<>();
+  final Map<Integer, Long> clockOffsetsUs = new HashMap<>();
+  private final Map<Integer, Integer> clustersByPhone = new HashMap<>();
+  EdgeConfig.Capacity capacity;
+  int feedEndCount;
+
+  @Override
+  public void startPhone(PhoneSetup setup, boolean wipe) {
+    Ticket ticket = setup.config().ticket();
+    clustersByPhone.put(ticket.phoneId(), ticket.block());
+    commandsByPhone.put(ticket.phoneId(), new ArrayList<>());
+    recordCall(wipe ? "wipe" : "start", NodeId.ofPhone(ticket.phoneId()));
+  }
+
+  @Override
+  public void startEdge(EdgeConfig config) {
+    capacity = config.capacity();
+    recordCall("start", new NodeId(NodeId.Kind.EDGE, config.edgeId()));
+  }
+
+  @Override
+  public void startOrigin(OriginConfig config, boolean wipe) {
+    recordCall((wipe ? "wipe " : "start ") + config.startMode(), new NodeId(NodeId.Kind.ORIGIN, config.replicaId()));
+  }
+
+  @Override
+  public void crashNode(NodeId node) {
+    recordCall("crash", node);
+  }
+
+  @Override
+  public void setPaused(NodeId node, boolean isPaused) {
+    recordCall(isPaused ? "pause" : "resume", node);
+  }
+
+  @Override
+  public void sendCommand(int phone, PhoneCommand command) {
+    if (!(command instanceof PhoneCommand.SetBattery)) {
+      commandsByPhone.get(phone).add(command);
+    }
+  }
+
+  @Override
+  public void setEdgeCapacity(int edgeId, EdgeConfig.Capacity newCapacity) {
+    capacity = newCapacity;
+  }
+
+  @Override
+  public void setReplicaLinksCut(int replicaId, boolean isCut) {
+    if (isCut) {
+      recordCall("cut", new NodeId(NodeId.Kind.ORIGIN, replicaId));
+    }
+  }
+
+  @Override
+  public void setFsyncUs(int replicaId, long fsyncUs) {
+    fsyncUsByReplica.put(replicaId, fsyncUs);
+  }
+
+  @Override
+  public void addChunk(String stream, LayerChunk chunk, boolean endOfFeed) {
+    chunks.add(chunk);
+    feedEndCount += endOfFeed ? 1 : 0;
+  }
+
+  @Override
+  public void cutClip(String name, String stream, int first, int last) {
+    lifecycleCalls.add("cut clip " + name);
+  }
+
+  @Override
+  public void uploadClip(String name, List<LayerChunk> segments) {
+    lifecycleCalls.add("upload clip " + name);
+  }
+
+  @Override
+  public PhoneSample getPhoneSample(int phone) {
+    return new PhoneSample(true, heads.contains(phone), clustersByPhone.get(phone), clockOffsetsUs.getOrDefault(phone, 0L));
+  }
+
+  @Override
+  public OptionalInt getOriginLeader() {
+    return OptionalInt.of(1);
+  }
+
+  @Override
+  public Map<String, Long> getCounters(NodeId node) {
+    return Map.of("events", 2L);
+  }
+
+  private void recordCall(String name, NodeId node) {
+    lifecycleCalls.add(name + " " + node.kind() + " " + node.index());
+  }
+}
