@@ -26,6 +26,11 @@ import picocli.CommandLine.ScopeType;
       DashboardCommand.class,
       SimulateCommand.class,
       CalibrateCommand.class,
+      OriginCommand.class,
+      PublishCommand.class,
+      ClipCommand.class,
+      StreamCommand.class,
+      RotateKeyCommand.class,
       HelpCommand.class,
     })
 public final class Main {

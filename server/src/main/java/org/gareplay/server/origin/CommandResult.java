@@ -16,6 +16,14 @@ public record CommandResult(Status status, String message) {
     UNAVAILABLE
   }
 
+  /** Returns {@link #message}, or throws the failure as a {@link CommandException}. */
+  public String requireOk() {
+    if (!isOk()) {
+      throw new CommandException(status, message);
+    }
+    return message;
+  }
+
   public boolean isOk() {
     return status == Status.OK;
   }

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * <p>A disk failure is thrown to the driver, which must stop the replica.
  */
 public final class Origin {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Origin.class);
+  private static final Logger logger = LoggerFactory.getLogger(Origin.class);
 
   private final SyncQueue syncQueue;
   private final ReplicaContext context;
@@ -176,7 +176,7 @@ public final class Origin {
             throw e;
           } catch (MalformedMessageException | IllegalArgumentException e) {
             if (Long.bitCount(++malformedMessageCount) == 1) {
-              LOGGER.warn(
+              logger.warn(
                   "Dropped malformed message {}: {}", malformedMessageCount, e.getMessage());
             }
           }

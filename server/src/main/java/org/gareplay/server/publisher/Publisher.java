@@ -35,6 +35,9 @@ public final class Publisher {
   /** Changes whenever sending restarts, which makes the replies to earlier probes obsolete. */
   private int attempt;
 
+  /** The permanent refusal of the oldest segment, if there is one. */
+  private OriginMessage.@Nullable Refusal rejection;
+
   private String lastRefusalReason = "";
 
   public Publisher(
@@ -61,6 +64,7 @@ public final class Publisher {
   /** Adds a chunk whose capture ended now. {@code endOfFeed} marks the last chunk of the feed. */
   public void addChunk(long nowUs, LayerChunk chunk, boolean endOfFeed) {
     spool.appendChunk(nowUs, chunk, endOfFeed, ensureStarted(nowUs).nextLong() | 1);
+    discardRejectedSegment();
     sendChunks(nowUs);
     syncQueue.runAfterSync(() -> {});
     syncQueue.startPendingSync(nowUs);
@@ -75,26 +79,39 @@ public final class Publisher {
       return;
     }
     if (message instanceof OriginMessage.ProbeReply reply) {
-      if (reply.attempt() == attempt
+      if (rejection == null
+          && reply.attempt() == attempt
           && (replicaId != leaderId || reply.receivedCount() < reply.sentCount())) {
         restartSending(nowUs, replicaId, reply.receivedCount());
       }
     } else if (message instanceof OriginMessage.Acknowledgement acknowledgement
         && isOldestSegment(acknowledgement.segmentToken())) {
       lastRefusalReason = "";
+      rejection = null;
       spool.removeOldestSegment();
       host.onAcknowledged((Manifest) acknowledgement.manifest().getBody());
       restartSending(nowUs, replicaId, 0);
     } else if (message instanceof OriginMessage.Refusal refusal
         && isOldestSegment(refusal.segmentToken())) {
-      // The rest of a segment is useless without its start, so a segment is discarded only whole.
-      boolean discarded = refusal.permanent() && spool.isOldestComplete();
-      if (discarded) {
-        spool.removeOldestSegment();
+      if (refusal.permanent()) {
+        rejection = refusal;
       }
-      reportRefusal(refusal.reason(), discarded);
+      if (!discardRejectedSegment()) {
+        reportRefusal(refusal.reason(), false);
+      }
       restartSending(nowUs, -1, 0);
     }
+  }
+
+  /** Waits for the segment's last chunk, because its remainder must not become a segment. */
+  private boolean discardRejectedSegment() {
+    if (rejection == null || !spool.isOldestComplete()) {
+      return false;
+    }
+    spool.removeOldestSegment();
+    reportRefusal(rejection.reason(), true);
+    rejection = null;
+    return true;
   }
 
   private boolean isOldestSegment(long segmentToken) {

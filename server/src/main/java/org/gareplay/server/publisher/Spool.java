@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.gareplay.media.LayerChunk;
+import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.origin.OriginMessage;
@@ -55,7 +56,12 @@ final class Spool {
     for (String name : disk.listFiles()) {
       if (FILE_NAME.matcher(name).matches()) {
         nextFileNumber = HexFormat.fromHexDigitsToLong(name, 0, 16) + 1;
-        recoverFile(new SegmentFile(name));
+        try {
+          recoverFile(new SegmentFile(name));
+        } catch (MalformedMessageException e) {
+          throw new StorageFormatException(
+              "spool file " + name + " is malformed: " + e.getMessage());
+        }
       }
     }
   }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class BlobStore {
   static final String FILE_PREFIX = "segment-";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
+  private static final Logger logger = LoggerFactory.getLogger(BlobStore.class);
   private static final int FORMAT_VERSION = 1;
 
   /** Few, so that repair never delays a heartbeat on the same connection by much. */
@@ -104,7 +104,7 @@ final class BlobStore {
     WireReader content = openContent(id, readFile(id));
     if (content == null && !unavailableBlobs.contains(id)) {
       if (missingBlobs.add(id)) {
-        LOGGER.warn("File {} is missing or corrupt", id.getFileName());
+        logger.warn("File {} is missing or corrupt", id.getFileName());
       }
       if (!requestDeadlinesUs.containsKey(id)) {
         requestFromNextPeer(id, -1);

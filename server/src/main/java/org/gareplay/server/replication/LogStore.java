@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.storage.Disk;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class LogStore implements RaftStore {
   static final String FILE_NAME = "log";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
+  private static final Logger logger = LoggerFactory.getLogger(LogStore.class);
   private static final int FORMAT_VERSION = 1;
   private static final int STATE_RECORD = 1;
   private static final int ENTRY_RECORD = 2;
@@ -51,8 +52,13 @@ final class LogStore implements RaftStore {
     disk = context.getDisk();
     ReplicaConfig config = context.getConfig();
     trusted = config.startMode() == StartMode.NEW_CLUSTER;
-    if (!loadRecords()) {
-      quarantineDamagedLog();
+    try {
+      if (!loadRecords()) {
+        quarantineDamagedLog();
+      }
+    } catch (MalformedMessageException e) {
+      throw new StorageFormatException(
+          "origin log has a malformed record at byte " + writtenBytes + ": " + e.getMessage());
     }
     trusted = config.replicaCount() == 1 || (trusted && config.startMode() != StartMode.RESTORED);
     loadedBytes = writtenBytes;
@@ -129,7 +135,7 @@ final class LogStore implements RaftStore {
               + writtenBytes
               + " and there is no other replica; restore the file \"log\" or use a new data directory");
     }
-    LOGGER.warn(
+    logger.warn(
         "Log is damaged at byte {}; recovering the rest from the other replicas", writtenBytes);
     // A crash must not leave a shorter log that looks trusted, so nothing of it stays in use.
     long size = disk.getSize(FILE_NAME);

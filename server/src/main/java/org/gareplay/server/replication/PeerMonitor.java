@@ -21,7 +21,7 @@ final class PeerMonitor {
   /** Space that segments leave free, so that the log can still record votes and commands. */
   static final long RESERVED_BYTES = 64 << 20;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
+  private static final Logger logger = LoggerFactory.getLogger(PeerMonitor.class);
   private static final long STATUS_INTERVAL_US = 100_000;
   private static final long PEER_TIMEOUT_US = 1_000_000;
   private static final long STALLED_SYNC_US = 1_000_000;
@@ -93,7 +93,7 @@ final class PeerMonitor {
     boolean foreign =
         dataSetId != 0 && store.getDataSetId() != 0 && dataSetId != store.getDataSetId();
     if (foreign && !peer.foreign) {
-      LOGGER.error("Ignoring replica {}: its data directory holds a different match", replicaId);
+      logger.error("Ignoring replica {}: its data directory holds a different match", replicaId);
     }
     peer.foreign = foreign;
     // Only a status that echoes this incarnation is known to be newer than the restart.
@@ -117,7 +117,7 @@ final class PeerMonitor {
 
   private void checkOwnLogSize(int witnessId, long witnessedBytes) {
     if (!joined && store.isTrusted() && witnessedBytes > store.getLoadedBytes()) {
-      LOGGER.warn(
+      logger.warn(
           "Log has {} bytes, but replica {} saw {}; catching up before voting",
           store.getLoadedBytes(),
           witnessId,

@@ -6,6 +6,10 @@ import java.util.stream.IntStream;
 /** The identity of one replica among {@code replicaCount}. */
 public record ReplicaConfig(int replicaId, int replicaCount, StartMode startMode) {
   public ReplicaConfig {
+    checkReplicaId(replicaId, replicaCount);
+  }
+
+  public static void checkReplicaId(int replicaId, int replicaCount) {
     if (replicaCount != 1 && replicaCount != 3) {
       throw new IllegalArgumentException("replica count is " + replicaCount + ", expected 1 or 3");
     }

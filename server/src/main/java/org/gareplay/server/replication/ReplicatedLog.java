@@ -4,8 +4,10 @@ import io.microraft.model.log.LogEntry;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.storage.StorageFormatException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * when it and its blob are durable on a majority. Call {@link #runDueTasks} after each event.
  */
 public final class ReplicatedLog {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedLog.class);
+  private static final Logger logger = LoggerFactory.getLogger(ReplicatedLog.class);
 
   /** Leaves room in {@link RaftDriver#LOG_CAPACITY} for the entry that starts each further term. */
   private static final int MAX_ENTRY_COUNT = 2_000_000;
@@ -92,8 +94,13 @@ public final class ReplicatedLog {
         blobs.onEntryApplied(blob);
       }
       byte[] payload = store.readPayload(entry);
-      if (payload.length > 0) {
-        listener.applyEntry(appliedIndex, payload);
+      try {
+        if (payload.length > 0) {
+          listener.applyEntry(appliedIndex, payload);
+        }
+      } catch (MalformedMessageException | IllegalArgumentException e) {
+        throw new StorageFormatException(
+            "origin log entry " + appliedIndex + " cannot be applied: " + e.getMessage());
       }
     }
   }
@@ -113,7 +120,7 @@ public final class ReplicatedLog {
     int term = ready ? driver.getTerm() : 0;
     if (term != leaderTerm) {
       leaderTerm = term;
-      LOGGER.info(
+      logger.info(
           "Replica {} {} in term {}",
           context.getConfig().replicaId(),
           ready ? "became the leader" : "stopped leading",

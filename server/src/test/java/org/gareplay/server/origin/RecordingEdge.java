@@ -1,7 +1,5 @@
 package org.gareplay.server.origin;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,8 +37,9 @@ final class RecordingEdge implements EdgeNode {
   public void onGeneration(long nowUs, SignedRecord announcement, byte[] content) {
     onRecord(nowUs, announcement);
     GenerationInfo generation = ((GenerationAnnouncement) announcement.getBody()).generation();
-    assertThat(generation.matchesContent(content)).isTrue();
-    generationTimesUs.putIfAbsent(generation, nowUs);
+    if (generation.matchesContent(content)) {
+      generationTimesUs.putIfAbsent(generation, nowUs);
+    }
   }
 
   @Override
@@ -61,10 +60,14 @@ final class RecordingEdge implements EdgeNode {
 
   @Override
   public void onStoredSegment(long nowUs, SignedRecord manifest, List<byte[]> contents) {
-    assertThat(keyChain.acceptRecord(manifest)).isTrue();
-    fetchedHashes.put(
-        ((Manifest) manifest.getBody()).segment(),
-        Sha256.hashBytes(new OriginMessage.StoredSegment(manifest, contents).joinLayers()));
+    Manifest body = (Manifest) manifest.getBody();
+    if (keyChain.acceptRecord(manifest)
+        && body.generations().stream()
+            .allMatch(generation -> generation.matchesContent(contents.get(generation.index())))) {
+      fetchedHashes.put(
+          body.segment(),
+          Sha256.hashBytes(new OriginMessage.StoredSegment(manifest, contents).joinLayers()));
+    }
   }
 
   @Override

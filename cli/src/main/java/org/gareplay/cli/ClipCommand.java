@@ -1,0 +1,126 @@
+package org.gareplay.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.gareplay.server.api.OriginApiClient;
+import org.gareplay.server.net.Json;
+import org.gareplay.server.origin.Names;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code clip} command. */
+@Command(
+    name = "clip",
+    description = {
+      "Cut, upload, list, approve or withdraw replays.",
+      "Prints each clip as one JSON line."
+    })
+final class ClipCommand {
+  /** The options that label a new clip. */
+  static final class Labels {
+    @Option(names = "--name", description = "Unique name (default: generated).")
+    private @Nullable String name;
+
+    @Option(names = "--title", defaultValue = "", description = "Title that fans see.")
+    private String title;
+  }
+
+  /** The options that select segments of a live stream. */
+  static final class Range {
+    @Option(names = "--stream", defaultValue = "live", description = "Stream name (default: live).")
+    private String stream;
+
+    @Option(
+        names = "--last-seconds",
+        paramLabel = "SECONDS",
+        description = "Length of a clip that ends now (default: 10).")
+    private @Nullable Integer lastSeconds;
+
+    @Option(names = "--first", paramLabel = "SEGMENT", description = "First segment number.")
+    private @Nullable Integer first;
+
+    @Option(
+        names = "--last",
+        paramLabel = "SEGMENT",
+        description = "Last segment number, inclusive.")
+    private @Nullable Integer last;
+  }
+
+  @Command(name = "cut", description = "Publish a part of a live stream as a replay.")
+  void cutClip(@Mixin OriginApiOptions api, @Mixin Labels labels, @Mixin Range range)
+      throws IOException, InterruptedException {
+    ObjectNode body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("stream", range.stream)
+            .put("name", labels.name)
+            .put("title", labels.title)
+            .put("first", range.first)
+            .put("last", range.last)
+            .put("last_seconds", range.lastSeconds);
+    if (range.lastSeconds == null && range.first == null && range.last == null) {
+      body.put("last_seconds", 10);
+    }
+    api.printJson(api.connect().sendRequest("POST", "clips", body));
+  }
+
+  @Command(name = "upload", description = "Publish a video file of at most 64 s as a replay.")
+  void uploadClip(
+      @Mixin OriginApiOptions api, @Mixin Labels labels, @Parameters(paramLabel = "FILE") Path file)
+      throws IOException, InterruptedException {
+    String query =
+        "?title="
+            + URLEncoder.encode(Names.checkTitle(labels.title), StandardCharsets.UTF_8)
+            + (labels.name == null ? "" : "&name=" + Names.checkClipName(labels.name));
+    api.printJson(api.connect().uploadFile("uploads" + query, file));
+  }
+
+  @Command(name = "list", description = "List clips, newest first.")
+  void listClips(
+      @Mixin OriginApiOptions api,
+      @Option(
+              names = "--state",
+              paramLabel = "STATE",
+              defaultValue = "all",
+              description = "all (default), published, pending or withdrawn.")
+          String state)
+      throws IOException, InterruptedException {
+    OriginApiClient client = api.connect();
+    for (int before = Integer.MAX_VALUE; before > 0; ) {
+      JsonNode page =
+          client.sendRequest(
+              "GET",
+              "clips?limit=500&before="
+                  + before
+                  + "&state="
+                  + URLEncoder.encode(state, StandardCharsets.UTF_8),
+              null);
+      page.path("clips").forEach(api::printJson);
+      before = page.path("next_before").asInt(0);
+    }
+  }
+
+  @Command(name = "approve", description = "Publish a fan's pending upload or live feed.")
+  void approveClip(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    api.printJson(
+        api.connect().sendRequest("POST", "clips/" + Names.checkClipName(name) + "/approve", null));
+  }
+
+  @Command(
+      name = "withdraw",
+      description = "Withdraw a clip for good. A pending upload is deleted.")
+  void withdrawClip(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    api.printJson(
+        api.connect()
+            .sendRequest("POST", "clips/" + Names.checkClipName(name) + "/withdraw", null));
+  }
+}

@@ -1,0 +1,67 @@
+package org.gareplay.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.replication.StartMode;
+import org.gareplay.server.runtime.OriginOptions;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code origin} command. */
+@Command(name = "origin", description = "Run one origin replica with its HTTP API.")
+final class OriginCommand implements Callable<Integer> {
+  @Mixin private DeploymentOptions deployment;
+
+  @Option(
+      names = "--id",
+      defaultValue = "0",
+      description = "Index of this replica in the venue file's origins (default: 0).")
+  private int replicaId;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      required = true,
+      description = "Directory that stores the match.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--playout-delay-ms",
+      paramLabel = "MS",
+      defaultValue = "2000",
+      description = "Time from a segment's publication to its deadline (default: 2000).")
+  private int playoutDelayMs;
+
+  @Option(
+      names = "--restored",
+      description =
+          "The data directory may be an old copy: wait for both other replicas and catch up before voting.")
+  private boolean restored;
+
+  @Override
+  public Integer call() throws IOException {
+    OriginOptions options =
+        new OriginOptions(
+            deployment.readVenue(),
+            deployment.getKeys(),
+            replicaId,
+            dataDirectory,
+            playoutDelayMs,
+            restored ? StartMode.RESTORED : StartMode.NORMAL,
+            OriginOptions.Hooks.NONE);
+    try (OriginServer server = OriginServer.start(options)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+      LoggerFactory.getLogger(OriginCommand.class)
+          .atInfo()
+          .addKeyValue("replica_id", replicaId)
+          .addKeyValue("api", options.venue().origins().get(replicaId).getHttpAddress().toHttpUri())
+          .log("origin started");
+      server.getReplica().awaitTermination();
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,58 @@
+package org.gareplay.cli;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.server.origin.Names;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The {@code stream} command. */
+@Command(
+    name = "stream",
+    description = {
+      "List, rank, stop, resume or remove live streams.",
+      "Prints each stream as one JSON line, most important first."
+    })
+final class StreamCommand {
+  @Command(name = "list", description = "List the streams.")
+  void listStreams(@Mixin OriginApiOptions api) throws IOException, InterruptedException {
+    sendRequest(api, "GET", "streams", null);
+  }
+
+  @Command(name = "rank", description = "Move streams to the top, most important first.")
+  void rankStreams(
+      @Mixin OriginApiOptions api,
+      @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names)
+      throws IOException, InterruptedException {
+    sendRequest(api, "PUT", "streams/order", Map.of("names", names));
+  }
+
+  @Command(
+      name = "stop",
+      description = "Stop a stream on all phones, and discard its video until it is resumed.")
+  void stopStream(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    sendRequest(api, "POST", "streams/" + Names.checkStreamName(name) + "/stop", null);
+  }
+
+  @Command(name = "resume", description = "Resume a stopped stream.")
+  void resumeStream(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    sendRequest(api, "POST", "streams/" + Names.checkStreamName(name) + "/resume", null);
+  }
+
+  @Command(name = "remove", description = "Take a stopped stream off the list. Its clips stay.")
+  void removeStream(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    sendRequest(api, "DELETE", "streams/" + Names.checkStreamName(name), null);
+  }
+
+  private static void sendRequest(
+      OriginApiOptions api, String method, String path, @Nullable Object body)
+      throws IOException, InterruptedException {
+    api.connect().sendRequest(method, path, body).path("streams").forEach(api::printJson);
+  }
+}

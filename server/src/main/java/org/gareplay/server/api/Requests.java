@@ -1,0 +1,79 @@
+package org.gareplay.server.api;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import io.javalin.http.ContentTooLargeResponse;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.Objects;
+import org.gareplay.server.net.Json;
+import org.gareplay.server.origin.Names;
+import org.jspecify.annotations.Nullable;
+
+/** Reads bounded request bodies and parameters, with errors that name the field. */
+final class Requests {
+  private static final int MAX_JSON_BYTES = 16 << 10;
+
+  private Requests() {}
+
+  static byte[] readBody(Context context, int maxBytes) throws IOException {
+    checkBodySize(context.req().getContentLengthLong(), maxBytes);
+    byte[] body = context.bodyInputStream().readNBytes(maxBytes + 1);
+    checkBodySize(body.length, maxBytes);
+    return body;
+  }
+
+  static void checkBodySize(long sizeBytes, long maxBytes) {
+    if (sizeBytes > maxBytes) {
+      throw new ContentTooLargeResponse(
+          "the request body exceeds the limit of " + maxBytes + " bytes");
+    }
+  }
+
+  static <T> T readJson(Context context, Class<T> type) throws IOException {
+    try {
+      T value = Json.MAPPER.readValue(readBody(context, MAX_JSON_BYTES), type);
+      if (value != null) {
+        return value;
+      }
+    } catch (MismatchedInputException e) {
+      if (!e.getPath().isEmpty()) {
+        String problem =
+            e instanceof UnrecognizedPropertyException ? "is unknown" : "has the wrong type";
+        throw new IllegalArgumentException(
+            "field \"" + e.getPath().get(0).getFieldName() + "\" " + problem, e);
+      }
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("invalid JSON: " + e.getOriginalMessage(), e);
+    }
+    throw new IllegalArgumentException("the request body must be one JSON object");
+  }
+
+  static <T> T requireField(@Nullable T value, String field) {
+    if (value == null) {
+      throw new IllegalArgumentException("field \"" + field + "\" is required");
+    }
+    return value;
+  }
+
+  static int readQueryInteger(
+      Context context, String name, int minimum, int maximum, int defaultValue) {
+    String text = context.queryParam(name);
+    return text == null ? defaultValue : parseInteger(name, text, minimum, maximum);
+  }
+
+  static int parseInteger(String name, String text, int minimum, int maximum) {
+    long value = text.matches("[0-9]{1,10}") ? Long.parseLong(text) : -1;
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          name + " must be an integer from " + minimum + " to " + maximum);
+    }
+    return (int) value;
+  }
+
+  static String readTitle(Context context, String defaultTitle) {
+    String title = Objects.requireNonNullElse(context.queryParam("title"), "").strip();
+    return title.isEmpty() ? defaultTitle : Names.checkTitle(title);
+  }
+}

@@ -1,0 +1,161 @@
+package org.gareplay.server.api;
+
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import io.javalin.http.RequestTimeoutResponse;
+import io.javalin.http.TooManyRequestsResponse;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import org.gareplay.server.capture.Recording;
+import org.gareplay.server.capture.UploadNormaliser;
+import org.gareplay.server.origin.Catalogue;
+import org.gareplay.server.origin.Clip;
+import org.gareplay.server.origin.CommandException;
+import org.gareplay.server.origin.CommandResult;
+import org.gareplay.server.origin.Names;
+import org.gareplay.server.origin.Upload;
+import org.gareplay.server.runtime.OriginReplica;
+
+/** Receives a video file, normalises it and stores it as a clip. A fan's clip awaits approval. */
+final class UploadRoutes {
+  private static final int MAX_CONCURRENT_FAN_UPLOAD_COUNT = 16;
+  private static final int MAX_PENDING_COUNT = 200;
+  private static final Duration RECEIVE_TIMEOUT = Duration.ofMinutes(15);
+
+  private final OriginReplica replica;
+  private final RateLimiter limiter = new RateLimiter("uploads", 3, Duration.ofMinutes(2));
+  private final Set<Integer> uploadingPhoneIds = new HashSet<>();
+
+  /** Separate queues keep the operator's replay from waiting behind fans' files. */
+  private final Semaphore fanTranscoder = new Semaphore(1, true);
+
+  private final Semaphore operatorTranscoder = new Semaphore(1, true);
+
+  UploadRoutes(OriginReplica replica) {
+    this.replica = replica;
+  }
+
+  void addRoutes(ApiRouter router) {
+    router.addFanRoute("POST uploads", this::handleUpload);
+  }
+
+  private void handleUpload(Context context) throws IOException, InterruptedException {
+    boolean operator = ApiRouter.isOperator(context);
+    int phoneId = ApiRouter.getPhoneId(context);
+    String title = Requests.readTitle(context, operator ? "Replay" : "Fan video");
+    String name = chooseName(context);
+    Requests.checkBodySize(context.req().getContentLengthLong(), UploadNormaliser.MAX_UPLOAD_BYTES);
+    if (!operator) {
+      checkPendingCount();
+      admitFan(context);
+    }
+    try {
+      Recording recording =
+          receiveRecording(context, operator ? operatorTranscoder : fanTranscoder);
+      Upload upload =
+          new Upload(
+              name,
+              title,
+              phoneId,
+              operator ? Clip.State.PUBLISHED : Clip.State.PENDING,
+              recording.getWholeSegments());
+      ClipRoutes.sendClip(
+          replica,
+          context.status(HttpStatus.CREATED),
+          replica.uploadClip(upload).join().requireOk());
+    } finally {
+      releaseFan(phoneId);
+    }
+  }
+
+  /** Refuses a name that is taken before the file is received and transcoded. */
+  private String chooseName(Context context) {
+    String requestedName = context.queryParam("name");
+    if (requestedName != null) {
+      ApiRouter.requireOperator(context, "choosing a name");
+    }
+    String name =
+        requestedName == null
+            ? ClipRoutes.createUniqueName("upload-")
+            : Names.checkClipName(requestedName);
+    if (replica.queryMatch(match -> match.getCatalogue().findClip(name) != null)) {
+      throw new CommandException(
+          CommandResult.Status.CONFLICT, "clip \"" + name + "\" already exists");
+    }
+    return name;
+  }
+
+  private void checkPendingCount() {
+    Catalogue.Page page =
+        replica.queryMatch(
+            match ->
+                match
+                    .getCatalogue()
+                    .listClips(
+                        clip -> clip.state() == Clip.State.PENDING,
+                        Integer.MAX_VALUE,
+                        MAX_PENDING_COUNT));
+    if (page.clips().size() == MAX_PENDING_COUNT) {
+      throw new TooManyRequestsResponse(
+          MAX_PENDING_COUNT + " submissions are waiting for approval; try again later");
+    }
+  }
+
+  private synchronized void admitFan(Context context) {
+    int phoneId = ApiRouter.getPhoneId(context);
+    if (uploadingPhoneIds.size() >= MAX_CONCURRENT_FAN_UPLOAD_COUNT
+        || uploadingPhoneIds.contains(phoneId)) {
+      throw new TooManyRequestsResponse(
+          "at most 1 upload per ticket and "
+              + MAX_CONCURRENT_FAN_UPLOAD_COUNT
+              + " in all may run at a time");
+    }
+    limiter.acquireToken(context);
+    uploadingPhoneIds.add(phoneId);
+  }
+
+  private synchronized void releaseFan(int phoneId) {
+    uploadingPhoneIds.remove(phoneId);
+  }
+
+  private static Recording receiveRecording(Context context, Semaphore transcoder)
+      throws IOException, InterruptedException {
+    Path file = Files.createTempFile("gareplay-upload", null);
+    try {
+      saveBody(context, file);
+      transcoder.acquire();
+      try {
+        return UploadNormaliser.normaliseUpload(file);
+      } finally {
+        transcoder.release();
+      }
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  private static void saveBody(Context context, Path file) throws IOException {
+    long startNs = System.nanoTime();
+    InputStream body = context.bodyInputStream();
+    byte[] buffer = new byte[1 << 16];
+    long sizeBytes = 0;
+    try (OutputStream output = Files.newOutputStream(file)) {
+      for (int length = body.read(buffer); length >= 0; length = body.read(buffer)) {
+        sizeBytes += length;
+        Requests.checkBodySize(sizeBytes, UploadNormaliser.MAX_UPLOAD_BYTES);
+        if (System.nanoTime() - startNs > RECEIVE_TIMEOUT.toNanos()) {
+          throw new RequestTimeoutResponse(
+              "the upload took longer than " + RECEIVE_TIMEOUT.toMinutes() + " minutes");
+        }
+        output.write(buffer, 0, length);
+      }
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package org.gareplay.server.runtime;
+
+import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.net.ServerClock;
+import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.replication.ReplicaConfig;
+import org.gareplay.server.replication.StartMode;
+
+/** The settings of an origin process. */
+public record OriginOptions(
+    VenueFile venue,
+    KeyDirectory keys,
+    int replicaId,
+    Path dataDirectory,
+    int playoutDelayMs,
+    StartMode startMode,
+    Hooks hooks) {
+  /**
+   * What an emulator may replace or observe. All three are called on the replica's event loop.
+   *
+   * @param publicationListener receives each committed record, again after a restart
+   * @param peerLinksCut whether messages to and from the other replicas are dropped
+   */
+  public record Hooks(
+      LongSupplier clockUs,
+      Consumer<SignedRecord> publicationListener,
+      BooleanSupplier peerLinksCut) {
+    public static final Hooks NONE = new Hooks(ServerClock::getNowUs, record -> {}, () -> false);
+  }
+
+  public OriginOptions {
+    ReplicaConfig.checkReplicaId(replicaId, venue.origins().size());
+  }
+}

@@ -1,0 +1,216 @@
+package org.gareplay.server.runtime;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.net.Connection;
+import org.gareplay.server.net.MessageClient;
+import org.gareplay.server.net.MessageServer;
+import org.gareplay.server.net.Role;
+import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.origin.Command;
+import org.gareplay.server.origin.CommandException;
+import org.gareplay.server.origin.CommandResult;
+import org.gareplay.server.origin.MatchState;
+import org.gareplay.server.origin.Origin;
+import org.gareplay.server.origin.OriginConfig;
+import org.gareplay.server.origin.OriginHost;
+import org.gareplay.server.origin.OriginStatus;
+import org.gareplay.server.origin.Upload;
+import org.gareplay.server.replication.ReplicaStatus;
+import org.gareplay.server.storage.StorageFormatException;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link Origin} on real sockets and files. Thread-safe. */
+public final class OriginReplica implements AutoCloseable {
+  /** Exceeds the origin's own timeouts; it matters only if the replica stops meanwhile. */
+  private static final long CALL_TIMEOUT_SECONDS = 120;
+
+  private final OriginOptions options;
+  private final NodeRunner runner;
+  private final Origin origin;
+  private final Map<Integer, MessageClient> peers = new ConcurrentHashMap<>();
+  private volatile @Nullable MessageServer server;
+
+  private OriginReplica(OriginOptions options, NodeRunner runner) throws IOException {
+    this.options = options;
+    this.runner = runner;
+    OriginConfig config =
+        new OriginConfig(
+            options.replicaId(),
+            options.venue().origins().size(),
+            options.keys().readSigningKey(),
+            options.playoutDelayMs(),
+            options.venue().toVenueMap().getGenerationTargetBytes(),
+            options.startMode(),
+            new SecureRandom().nextLong());
+    origin =
+        new Origin(config, new Host(), runner.getDisk(), options.hooks().clockUs().getAsLong());
+  }
+
+  /** Loads the data directory and starts to listen. Does not wait for the peers. */
+  public static OriginReplica start(OriginOptions options) throws IOException {
+    NodeRunner runner =
+        new NodeRunner(
+            "origin-" + options.replicaId(), options.dataDirectory(), options.hooks().clockUs());
+    try {
+      OriginReplica replica = new OriginReplica(options, runner);
+      replica.openConnections();
+      runner.startTimer(replica.origin::getNextTimerUs, replica.origin::onTimer);
+      return replica;
+    } catch (IOException | RuntimeException e) {
+      runner.close();
+      throw e;
+    }
+  }
+
+  private void openConnections() throws IOException {
+    List<VenueFile.Node> nodes = options.venue().origins();
+    server =
+        MessageServer.listenForPeers(
+            runner.getLoop(),
+            nodes.get(options.replicaId()).getMessageAddress(),
+            options.keys(),
+            EnumSet.of(Role.REPLICA, Role.PUBLISHER, Role.EDGE),
+            (connection, message) ->
+                runner.runEvent(nowUs -> dispatchMessage(nowUs, connection, message)));
+    for (int id = 0; id < nodes.size(); id++) {
+      if (id != options.replicaId()) {
+        peers.put(
+            id,
+            MessageClient.connect(
+                runner.getLoop(),
+                nodes.get(id).getMessageAddress(),
+                options.keys(),
+                Role.REPLICA,
+                message -> {}));
+      }
+    }
+  }
+
+  private void dispatchMessage(long nowUs, Connection connection, byte[] message) {
+    if (connection.getRole() == Role.PUBLISHER) {
+      origin.onPublisherMessage(nowUs, connection.getId(), message);
+    } else if (connection.getRole() == Role.EDGE) {
+      origin.onEdgeMessage(nowUs, connection.getId(), message);
+    } else if (message.length > 0 && !options.hooks().peerLinksCut().getAsBoolean()) {
+      origin.onReplicaMessage(nowUs, message[0], Arrays.copyOfRange(message, 1, message.length));
+    }
+  }
+
+  public OriginOptions getOptions() {
+    return options;
+  }
+
+  /** The future completes on the event loop, so dependent actions must not block. */
+  public CompletableFuture<CommandResult> submitCommand(Command command) {
+    return callOrigin((nowUs, result) -> origin.submitCommand(nowUs, command, result::complete));
+  }
+
+  public CompletableFuture<CommandResult> uploadClip(Upload upload) {
+    return callOrigin((nowUs, result) -> origin.uploadClip(nowUs, upload, result::complete));
+  }
+
+  /**
+   * Blocks until {@code command} has taken effect, and returns the result's message.
+   *
+   * @throws CommandException if it failed
+   */
+  public String executeCommand(Command command) {
+    return NodeRunner.awaitResult(submitCommand(command)).requireOk();
+  }
+
+  /**
+   * Runs {@code query} on the event loop and waits for it. Its result must be immutable.
+   *
+   * @throws CommandException while the replica is catching up
+   */
+  public <T> T queryMatch(Function<MatchState, T> query) {
+    return NodeRunner.awaitResult(
+        callOrigin(
+            (nowUs, result) -> {
+              try {
+                result.complete(query.apply(origin.getMatch()));
+              } catch (UncheckedIOException | StorageFormatException e) {
+                result.completeExceptionally(e);
+                throw e;
+              } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+              }
+            }));
+  }
+
+  /** Blocks; must not be called from a hook. */
+  public OriginStatus getStatus() {
+    return NodeRunner.awaitResult(
+        callOrigin((nowUs, result) -> result.complete(origin.getStatus())));
+  }
+
+  /** Blocks; must not be called from a hook. */
+  public boolean isLeader() {
+    return getStatus().replica().role() == ReplicaStatus.Role.LEADER;
+  }
+
+  /** Blocks until {@link #close}, or throws the failure that stopped the replica. */
+  public void awaitTermination() {
+    NodeRunner.awaitResult(runner.getTermination());
+  }
+
+  private <T> CompletableFuture<T> callOrigin(BiConsumer<Long, CompletableFuture<T>> call) {
+    if (runner.getTermination().isDone()) {
+      return CompletableFuture.failedFuture(
+          new CommandException(CommandResult.Status.UNAVAILABLE, "the replica has stopped"));
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    runner.submitEvent(nowUs -> call.accept(nowUs, result));
+    return result.orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    runner.close();
+  }
+
+  private final class Host implements OriginHost {
+    @Override
+    public void sendToReplica(int replicaId, byte[] message) {
+      MessageClient peer = peers.get(replicaId);
+      if (peer != null && peer.isConnected() && !options.hooks().peerLinksCut().getAsBoolean()) {
+        peer.sendMessage(
+            new WireWriter(1 + message.length)
+                .writeInt8(options.replicaId())
+                .writeBytes(message)
+                .toByteArray());
+      }
+    }
+
+    @Override
+    public void sendToClient(int connectionId, byte[] message) {
+      MessageServer listener = server;
+      if (listener != null) {
+        listener.sendMessage(connectionId, message);
+      }
+    }
+
+    @Override
+    public void requestDiskSync() {
+      runner.requestSync(origin::onDiskSynced);
+    }
+
+    @Override
+    public void onPublished(SignedRecord record) {
+      options.hooks().publicationListener().accept(record);
+    }
+  }
+}

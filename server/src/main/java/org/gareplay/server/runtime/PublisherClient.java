@@ -1,0 +1,165 @@
+package org.gareplay.server.runtime;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.net.MessageClient;
+import org.gareplay.server.net.Role;
+import org.gareplay.server.net.ServerClock;
+import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.origin.Names;
+import org.gareplay.server.publisher.Publisher;
+import org.gareplay.server.publisher.PublisherHost;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Publisher} on real sockets and files. Thread-safe. */
+public final class PublisherClient implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(PublisherClient.class);
+
+  private final String stream;
+  private final NodeRunner runner;
+  private final Consumer<Manifest> acknowledgementListener;
+  private final Publisher publisher;
+  private final List<MessageClient> replicas = new CopyOnWriteArrayList<>();
+  private final List<CompletableFuture<Boolean>> drainWaiters = new ArrayList<>();
+
+  private PublisherClient(
+      String stream,
+      int replicaCount,
+      NodeRunner runner,
+      Consumer<Manifest> acknowledgementListener) {
+    this.stream = stream;
+    this.runner = runner;
+    this.acknowledgementListener = acknowledgementListener;
+    publisher =
+        new Publisher(
+            stream, replicaCount, new SecureRandom().nextLong(), new Host(), runner.getDisk());
+  }
+
+  /** Starts to send what the spool holds. {@code acknowledgementListener} must not block. */
+  public static PublisherClient start(
+      VenueFile venue,
+      KeyDirectory keys,
+      String stream,
+      Path spoolDirectory,
+      Consumer<Manifest> acknowledgementListener)
+      throws IOException {
+    NodeRunner runner =
+        new NodeRunner(
+            "publisher-" + Names.checkStreamName(stream), spoolDirectory, ServerClock::getNowUs);
+    try {
+      PublisherClient client =
+          new PublisherClient(stream, venue.origins().size(), runner, acknowledgementListener);
+      for (VenueFile.Node node : venue.origins()) {
+        int replicaId = client.replicas.size();
+        client.replicas.add(
+            MessageClient.connect(
+                runner.getLoop(),
+                node.getMessageAddress(),
+                keys,
+                Role.PUBLISHER,
+                message ->
+                    runner.runEvent(
+                        nowUs -> client.publisher.onMessage(nowUs, replicaId, message))));
+      }
+      runner.startTimer(client.publisher::getNextTimerUs, client.publisher::onTimer);
+      return client;
+    } catch (IOException | RuntimeException e) {
+      runner.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Queues a chunk whose capture ended now.
+   *
+   * @throws UncheckedIOException if the spool has failed or every replica refuses the token
+   */
+  public void addChunk(LayerChunk chunk, boolean endOfFeed) {
+    runner.submitEvent(nowUs -> publisher.addChunk(nowUs, chunk, endOfFeed));
+    checkFailure();
+  }
+
+  /** Returns whether the spool became empty within {@code timeout}. */
+  public boolean awaitDrained(Duration timeout) {
+    CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    runner.submitEvent(
+        nowUs -> {
+          drainWaiters.add(drained);
+          notifyIfDrained();
+        });
+    boolean empty =
+        drained
+            .applyToEither(
+                runner.getTermination().handle((unused, failure) -> false), Function.identity())
+            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    checkFailure();
+    return empty;
+  }
+
+  private void notifyIfDrained() {
+    if (publisher.getSpooledSegmentCount() == 0) {
+      drainWaiters.forEach(waiter -> waiter.complete(true));
+      drainWaiters.clear();
+    }
+  }
+
+  private void checkFailure() {
+    if (runner.getTermination().isCompletedExceptionally()) {
+      NodeRunner.awaitResult(runner.getTermination());
+    }
+    if (replicas.stream()
+        .allMatch(replica -> String.valueOf(replica.getLastError()).endsWith("invalid token"))) {
+      throw new UncheckedIOException(
+          new IOException("the origin refused publisher.token; use the venue's key directory"));
+    }
+  }
+
+  /** Stops sending. Unacknowledged segments stay in the spool. */
+  @Override
+  public void close() {
+    runner.close();
+  }
+
+  private final class Host implements PublisherHost {
+    @Override
+    public void sendToOrigin(int replicaId, byte[] message) {
+      replicas.get(replicaId).sendMessage(message);
+    }
+
+    @Override
+    public void requestDiskSync() {
+      runner.requestSync(publisher::onDiskSynced);
+    }
+
+    @Override
+    public void onAcknowledged(Manifest manifest) {
+      acknowledgementListener.accept(manifest);
+      notifyIfDrained();
+    }
+
+    @Override
+    public void onRefused(String reason, boolean discarded) {
+      logger
+          .atWarn()
+          .addKeyValue("stream", stream)
+          .addKeyValue("reason", reason)
+          .log(discarded ? "segment discarded" : "segment refused");
+      notifyIfDrained();
+    }
+  }
+}

@@ -1,0 +1,362 @@
+openapi: 3.0.3
+info:
+  title: GaReplay origin API
+  version: "1"
+  description: >-
+    Every replica serves this API. A successful change is durable on a majority of the replicas
+    and visible on the replica that answered.
+security: [adminToken: []]
+paths:
+  /api/v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe this replica.
+      security: [adminToken: [], monitorToken: []]
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/streams:
+    get:
+      operationId: listStreams
+      summary: List the live streams, most important first.
+      security: [adminToken: [], ticketToken: []]
+      responses:
+        "200": {$ref: "#/components/responses/Streams"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/streams/order:
+    put:
+      operationId: rankStreams
+      summary: Move the named streams to the top, in this order.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [names]
+              properties:
+                names: {type: array, maxItems: 16, uniqueItems: true, items: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Streams"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/streams/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    delete:
+      operationId: removeStream
+      summary: Take a stopped stream off the list. Its clips stay playable.
+      responses:
+        "200": {$ref: "#/components/responses/Streams"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/streams/{name}/stop:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: stopStream
+      summary: Stop a stream on all phones, and discard its video until it is resumed.
+      responses:
+        "200": {$ref: "#/components/responses/Streams"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/streams/{name}/resume:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: resumeStream
+      summary: Resume a stopped stream.
+      responses:
+        "200": {$ref: "#/components/responses/Streams"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/streams/{name}/segments:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: listSegments
+      summary: List saved segments in ascending order.
+      parameters:
+        - {name: first, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 100}}
+      responses:
+        "200":
+          description: The segments.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/streams/{name}/segments/{number}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - {name: number, in: path, required: true, schema: {type: integer, minimum: 0}}
+    get:
+      operationId: getSegment
+      summary: Download a saved segment, byte for byte as the camera produced it.
+      responses:
+        "200": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/clips:
+    get:
+      operationId: listClips
+      summary: List clips, newest first. Fans may list only published ones.
+      security: [adminToken: [], ticketToken: []]
+      parameters:
+        - name: state
+          in: query
+          description: The default is all for the operator, and published for a fan.
+          schema: {type: string, enum: [all, published, pending, withdrawn]}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 50}}
+        - name: before
+          in: query
+          description: The next_before of the previous page.
+          schema: {type: integer, minimum: 0}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  clips: {type: array, items: {$ref: "#/components/schemas/Clip"}}
+                  next_before: {type: integer, nullable: true}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: cutClip
+      summary: Publish up to 32 saved segments of a live stream as a replay.
+      description: >-
+        Give either last_seconds, or first and last. Without a name, equal ranges yield the same
+        clip. A fan may send only stream and a last_seconds of 10.
+      security: [adminToken: [], ticketToken: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [stream]
+              properties:
+                stream: {type: string}
+                name: {$ref: "#/components/schemas/Name"}
+                title: {$ref: "#/components/schemas/Title"}
+                last_seconds: {type: integer, minimum: 1, maximum: 64}
+                first: {type: integer, minimum: 0}
+                last: {type: integer, minimum: 0, description: Inclusive.}
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/clips/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: getClip
+      summary: Describe a clip. A fan sees published clips and the fan's own submissions.
+      security: [adminToken: [], ticketToken: []]
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/clips/{name}/thumbnail:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: getThumbnail
+      summary: Get the first frame, at most 480 pixels wide and high.
+      security: [adminToken: [], ticketToken: []]
+      responses:
+        "200":
+          description: The picture.
+          content: {image/jpeg: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/clips/{name}/preview:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: getPreview
+      summary: Download a whole clip, or the latest segment of a fan's live feed.
+      responses:
+        "200": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/clips/{name}/approve:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: approveClip
+      summary: Publish a pending upload or live feed.
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/clips/{name}/withdraw:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: withdrawClip
+      summary: Withdraw a clip for good. A pending upload is deleted, and a live feed ends.
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/uploads:
+    post:
+      operationId: uploadClip
+      summary: Store a video file as a clip. A fan's clip is pending until it is approved.
+      security: [adminToken: [], ticketToken: []]
+      parameters:
+        - $ref: "#/components/parameters/Title"
+        - name: name
+          in: query
+          description: Only for the operator.
+          schema: {$ref: "#/components/schemas/Name"}
+      requestBody:
+        required: true
+        description: MP4, MOV, WebM, MKV, TS or AVI of at most 256 MiB, 64 s and 4K.
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "201": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/feeds:
+    post:
+      operationId: startFeed
+      summary: Start a fan's live feed. Once approved, it becomes the stream of the same name.
+      security: [adminToken: [], ticketToken: []]
+      parameters: [$ref: "#/components/parameters/Title"]
+      responses:
+        "201": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/feeds/{name}/data:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: appendFeedData
+      summary: Append the next piece of a WebM or fragmented MP4 stream. Send one at a time.
+      security: [adminToken: [], ticketToken: []]
+      requestBody:
+        required: true
+        description: At most 4 MiB.
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/feeds/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    delete:
+      operationId: endFeed
+      summary: End a feed. It is withdrawn once its last segment has played.
+      security: [adminToken: [], ticketToken: []]
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/keys/rotate:
+    post:
+      operationId: rotateKey
+      summary: Announce a new random signing key, which is first used 5 s later.
+      responses:
+        "200":
+          description: The new key.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  key_index: {type: integer}
+                  public_key: {type: string, description: 64 hexadecimal digits.}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Check whether this replica has caught up, knows a leader and has disk space.
+      security: []
+      responses:
+        "200": {description: Healthy.}
+        "503": {description: Not healthy. The status names the problem.}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read the Prometheus metrics.
+      security: []
+      responses:
+        "200":
+          description: The text exposition format.
+          content: {text/plain: {schema: {type: string}}}
+components:
+  securitySchemes:
+    adminToken: {type: http, scheme: bearer, description: The content of admin.token.}
+    monitorToken: {type: http, scheme: bearer, description: The content of monitor.token.}
+    ticketToken: {type: http, scheme: bearer, description: A fan's ticket token.}
+  parameters:
+    Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    Title: {name: title, in: query, schema: {$ref: "#/components/schemas/Title"}}
+  responses:
+    Error:
+      description: >-
+        400 invalid request, 401 missing or invalid token, 403 needs the admin token, 404 not found,
+        408 upload too slow, 409 conflict with the current state, 410 the feed has ended, 413 body
+        too large, 422 not an acceptable video, 429 rate limit, 501 ffmpeg is not installed, 503 no
+        quorum, catching up or overloaded (a change may still take effect), 507 disk full.
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {type: string}}}
+    Clip:
+      description: The clip.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Clip"}}}
+    Video:
+      description: A fragmented MP4 file.
+      content: {video/mp4: {schema: {type: string, format: binary}}}
+    Streams:
+      description: All live streams, most important first.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              playout_delay_ms: {type: integer}
+              streams: {type: array, items: {$ref: "#/components/schemas/Stream"}}
+  schemas:
+    Name:
+      type: string
+      description: At most 48 characters for a stream, and 80 for a clip.
+      pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,79}$"
+    Title:
+      type: string
+      description: Plain text of at most 200 bytes in UTF-8, without control characters.
+    Stream:
+      type: object
+      properties:
+        name: {type: string}
+        stream_id: {type: integer}
+        stopped: {type: boolean}
+        segment_count: {type: integer}
+    Segment:
+      type: object
+      properties:
+        stream: {type: string}
+        segment: {type: integer}
+        sha256: {type: string}
+        key_sha256: {type: string}
+        duration_ms: {type: integer}
+        captured_at_ms: {type: integer, format: int64}
+        deadline_ms: {type: integer, format: int64}
+    Clip:
+      type: object
+      properties:
+        name: {type: string}
+        title: {type: string}
+        kind: {type: string, enum: [cut, upload, fan_feed]}
+        state: {type: string, enum: [pending, published, withdrawn]}
+        duration_ms: {type: integer}
+        created_at_ms: {type: integer, format: int64}
+        segment_count: {type: integer}
+        phone_id: {type: integer, description: The submitting ticket. Shown only to the operator.}
+    Status:
+      type: object
+      properties:
+        problem: {type: string, nullable: true, description: Null if the replica is healthy.}
+        segment_count: {type: integer}
+        clip_count: {type: integer}
+        key_index: {type: integer}
+        edge_count: {type: integer}
+        malformed_message_count: {type: integer, format: int64}
+        replica:
+          type: object
+          properties:
+            replica_id: {type: integer}
+            role: {type: string, enum: [WAITING_FOR_PEERS, CATCHING_UP, FOLLOWER, LEADER]}
+            leader_id: {type: integer, description: -1 if no leader is known.}
+            term: {type: integer}
+            applied_index: {type: integer}
+            reachable_peer_ids: {type: array, items: {type: integer}}
+            missing_file_count: {type: integer}
+            free_bytes: {type: integer, format: int64}
+            last_sync_us: {type: integer, format: int64}

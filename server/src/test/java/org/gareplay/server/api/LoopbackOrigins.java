@@ -1,0 +1,169 @@
+package org.gareplay.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.gareplay.server.net.Json;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.capture.Recording;
+import org.gareplay.server.net.Address;
+import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.net.KeyGenerator;
+import org.gareplay.server.net.Role;
+import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.replication.StartMode;
+import org.gareplay.server.runtime.OriginOptions;
+import org.gareplay.server.runtime.PublisherClient;
+
+/** Three origin servers on loopback ports, with real files. */
+final class LoopbackOrigins implements AutoCloseable {
+  final OriginServer[] servers = new OriginServer[3];
+  final KeyDirectory keys;
+  final VenueFile venue;
+  final String adminToken;
+
+  private final Path directory;
+  private final HttpClient client;
+
+  LoopbackOrigins(Path directory) throws Exception {
+    this.directory = directory;
+    keys = new KeyDirectory(directory.resolve("keys"));
+    KeyGenerator.generateKeys(keys.path(), List.of());
+    adminToken = keys.readToken(Role.ADMIN);
+    client = keys.createHttpClient();
+    List<ServerSocket> sockets = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    }
+    List<VenueFile.Node> nodes =
+        IntStream.range(0, 3)
+            .mapToObj(
+                id ->
+                    new VenueFile.Node(
+                        Address.LOOPBACK_HOST,
+                        sockets.get(id).getLocalPort(),
+                        sockets.get(3 + id).getLocalPort()))
+            .toList();
+    venue =
+        new VenueFile(
+            1,
+            new VenueFile.Radio(20, 54, 15),
+            new VenueFile.Tower(1, 100, 25),
+            nodes,
+            List.of(new VenueFile.Node(Address.LOOPBACK_HOST, 0, 0)),
+            List.of(new VenueFile.Block(0, 0, 0)));
+    for (int id = 0; id < 3; id++) {
+      sockets.get(id).close();
+      sockets.get(3 + id).close();
+      startServer(id);
+    }
+    for (int id = 0; id < 3; id++) {
+      waitUntilHealthy(id);
+    }
+  }
+
+  void startServer(int id) throws IOException {
+    servers[id] =
+        OriginServer.start(
+            new OriginOptions(
+                venue,
+                keys,
+                id,
+                getDataDirectory(id),
+                500,
+                StartMode.NORMAL,
+                OriginOptions.Hooks.NONE));
+  }
+
+  Path getDataDirectory(int id) {
+    return directory.resolve("origin-" + id);
+  }
+
+  String issueTicket(int phoneId) throws IOException {
+    return Ticket.issueTicket(keys.readTicketSecret(), phoneId, 0).toToken();
+  }
+
+  List<Manifest> publishRecording(String stream, Recording recording) throws IOException {
+    List<Manifest> manifests = new CopyOnWriteArrayList<>();
+    try (PublisherClient publisher =
+        PublisherClient.start(venue, keys, stream, directory.resolve("spool"), manifests::add)) {
+      recording.segments().stream()
+          .flatMap(List::stream)
+          .forEach(chunk -> publisher.addChunk(chunk, false));
+      assertThat(publisher.awaitDrained(Duration.ofSeconds(60))).isTrue();
+    }
+    return manifests;
+  }
+
+  /** Sends a request such as {@code "GET clips"}; a path that starts with a slash is absolute. */
+  HttpResponse<byte[]> sendRequest(int id, String token, String route, byte[] body)
+      throws IOException, InterruptedException {
+    String[] parts = route.split(" ", 2);
+    URI uri =
+        venue.origins().get(id).getHttpAddress().toHttpUri().resolve("/api/v1/").resolve(parts[1]);
+    return client.send(
+        HttpRequest.newBuilder(uri)
+            .header("Authorization", "Bearer " + token)
+            .method(parts[0], HttpRequest.BodyPublishers.ofByteArray(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  HttpResponse<byte[]> sendRequest(int id, String token, String route)
+      throws IOException, InterruptedException {
+    return sendRequest(id, token, route, new byte[0]);
+  }
+
+  /** Sends {@code json}, in which apostrophes stand for quotation marks, and expects success. */
+  JsonNode requestJson(int id, String token, String route, String json)
+      throws IOException, InterruptedException {
+    return parseSuccess(
+        sendRequest(id, token, route, json.replace('\'', '"').getBytes(StandardCharsets.UTF_8)));
+  }
+
+  JsonNode requestAsOperator(int id, String route) throws IOException, InterruptedException {
+    return requestJson(id, adminToken, route, "");
+  }
+
+  static JsonNode parseSuccess(HttpResponse<byte[]> response) throws IOException {
+    assertThat(response.statusCode())
+        .as(new String(response.body(), StandardCharsets.UTF_8))
+        .isIn(200, 201);
+    return Json.MAPPER.readTree(response.body());
+  }
+
+  void waitUntilHealthy(int id) throws Exception {
+    waitUntil(() -> sendRequest(id, "none", "GET /healthz").statusCode() == 200);
+  }
+
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (!condition.call()) {
+      assertThat(deadlineNs - System.nanoTime()).as("time left for the condition").isPositive();
+      Thread.sleep(20);
+    }
+  }
+
+  @Override
+  public void close() {
+    Stream.of(servers).forEach(OriginServer::close);
+  }
+}

@@ -1,0 +1,319 @@
+package org.gareplay.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gareplay.server.api.LoopbackOrigins.parseSuccess;
+import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.Layers;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.capture.BuiltInCamera;
+import org.gareplay.server.capture.Recording;
+import org.gareplay.server.net.Json;
+import org.gareplay.server.net.Role;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OriginServerTest {
+  private static final Recording RECORDING =
+      BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 6);
+
+  @TempDir static Path directory;
+  private static LoopbackOrigins origins;
+  private static List<Manifest> liveManifests;
+
+  @BeforeAll
+  static void startOrigins() throws Exception {
+    origins = new LoopbackOrigins(directory);
+    liveManifests = origins.publishRecording("live", RECORDING);
+    for (int id : List.of(0, 1, 2)) {
+      waitUntil(
+          () ->
+              origins
+                      .sendRequest(id, origins.adminToken, "GET streams/live/segments/5")
+                      .statusCode()
+                  == 200);
+    }
+  }
+
+  @AfterAll
+  static void stopOrigins() {
+    origins.close();
+  }
+
+  @Test
+  void shouldServeAcknowledgedSegmentsFromEveryReplicaAfterARestart() throws Exception {
+    origins.close();
+    for (int id = 0; id < 3; id++) {
+      origins.startServer(id);
+    }
+    for (int id = 0; id < 3; id++) {
+      origins.waitUntilHealthy(id);
+      assertThat(
+              origins.requestAsOperator(id, "GET streams/live/segments").findValuesAsText("sha256"))
+          .isEqualTo(liveManifests.stream().map(manifest -> manifest.sha256().toString()).toList())
+          .hasSize(6);
+      LayerChunk source = RECORDING.getWholeSegments().get(id);
+      assertThat(
+              origins.sendRequest(id, origins.adminToken, "GET streams/live/segments/" + id).body())
+          .isEqualTo(Layers.joinLayers(source.keyBytes(), source.dependentBytes()));
+    }
+  }
+
+  @Test
+  void shouldMergeFansCutsOfTheSameRange() throws Exception {
+    for (int id = 0; id < 3; id++) {
+      JsonNode clip =
+          origins.requestJson(
+              id, origins.issueTicket(id), "POST clips", "{'stream':'live','last_seconds':10}");
+      assertThat(clip.path("name").asText()).isEqualTo("live-1-5");
+      assertThat(clip.path("duration_ms").asInt()).isEqualTo(10_000);
+    }
+    assertThat(origins.requestAsOperator(2, "GET clips").findValuesAsText("name"))
+        .containsOnlyOnce("live-1-5");
+    assertThat(
+            origins.sendRequest(1, origins.issueTicket(1), "GET clips/live-1-5/thumbnail").body())
+        .startsWith(0xff, 0xd8);
+  }
+
+  @Test
+  void shouldLimitTheRateOfEachTicket() throws Exception {
+    List<HttpResponse<byte[]>> responses = new ArrayList<>();
+    for (int phoneId : List.of(20, 20, 20, 20, 21)) {
+      responses.add(
+          origins.sendRequest(0, origins.issueTicket(phoneId), "POST uploads", new byte[100]));
+    }
+    assertThat(responses)
+        .extracting(HttpResponse::statusCode)
+        .containsExactly(422, 422, 422, 429, 422);
+    assertThat(responses.get(3).headers().firstValue("Retry-After")).isPresent();
+  }
+
+  @Test
+  void shouldHideAFansUploadUntilItIsApproved() throws Exception {
+    String title = "<b>Tor!</b> & \"ünï\" ⚽ 100%+";
+    byte[] file = new Recording(RECORDING.segments().subList(0, 2)).toMp4();
+    JsonNode clip =
+        parseSuccess(
+            origins.sendRequest(
+                0,
+                origins.issueTicket(30),
+                "POST uploads?title=" + URLEncoder.encode(title, StandardCharsets.UTF_8),
+                file));
+    String path = "clips/" + clip.path("name").asText();
+    assertThat(clip.path("state").asText()).isEqualTo("pending");
+    String otherFan = origins.issueTicket(31);
+    assertThat(origins.sendRequest(0, otherFan, "GET " + path + "/thumbnail").statusCode())
+        .isEqualTo(404);
+    assertThat(origins.requestJson(0, otherFan, "GET clips", "").findValuesAsText("title"))
+        .doesNotContain(title);
+    assertThat(origins.requestAsOperator(0, "GET clips?state=pending").findValuesAsText("phone_id"))
+        .contains("30");
+    assertThat(origins.sendRequest(0, origins.adminToken, "GET " + path + "/preview").body())
+        .asString(StandardCharsets.ISO_8859_1)
+        .containsOnlyOnce("moov")
+        .contains("moof");
+
+    origins.requestAsOperator(1, "POST " + path + "/approve");
+    JsonNode approved = origins.requestJson(1, otherFan, "GET " + path, "");
+    assertThat(approved.path("title").asText()).isEqualTo(title);
+    assertThat(approved.has("phone_id")).isFalse();
+
+    origins.requestAsOperator(2, "POST " + path + "/withdraw");
+    assertThat(origins.sendRequest(2, otherFan, "GET " + path).statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void shouldPublishAFansFeedOnlyAfterApproval() throws Exception {
+    String fan = origins.issueTicket(40);
+    String name = origins.requestJson(0, fan, "POST feeds", "").path("name").asText();
+    byte[] file = RECORDING.toMp4();
+    int splitOffset = file.length / 3;
+    assertThat(
+            origins
+                .sendRequest(0, origins.issueTicket(41), "POST feeds/" + name + "/data")
+                .statusCode())
+        .isEqualTo(404);
+    parseSuccess(
+        origins.sendRequest(
+            1, fan, "POST feeds/" + name + "/data", Arrays.copyOf(file, splitOffset)));
+    waitUntil(
+        () ->
+            origins
+                    .sendRequest(2, origins.adminToken, "GET clips/" + name + "/preview")
+                    .statusCode()
+                == 200);
+    assertThat(origins.requestAsOperator(0, "GET streams").findValuesAsText("name"))
+        .doesNotContain(name);
+
+    origins.requestAsOperator(2, "POST clips/" + name + "/approve");
+    parseSuccess(
+        origins.sendRequest(
+            0,
+            fan,
+            "POST feeds/" + name + "/data",
+            Arrays.copyOfRange(file, splitOffset, 2 * splitOffset)));
+    waitUntil(
+        () ->
+            origins
+                    .sendRequest(0, origins.adminToken, "GET streams/" + name + "/segments/0")
+                    .statusCode()
+                == 200);
+
+    origins.requestAsOperator(0, "POST clips/" + name + "/withdraw");
+    assertThat(
+            origins
+                .servers[0]
+                .getReplica()
+                .<Boolean>queryMatch(match -> match.getStream(name).stopped()))
+        .isTrue();
+    waitUntil(
+        () -> origins.sendRequest(0, fan, "POST feeds/" + name + "/data").statusCode() == 410);
+  }
+
+  @Test
+  void shouldRankStopAndRemoveStreams() throws Exception {
+    origins.publishRecording("goal", new Recording(RECORDING.segments().subList(0, 1)));
+    assertThat(
+            origins
+                .requestJson(0, origins.adminToken, "PUT streams/order", "{'names':['goal']}")
+                .findValuesAsText("name"))
+        .startsWith("goal", "live");
+    assertThat(
+            origins
+                .requestAsOperator(1, "POST streams/goal/stop")
+                .at("/streams/0/stopped")
+                .asBoolean())
+        .isTrue();
+    assertThat(origins.requestAsOperator(2, "DELETE streams/goal").findValuesAsText("name"))
+        .doesNotContain("goal");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      wrong | GET clips                   | `` | 401 | token
+      forged| GET clips                   | `` | 401 | token
+      fan   | GET status                  | `` | 403 | admin token
+      fan   | POST keys/rotate            | `` | 403 | admin token
+      fan   | POST streams/live/stop      | `` | 403 | admin token
+      fan   | POST clips/a/approve        | `` | 403 | admin token
+      fan   | GET clips?state=pending     | `` | 403 | admin token
+      fan   | GET streams/live/segments/0 | `` | 403 | admin token
+      admin | GET streams/live/segments/9 | `` | 404 | segment 9
+      admin | GET streams/live/segments/x | `` | 400 | number must be
+      admin | GET clips?limit=501         | `` | 400 | limit must be
+      admin | GET clips?state=new         | `` | 400 | state must be
+      admin | DELETE streams/live         | `` | 409 | must be stopped
+      admin | POST uploads?title=a%0Ab    | `` | 400 | control characters
+      admin | POST clips                  | `` | 400 | one JSON object
+      admin | PUT streams/order | {"names":[null]} | 400 | stream name
+      fan   | POST clips | {"stream":"live","last_seconds":10,"title":"a"} | 403 | admin token
+      admin | POST clips | {"stream":"live","last_seconds":65}             | 400 | last_seconds
+      admin | POST clips | {"stream":"live","first":4,"last":6}            | 404 | only 6 segments
+      admin | POST clips | {"stream":"live","first":4,"last":3}            | 400 | first is 4
+      admin | POST clips | {"stream":"none","last_seconds":2}              | 404 | does not exist
+      admin | POST clips | {"stream":"live","name":"../a","last_seconds":2}| 400 | clip name
+      admin | POST clips | {"stream":"live","frist":1}                     | 400 | "frist" is unknown
+      admin | POST clips | {"stream":"live","first":[]}                    | 400 | "first" has the wrong
+      admin | POST clips | {"stream":                                      | 400 | invalid JSON
+      """)
+  void shouldRefuseBadRequestsAndNameTheCause(
+      String caller, String route, String body, int expectedStatus, String expectedError)
+      throws Exception {
+    Map<String, String> tokens =
+        Map.of(
+            "admin",
+            origins.adminToken,
+            "fan",
+            origins.issueTicket(50),
+            "forged",
+            Ticket.issueTicket(new byte[32], 50, 0).toToken());
+    HttpResponse<byte[]> response =
+        origins.sendRequest(
+            0, tokens.getOrDefault(caller, caller), route, body.getBytes(StandardCharsets.UTF_8));
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(Json.MAPPER.readTree(response.body()).path("error").asText())
+        .contains(expectedError);
+  }
+
+  @Test
+  void shouldRefuseAnOversizedUploadBeforeReadingIt() throws IOException {
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), origins.servers[0].getHttpPort())) {
+      socket.setSoTimeout(20_000);
+      String request =
+          "POST /api/v1/uploads HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: 5000000000\r\n\r\nx"
+              .formatted(origins.adminToken);
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 413");
+    }
+  }
+
+  @Test
+  void shouldRefuseASecondProcessOnTheSameDataDirectory() {
+    assertThatThrownBy(() -> origins.startServer(0))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("in use");
+  }
+
+  @Test
+  void shouldReportRotationsInStatusAndMetrics() throws Exception {
+    int keyIndex = origins.requestAsOperator(1, "POST keys/rotate").path("key_index").asInt();
+    assertThat(
+            origins
+                .requestJson(1, origins.keys.readToken(Role.MONITOR), "GET status", "")
+                .path("key_index")
+                .asInt())
+        .isEqualTo(keyIndex)
+        .isEqualTo(1);
+    assertThat(origins.sendRequest(1, "none", "GET /metrics").body())
+        .asString(StandardCharsets.UTF_8)
+        .contains(
+            "gareplay_origin_segments_total",
+            "gareplay_origin_requests_seconds_count{route=\"POST keys/rotate\"} 1");
+  }
+
+  @Test
+  void shouldDescribeExactlyTheRegisteredRoutesInOpenApi() throws Exception {
+    List<String> documentedRoutes = new ArrayList<>();
+    String path = "";
+    for (String line :
+        new String(
+                origins.sendRequest(0, "none", "GET /openapi.yaml").body(), StandardCharsets.UTF_8)
+            .lines()
+            .toList()) {
+      String key = line.strip().replace(":", "");
+      if (line.startsWith("  /")) {
+        path = key;
+      } else if (line.matches(" {4}(get|put|post|delete):") && path.startsWith("/api/v1/")) {
+        documentedRoutes.add(
+            key.toUpperCase(Locale.ROOT) + " " + path.substring("/api/v1/".length()));
+      }
+    }
+    assertThat(documentedRoutes)
+        .containsExactlyInAnyOrderElementsOf(origins.servers[0].listRoutes());
+  }
+}
