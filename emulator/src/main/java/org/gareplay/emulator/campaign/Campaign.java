@@ -24,6 +24,11 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory) {
   private static final int RECOVERED_BY_S = ScenarioGenerator.QUIET_START_S + 10;
   private static final double MIN_RECOVERED_FULL_SHARE = 0.99;
   private static final String SCENARIO_FILE_NAME = "scenario.json";
+  private static final int MAX_FRAME_COUNT = 6;
+
+  /** Any finite publication lag passes: it means that every captured segment was published. */
+  private static final List<Requirement> REQUIREMENTS =
+      Stream.of("tower_collapses=0", "recovered_share=1", "clip_complete_share=1", "publish_lag_max_ms>=0").map(Requirement::parseRequirement).toList();
 
   /**
    * Runs one seed and returns its failures. Only a failing seed keeps its scenario, history and
@@ -39,25 +44,23 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory) {
     } catch (UncheckedIOException e) {
       throw e;
     } catch (RuntimeException | AssertionError e) {
-      return List.of(e + Stream.of(e.getStackTrace()).limit(4).map(frame -> " at " + frame).collect(Collectors.joining()));
+      return List.of(describeRootCause(e));
     }
-    List<String> failures = findFailures(scenario, report);
+    List<String> failures = findFailures(report);
     if (failures.isEmpty()) {
       deleteRunFiles(directory);
     }
     return failures;
   }
 
-  private static List<String> findFailures(Scenario scenario, Report report) {
-    List<Requirement> requirements = new ArrayList<>();
-    requirements.add(new Requirement("tower_collapses", "=", 0));
-    // Any finite lag passes: this requires that every captured segment is published.
-    requirements.add(new Requirement("publish_lag_max_ms", "<=", 1000 * scenario.durationS()));
-    // A crash discards the phone's request, so only clips of the quiet phase must be complete.
-    if (scenario.clips().stream().allMatch(clip -> clip.atS() >= ScenarioGenerator.QUIET_START_S)) {
-      requirements.add(new Requirement("clip_complete_share", "=", 1));
-    }
-    List<String> failures = new ArrayList<>(Requirement.findFailures(requirements, report));
+  private static String describeRootCause(Throwable error) {
+    Throwable cause = error.getCause();
+    return cause != null ? describeRootCause(cause)
+        : error + Stream.of(error.getStackTrace()).limit(MAX_FRAME_COUNT).map(frame -> " at " + frame).collect(Collectors.joining());
+  }
+
+  private static List<String> findFailures(Report report) {
+    List<String> failures = new ArrayList<>(Requirement.findFailures(REQUIREMENTS, report));
     double fullShare = report.getFullShareFrom(RECOVERED_BY_S);
     if (!(fullShare >= MIN_RECOVERED_FULL_SHARE)) {
       failures.add(String.format(Locale.ROOT, "full_share from %d s is %.4f, expected >= %s", RECOVERED_BY_S, fullShare, MIN_RECOVERED_FULL_SHARE));

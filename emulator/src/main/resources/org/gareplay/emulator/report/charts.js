@@ -1,3 +1,4 @@
+/* exported data, getElement, drawWaitChart, toOutcomePoints, toTimelinePoints, toWaitPoints */
 "use strict";
 
 const data = JSON.parse(document.getElementById("data").textContent);

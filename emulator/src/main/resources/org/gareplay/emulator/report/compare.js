@@ -1,3 +1,5 @@
+/* global data, getElement, appendElement, getMaximum, drawLineChart, drawWaitChart */
+/* global toOutcomePoints, toTimelinePoints, toWaitPoints */
 "use strict";
 
 const { keys, runs } = data;

@@ -1,3 +1,5 @@
+/* global data, getElement, appendElement, getMaximum, drawLineChart, drawWaitChart */
+/* global CHART, appendPlot, drawSeatMap, toOutcomePoints, toTimelinePoints, toWaitPoints */
 "use strict";
 
 const { report, figures, seats } = data;

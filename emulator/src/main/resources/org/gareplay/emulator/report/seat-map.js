@@ -1,3 +1,5 @@
+/* global appendElement, appendLegend, getMaximum */
+/* exported drawSeatMap */
 "use strict";
 
 const SEAT_CLASSES = [
