@@ -139,8 +139,10 @@ public final class Channel {
       getPartition(phone).queueDropCount++;
       return false;
     }
+    if (station.getReadyUs() == Station.NEVER_US) {
+      mediumAccess.markChanged(station);
+    }
     station.enqueueFrame(frame, Math.max(timeUs, nowUs + environment.config.hostLatencyUs()));
-    mediumAccess.activateStation(station);
     return true;
   }
 
@@ -167,6 +169,7 @@ public final class Channel {
   /** Moves a phone. Transmissions on the air keep their received powers. */
   public void setPosition(int phone, double xM, double yM) {
     stations[phone].bank.setPosition(stations[phone].bankIndex, xM, yM);
+    mediumAccess.markChanged(stations[phone]);
   }
 
   /** Powering off discards the queue; a transmission that is on the air completes. */
@@ -207,7 +210,7 @@ public final class Channel {
     InterfererStation station =
         new InterfererStation(environment.config.seed(), partition.receivers, interferer, timeUs);
     interferers.put(id, new ForeignNode(partition, station));
-    mediumAccess.activateStation(station);
+    mediumAccess.markChanged(station);
     return id;
   }
 
@@ -218,6 +221,7 @@ public final class Channel {
       throw new IllegalArgumentException("unknown interferer id " + id);
     }
     node.station().stopBursts();
+    mediumAccess.markChanged(node.station());
   }
 
   /** Returns a phone's counters. All but {@code receiveUs} count a transmission at its start. */
@@ -249,6 +253,7 @@ public final class Channel {
 
   private void updateReceiver(PhoneStation station) {
     station.bank.setEnabled(station.bankIndex, station.isPowered && !station.isReceiveCut, timeUs);
+    mediumAccess.markChanged(station);
     isCarrierStale = true;
   }
 }

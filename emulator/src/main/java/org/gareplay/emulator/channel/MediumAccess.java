@@ -1,5 +1,10 @@
 package org.gareplay.emulator.channel;
 
+import static org.gareplay.emulator.channel.BitMasks.getLowestIndex;
+import static org.gareplay.emulator.channel.BitMasks.getWordCount;
+import static org.gareplay.emulator.channel.BitMasks.setBit;
+import static org.gareplay.emulator.channel.ReceiverBank.NONE;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,40 +16,45 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /**
  * The serial phase of a window: decides when each transmission starts. Only stations with a queued
  * frame or a running backoff take part, so the cost does not grow with the number of listeners.
+ * Simultaneous events are ordered by node, so the order of {@link #stations} is irrelevant.
  */
 final class MediumAccess {
   private final Environment environment;
-  private final Queue<Station> activatedStations = new ConcurrentLinkedQueue<>();
-
-  /** Sorted by node; element {@code i} senses the carrier through receiver {@code i}. */
-  private final List<Station> stations = new ArrayList<>();
-
+  private final Queue<Station> changedStations = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<AirEvent> frameEnds =
       new PriorityQueue<>(
           Comparator.comparingLong(AirEvent::timeUs)
               .thenComparingInt(event -> event.transmission().sender));
+
+  /** Element {@code i} senses the carrier through receiver {@code i} of {@link #receivers}. */
+  private final List<Station> stations = new ArrayList<>();
+
   private ReceiverBank receivers;
+
+  // A cache of the stations' states, so that an event touches only the stations that it affects.
+  private long[] actionUs = new long[Long.SIZE];
+  private long[] scheduledMask = new long[1];
+  private long[] busyMask = new long[1];
+  private long[] emptyQueueMask = new long[1];
 
   MediumAccess(Environment environment) {
     this.environment = environment;
-    this.receivers = new ReceiverBank(environment, 16);
+    this.receivers = new ReceiverBank(environment, Long.SIZE);
   }
 
-  /** Includes {@code station} from the next window. Thread-safe across different stations. */
-  void activateStation(Station station) {
-    if (!station.isActive) {
-      station.isActive = true;
-      activatedStations.add(station);
+  /** Reloads a station and its receiver in the next window. Thread-safe across stations. */
+  void markChanged(Station station) {
+    if (!station.isChanged) {
+      station.isChanged = true;
+      changedStations.add(station);
     }
   }
 
   long getNextEventUs() {
-    long nextUs = getNextFrameEndUs();
-    for (Station station : stations) {
+    int nextIndex = findNextStation();
+    long nextUs = nextIndex == NONE ? getNextFrameEndUs() : actionUs[nextIndex];
+    for (Station station : changedStations) {
       nextUs = Math.min(nextUs, station.getNextActionUs());
-    }
-    for (Station station : activatedStations) {
-      nextUs = Math.min(nextUs, station.getReadyUs());
     }
     return nextUs;
   }
@@ -58,79 +68,144 @@ final class MediumAccess {
       retainFromUs = Math.min(retainFromUs, frameStartUs - Transmission.HEADER_US);
     }
     environment.eventLog.startWindow(retainFromUs);
-    loadStations();
-    long nowUs = startUs;
+    while (!changedStations.isEmpty()) {
+      loadStation(changedStations.remove());
+    }
+    updateCarriers(startUs);
     while (true) {
-      int nextIndex = ReceiverBank.NONE;
-      long nextUs = getNextFrameEndUs();
-      for (int index = 0; index < stations.size(); index++) {
-        Station station = stations.get(index);
-        station.updateCarrier(nowUs, receivers.isBusy(index), receivers.getErrorEndUs(index));
-        long actionUs = station.getNextActionUs();
-        if (actionUs < nextUs) {
-          nextUs = actionUs;
-          nextIndex = index;
-        }
-      }
-      if (nextUs >= endUs) {
+      int index = findNextStation();
+      long nowUs = index == NONE ? getNextFrameEndUs() : actionUs[index];
+      if (nowUs >= endUs) {
         break;
-      }
-      nowUs = nextUs;
-      if (nextIndex == ReceiverBank.NONE) {
+      } else if (index == NONE) {
         endFrame();
-      } else if (stations.get(nextIndex).tryAccess(nowUs, receivers.getErrorEndUs(nextIndex))) {
-        startTransmission(nextIndex, nowUs);
+      } else {
+        runStation(index, nowUs);
       }
     }
-    for (Station station : stations) {
-      station.isActive = !station.isIdle(endUs);
-    }
-    stations.removeIf(station -> !station.isActive);
+    removeIdleStations(endUs);
   }
 
-  private void loadStations() {
-    if (!activatedStations.isEmpty()) {
-      for (Station station; (station = activatedStations.poll()) != null; ) {
-        station.resetAccess(station.bank.isBusy(station.bankIndex));
-        stations.add(station);
+  /** Returns the station that acts first, or NONE if a frame ends no later than that. */
+  private int findNextStation() {
+    int nextIndex = NONE;
+    long nextUs = getNextFrameEndUs();
+    int nextNode = NONE;
+    for (int word = 0; word < getWordCount(stations.size()); word++) {
+      for (long bits = scheduledMask[word]; bits != 0; bits &= bits - 1) {
+        int index = getLowestIndex(word, bits);
+        if (actionUs[index] < nextUs
+            || (actionUs[index] == nextUs && receivers.nodes[index] < nextNode)) {
+          nextIndex = index;
+          nextUs = actionUs[index];
+          nextNode = receivers.nodes[index];
+        }
       }
-      stations.sort(Comparator.comparingInt(station -> station.node));
     }
-    if (receivers.nodes.length < stations.size()) {
-      receivers = new ReceiverBank(environment, 2 * stations.size());
-    }
-    receivers.removeReceivers();
-    for (Station station : stations) {
-      receivers.copyReceiver(station.bank, station.bankIndex);
-    }
+    return nextIndex;
   }
 
   private long getNextFrameEndUs() {
     return frameEnds.isEmpty() ? Station.NEVER_US : frameEnds.element().timeUs();
   }
 
-  private void startTransmission(int stationIndex, long nowUs) {
-    Station station = stations.get(stationIndex);
-    int signalIndex = environment.eventLog.allocateSignalIndex();
-    Transmission transmission =
-        new Transmission(
-            environment.config.seed(), signalIndex, station, nowUs, station.takeWaveform(nowUs));
-    AirEvent event = new AirEvent(nowUs, transmission, AirEvent.START);
-    receivers.startSignal(environment.eventLog.appendEvent(event), stationIndex);
-    frameEnds.add(event.createNext());
+  private void runStation(int index, long nowUs) {
+    Station station = stations.get(index);
+    boolean hasAccess = station.tryAccess(nowUs, receivers.getErrorEndUs(index));
+    if (hasAccess) {
+      int signalIndex = environment.eventLog.allocateSignalIndex();
+      Transmission transmission =
+          new Transmission(
+              environment.config.seed(), signalIndex, station, nowUs, station.takeWaveform(nowUs));
+      AirEvent event = new AirEvent(nowUs, transmission, AirEvent.START);
+      receivers.startSignal(environment.eventLog.appendEvent(event), index);
+      frameEnds.add(event.createNext());
+      updateCarriers(nowUs);
+    }
+    cacheStation(index);
   }
 
   private void endFrame() {
     AirEvent event = frameEnds.remove();
     receivers.finishFrame(environment.eventLog.appendEvent(event));
     if (event.isEnd()) {
-      Transmission transmission = event.transmission();
-      // The sender is absent if it was powered off during the transmission.
-      int senderIndex =
-          Arrays.binarySearch(receivers.nodes, 0, receivers.size, transmission.sender);
-      receivers.endSignal(transmission, Math.max(senderIndex, ReceiverBank.NONE));
+      receivers.endSignal(event.transmission(), event.transmission().station.accessIndex);
+      updateCarriers(event.timeUs());
     } else {
       frameEnds.add(event.createNext());
     }
+  }
+
+  private void updateCarriers(long nowUs) {
+    for (int word = 0; word < getWordCount(stations.size()); word++) {
+      long busy = receivers.selectBusy(word);
+      for (long bits = busy ^ busyMask[word]; bits != 0; bits &= bits - 1) {
+        int index = getLowestIndex(word, bits);
+        boolean isBusy = (busy & Long.lowestOneBit(bits)) != 0;
+        stations.get(index).updateCarrier(nowUs, isBusy, receivers.getErrorEndUs(index));
+        cacheStation(index);
+      }
+    }
+  }
+
+  private void cacheStation(int index) {
+    Station station = stations.get(index);
+    actionUs[index] = station.getNextActionUs();
+    setBit(scheduledMask, index, actionUs[index] != Station.NEVER_US);
+    setBit(busyMask, index, station.isMediumBusy());
+    setBit(emptyQueueMask, index, station.getReadyUs() == Station.NEVER_US);
+  }
+
+  private void loadStation(Station station) {
+    station.isChanged = false;
+    if (station.accessIndex != NONE) {
+      removeStation(station.accessIndex);
+    } else if (station.getReadyUs() == Station.NEVER_US) {
+      return;
+    } else {
+      station.resetAccess(station.bank.isBusy(station.bankIndex));
+    }
+    if (stations.size() == actionUs.length) {
+      growCapacity(2 * stations.size());
+    }
+    station.accessIndex = stations.size();
+    stations.add(station);
+    receivers.appendCopy(station.bank, station.bankIndex);
+    cacheStation(station.accessIndex);
+  }
+
+  /** Iterates downwards, because a removal moves the last station. */
+  private void removeIdleStations(long nowUs) {
+    for (int index = stations.size() - 1; index >= 0; index--) {
+      if (BitMasks.getBit(emptyQueueMask, index) && stations.get(index).isIdle(nowUs)) {
+        removeStation(index);
+      }
+    }
+  }
+
+  private void removeStation(int index) {
+    stations.get(index).accessIndex = NONE;
+    int lastIndex = stations.size() - 1;
+    Station last = stations.remove(lastIndex);
+    receivers.removeReceiver(index);
+    setBit(scheduledMask, lastIndex, false);
+    setBit(busyMask, lastIndex, false);
+    if (index < lastIndex) {
+      last.accessIndex = index;
+      stations.set(index, last);
+      cacheStation(index);
+    }
+  }
+
+  private void growCapacity(int capacity) {
+    ReceiverBank grown = new ReceiverBank(environment, capacity);
+    for (int index = 0; index < receivers.size; index++) {
+      grown.appendCopy(receivers, index);
+    }
+    receivers = grown;
+    actionUs = Arrays.copyOf(actionUs, capacity);
+    scheduledMask = Arrays.copyOf(scheduledMask, getWordCount(capacity));
+    busyMask = Arrays.copyOf(busyMask, getWordCount(capacity));
+    emptyQueueMask = Arrays.copyOf(emptyQueueMask, getWordCount(capacity));
   }
 }

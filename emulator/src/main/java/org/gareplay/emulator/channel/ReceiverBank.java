@@ -66,6 +66,7 @@ final class ReceiverBank {
   private final long[] receiveUs;
 
   // A receiver is locked while it is synchronised to a transmission.
+  private final long[] lockedMask;
   private final int[] lockedSignals;
   private final long[] lockStartUs;
   private final double[] lockPowerMw;
@@ -90,6 +91,7 @@ final class ReceiverBank {
     totalMw = new double[capacity];
     errorEndUs = new long[capacity];
     receiveUs = new long[capacity];
+    lockedMask = createMask(capacity);
     lockedSignals = new int[capacity];
     lockStartUs = new long[capacity];
     lockPowerMw = new double[capacity];
@@ -108,17 +110,24 @@ final class ReceiverBank {
     lockedSignals[index] = NONE;
   }
 
-  void removeReceivers() {
-    size = 0;
-    Arrays.fill(enabled, 0);
-    for (Signal signal : signals) {
-      Arrays.fill(signal.locked, 0);
-    }
+  /** Appends a copy of a receiver of {@code source}, with its view of the logged signals. */
+  void appendCopy(ReceiverBank source, int sourceIndex) {
+    copyReceiver(source, sourceIndex, size++);
   }
 
-  /** Appends a copy of a receiver of {@code source}, with its view of the logged signals. */
-  void copyReceiver(ReceiverBank source, int sourceIndex) {
-    int index = size++;
+  /** Removes a receiver and moves the last one to its index. */
+  void removeReceiver(int index) {
+    int lastIndex = --size;
+    clearLock(index);
+    if (index < lastIndex) {
+      copyReceiver(this, lastIndex, index);
+      clearLock(lastIndex);
+    }
+    setBit(enabled, lastIndex, false);
+    setBit(transmitting, lastIndex, false);
+  }
+
+  private void copyReceiver(ReceiverBank source, int sourceIndex, int index) {
     nodes[index] = source.nodes[sourceIndex];
     xM[index] = source.xM[sourceIndex];
     yM[index] = source.yM[sourceIndex];
@@ -133,6 +142,7 @@ final class ReceiverBank {
     peakMw[index] = source.peakMw[sourceIndex];
     if (lockedSignals[index] != NONE) {
       setBit(getSignal(lockedSignals[index]).locked, index, true);
+      setBit(lockedMask, index, true);
     }
     EventLog log = environment.eventLog;
     for (int signal = log.findSignalIndex(0);
@@ -160,9 +170,14 @@ final class ReceiverBank {
   }
 
   boolean isBusy(int index) {
-    return getBit(transmitting, index)
-        || lockedSignals[index] != NONE
-        || (getBit(enabled, index) && totalMw[index] >= environment.thresholds.busyMw());
+    return (selectBusy(index / Long.SIZE) & (1L << index)) != 0;
+  }
+
+  /** Returns one word of the mask of receivers that sense a busy medium. */
+  long selectBusy(int word) {
+    return transmitting[word]
+        | lockedMask[word]
+        | selectAtLeast(word, totalMw, environment.thresholds.busyMw());
   }
 
   /** Returns the end of the last reception if it had a payload error, else a time long past. */
@@ -197,7 +212,10 @@ final class ReceiverBank {
     }
     addPowers(signal.powersMw, totalMw, peakMw, size);
     for (int word = 0; word < getWordCount(size); word++) {
-      heard[word] = transmission.frames.length == 0 ? 0 : selectHeard(word, signal.powersMw);
+      heard[word] =
+          transmission.frames.length == 0
+              ? 0
+              : selectAtLeast(word, signal.powersMw, environment.thresholds.detectionMw());
       long detected = selectDetected(word, heard[word] & ~transmitting[word], signal.powersMw);
       for (long bits = detected; bits != 0; bits &= bits - 1) {
         acquireLock(getLowestIndex(word, bits), transmission, signal);
@@ -257,12 +275,12 @@ final class ReceiverBank {
     }
   }
 
-  private long selectHeard(int word, double[] powersMw) {
-    double detectionMw = environment.thresholds.detectionMw();
+  /** Returns the enabled receivers whose power is at least {@code thresholdMw}. */
+  private long selectAtLeast(int word, double[] powersMw, double thresholdMw) {
     int firstIndex = word * Long.SIZE;
     long below = 0;
     for (int index = Math.min(size, firstIndex + Long.SIZE) - 1; index >= firstIndex; index--) {
-      below = 2 * below + getSignBit(powersMw[index] - detectionMw);
+      below = 2 * below + getSignBit(powersMw[index] - thresholdMw);
     }
     return enabled[word] & ~below;
   }
@@ -343,6 +361,7 @@ final class ReceiverBank {
     for (long bits = signal.locked[word] & ~decoded[word]; bits != 0; bits &= bits - 1) {
       errorEndUs[getLowestIndex(word, bits)] = transmission.endUs;
     }
+    lockedMask[word] &= ~signal.locked[word];
     signal.locked[word] = 0;
   }
 
@@ -358,6 +377,7 @@ final class ReceiverBank {
       lockPowerMw[index] = powerMw;
       peakMw[index] = totalMw[index];
       setBit(signal.locked, index, true);
+      setBit(lockedMask, index, true);
     }
   }
 
@@ -392,7 +412,14 @@ final class ReceiverBank {
   private void releaseLock(int index, long nowUs) {
     if (lockedSignals[index] != NONE) {
       receiveUs[index] += nowUs - lockStartUs[index];
+      clearLock(index);
+    }
+  }
+
+  private void clearLock(int index) {
+    if (lockedSignals[index] != NONE) {
       setBit(signals[lockedSignals[index]].locked, index, false);
+      setBit(lockedMask, index, false);
       lockedSignals[index] = NONE;
     }
   }

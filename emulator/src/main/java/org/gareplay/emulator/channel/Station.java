@@ -20,8 +20,11 @@ abstract class Station {
 
   final int bankIndex;
 
-  /** Whether {@link MediumAccess} tracks this station, or will from the next window. */
-  boolean isActive;
+  /** This station's index in {@link MediumAccess}, if it takes part. */
+  int accessIndex = ReceiverBank.NONE;
+
+  /** Whether {@link MediumAccess} reloads this station in the next window. */
+  boolean isChanged;
 
   private final long backoffKey;
   private long backoffCount;
@@ -94,6 +97,10 @@ abstract class Station {
       backoffSlots = NO_BACKOFF;
     }
     isMediumBusy = isBusy;
+  }
+
+  final boolean isMediumBusy() {
+    return isMediumBusy;
   }
 
   /** Discards the DCF state; for a station that becomes active or loses its queue. */

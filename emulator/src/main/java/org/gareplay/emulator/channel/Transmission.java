@@ -22,6 +22,9 @@ final class Transmission {
   /** A small index that no other transmission uses while this one is in the {@link EventLog}. */
   final int signalIndex;
 
+  /** Mutable; only the MAC uses it. */
+  final Station station;
+
   final int sender;
   final long startUs;
   final long endUs;
@@ -41,6 +44,7 @@ final class Transmission {
 
   Transmission(long seed, int signalIndex, Station station, long startUs, Waveform waveform) {
     this.signalIndex = signalIndex;
+    this.station = station;
     this.sender = station.node;
     this.startUs = startUs;
     this.xM = station.bank.xM[station.bankIndex];
