@@ -1,6 +1,7 @@
 package org.gareplay.codec;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An indexed list of symbols, of which only the coefficient vectors are read. A subclass that keeps
@@ -9,7 +10,18 @@ import java.util.BitSet;
 public abstract class CoefficientSource {
   static final int MAX_HELD_COUNT = computeCapacity(SymbolFormat.MAX_SYMBOL_COUNT);
 
+  /** Above this deficit, one more batch elimination costs less than updating a null space. */
+  private static final int MAX_TRACKED_DEFICIT = 24;
+
+  private static final int MAX_BATCH_COUNT = 4;
+
   protected final SymbolFormat format;
+
+  /** The null space of the first trackedCount symbols. */
+  private @Nullable NullSpace nullSpace;
+
+  private int trackedCount;
+  private int batchCount;
 
   protected CoefficientSource(SymbolFormat format) {
     this.format = format;
@@ -29,9 +41,31 @@ public abstract class CoefficientSource {
   /** Copies the vector of the recoded symbol at {@code index} to the start of {@code output}. */
   protected abstract void copyExplicitVector(int index, byte[] output);
 
-  /** Computes the exact rank of the held symbols by elimination on their coefficients. */
+  /**
+   * Returns the exact rank of the held symbols. The first call eliminates in one batch. If it finds
+   * a small deficit, or if calls repeat, later ones process only the symbols added since.
+   */
   public final int computeRank() {
-    return Workspace.getCurrent().elimination.computeRank(this);
+    Workspace workspace = Workspace.getCurrent();
+    if (nullSpace == null) {
+      int rank = workspace.elimination.computeRank(this);
+      int deficit = format.symbolCount() - rank;
+      if (deficit > 0 && (deficit <= MAX_TRACKED_DEFICIT || ++batchCount >= MAX_BATCH_COUNT)) {
+        nullSpace = workspace.elimination.extractNullSpace();
+        trackedCount = getHeldCount();
+      }
+      return rank;
+    }
+    for (; trackedCount < getHeldCount(); trackedCount++) {
+      workspace.vector.loadHeld(this, trackedCount);
+      nullSpace.addConstraint(workspace.vector.elements);
+    }
+    return format.symbolCount() - nullSpace.getDimension();
+  }
+
+  /** Must be called when a symbol is removed. */
+  final void invalidateRank() {
+    nullSpace = null;
   }
 
   /** Returns the indices of a largest set of symbols whose removal preserves the rank. */

@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /** A reusable buffer for the coefficient vector of one symbol. */
 final class CoefficientVector {
-  private final byte[] elements = new byte[SymbolFormat.MAX_SYMBOL_COUNT];
+  final byte[] elements = new byte[SymbolFormat.MAX_SYMBOL_COUNT];
   private final ByteBuffer view = ByteBuffer.wrap(elements).order(ByteOrder.LITTLE_ENDIAN);
 
   /**

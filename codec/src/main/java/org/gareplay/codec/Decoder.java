@@ -53,6 +53,7 @@ public final class Decoder extends CoefficientSource {
     System.arraycopy(arrays, index + 1, arrays, index, heldCount - index - 1);
     System.arraycopy(descriptors, index + 1, descriptors, index, heldCount - index - 1);
     heldCount--;
+    invalidateRank();
   }
 
   /** Returns a copy of a held encoded symbol. */

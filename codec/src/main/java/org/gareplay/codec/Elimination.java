@@ -21,6 +21,8 @@ final class Elimination {
 
   private final int[] sourceIndices = new int[SymbolFormat.MAX_SYMBOL_COUNT];
   private final int[] codedIndices = new int[CoefficientSource.MAX_HELD_COUNT];
+  private final int[] pivotColumns = new int[SymbolFormat.MAX_SYMBOL_COUNT];
+  private final int[] freeColumns = new int[SymbolFormat.MAX_SYMBOL_COUNT];
   private final CoefficientVector vector = new CoefficientVector();
   private final Matrix matrix = new Matrix();
   private int pivotCount;
@@ -33,10 +35,30 @@ final class Elimination {
     for (int column = 0; column < missingCount; column++) {
       if (matrix.selectPivot(pivotCount, column)) {
         matrix.eliminateColumn(pivotCount, column, pivotCount, column >> 3, wordCount);
-        pivotCount++;
+        pivotColumns[pivotCount++] = column;
+      } else {
+        freeColumns[column - pivotCount] = column;
       }
     }
     return knownCount + pivotCount;
+  }
+
+  /** Returns the null space of the rank-deficient matrix of the latest {@link #computeRank}. */
+  NullSpace extractNullSpace() {
+    // Back substitution changes no earlier pivot column, so it can start at the first free one.
+    int wordCount = Gf256.countWords(missingCount);
+    for (int row = pivotCount - 1; row > 0; row--) {
+      matrix.eliminateColumn(row, pivotColumns[row], 0, freeColumns[0] >> 3, wordCount);
+    }
+    byte[][] basis = new byte[missingCount - pivotCount][knownCount + missingCount];
+    for (int index = 0; index < basis.length; index++) {
+      basis[index][missingColumns[freeColumns[index]]] = 1;
+      for (int row = 0; row < pivotCount; row++) {
+        basis[index][missingColumns[pivotColumns[row]]] =
+            (byte) matrix.getElement(row, freeColumns[index]);
+      }
+    }
+    return new NullSpace(basis);
   }
 
   /**

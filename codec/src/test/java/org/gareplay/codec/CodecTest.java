@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -95,6 +96,7 @@ class CodecTest {
     SymbolFormat format = new SymbolFormat(symbolCount, 8);
     Decoder decoder = new Decoder(format);
     List<byte[]> basis = new ArrayList<>();
+    int firstQueryCount = random.nextInt(2 * symbolCount);
     while (decoder.getHeldCount() < decoder.getCapacity()) {
       byte[] vector = new byte[symbolCount];
       int symbolId = random.nextBoolean() ? random.nextInt(symbolCount) : -1;
@@ -108,7 +110,9 @@ class CodecTest {
       }
       addSymbol(decoder, symbol);
       extendBasis(basis, vector);
-      assertThat(decoder.computeRank()).isEqualTo(basis.size());
+      if (decoder.getHeldCount() >= firstQueryCount) {
+        assertThat(decoder.computeRank()).isEqualTo(basis.size());
+      }
       assertThat(decoder.decodeContent(new byte[8])).isEqualTo(basis.size() == symbolCount);
     }
   }
@@ -125,6 +129,7 @@ class CodecTest {
     long leastBytes = Long.MAX_VALUE;
     for (int pass = 0; pass < 4; pass++) { // The first pass grows the workspace.
       Decoder decoder = new Decoder(format);
+      IntStream.range(0, 4).forEach(call -> decoder.computeRank()); // Allocates the null space.
       long startBytes = threads.getCurrentThreadAllocatedBytes();
       for (int count = 0; count < 64; count++) {
         encoder.writePayload(symbol);

@@ -93,6 +93,12 @@ final class RlncGenerationBuffer implements GenerationBuffer {
       return content;
     }
     if (!polluted) {
+      if (holdsRecodedSymbols) {
+        updateRank(); // Recoded symbols are often dependent, and the rank costs less than a decode.
+        if (pendingCount > 0) {
+          return null;
+        }
+      }
       byte[] candidate = new byte[generation.length()];
       if (!decoder.decodeContent(candidate)) {
         updateRank();
@@ -236,7 +242,9 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   private BitSet selectSymbols(IntPredicate predicate) {
     BitSet selected = new BitSet();
     for (int index = 0; index < decoder.getHeldCount(); index++) {
-      selected.set(index, predicate.test(index));
+      if (predicate.test(index)) {
+        selected.set(index);
+      }
     }
     return selected;
   }
