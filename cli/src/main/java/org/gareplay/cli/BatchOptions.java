@@ -1,6 +1,5 @@
 package org.gareplay.cli;
 
-import org.gareplay.emulator.simulate.SimulationOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -31,9 +30,6 @@ final class BatchOptions {
   @Option(names = "--threads", paramLabel = "N", description = "Threads per simulation (default: ${DEFAULT-VALUE}).")
   private int threadCount = 1;
 
-  @Option(names = "--payload", paramLabel = "MODE", description = "Which phones decode real bytes: auto, all or sample, as in simulate.")
-  private SimulationOptions.PayloadMode payloadMode = SimulationOptions.PayloadMode.AUTO;
-
   Path getOutputDirectory() {
     return outputDirectory;
   }
@@ -44,7 +40,7 @@ final class BatchOptions {
 
   ScenarioRunner createRunner() {
     checkCount("--threads", threadCount);
-    return (scenario, directory) -> Simulation.runSimulation(scenario, new SimulationOptions(directory, threadCount, payloadMode, false, null, timeS -> {}));
+    return (scenario, directory) -> Simulation.runSimulation(scenario, directory, threadCount);
   }
 
   /** Returns the distinct seeds in the order given; empty without {@code --seeds}. */

@@ -70,7 +70,7 @@ public final class ScenarioGenerator {
 
   private void addSettings(int clusterCount) {
     document.put("playout_delay_ms", draws.drawChoice(List.of(1500, 2000, 2000, 3000)));
-    document.putObject("origin").put("replicas", draws.drawChoice(List.of(1, 3, 3, 3, 5))).put("fsync_ms", draws.drawInt(1, 20));
+    document.putObject("origin").put("replicas", draws.drawChoice(List.of(1, 3, 3, 3, 3))).put("fsync_ms", draws.drawInt(1, 20));
     document.putObject("tower").put("sectors", draws.drawInt(1, Math.min(2, clusterCount))).put("edges_per_sector", draws.drawChoice(List.of(2, 2, 3)))
         .putArray("delay_ms").add(draws.drawInt(5, 20)).add(draws.drawInt(20, 50));
     ObjectNode radio = document.putObject("radio").put("width_mhz", draws.drawChoice(List.of(20, 20, 40, 80)))

@@ -57,7 +57,7 @@ final class SettingsParser {
 
   static OriginSettings readOrigin(JsonField origin) {
     origin.rejectUnknownKeys("replicas fsync_ms");
-    return new OriginSettings(origin.getMember("replicas", 3).getInt(1, 9), origin.getMember("fsync_ms", 5).getDouble(0, MAX_DELAY_MS));
+    return new OriginSettings(readIntChoice(origin.getMember("replicas", 3), List.of(1, 3)), origin.getMember("fsync_ms", 5).getDouble(0, MAX_DELAY_MS));
   }
 
   private static int readIntChoice(JsonField field, List<Integer> choices) {
