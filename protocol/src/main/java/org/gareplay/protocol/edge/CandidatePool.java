@@ -77,7 +77,7 @@ final class CandidatePool {
 
   void requestStatus(long nowUs, Session session) {
     session.statusRequestedAtUs = nowUs;
-    context.sendMessage(session.connectionId, new DownlinkMessage.StatusRequest());
+    context.sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
   }
 
   private List<Session> rankMembers(long nowUs, Predicate<Session> isHead) {

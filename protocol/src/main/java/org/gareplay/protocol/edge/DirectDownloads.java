@@ -53,7 +53,7 @@ final class DirectDownloads {
     if (!head) {
       context.downloaders.endDownload(nowUs, session.phoneId);
       session.statusRequestedAtUs = nowUs;
-      context.sendMessage(session.connectionId, new DownlinkMessage.StatusRequest());
+      context.sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
     }
   }
 

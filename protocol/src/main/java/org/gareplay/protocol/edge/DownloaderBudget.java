@@ -40,8 +40,8 @@ final class DownloaderBudget {
     expiryByPhoneId.put(phoneId, nowUs + TRANSFER_TIMEOUT_US + WINDOW_US);
   }
 
-  /** Records that the phone has received everything that was queued for it. */
-  void confirmDownload(long nowUs, int phoneId) {
-    expiryByPhoneId.computeIfPresent(phoneId, (unused, expiryUs) -> expiryUs == Long.MAX_VALUE ? expiryUs : Math.min(expiryUs, nowUs + WINDOW_US));
+  /** Records that the phone has received everything that was queued up to {@code confirmedUs}. */
+  void confirmDownload(long nowUs, int phoneId, long confirmedUs) {
+    expiryByPhoneId.computeIfPresent(phoneId, (unused, expiryUs) -> confirmedUs < expiryUs - TRANSFER_TIMEOUT_US - WINDOW_US ? expiryUs : Math.min(expiryUs, nowUs + WINDOW_US));
   }
 }

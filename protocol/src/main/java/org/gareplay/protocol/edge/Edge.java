@@ -70,7 +70,7 @@ public final class Edge implements EdgeNode {
     } else if (session != null) {
       onSessionMessage(nowUs, session, message);
     } else if (!(message instanceof UplinkMessage.Leave)) {
-      context.sendMessage(connectionId, new DownlinkMessage.StatusRequest());
+      context.sendMessage(connectionId, new DownlinkMessage.StatusRequest(nowUs));
     }
   }
 
@@ -97,9 +97,7 @@ public final class Edge implements EdgeNode {
     } else if (session.status.streamId() != status.streamId()) {
       sector.getCluster(session).invalidateDemand();
     }
-    if (status.requested()) {
-      context.downloaders.confirmDownload(nowUs, session.phoneId);
-    }
+    context.downloaders.confirmDownload(nowUs, session.phoneId, status.requestedAtUs());
     session.status = status;
     session.heardAtUs = nowUs;
     context.sendMessage(connectionId, new DownlinkMessage.TimeReply(status.sentAtUs(), nowUs));

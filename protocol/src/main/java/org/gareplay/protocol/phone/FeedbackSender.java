@@ -10,7 +10,10 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.wire.Tuning;
 import org.jspecify.annotations.Nullable;
 
-/** Reports deficits once a generation's symbols stop: largest first, and only if no neighbour has. */
+/**
+ * Reports deficits: largest first, and only if no neighbour has. Silence does not start a report,
+ * because a burst of loss looks the same; the phone must hear that the heads have moved on.
+ */
 final class FeedbackSender {
   private static final long MAX_RETRY_US = 600_000;
   private static final long MIN_FRAME_INTERVAL_US = 10_000;
@@ -18,29 +21,24 @@ final class FeedbackSender {
   /** A generation that nobody here needs is completed, for the cache, only within this time. */
   private static final long CACHE_FILL_TIMEOUT_US = 2_500_000;
 
-  /** A large deficit while heads are sending means a queue; it is reported this much later. */
+  /** A deficit is reported after this long even if the heads seem to be busy with earlier work. */
+  private static final long EVIDENCE_TIMEOUT_US = 500_000;
+
+  /** A large deficit while heads are busy means a queue; it is reported this much later. */
   private static final long QUEUEING_ALLOWANCE_US = (long) Tuning.get("queueing", 300_000);
 
-  private static final double WINDOW_FACTOR = Tuning.get("window", 1);
+  /** Rounds without progress after which a phone asks members, or changes its relay. */
+  private static final int MAX_STALL_COUNT = 3;
 
   /** The feedback state of one generation. */
   static final class Round {
-    double uniform;
+    long dueUs = PhoneContext.FOREVER_US;
     long reportedAtUs = PhoneContext.NEVER_US;
     int reportedDeficit = Integer.MAX_VALUE;
 
     /** Consecutive reports, own or overheard, that brought little progress. */
     int stallCount;
-
-    boolean overheard;
   }
-
-  private final PhoneContext context;
-  private final SegmentCache cache;
-  private final RecordRequests requests;
-  private final RadioSurvey survey;
-  private final Function<SegmentId, Need> needs;
-  private long sentAtUs = PhoneContext.NEVER_US;
 
   /** How much a phone needs a segment. */
   enum Need {
@@ -51,18 +49,27 @@ final class FeedbackSender {
     ALL
   }
 
-  FeedbackSender(PhoneContext context, SegmentCache cache, RecordRequests requests, RadioSurvey survey, Function<SegmentId, Need> needs) {
+  private final PhoneContext context;
+  private final SegmentCache cache;
+  private final RecordRequests requests;
+  private final HeadActivity heads;
+  private final RelaySelector relays;
+  private final Function<SegmentId, Need> needs;
+  private long sentAtUs = PhoneContext.NEVER_US;
+
+  FeedbackSender(PhoneContext context, SegmentCache cache, RecordRequests requests, HeadActivity heads, RelaySelector relays, Function<SegmentId, Need> needs) {
     this.context = context;
     this.cache = cache;
     this.requests = requests;
-    this.survey = survey;
+    this.heads = heads;
+    this.relays = relays;
     this.needs = needs;
   }
 
   /** Suppresses this phone's reports that {@code feedback} covers. */
   void onFeedback(FrameBody.Feedback feedback) {
-    boolean reachesMembers = feedback.relayId() != FrameBody.Feedback.HEADS_ONLY;
-    if (reachesMembers || survey.isCovered()) {
+    boolean reachesRelay = relays.isAddressedBy(feedback);
+    if (reachesRelay || heads.isCovering()) {
       feedback.records().forEach(requests::onRequestBroadcast);
     }
     for (Deficit reported : feedback.deficits()) {
@@ -71,12 +78,11 @@ final class FeedbackSender {
         continue;
       }
       Round round = getRound(generation);
-      // A report that brought nothing may be forged, so the next one must be this phone's own.
-      boolean distrusted = round.overheard && round.stallCount >= 3 && round.uniform < 0.1;
-      int deficit = generation.getDeficit();
-      if (!distrusted && 5 * reported.symbolCount() >= 4 * deficit && (reachesMembers || !needsMembers(generation))
-          && context.nowUs - round.reportedAtUs > context.getSymbolGapUs()) {
-        startRound(generation, deficit, true);
+      // Reports that bring nothing may be forged, too weak to reach a head: some phones ignore them.
+      boolean distrusted = round.stallCount >= 2 && context.random.nextInt(16) == 0;
+      if (!distrusted && context.nowUs - round.reportedAtUs > context.getSymbolGapUs() && (reachesRelay || !needsMembers(generation))
+          && 5 * reported.symbolCount() >= 4 * generation.getDeficit()) {
+        startRound(generation);
       }
     }
   }
@@ -90,73 +96,92 @@ final class FeedbackSender {
     boolean due = !keys.isEmpty();
     List<GenerationState> reportable = new ArrayList<>();
     for (GenerationState generation : cache.getActiveGenerations()) {
-      long eligibleAtUs = generation.complete ? PhoneContext.FOREVER_US : getEligibleTimeUs(generation);
-      if (context.isDue(eligibleAtUs) && reportable.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
-        reportable.add(generation);
-        double weight = Math.min(generation.getDeficit(), 40);
-        due |= context.isDue(eligibleAtUs + FeedbackBackoff.getDelayUs((long) (WINDOW_FACTOR * context.getSymbolGapUs()), getRound(generation).uniform, weight * Math.sqrt(weight)));
+      if (generation.complete) {
+        continue;
       }
+      Round round = getRound(generation);
+      if (reportable.size() == FrameBody.Feedback.MAX_ENTRY_COUNT || !isReportable(generation, round)) {
+        round.dueUs = PhoneContext.FOREVER_US;
+        continue;
+      }
+      reportable.add(generation);
+      if (round.dueUs == PhoneContext.FOREVER_US) {
+        double weight = Math.min(generation.getDeficit(), 40);
+        round.dueUs = context.nowUs + context.backoff.drawDelayUs(context.nowUs, context.getSymbolGapUs(), weight * Math.sqrt(weight));
+      }
+      due |= context.isDue(round.dueUs);
     }
     return due ? sendFeedback(reportable, keys) : null;
   }
 
-  private long getEligibleTimeUs(GenerationState generation) {
+  private boolean isReportable(GenerationState generation, Round round) {
     long gapUs = context.getSymbolGapUs();
-    Round round = getRound(generation);
     long retryUs = Math.min(MAX_RETRY_US, (3 * gapUs / 2) << Math.min(8, round.stallCount / 2));
-    long eligibleAtUs = Math.max(generation.progressAtUs + gapUs, round.reportedAtUs + retryUs);
-    if (eligibleAtUs > context.nowUs) {
-      return eligibleAtUs;
+    if (!context.isDue(Math.max(generation.progressAtUs + gapUs, round.reportedAtUs + retryUs))) {
+      return false;
+    }
+    long sinceUs = Math.max(generation.progressAtUs, round.reportedAtUs + gapUs / 2);
+    boolean headsFinished = !heads.isCovering() || heads.getIdleAtUs() > sinceUs || context.nowUs - sinceUs > EVIDENCE_TIMEOUT_US;
+    boolean headsMovedOn = heads.getOtherWorkAtUs(generation.getUrgency(context)) > sinceUs + gapUs / 2;
+    if (!headsFinished && !headsMovedOn) {
+      context.scheduleTimer(context.nowUs + gapUs / 3);
+      return false;
     }
     Need need = needs.apply(generation.segment.id);
     double missingShare = (double) generation.getDeficit() / generation.symbolCount;
     if ((need != Need.ALL && missingShare > 0.5)
-        || (need == Need.NONE && (missingShare > 0.25 || context.nowUs - generation.activatedAtUs > CACHE_FILL_TIMEOUT_US))) {
-      return PhoneContext.FOREVER_US;
+        || (need == Need.NONE && (generation.getUrgency(context) == Urgency.REPLAY || context.nowUs - generation.activatedAtUs > CACHE_FILL_TIMEOUT_US))) {
+      return false;
     }
-    if (missingShare > 0.35 && survey.isCovered()) {
-      return Math.max(eligibleAtUs, gapUs + Math.min(survey.getHeadDataHeardAtUs(), generation.progressAtUs + QUEUEING_ALLOWANCE_US));
+    // With nothing received, the heads may still be downloading it.
+    long allowanceUs = generation.buffer == null ? QUEUEING_ALLOWANCE_US / 4 : 0;
+    allowanceUs = missingShare > 0.4 && !headsFinished ? QUEUEING_ALLOWANCE_US : allowanceUs;
+    if (heads.isCovering() && context.nowUs < generation.progressAtUs + allowanceUs) {
+      context.scheduleTimer(context.nowUs + gapUs);
+      return false;
     }
-    return eligibleAtUs;
+    return true;
   }
 
   private FrameBody.Feedback sendFeedback(List<GenerationState> generations, List<RecordKey> keys) {
-    boolean membersNeeded = !keys.isEmpty() && (!survey.isCovered() || (!context.isDense() && keys.stream().anyMatch(requests::isUnanswered)));
+    boolean membersNeeded = !keys.isEmpty() && !heads.isCovering();
     keys.forEach(requests::onRequestBroadcast);
     List<Deficit> deficits = new ArrayList<>();
     for (GenerationState generation : generations) {
-      int deficit = generation.getDeficit();
-      startRound(generation, deficit, false);
+      startRound(generation);
       membersNeeded |= needsMembers(generation);
-      deficits.add(new Deficit(generation.info.id(), deficit));
+      deficits.add(new Deficit(generation.info.id(), generation.getDeficit()));
     }
-    FrameBody.Feedback feedback = new FrameBody.Feedback(membersNeeded ? survey.getRelayId() : FrameBody.Feedback.HEADS_ONLY, deficits, keys);
+    FrameBody.Feedback feedback = new FrameBody.Feedback(membersNeeded ? relays.selectRelay() : FrameBody.Feedback.HEADS_ONLY, deficits, keys);
     context.sendControlFrame(feedback, context.getLocalPowerDbm());
+    context.backoff.countRequest(context.nowUs);
     context.counters.increment("feedback_frames_sent");
     sentAtUs = context.nowUs;
     context.scheduleTimer(sentAtUs + MIN_FRAME_INTERVAL_US);
     return feedback;
   }
 
+  /** Members are asked if heads do not reach this phone, or are idle and still do not help. */
   private boolean needsMembers(GenerationState generation) {
-    return (!survey.isCovered() && generation.headFrameCount < 0.8 * generation.symbolCount)
-        || (!context.isDense() && getRound(generation).stallCount >= 2);
+    if (!heads.isCovering()) {
+      return generation.headFrameCount < 0.8 * generation.symbolCount || getRound(generation).stallCount > 0;
+    }
+    return !context.isDense() && getRound(generation).stallCount >= MAX_STALL_COUNT && heads.isIdle();
   }
 
-  private Round getRound(GenerationState generation) {
+  private static Round getRound(GenerationState generation) {
     if (generation.feedbackRound == null) {
       generation.feedbackRound = new Round();
-      generation.feedbackRound.uniform = context.random.nextDouble();
     }
     return generation.feedbackRound;
   }
 
-  private void startRound(GenerationState generation, int deficit, boolean overheard) {
+  private void startRound(GenerationState generation) {
     Round round = getRound(generation);
-    round.stallCount = deficit > 0.6 * round.reportedDeficit ? round.stallCount + 1 : 0;
+    int deficit = generation.getDeficit();
+    round.stallCount = deficit > 0.7 * round.reportedDeficit ? round.stallCount + 1 : 0;
     round.reportedDeficit = deficit;
     round.reportedAtUs = context.nowUs;
-    round.overheard = overheard;
-    round.uniform = context.random.nextDouble();
+    round.dueUs = PhoneContext.FOREVER_US;
   }
 }

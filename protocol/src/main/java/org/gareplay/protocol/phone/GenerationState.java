@@ -55,6 +55,13 @@ final class GenerationState {
     symbolCount = info.getSymbolCount();
   }
 
+  Urgency getUrgency(PhoneContext context) {
+    if (context.nowUs > segment.liveUntilUs) {
+      return Urgency.REPLAY;
+    }
+    return info.keyLayer() ? Urgency.LIVE_KEY : Urgency.LIVE_DEPENDENT;
+  }
+
   void countFrame(boolean fromHead) {
     if (fromHead) {
       headFrameCount++;

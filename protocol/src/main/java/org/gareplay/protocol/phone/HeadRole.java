@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.wire.Tuning;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +22,9 @@ final class HeadRole {
 
   /** After a handover, the former head transmits what it still holds for at most this long. */
   private static final long DRAIN_US = 800_000;
+
+  /** A head sends at most this multiple of an equal share of repair; some heads miss a request. */
+  private static final double REPAIR_SHARE_FACTOR = Tuning.get("repairShare", 1.6);
 
   private static final long DIRECT_REQUEST_RETRY_US = 300_000;
   private static final long REPLAY_FORWARD_INTERVAL_US = 10_000;
@@ -117,18 +121,14 @@ final class HeadRole {
 
   /** Schedules repair for a neighbour's feedback. */
   void onFeedback(FrameBody.Feedback feedback) {
-    for (RecordKey key : feedback.records()) {
-      SignedRecord record = records.findRecord(key);
-      if (record != null) {
-        recordQueue.addAnswer(record);
-      }
-    }
+    records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
+    int headCount = (assignment == null ? 1 : assignment.headIds().size()) * context.getRepairingBlockCount();
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = cache.findGeneration(deficit.generationId());
       // A partial holder helps if it holds more than the requester, or symbols that only it received.
-      if (generation != null && !records.getDirectory().isStopped(generation.segment.id.streamId())
+      if (generation != null && feedback.relayId() < 0 && !records.getDirectory().isStopped(generation.segment.id.streamId())
           && (generation.complete || (!context.isDense() && (generation.striped || generation.getDeficit() < deficit.symbolCount())))) {
-        symbols.addRepair(generation, deficit.symbolCount());
+        symbols.addRepair(generation, deficit.symbolCount(), Math.min(1, REPAIR_SHARE_FACTOR / headCount));
       }
     }
     recordDeficits(feedback);
@@ -203,9 +203,12 @@ final class HeadRole {
    * air. Heads ask one after another, so that one download usually serves all of them.
    */
   private void requestMissingSymbols(int headIndex) {
+    if (context.isDense() || peerHeardAtUs.values().stream().noneMatch(heardAtUs -> context.nowUs - heardAtUs < DIRECT_REQUEST_RETRY_US)) {
+      return;
+    }
     long stallUs = 3 * context.getSymbolGapUs() + 250_000 + 120_000L * headIndex;
     for (GenerationState generation : cache.getActiveGenerations()) {
-      if (generation.striped && !generation.complete && !context.isDense() && context.nowUs - generation.activatedAtUs < 3_000_000
+      if (generation.striped && !generation.complete && context.nowUs - generation.activatedAtUs < 3_000_000
           && context.nowUs - generation.stripedAtUs > stallUs && !symbols.hasQuota(generation)
           && context.nowUs - generation.directRequestAtUs > DIRECT_REQUEST_RETRY_US) {
         edge.sendMessage(generation.createDirectRequest(context.nowUs));

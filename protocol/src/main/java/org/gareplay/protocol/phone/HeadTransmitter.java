@@ -9,7 +9,7 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 /** Fills a head's turns with records, video and beacons. */
 final class HeadTransmitter {
   /** A head that has sent nothing for this long sends a beacon, so that its peers can vouch for it. */
-  private static final long IDLE_BEACON_INTERVAL_US = 80_000;
+  private static final long IDLE_BEACON_INTERVAL_US = 110_000;
 
   private static final long BEACON_INTERVAL_US = 2_000_000;
 
@@ -18,7 +18,7 @@ final class HeadTransmitter {
   private final SendQueue symbols;
   private final RecordQueue recordQueue;
   private final TurnScheduler scheduler;
-  private long sentAtUs = PhoneContext.NEVER_US;
+  private long idleBeaconDueUs = PhoneContext.NEVER_US;
   private long beaconSentAtUs = PhoneContext.NEVER_US;
   private long recordsSentAtUs = PhoneContext.NEVER_US;
   private boolean firstFramePending;
@@ -43,11 +43,6 @@ final class HeadTransmitter {
       firstFramePending = false;
       sendAggregate(assignment);
     }
-    // A radio that has not sent the previous turns' frames is blocked; priorities must apply here.
-    if (context.host.getQueuedFrameCount() > radio.getAggregation() * (2 + assignment.turn().lengthUs() / intervalUs)) {
-      context.scheduleTimer(context.nowUs + assignment.turn().lengthUs());
-      return;
-    }
     // Copies of one record go in different turns, because losses come in bursts.
     if (recordQueue.getSize() > 0 && context.isDue(recordsSentAtUs + assignment.turn().cycleUs() / 2)) {
       int limit = 1 + assignment.turn().lengthUs() / 1500;
@@ -57,10 +52,12 @@ final class HeadTransmitter {
         context.scheduleTimer(recordsSentAtUs + assignment.turn().cycleUs() / 2);
       }
     }
-    long beaconDueUs = Math.min(beaconSentAtUs + BEACON_INTERVAL_US, symbols.hasWork() ? PhoneContext.FOREVER_US : sentAtUs + IDLE_BEACON_INTERVAL_US);
+    long beaconDueUs = Math.min(beaconSentAtUs + BEACON_INTERVAL_US, symbols.hasWork() ? PhoneContext.FOREVER_US : idleBeaconDueUs);
     if (beaconsEnabled && context.isDue(beaconDueUs) && scheduler.requestAirtime(0)) {
       beaconSentAtUs = context.nowUs;
-      sendControlFrame(assignment, records.createBeacon());
+      idleBeaconDueUs = context.nowUs + Math.min(IDLE_BEACON_INTERVAL_US, 3L * assignment.turn().cycleUs() - assignment.turn().lengthUs());
+      context.scheduleTimer(idleBeaconDueUs);
+      sendControlFrame(assignment, records.createBeacon(!symbols.hasWork()));
     }
     while (symbols.hasWork() && scheduler.requestAirtime(intervalUs)) {
       sendAggregate(assignment);
@@ -73,11 +70,13 @@ final class HeadTransmitter {
     int airtimeUs = context.host.getRadioProfile().getAirtimeUs(rate, bodyBytes + Frame.OVERHEAD_BYTES);
     context.sendFrame(body, true, rate, assignment.powerDbm(), scheduler.getQueueingDelayUs() + airtimeUs);
     scheduler.consumeAirtime(airtimeUs + RadioProfile.MEAN_ACCESS_DELAY_US);
-    sentAtUs = context.nowUs;
   }
 
   private void sendAggregate(DownlinkMessage.HeadAssignment assignment) {
     scheduler.consumeAirtime(symbols.sendAggregate( assignment.rate(), assignment.powerDbm(), scheduler.getQueueingDelayUs()));
-    sentAtUs = context.nowUs;
+    // About five heads in range say in their next turn that they have finished, which starts feedback.
+    boolean announcing = context.random.nextInt(context.getNearbyBlockCount()) == 0;
+    idleBeaconDueUs = context.nowUs + Math.min(IDLE_BEACON_INTERVAL_US, announcing ? assignment.turn().cycleUs() / 2 : IDLE_BEACON_INTERVAL_US);
+    context.scheduleTimer(idleBeaconDueUs);
   }
 }

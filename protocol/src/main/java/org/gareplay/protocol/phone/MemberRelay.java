@@ -1,44 +1,50 @@
 package org.gareplay.protocol.phone;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
-import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.Tuning;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a member supply phones that heads do not reach. It answers only feedback that asks members,
- * only with verified generations, after a backoff that favours strong links, and not if another
- * member has started.
+ * Lets a member supply phones that heads do not reach. Asked as any member, it only offers, by
+ * broadcasting the generation's record. It sends symbols, of verified generations alone, when a
+ * request names it, so the number of members that transmit cannot grow with loss.
  */
 final class MemberRelay {
-  /** The member that the requester named has this long to start before any other does. */
-  private static final long NOMINATION_GRACE_US = 12_000;
+  private static final long OFFER_WINDOW_US = 30_000;
 
-  private static final long BACKOFF_WINDOW_US = 40_000;
-  private static final long BURST_US = 2000;
+  /** The chance of answering a request for offers grows by this factor while no offer is heard. */
+  private static final double OFFER_CHANCE_GROWTH = 3;
 
-  /** A member that served within this time advertises the generations that it completes. */
+  private static final double MIN_OFFER_CHANCE = 0.1;
+  private static final long BURST_US = 1500;
+
+  /** Members use the airtime that others leave, but wait at most {@link #MAX_DEFERRAL_US}. */
+  private static final long IDLE_CHANNEL_US = (long) Tuning.get("memberIdle", 6000);
+
+  private static final long MAX_DEFERRAL_US = (long) Tuning.get("memberDefer", 120_000);
+
+  /** A member that was named within this time advertises the generations that it completes. */
   private static final long SERVICE_TIMEOUT_US = 1_500_000;
 
   private static final double FADE_MARGIN_DB = Tuning.get("fade", 5);
-  private static final int MAX_OFFER_COUNT = 32;
-
-  private record Offer(int deficit, long dueUs) {}
 
   private final PhoneContext context;
   private final SegmentCache cache;
   private final RecordStore records;
   private final SendQueue symbols;
   private final RecordQueue recordQueue = new RecordQueue();
-  private final Map<GenerationState, Offer> offers = new LinkedHashMap<>();
+  private double offerChance;
+  private long offerRequestedAtUs = PhoneContext.NEVER_US;
   private long recordsDueUs;
   private long burstDueUs = PhoneContext.NEVER_US;
-  private long requestedAtUs = PhoneContext.NEVER_US;
-  private long nominatedAtUs = PhoneContext.NEVER_US;
+  private long namedAtUs = PhoneContext.NEVER_US;
+  private long waitingSinceUs;
+  private long channelBusyAtUs = PhoneContext.NEVER_US;
 
   /** A mean of the requesters' SNR that follows weak links faster than strong ones. */
   private double requesterSnrDb;
@@ -50,66 +56,79 @@ final class MemberRelay {
     symbols = new SendQueue(context, cache, receiver, false);
   }
 
-  private boolean isIdle() {
-    return context.nowUs - requestedAtUs > 2 * SERVICE_TIMEOUT_US;
-  }
-
-  private boolean isNominated() {
-    return context.nowUs - nominatedAtUs < SERVICE_TIMEOUT_US;
+  private boolean isServing() {
+    return context.nowUs - namedAtUs < SERVICE_TIMEOUT_US;
   }
 
   void onFeedback(FrameBody.Feedback feedback, float rssiDbm) {
-    if (feedback.relayId() == FrameBody.Feedback.HEADS_ONLY || !context.hasSpareBattery()) {
+    if (feedback.relayId() == context.phoneId && context.hasSpareBattery()) {
+      serveRequest(feedback, rssiDbm - context.host.getRadioProfile().getNoiseDbm());
+    } else if (feedback.relayId() == FrameBody.Feedback.ANY_MEMBER && context.hasSpareBattery()) {
+      offerService(feedback, rssiDbm - context.host.getRadioProfile().getNoiseDbm());
+    }
+  }
+
+  private void serveRequest(FrameBody.Feedback feedback, double snrDb) {
+    requesterSnrDb = isServing() ? requesterSnrDb + (snrDb < requesterSnrDb ? 0.3 : 0.1) * (snrDb - requesterSnrDb) : snrDb;
+    namedAtUs = context.nowUs;
+    waitingSinceUs = symbols.hasWork() ? waitingSinceUs : context.nowUs;
+    records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
+    for (Deficit deficit : feedback.deficits()) {
+      GenerationState generation = findServable(deficit);
+      if (generation != null) {
+        symbols.addRepair(generation, deficit.symbolCount(), 1);
+      }
+    }
+    recordsDueUs = context.nowUs;
+    context.scheduleTimer(context.nowUs);
+  }
+
+  private void offerService(FrameBody.Feedback feedback, double snrDb) {
+    List<SignedRecord> answers = records.findRecords(feedback.records());
+    for (Deficit deficit : feedback.deficits()) {
+      GenerationState generation = findServable(deficit);
+      if (generation != null) {
+        answers.add(generation.record);
+      }
+    }
+    if (answers.isEmpty() || recordQueue.getSize() > 0 || context.nowUs - offerRequestedAtUs < OFFER_WINDOW_US) {
       return;
     }
-    double snrDb = rssiDbm - context.host.getRadioProfile().getNoiseDbm();
-    long dueUs = context.nowUs;
-    if (feedback.relayId() == context.phoneId) {
-      nominatedAtUs = context.nowUs;
-    } else {
-      double weight = Math.exp(Math.max(0, Math.min(5, (snrDb - 15) / 3))) * (isNominated() ? 20 : 1);
-      dueUs += NOMINATION_GRACE_US + FeedbackBackoff.getDelayUs(BACKOFF_WINDOW_US, context.random.nextDouble(), weight);
-    }
-    if (feedback.relayId() == context.phoneId || !isNominated()) {
-      requesterSnrDb = isIdle() ? snrDb : requesterSnrDb + (snrDb < requesterSnrDb ? 0.3 : 0.1) * (snrDb - requesterSnrDb);
-    }
-    requestedAtUs = context.nowUs;
-    for (RecordKey key : feedback.records()) {
-      SignedRecord record = records.findRecord(key);
-      if (record != null) {
-        recordsDueUs = recordQueue.getSize() == 0 ? dueUs : Math.min(recordsDueUs, dueUs);
-        recordQueue.addAnswer(record);
-      }
-    }
-    for (Deficit deficit : feedback.deficits()) {
-      GenerationState generation = cache.findGeneration(deficit.generationId());
-      if (generation != null && generation.complete && offers.size() < MAX_OFFER_COUNT && !records.getDirectory().isStopped(generation.segment.id.streamId())) {
-        offers.merge(generation, new Offer(deficit.symbolCount(), dueUs),
-            (first, second) -> new Offer(Math.max(first.deficit, second.deficit),  Math.min(first.dueUs, second.dueUs)));
-      }
-    }
-    context.scheduleTimer(dueUs);
-  }
-
-  /** Leaves a generation to another member that is sending it. */
-  void onMemberData(int senderId, GenerationState generation) {
-    if (!isIdle()) {
-      offers.remove(generation);
-      if (!isNominated() && senderId < context.phoneId) {
-        symbols.cancelRepair(generation);
-      }
+    double minChance = MIN_OFFER_CHANCE / Math.min(10, context.getNearbyBlockCount());
+    offerChance = context.nowUs - offerRequestedAtUs > SERVICE_TIMEOUT_US ? minChance : Math.max(minChance, OFFER_CHANCE_GROWTH * offerChance);
+    offerRequestedAtUs = context.nowUs;
+    if (isServing() || context.random.nextDouble() < offerChance) {
+      offerChance = 0;
+      recordQueue.addAnswer(answers.get(0));
+      double weight = StrictMath.exp(Math.max(0, Math.min(5, (snrDb - 15) / 3))) * (isServing() ? 100 : 1);
+      recordsDueUs = context.nowUs + context.backoff.drawDelayUs(context.nowUs, OFFER_WINDOW_US, weight);
+      context.scheduleTimer(recordsDueUs);
     }
   }
 
-  void onRecordOverheard(SignedRecord record) {
-    if (!isIdle()) {
+  private @Nullable GenerationState findServable(Deficit deficit) {
+    GenerationState generation = cache.findGeneration(deficit.generationId());
+    return generation != null && generation.complete && !records.getDirectory().isStopped(generation.segment.id.streamId()) ? generation : null;
+  }
+
+  /** Notes video from a head, or from a member that this one yields to. */
+  void onDataFrame(Frame frame) {
+    if (frame.fromHead() || frame.senderId() < context.phoneId || context.nowUs > burstDueUs) {
+      channelBusyAtUs = context.nowUs;
+    }
+  }
+
+  void onRecordOverheard(SignedRecord record, boolean fromHead) {
+    // The requester may not hear what heads send, so only a member's copy replaces an answer.
+    if (!fromHead) {
+      offerChance /= OFFER_CHANCE_GROWTH;
       recordQueue.onRecordOverheard(record);
     }
   }
 
   /** Tells the phones that depend on this member of a generation or manifest that it now holds. */
   void advertiseRecord(SignedRecord record) {
-    if (isNominated()) {
+    if (isServing()) {
       recordQueue.addBroadcasts(record, 2);
       recordsDueUs = context.nowUs;
       context.scheduleTimer(recordsDueUs);
@@ -117,23 +136,12 @@ final class MemberRelay {
   }
 
   void onTimer() {
-    if (isIdle()) {
-      symbols.clear();
-      return;
-    }
-    offers.entrySet().removeIf(entry -> {
-      boolean due = context.isDue(entry.getValue().dueUs);
-      if (due) {
-        symbols.addRepair(entry.getKey(), entry.getValue().deficit);
-      }
-      return due;
-    });
     if (recordQueue.getSize() > 0 && context.isDue(recordsDueUs)) {
       context.sendControlFrame(recordQueue.removeFrame(), context.getLocalPowerDbm());
-      recordsDueUs = context.nowUs + 4 * BURST_US;
+      recordsDueUs = context.nowUs + OFFER_WINDOW_US / 2;
       context.scheduleTimer(recordsDueUs);
     }
-    if (symbols.hasWork() && context.isDue(burstDueUs)) {
+    if (symbols.hasWork() && context.isDue(Math.max(burstDueUs, Math.min(channelBusyAtUs + IDLE_CHANNEL_US, waitingSinceUs + MAX_DEFERRAL_US)))) {
       sendBurst();
     }
   }
@@ -148,9 +156,11 @@ final class MemberRelay {
     long durationUs = 0;
     boolean blocked = context.host.getQueuedFrameCount() > 2 * context.host.getRadioProfile().getAggregation();
     while (!blocked && durationUs < BURST_US && symbols.hasWork()) {
-      durationUs += symbols.sendAggregate( rate, context.getLocalPowerDbm(), durationUs);
+      durationUs += symbols.sendAggregate(rate, context.getLocalPowerDbm(), durationUs);
     }
-    burstDueUs = context.nowUs + Math.max(durationUs, BURST_US / 2);
+    // On a channel that others are using, a member takes at most a third of the airtime.
+    boolean contended = context.nowUs - channelBusyAtUs < IDLE_CHANNEL_US;
+    burstDueUs = context.nowUs + Math.max(contended ? 3 * durationUs : durationUs, BURST_US / 2);
     context.scheduleTimer(burstDueUs);
   }
 }

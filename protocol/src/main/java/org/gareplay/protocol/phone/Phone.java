@@ -21,6 +21,8 @@ public final class Phone implements PhoneNode {
   private final SymbolReceiver receiver;
   private final RecordStore records;
   private final RadioSurvey survey;
+  private final HeadActivity heads;
+  private final RelaySelector relays;
   private final EdgeSelector edge;
   private final HeadRole head;
   private final MemberRelay relay;
@@ -38,14 +40,16 @@ public final class Phone implements PhoneNode {
     receiver = new SymbolReceiver(context, cache, requests, this::onGenerationCompleted);
     records = new RecordStore(context, cache, requests, receiver);
     survey = new RadioSurvey(context);
+    heads = new HeadActivity(context);
+    relays = new RelaySelector(context);
     edge = new EdgeSelector(context, this::onEdgeSelected);
     head = new HeadRole(context, edge, cache, records, receiver);
     relay = new MemberRelay(context, cache, records, receiver);
     live = new LivePlayout(context, cache, records, requests, edge);
-    fetcher = new SegmentFetcher(context, cache, requests, edge, survey, head::onReplayRequest);
+    fetcher = new SegmentFetcher(context, cache, requests, edge, heads, head::onReplayRequest);
     replays = new ReplayPlayout(context, cache, records, requests, fetcher);
-    feedback = new FeedbackSender(context, cache, requests, survey, this::getNeed);
-    reporter = new StatusReporter(context, edge, records, survey, live, head);
+    feedback = new FeedbackSender(context, cache, requests, heads, relays, this::getNeed);
+    reporter = new StatusReporter(context, edge, records, survey, heads, live, head);
   }
 
   private boolean isNeeded(SegmentId segment) {
@@ -57,7 +61,7 @@ public final class Phone implements PhoneNode {
   }
 
   private void onEdgeSelected() {
-    reporter.requestStatus(false);
+    reporter.requestStatus();
   }
 
   private void onGenerationCompleted(GenerationState generation) {
@@ -87,28 +91,45 @@ public final class Phone implements PhoneNode {
       context.counters.increment(e instanceof UnknownTypeException ? "frames_unknown" : "frames_malformed");
       return;
     }
-    if (frame.fromHead() && (head.isActive() || reporter.isStandby())) {
+    boolean isData = frame.body() instanceof FrameBody.Data;
+    if (frame.fromHead() && (head.isActive() || !isData)) {
       context.clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
+    }
+    if (frame.fromHead() && head.isActive()) {
       head.onHeadFrame(frame, receivedAtUs);
     }
     if (frame.body() instanceof FrameBody.Data data) {
-      GenerationState generation = receiver.onDataFrame(frame, data);
-      survey.onDataFrame(frame, generation != null && generation.progressAtUs == nowUs);
-      if (generation != null && !frame.fromHead()) {
-        relay.onMemberData(frame.senderId(), generation);
-      }
+      onDataFrame(frame, data, rssiDbm);
     } else {
-      survey.onControlFrame(frame, rssiDbm);
-      onControlFrame(frame.body(), rssiDbm);
+      onControlFrame(frame, rssiDbm);
     }
   }
 
-  private void onControlFrame(FrameBody body, float rssiDbm) {
+  private void onDataFrame(Frame frame, FrameBody.Data data, float rssiDbm) {
+    relay.onDataFrame(frame);
+    GenerationState generation = receiver.onDataFrame(frame, data);
+    if (generation != null && frame.fromHead()) {
+      heads.onDataFrame(generation.getUrgency(context));
+    } else if (generation != null && generation.progressAtUs == context.nowUs) {
+      relays.onMemberHeard(frame.senderId(), rssiDbm, true);
+    }
+  }
+
+  private void onControlFrame(Frame frame, float rssiDbm) {
+    FrameBody body = frame.body();
+    survey.onControlFrame(frame, rssiDbm);
+    if (frame.fromHead()) {
+      heads.onControlFrame(body);
+    }
     if (body instanceof FrameBody.RecordCopy copy) {
       head.onRecordOverheard(copy.record());
-      relay.onRecordOverheard(copy.record());
+      relay.onRecordOverheard(copy.record(), frame.fromHead());
+      if (!frame.fromHead() && !receiver.isExcluded(frame)) {
+        relays.onMemberHeard(frame.senderId(), rssiDbm, false);
+      }
       onRecord(copy.record(), false);
     } else if (body instanceof FrameBody.Feedback report) {
+      context.backoff.onRequestOverheard(context.nowUs, frame.senderId());
       feedback.onFeedback(report);
       if (head.isActive()) {
         head.onFeedback(report);
@@ -118,6 +139,7 @@ public final class Phone implements PhoneNode {
     } else if (body instanceof FrameBody.Beacon beacon) {
       records.onBeacon(beacon);
     } else if (body instanceof FrameBody.ReplayRequest request) {
+      context.backoff.onRequestOverheard(context.nowUs, frame.senderId());
       fetcher.onReplayRequest(request);
       head.onReplayRequest(request);
     }
@@ -173,8 +195,8 @@ public final class Phone implements PhoneNode {
       head.onDismissed();
     } else if (message instanceof DownlinkMessage.NotPublished notPublished) {
       live.onNotPublished(notPublished);
-    } else if (message instanceof DownlinkMessage.StatusRequest) {
-      reporter.requestStatus(true);
+    } else if (message instanceof DownlinkMessage.StatusRequest request) {
+ reporter.onStatusRequest(request);
     } else if (message instanceof DownlinkMessage.Redirect) {
       edge.selectPreferredEdge();
     } else if (message instanceof DownlinkMessage.TicketRejected && !ticketRejected) {
@@ -215,7 +237,7 @@ public final class Phone implements PhoneNode {
       if (!generation.assessed && context.nowUs - generation.progressAtUs > 200_000 + 5 * context.getSymbolGapUs()) {
         generation.assessed = true;
         if (generation.info.keyLayer() && generation.segment.id.streamId() == live.getStreamId()) {
-          survey.recordCoverage(generation);
+          heads.recordCoverage(generation);
         }
         if (generation.striped) {
           head.assessGeneration(generation);

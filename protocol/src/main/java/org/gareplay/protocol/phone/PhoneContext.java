@@ -20,6 +20,7 @@ final class PhoneContext {
   static final long FOREVER_US = Long.MAX_VALUE / 4;
 
   private static final double RADIO_RANGE_M = 45;
+  private static final double LOCAL_RANGE_M = 13;
   private static final int MAX_SPARSE_BLOCK_COUNT = 16;
 
   /** In a dense venue feedback only needs to overcome this path loss, which is about 15 m. */
@@ -32,6 +33,7 @@ final class PhoneContext {
   final SplittableRandom random;
   final Counters counters = new Counters();
   final ProtocolClock clock = new ProtocolClock();
+  final FeedbackBackoff backoff;
   final int phoneId;
   DutyLimits limits = DutyLimits.DEFAULT;
   long mobileBytes;
@@ -42,6 +44,7 @@ final class PhoneContext {
   long nextTimerUs = FOREVER_US;
   private int block;
   private int nearbyBlockCount;
+  private int localBlockCount;
 
   PhoneContext(PhoneConfig config, PhoneHost host, PhoneListener listener, ContentEngine engine) {
     this.config = config;
@@ -49,6 +52,7 @@ final class PhoneContext {
     this.listener = listener;
     this.engine = engine;
     random = new SplittableRandom(config.randomSeed());
+    backoff = new FeedbackBackoff(random);
     phoneId = config.ticket().phoneId();
     setBlock(config.ticket().block());
   }
@@ -62,10 +66,20 @@ final class PhoneContext {
     return nearbyBlockCount;
   }
 
+  /** Returns the number of blocks whose heads hear this phone's feedback. */
+  int getRepairingBlockCount() {
+    return isDense() ? localBlockCount : nearbyBlockCount;
+  }
+
+  private int countBlocksWithin(double radiusM) {
+    VenueMap.Block centre = config.venue().blocks().get(block);
+    return (int) config.venue().blocks().stream().filter(other -> centre.getDistanceM(other) < radiusM).count();
+  }
+
   void setBlock(int block) {
     this.block = block;
-    VenueMap.Block centre = config.venue().blocks().get(block);
-    nearbyBlockCount = (int) config.venue().blocks().stream().filter(other -> centre.getDistanceM(other) < RADIO_RANGE_M).count();
+    nearbyBlockCount = countBlocksWithin(RADIO_RANGE_M);
+    localBlockCount = countBlocksWithin(LOCAL_RANGE_M);
   }
 
   /** Returns whether so many clusters are in range that feedback and member repair must stay local. */

@@ -11,10 +11,8 @@ import org.gareplay.protocol.schedule.PlanningModel;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 
-/** Derives head coverage, centrality, usable rates and the nearest block from received frames. */
+/** Derives centrality, usable rates and the nearest block from received frames. */
 final class RadioSurvey {
-  private static final long HEAD_TIMEOUT_US = 1_000_000;
-  private static final long RELAY_TIMEOUT_US = 1_000_000;
   private static final int MIN_SAMPLE_COUNT = 12;
   private static final int MAX_SPREAD_SAMPLE_COUNT = 200;
   private static final int MAX_RATE_SAMPLE_COUNT = 150;
@@ -45,26 +43,9 @@ final class RadioSurvey {
   private int rateSampleCount;
   private final Map<Integer, Mean> lossDbByBlock = new HashMap<>();
   private long blockEpochStartUs = PhoneContext.NEVER_US;
-  private long headHeardAtUs = PhoneContext.NEVER_US;
-  private long headDataHeardAtUs = PhoneContext.NEVER_US;
-  private long relayHeardAtUs = PhoneContext.NEVER_US;
-  private int relayId;
-
-  /** Smoothed frames from heads per source symbol of a key-layer generation. */
-  private double coverage = 1;
 
   RadioSurvey(PhoneContext context) {
     this.context = context;
-  }
-
-  void onDataFrame(Frame frame, boolean useful) {
-    if (frame.fromHead()) {
-      headHeardAtUs = context.nowUs;
-      headDataHeardAtUs = context.nowUs;
-    } else if (useful) {
-      relayId = frame.senderId();
-      relayHeardAtUs = context.nowUs;
-    }
   }
 
   /** Samples a control frame. Data frames would bias the sample: weak ones do not decode. */
@@ -76,7 +57,7 @@ final class RadioSurvey {
       }
       return;
     }
-    headHeardAtUs = context.nowUs;
+    
     double snrDb = rssiDbm - context.host.getRadioProfile().getNoiseDbm();
     rateSampleCount = Math.min(rateSampleCount + 1, MAX_RATE_SAMPLE_COUNT);
     for (int index = 0; index < RATES.length; index++) {
@@ -95,31 +76,10 @@ final class RadioSurvey {
     }
   }
 
-  void recordCoverage(GenerationState generation) {
-    coverage += 0.5 * (Math.min(1, (double) generation.headFrameCount / generation.symbolCount) - coverage);
-  }
-
-  boolean isHearingHeads() {
-    return context.nowUs - headHeardAtUs < HEAD_TIMEOUT_US;
-  }
-
-  /** Returns whether heads deliver most of each generation to this phone. */
-  boolean isCovered() {
-    return isHearingHeads() && coverage > 0.7;
-  }
-
-  long getHeadDataHeardAtUs() {
-    return headDataHeardAtUs;
-  }
-
-  /** Returns the member that supplied this phone last, or {@code ANY_MEMBER}. */
-  int getRelayId() {
-    return context.nowUs - relayHeardAtUs < RELAY_TIMEOUT_US ? relayId : FrameBody.Feedback.ANY_MEMBER;
-  }
-
-  UplinkMessage.RadioReport createReport() {
+  /** Creates a report. A phone that heads have not {@code covered} has no say in their rate. */
+  UplinkMessage.RadioReport createReport(boolean covered) {
     List<Integer> successPercents = new ArrayList<>();
-    for (int index = 0; rateSampleCount >= 2 * MIN_SAMPLE_COUNT && isHearingHeads() && index < RATES.length; index++) {
+    for (int index = 0; rateSampleCount >= 2 * MIN_SAMPLE_COUNT && covered && index < RATES.length; index++) {
       successPercents.add(Math.round(100 * successShares[index]));
     }
     double spreadDb = squaredDistance.count < MIN_SAMPLE_COUNT ? 0 : 15 * StrictMath.log10(squaredDistance.value);

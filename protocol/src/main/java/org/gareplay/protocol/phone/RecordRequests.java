@@ -47,7 +47,7 @@ final class RecordRequests {
   }
 
   private long drawBackoffUs() {
-    return FeedbackBackoff.getDelayUs(2 * context.getSymbolGapUs(), context.random.nextDouble(), 1);
+    return context.backoff.drawDelayUs(context.nowUs, 2 * context.getSymbolGapUs(), 10);
   }
 
   void cancelRequest(RecordKey key) {
@@ -78,12 +78,6 @@ final class RecordRequests {
       }
     });
     return keys;
-  }
-
-  /** Returns whether heads have left several requests for {@code key} unanswered. */
-  boolean isUnanswered(RecordKey key) {
-    Request request = requests.get(key);
-    return request != null && request.radioAttemptCount >= 2;
   }
 
   /** Expires requests, and passes those that are due at the edge to {@code sender}. */

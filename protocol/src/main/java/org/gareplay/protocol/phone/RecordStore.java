@@ -1,5 +1,7 @@
 package org.gareplay.protocol.phone;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import org.bouncycastle.util.encoders.Hex;
@@ -62,8 +64,8 @@ final class RecordStore {
     return new UplinkMessage.RecordVersions(keys.getRotations().size(), directory.version(), catalogue.getSequence(), latest == null ? -1 : latest.segment().number());
   }
 
-  FrameBody.Beacon createBeacon() {
-    return new FrameBody.Beacon(directory.version(), catalogue.getSequence());
+  FrameBody.Beacon createBeacon(boolean idle) {
+    return new FrameBody.Beacon(idle, directory.version(), catalogue.getSequence());
   }
 
   /** Asks neighbours for what a beacon claims. The claim is not authentic, so the tower is not asked. */
@@ -162,7 +164,19 @@ final class RecordStore {
     return segment == null ? null : segment.manifestRecord;
   }
 
-  @Nullable SignedRecord findRecord(RecordKey key) {
+  /** Returns those of the requested records that this phone holds. */
+  List<SignedRecord> findRecords(List<RecordKey> requestedKeys) {
+    List<SignedRecord> found = new ArrayList<>();
+    for (RecordKey key : requestedKeys) {
+      SignedRecord record = findRecord(key);
+      if (record != null) {
+        found.add(record);
+      }
+    }
+    return found;
+  }
+
+  private @Nullable SignedRecord findRecord(RecordKey key) {
     long value = key.value();
     return switch (key.kind()) {
       case GENERATION -> {

@@ -76,6 +76,7 @@ final class SegmentCache {
     segment.generations.clear();
     segment.generations.addAll(listed);
     segment.manifestRecord = record;
+    segment.liveUntilUs = manifest.deadlineMs() == 0 ? PhoneContext.NEVER_US : context.clock.getEarliestLocalUs(manifest.deadlineMs());
     return segment;
   }
 

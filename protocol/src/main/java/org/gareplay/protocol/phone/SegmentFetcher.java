@@ -13,6 +13,7 @@ import org.gareplay.protocol.record.SegmentId;
 /** Obtains saved segments from the heads in range, merging its requests with those it overhears. */
 final class SegmentFetcher {
   private static final long REQUEST_RETRY_US = 1_200_000;
+  private static final long REQUEST_WINDOW_US = 150_000;
   private static final long MANIFEST_REQUEST_LIFETIME_US = 3_000_000;
 
   /** Without any progress for this long, members' caches and the tower are asked too. */
@@ -27,7 +28,7 @@ final class SegmentFetcher {
   private final SegmentCache cache;
   private final RecordRequests requests;
   private final EdgeSelector edge;
-  private final RadioSurvey survey;
+  private final HeadActivity heads;
   private final Consumer<FrameBody.ReplayRequest> localHead;
   private final Map<SegmentId, OverheardRequest> overheard = new LinkedHashMap<>();
   private List<SegmentId> segments = Collections.emptyList();
@@ -36,12 +37,12 @@ final class SegmentFetcher {
   private long directRequestDueUs = PhoneContext.NEVER_US;
 
   /** Creates a fetcher that also passes its requests to {@code localHead}, which cannot hear them. */
-  SegmentFetcher(PhoneContext context, SegmentCache cache, RecordRequests requests, EdgeSelector edge, RadioSurvey survey, Consumer<FrameBody.ReplayRequest> localHead) {
+  SegmentFetcher(PhoneContext context, SegmentCache cache, RecordRequests requests, EdgeSelector edge, HeadActivity heads, Consumer<FrameBody.ReplayRequest> localHead) {
     this.context = context;
     this.cache = cache;
     this.requests = requests;
     this.edge = edge;
-    this.survey = survey;
+    this.heads = heads;
     this.localHead = localHead;
   }
 
@@ -49,7 +50,7 @@ final class SegmentFetcher {
     if (!segments.contains(segment)) {
       return FeedbackSender.Need.NONE;
     }
-    return segment.equals(segments.get(0)) && (isStalled() || !survey.isCovered()) ? FeedbackSender.Need.ALL : FeedbackSender.Need.REPAIR;
+    return segment.equals(segments.get(0)) && (isStalled() || !heads.isCovering()) ? FeedbackSender.Need.ALL : FeedbackSender.Need.REPAIR;
   }
 
   long getRequestDueUs() {
@@ -88,7 +89,7 @@ final class SegmentFetcher {
     if (unrequested.isEmpty()) {
       requestDueUs = PhoneContext.FOREVER_US;
     } else if (requestDueUs == PhoneContext.FOREVER_US) {
-      requestDueUs = context.nowUs + FeedbackBackoff.getDelayUs(2 * context.getSymbolGapUs(), context.random.nextDouble(), 1);
+      requestDueUs = context.nowUs + context.backoff.drawDelayUs(context.nowUs, REQUEST_WINDOW_US, 10);
     }
     if (context.isDue(requestDueUs)) {
       requestDueUs = PhoneContext.FOREVER_US;

@@ -17,6 +17,9 @@ final class SegmentState {
 
   @Nullable SignedRecord manifestRecord;
 
+  /** The local time of the playout deadline. */
+  long liveUntilUs = PhoneContext.FOREVER_US;
+
   SegmentState(SegmentId id) {
     this.id = id;
   }

@@ -31,6 +31,9 @@ final class SendQueue {
   /** One frame in this many goes to a waiting replay, before dependent layers. */
   private static final int REPLAY_INTERVAL = 16;
 
+  /** The oldest generations of one priority alternate, which spreads a burst of loss over them. */
+  private static final int INTERLEAVE_COUNT = (int) Tuning.get("interleave", 3);
+
   private enum Priority {
     LIVE_KEY,
     LIVE_DEPENDENT,
@@ -53,6 +56,8 @@ final class SendQueue {
 
     long repairExpiresAtUs;
     int repairCount;
+    int repairLimit;
+    long sentSequence;
     @Nullable SymbolEncoder encoder;
 
     Entry(GenerationState generation) {
@@ -66,6 +71,7 @@ final class SendQueue {
   private final List<Entry> entries = new ArrayList<>();
   private final boolean asHead;
   private int framesSinceReplay;
+  private long frameSequence;
 
   SendQueue(PhoneContext context, SegmentCache cache, SymbolReceiver receiver, boolean asHead) {
  this.context = context;
@@ -89,11 +95,12 @@ final class SendQueue {
     entry.towerSymbols.addAll(stripe.symbols());
   }
 
-  /** Schedules repair; frames that other relays send for the generation count towards it. */
-  void addRepair(GenerationState generation, int deficit) {
+  /** Schedules repair; frames that other relays send for the generation count towards it, and this relay sends at most {@code maxShare} of it. */
+  void addRepair(GenerationState generation, int deficit, double maxShare) {
     Entry entry = getOrAddEntry(generation);
     int frameCount = (int) (REPAIR_FACTOR * Math.min(deficit, generation.symbolCount) + REPAIR_EXTRA);
     entry.targetFrameCount = Math.max(isRepairing(entry) ? entry.targetFrameCount : 0, getFrameCount(generation) + frameCount);
+    entry.repairLimit = Math.max(entry.repairLimit, entry.repairCount + (int) Math.ceil(maxShare * frameCount) - entry.quota);
     entry.repairExpiresAtUs = context.nowUs + REPAIR_LIFETIME_US;
   }
 
@@ -116,8 +123,7 @@ final class SendQueue {
       entries.remove(Collections.min(entries, Comparator.comparingInt(entry -> entry.quota)));
     }
     Entry entry = new Entry(generation);
-    Manifest manifest = generation.segment.getManifest();
-    entry.live = manifest == null || context.clock.getEarliestLocalUs(manifest.deadlineMs()) > context.nowUs;
+    entry.live = generation.getUrgency(context) != Urgency.REPLAY;
     entry.expiresAtUs = context.nowUs + LIVE_LIFETIME_US;
     entries.add(entry);
     return entry;
@@ -146,7 +152,7 @@ final class SendQueue {
 
   private boolean isRepairing(Entry entry) {
     return getFrameCount(entry.generation) < entry.targetFrameCount && context.nowUs < entry.repairExpiresAtUs
-        && entry.repairCount < 4 * entry.generation.symbolCount + 16;
+        && entry.repairCount < Math.min(entry.repairLimit, 4 * entry.generation.symbolCount + 16);
   }
 
   /** Queues the most urgent frames as one transmission, and returns the airtime that it takes. */
@@ -182,6 +188,7 @@ final class SendQueue {
         entry.repairCount++;
       }
       entry.generation.countFrame(asHead);
+      entry.sentSequence = ++frameSequence;
       framesSinceReplay = entry.live ? framesSinceReplay + 1 : 0;
       return new FrameBody.Data(entry.generation.info.id(), symbol, 0, symbol.length);
     }
@@ -193,6 +200,7 @@ final class SendQueue {
     Entry best = null;
     Priority bestPriority = Priority.REPLAY;
     Entry replay = null;
+    int peerCount = 0;
     for (Entry entry : entries) {
       if (entry.quota > 0 || isRepairing(entry)) {
         Priority priority = getPriority(entry, congested);
@@ -200,6 +208,9 @@ final class SendQueue {
         if (best == null || priority.compareTo(bestPriority) < 0) {
           best = entry;
           bestPriority = priority;
+          peerCount = 1;
+        } else if (priority == bestPriority && peerCount++ < (context.isDense() ? 1 : INTERLEAVE_COUNT) && entry.sentSequence < best.sentSequence) {
+          best = entry;
         }
       }
     }

@@ -15,22 +15,24 @@ final class StatusReporter {
   private final EdgeSelector edge;
   private final RecordStore records;
   private final RadioSurvey survey;
+  private final HeadActivity heads;
   private final LivePlayout playout;
   private final HeadRole head;
   private long dueUs = PhoneContext.FOREVER_US;
   private long sentAtUs = PhoneContext.FOREVER_US;
   private long intervalUs = FIRST_INTERVAL_US;
   private long beaconDueUs = PhoneContext.FOREVER_US;
-  private boolean requested;
+  private long requestedAtEdgeUs;
   private boolean standby;
   private boolean reportedDutyAllowed;
   private int reportedStreamId;
 
-  StatusReporter(PhoneContext context, EdgeSelector edge, RecordStore records, RadioSurvey survey, LivePlayout playout, HeadRole head) {
+  StatusReporter(PhoneContext context, EdgeSelector edge, RecordStore records, RadioSurvey survey, HeadActivity heads, LivePlayout playout, HeadRole head) {
     this.context = context;
     this.edge = edge;
     this.records = records;
     this.survey = survey;
+    this.heads = heads;
     this.playout = playout;
     this.head = head;
   }
@@ -48,9 +50,13 @@ final class StatusReporter {
     this.standby = standby;
   }
 
-  /** Sends a status at the next timer; {@code requestedByEdge} marks it as an answer. */
-  void requestStatus(boolean requestedByEdge) {
-    requested |= requestedByEdge;
+  void onStatusRequest(DownlinkMessage.StatusRequest request) {
+    requestedAtEdgeUs = request.edgeTimeUs();
+    requestStatus();
+  }
+
+  /** Sends a status at the next timer. */
+  void requestStatus() {
     dueUs = context.nowUs;
     context.scheduleTimer(dueUs);
   }
@@ -61,10 +67,10 @@ final class StatusReporter {
     if (context.isDue(Math.min(dueUs, sentAtUs + getRoleIntervalUs())) || changed) {
       reportedDutyAllowed = dutyAllowed;
       reportedStreamId = playout.getStreamId();
-      edge.sendRequest(new UplinkMessage.Status(context.nowUs, requested, context.config.ticket(), context.getBlock(), reportedStreamId,
-          (int) (100 * context.host.getBatteryLevel()), dutyAllowed, records.getVersions(reportedStreamId), survey.createReport(),
+      edge.sendRequest(new UplinkMessage.Status(context.nowUs, requestedAtEdgeUs, context.config.ticket(), context.getBlock(), reportedStreamId,
+          (int) (100 * context.host.getBatteryLevel()), dutyAllowed, records.getVersions(reportedStreamId), survey.createReport(heads.isCovering()),
           playout.takeOutcomeCounts(), head.createClaim()));
-      requested = false;
+      
       sentAtUs = context.nowUs;
       dueUs = sentAtUs + intervalUs - context.drawDelayUs(intervalUs / 4);
       intervalUs = changed ? intervalUs : Math.min(MAX_INTERVAL_US, 4 * intervalUs / 3);
@@ -73,7 +79,7 @@ final class StatusReporter {
     if (context.isDue(beaconDueUs)) {
       // Neighbours estimate their centrality from these beacons: about 100 per interval in range.
       if (!context.isDense() && context.random.nextInt(context.getNearbyBlockCount()) == 0) {
-        context.sendControlFrame(records.createBeacon(), context.getLocalPowerDbm());
+        context.sendControlFrame(records.createBeacon(true), context.getLocalPowerDbm());
       }
       beaconDueUs = context.nowUs + MAX_INTERVAL_US + context.drawDelayUs(MAX_INTERVAL_US);
     }
@@ -83,7 +89,7 @@ final class StatusReporter {
     if (standby) {
       return DownlinkMessage.MemberAssignment.STANDBY_STATUS_INTERVAL_US;
     }
-    if (playout.isAwaitingFeed() && !survey.isHearingHeads()) {
+    if (playout.isAwaitingFeed() && !heads.isAudible()) {
       // Only the answer can tell this phone that a feed has started, and it must do so in time.
       return Math.max(400_000, 600L * records.getDirectory().playoutDelayMs());
     }

@@ -57,10 +57,14 @@ final class SymbolReceiver {
     return worstOffenderId;
   }
 
+  /** Returns whether the sender has polluted. Addresses can be spoofed, so at most one head is. */
+  boolean isExcluded(Frame frame) {
+    return isQuarantined() && (frame.fromHead() ? frame.senderId() == worstOffenderId : offencesBySenderId.containsKey(frame.senderId()));
+  }
+
   /** Handles a data frame, and returns its generation if that is known. */
   @Nullable GenerationState onDataFrame(Frame frame, FrameBody.Data data) {
-    // Addresses can be spoofed, so at most one head is excluded at a time.
-    if (isQuarantined() && (frame.fromHead() ? frame.senderId() == worstOffenderId : offencesBySenderId.containsKey(frame.senderId()))) {
+    if (isExcluded(frame)) {
       context.counters.increment("frames_from_excluded_senders");
       return null;
     }

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.wire.Tuning;
 import java.util.Arrays;
 import org.gareplay.protocol.schedule.Turn;
 
@@ -10,6 +11,14 @@ final class TurnScheduler {
 
   /** Heads send beacons far more often than this, so a slot that is silent this long is unused. */
   private static final long IDLE_SLOT_TIMEOUT_US = 1_000_000;
+
+  /** Frames are queued this far ahead; a queued frame cannot be withdrawn when the turn ends. */
+  private static final long LOOKAHEAD_US = (long) Tuning.get("lookahead", 700);
+
+  private static final long SEND_LATENCY_US = 500;
+
+  /** The share of each turn that is left for feedback and clock error. */
+  private static final double GUARD_SHARE = Tuning.get("guard", 0.04);
 
   private final PhoneContext context;
   private Turn turn = new Turn(1000, 0, 1000);
@@ -62,12 +71,14 @@ final class TurnScheduler {
       }
       awaitedStartUs = PhoneContext.NEVER_US;
       turnEndUs = Math.max(nowUs + 1, startUs + turn.lengthUs());
-      allowanceEndUs = (awaited ? nowUs : startUs) + turn.lengthUs() + carryUs;
+      allowanceEndUs = (awaited ? nowUs : startUs) + turn.lengthUs() - (context.isDense() ? 0 : (long) (GUARD_SHARE * turn.lengthUs())) + carryUs;
       carryUs = 0;
     }
-    queuedUntilUs = Math.max(queuedUntilUs, nowUs);
+    // Frames that the radio could not send yet, because others used the channel, shorten the turn.
+    int waitingCount = context.host.getQueuedFrameCount() / context.host.getRadioProfile().getAggregation();
+    queuedUntilUs = Math.max(queuedUntilUs, nowUs + Math.max(0, (waitingCount - 1) * durationUs - SEND_LATENCY_US));
     if (queuedUntilUs + durationUs / 2 <= allowanceEndUs) {
-      return true;
+      return context.isDue(queuedUntilUs - LOOKAHEAD_US);
     }
     carryUs = Math.max(-durationUs, allowanceEndUs - queuedUntilUs);
     awaitedStartUs = getNextStartUs(turnEndUs + turn.lengthUs() / 2);

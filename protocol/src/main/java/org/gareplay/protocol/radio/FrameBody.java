@@ -22,7 +22,7 @@ public sealed interface FrameBody {
       case Feedback.TYPE_CODE -> new Feedback(reader.readInt32(),
           reader.readList(Feedback.MAX_ENTRY_COUNT, Deficit::readFrom),
           reader.readList(Feedback.MAX_ENTRY_COUNT, RecordKey::readFrom));
-      case Beacon.TYPE_CODE -> new Beacon(reader.readInt64(), reader.readInt32());
+      case Beacon.TYPE_CODE -> new Beacon(reader.readBoolean(), reader.readInt64(), reader.readInt32());
       case ReplayRequest.TYPE_CODE -> new ReplayRequest(SegmentId.readFrom(reader), reader.readInt64());
       default -> throw new UnknownTypeException("frame", typeCode);
     };
@@ -82,8 +82,8 @@ public sealed interface FrameBody {
     }
   }
 
-  /** Shows that the sender's radio works, and which directory and catalogue it holds. */
-  record Beacon(long directoryVersion, int clipSequence) implements FrameBody {
+  /** Shows that the sender's radio works, whether it has video to send, and which directory and catalogue it holds. */
+  record Beacon(boolean idle, long directoryVersion, int clipSequence) implements FrameBody {
     static final int TYPE_CODE = 4;
 
     @Override
@@ -93,7 +93,7 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt64(directoryVersion).writeInt32(clipSequence);
+      writer.writeBoolean(idle).writeInt64(directoryVersion).writeInt32(clipSequence);
     }
   }
 

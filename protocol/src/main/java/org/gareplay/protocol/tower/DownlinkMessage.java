@@ -27,7 +27,7 @@ public sealed interface DownlinkMessage {
       case RecordDelivery.TYPE_CODE -> new RecordDelivery(SignedRecord.parseRecord(reader.readBlob()), reader.readUint8());
       case NotPublished.TYPE_CODE -> new NotPublished(SegmentId.readFrom(reader), reader.readInt64());
       case Stripe.TYPE_CODE -> Stripe.readFrom(reader);
-      case StatusRequest.TYPE_CODE -> new StatusRequest();
+      case StatusRequest.TYPE_CODE -> new StatusRequest(reader.readInt64());
       case Redirect.TYPE_CODE -> new Redirect();
       default -> throw new UnknownTypeException("downlink message", typeCode);
     };
@@ -135,12 +135,10 @@ public sealed interface DownlinkMessage {
   }
 
   /** Asks for a status now: the edge does not know the phone, or needs proof that it is alive. */
-  record StatusRequest() implements DownlinkMessage {
-    static final int TYPE_CODE = 8;
+  record StatusRequest(long edgeTimeUs) implements DownlinkMessage {
+ static final int TYPE_CODE = 8;
 
-    @Override
-    public byte[] toBytes() {
-      return new byte[] {TYPE_CODE};
+ @Override public byte[] toBytes() { return new WireWriter().writeInt8(TYPE_CODE).writeInt64(edgeTimeUs).toByteArray();
     }
   }
 

@@ -65,16 +65,16 @@ public sealed interface UplinkMessage {
   /**
    * Enrols a phone or refreshes its soft state.
    *
-   * @param requested whether it answers a status request, and so confirms all earlier downloads
+   * @param requestedAtUs edge time of the newest status request received, which confirms all earlier downloads
    * @param streamId the watched stream, or 0
    * @param outcomeCounts segments played since the previous status: full, key-only, skipped
    */
-  record Status(long sentAtUs, boolean requested, Ticket ticket, int block, int streamId, int batteryPercent, boolean headDutyAllowed,
+  record Status(long sentAtUs, long requestedAtUs, Ticket ticket, int block, int streamId, int batteryPercent, boolean headDutyAllowed,
       RecordVersions versions, RadioReport radio, List<Integer> outcomeCounts, @Nullable HeadClaim claim) implements UplinkMessage {
     static final int TYPE_CODE = 2;
 
     static Status readFrom(WireReader reader) {
-      return new Status(reader.readInt64(), reader.readBoolean(),
+      return new Status(reader.readInt64(), reader.readInt64(),
           new Ticket(reader.readInt32(), reader.readUint16(), reader.readString()),
           reader.readUint16(), reader.readInt32(), reader.readUint8(), reader.readBoolean(),
           new RecordVersions(reader.readUint8(), reader.readInt64(), reader.readInt32(), reader.readInt32()),
@@ -85,7 +85,7 @@ public sealed interface UplinkMessage {
 
     @Override
     public byte[] toBytes() {
-      WireWriter writer = new WireWriter(128).writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeBoolean(requested);
+      WireWriter writer = new WireWriter(128).writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeInt64(requestedAtUs);
       writer.writeInt32(ticket.phoneId()).writeInt16(ticket.block()).writeString(ticket.authenticator());
       writer.writeInt16(block).writeInt32(streamId).writeInt8(batteryPercent).writeBoolean(headDutyAllowed);
       writer.writeInt8(versions.rotationCount).writeInt64(versions.directoryVersion);
