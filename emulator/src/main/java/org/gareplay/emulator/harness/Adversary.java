@@ -140,7 +140,7 @@ final class Adversary {
     if (kinds.contains(Action.ForgeKind.ADDRESS) && random.nextBoolean()) {
       return drawRecentFrame().body();
     }
-    return new FrameBody.Beacon(0, 0);
+    return new FrameBody.Beacon(true, 0, 0);
   }
 
   /** Claims large deficits in recent generations, to be repaired by heads, members or nobody. */
@@ -205,7 +205,7 @@ final class Adversary {
                 : status.radio().successPercents());
     return new UplinkMessage.Status(
         status.sentAtUs(),
-        status.requested(),
+        status.requestedAtUs(),
         status.ticket(),
         status.block(),
         status.streamId(),

@@ -8,7 +8,7 @@ import org.gareplay.protocol.wire.Tuning;
  * the window, as in RFC 5401, so few phones send before they hear the first. Phones in a burst of
  * loss hear nothing and would all send, so the window also widens with the rate of requests heard.
  */
-final class FeedbackBackoff {
+public final class FeedbackBackoff {
   /** The logarithm of the largest total weight of contending phones. */
   private static final double LOG_MAX_WEIGHT = 11;
 
@@ -24,12 +24,12 @@ final class FeedbackBackoff {
   private long updatedAtUs = PhoneContext.NEVER_US;
   private int lastSenderId = -1;
 
-  FeedbackBackoff(SplittableRandom random) {
+  public FeedbackBackoff(SplittableRandom random) {
     this.random = random;
   }
 
   /** Counts an overheard request. A run from one sender counts once: it is no implosion. */
-  void onRequestOverheard(long nowUs, int senderId) {
+  public void onRequestOverheard(long nowUs, int senderId) {
     if (senderId != lastSenderId) {
       countRequest(nowUs);
     }
@@ -46,7 +46,7 @@ final class FeedbackBackoff {
   }
 
   /** Returns a delay; the chance to be first is proportional to {@code weight}, which is at least 1. */
-  long drawDelayUs(long nowUs, long baseWindowUs, double weight) {
+  public long drawDelayUs(long nowUs, long baseWindowUs, double weight) {
     double windowUs = Math.min(MAX_WINDOW_US, baseWindowUs * StrictMath.exp(getLogScale(nowUs)));
     return (long) (windowUs * Math.max(0, 1 + StrictMath.log(random.nextDouble() / weight) / LOG_MAX_WEIGHT));
   }
