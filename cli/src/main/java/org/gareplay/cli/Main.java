@@ -31,6 +31,11 @@ import picocli.CommandLine.ScopeType;
       ClipCommand.class,
       StreamCommand.class,
       RotateKeyCommand.class,
+      EmulateCommand.class,
+      MediumCommand.class,
+      HostCommand.class,
+      PhoneCommand.class,
+      ProfileCommand.class,
       HelpCommand.class,
     })
 public final class Main {

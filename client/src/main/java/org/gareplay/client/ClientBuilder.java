@@ -40,13 +40,15 @@ public final class ClientBuilder {
     ticket = Ticket.parseToken(ticketToken.trim());
     int blockCount = venue.map().blocks().size();
     if (ticket.block() >= blockCount) {
-      throw new IllegalArgumentException("ticket block is " + ticket.block() + ", expected 0 to " + (blockCount - 1));
+      throw new IllegalArgumentException(
+          "ticket block is " + ticket.block() + ", expected 0 to " + (blockCount - 1));
     }
   }
 
   public ClientBuilder setCacheBytes(long cacheBytes) {
     if (cacheBytes <= 0) {
-      throw new IllegalArgumentException("cacheBytes is " + cacheBytes + ", expected a positive number");
+      throw new IllegalArgumentException(
+          "cacheBytes is " + cacheBytes + ", expected a positive number");
     }
     this.cacheBytes = cacheBytes;
     return this;
@@ -64,8 +66,19 @@ public final class ClientBuilder {
    * @throws IOException if the cache directory is not writable or is in use
    */
   public GaReplayClient startClient(Radio radio) throws IOException {
-    Device device = new Device(radio, new TcpTowerLink(venue.edgeAddresses(), venue.createTlsFactory()), batteryLevel, timeNs -> timeNs / 1000);
-    PhoneConfig config = new PhoneConfig(ticket, venue.map(), venue.originPublicKeyHex(), cacheBytes, new SecureRandom().nextLong());
+    Device device =
+        new Device(
+            radio,
+            new TcpTowerLink(venue.edgeAddresses(), venue.createTlsFactory()),
+            batteryLevel,
+            timeNs -> timeNs / 1000);
+    PhoneConfig config =
+        new PhoneConfig(
+            ticket,
+            venue.map(),
+            venue.originPublicKeyHex(),
+            cacheBytes,
+            new SecureRandom().nextLong());
     EventLoop diskLoop = new EventLoop("disk");
     DiskContentStore store;
     try {
@@ -77,13 +90,24 @@ public final class ClientBuilder {
     EventLoop listenerLoop = new EventLoop("listener");
     EventLoopGroup loops = new EventLoopGroup(1, 0);
     ListenerQueue listeners = new ListenerQueue(listenerLoop);
-    PhoneDriver driver = new PhoneDriver(loops, device, new PhoneDriver.Monitor() {}, host -> new Phone(config, host, listeners, store, new RlncContentEngine()));
-    return new RunningClient(driver, listeners, () -> {
-      try (diskLoop; listenerLoop; loops) {
-        store.close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    });
+    PhoneDriver driver =
+        new PhoneDriver(
+            loops,
+            device,
+            new PhoneDriver.Monitor() {},
+            host -> new Phone(config, host, listeners, store, new RlncContentEngine()));
+    return new RunningClient(
+        driver::submitCommand,
+        listeners,
+        () -> {
+          driver.close();
+          try (diskLoop;
+              listenerLoop;
+              loops) {
+            store.close();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 }

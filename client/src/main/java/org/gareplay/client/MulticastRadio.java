@@ -39,10 +39,12 @@ public final class MulticastRadio implements Radio {
   /** Has its own port, which distinguishes this radio's frames from others of the same host. */
   private final MulticastSocket sendSocket;
 
-  private final BlockingQueue<QueuedFrame> transmitQueue = new ArrayBlockingQueue<>(MAX_QUEUED_FRAME_COUNT);
+  private final BlockingQueue<QueuedFrame> transmitQueue =
+      new ArrayBlockingQueue<>(MAX_QUEUED_FRAME_COUNT);
   private final Thread senderThread;
 
-  private MulticastRadio(InetSocketAddress group, @Nullable NetworkInterface networkInterface) throws IOException {
+  private MulticastRadio(InetSocketAddress group, @Nullable NetworkInterface networkInterface)
+      throws IOException {
     this.group = group;
     receiveSocket = new MulticastSocket(null);
     sendSocket = new MulticastSocket(null);
@@ -59,7 +61,14 @@ public final class MulticastRadio implements Radio {
     } catch (IOException e) {
       receiveSocket.close();
       sendSocket.close();
-      throw new IOException("cannot join multicast group " + group.getHostString() + ":" + group.getPort() + ": " + e.getMessage(), e);
+      throw new IOException(
+          "cannot join multicast group "
+              + group.getHostString()
+              + ":"
+              + group.getPort()
+              + ": "
+              + e.getMessage(),
+          e);
     }
     senderThread = Threads.startDaemon("multicast-sender", this::runSender);
   }
@@ -67,19 +76,25 @@ public final class MulticastRadio implements Radio {
   /** Joins {@code multicast://GROUP:PORT}, optionally followed by {@code ?interface=NAME}. */
   public static MulticastRadio openRadio(URI uri) throws IOException {
     String query = uri.getQuery();
-    if (!"multicast".equals(uri.getScheme()) || uri.getHost() == null || uri.getPort() <= 0 || (query != null && !query.startsWith(INTERFACE_PARAMETER))) {
-      throw new IllegalArgumentException("radio is " + uri + ", expected multicast://GROUP:PORT[?interface=NAME]");
+    if (!"multicast".equals(uri.getScheme())
+        || uri.getHost() == null
+        || uri.getPort() <= 0
+        || (query != null && !query.startsWith(INTERFACE_PARAMETER))) {
+      throw new IllegalArgumentException(
+          "radio is " + uri + ", expected multicast://GROUP:PORT[?interface=NAME]");
     }
     InetAddress address = InetAddress.getByName(uri.getHost());
     if (!address.isMulticastAddress()) {
-      throw new IllegalArgumentException("radio group " + uri.getHost() + " is not a multicast address");
+      throw new IllegalArgumentException(
+          "radio group " + uri.getHost() + " is not a multicast address");
     }
     NetworkInterface networkInterface = null;
     if (query != null) {
       String name = query.substring(INTERFACE_PARAMETER.length());
       networkInterface = NetworkInterface.getByName(name);
       if (networkInterface == null) {
-        throw new IllegalArgumentException("radio interface " + name + " does not exist or has no address");
+        throw new IllegalArgumentException(
+            "radio interface " + name + " does not exist or has no address");
       }
     }
     return new MulticastRadio(new InetSocketAddress(address, uri.getPort()), networkInterface);
@@ -154,6 +169,7 @@ public final class MulticastRadio implements Radio {
   }
 
   private boolean isOwnPacket(DatagramPacket packet) throws IOException {
-    return packet.getPort() == sendSocket.getLocalPort() && NetworkInterface.getByInetAddress(packet.getAddress()) != null;
+    return packet.getPort() == sendSocket.getLocalPort()
+        && NetworkInterface.getByInetAddress(packet.getAddress()) != null;
   }
 }

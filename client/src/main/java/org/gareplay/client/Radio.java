@@ -39,7 +39,8 @@ public interface Radio extends AutoCloseable {
   /** Implements the length check of {@link #sendFrame}. */
   static void checkFrameLength(byte[] frame) {
     if (frame.length > RadioProfile.MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException("frame has " + frame.length + " bytes, limit is " + RadioProfile.MAX_FRAME_BYTES);
+      throw new IllegalArgumentException(
+          "frame has " + frame.length + " bytes, limit is " + RadioProfile.MAX_FRAME_BYTES);
     }
   }
 }

@@ -24,9 +24,13 @@ import org.gareplay.protocol.venue.VenueMap;
  * holds no secret, but it is the app's root of trust.
  *
  * @param edgeAddresses indexed by edge identifier
- * @param caCertificateBase64 the DER certificate of the only authority that may identify an edge
+ * @param caCertificateBase64 the PEM certificate of the only authority that may identify an edge
  */
-public record VenueProfile(VenueMap map, List<InetSocketAddress> edgeAddresses, String originPublicKeyHex, String caCertificateBase64) {
+public record VenueProfile(
+    VenueMap map,
+    List<InetSocketAddress> edgeAddresses,
+    String originPublicKeyHex,
+    String caCertificateBase64) {
   private static final String FORMAT_VERSION = "1";
   private static final String NUMBER = "(-?\\d+(?:\\.\\d+)?(?:E-?\\d+)?)";
 
@@ -48,18 +52,29 @@ public record VenueProfile(VenueMap map, List<InetSocketAddress> edgeAddresses, 
     int sectorCount = 0;
     List<VenueMap.Block> blocks = new ArrayList<>();
     for (int index = 0; index < blockCount; index++) {
-      Matcher fields = matchValue(properties, "block." + index, NUMBER + " +" + NUMBER + " +(\\d{1,4})", "X_M Y_M SECTOR");
+      Matcher fields =
+          matchValue(
+              properties,
+              "block." + index,
+              NUMBER + " +" + NUMBER + " +(\\d{1,4})",
+              "X_M Y_M SECTOR");
       int sector = Integer.parseInt(fields.group(3));
-      blocks.add(new VenueMap.Block(Double.parseDouble(fields.group(1)), Double.parseDouble(fields.group(2)), sector));
+      blocks.add(
+          new VenueMap.Block(
+              Double.parseDouble(fields.group(1)), Double.parseDouble(fields.group(2)), sector));
       sectorCount = Math.max(sectorCount, sector + 1);
     }
     List<InetSocketAddress> edges = new ArrayList<>();
     for (int index = 0; index < sectorCount * edgesPerSector; index++) {
       Matcher fields = matchValue(properties, "edge." + index, "(\\S+) +(\\d{1,5})", "HOST PORT");
-      edges.add(InetSocketAddress.createUnresolved(fields.group(1), Integer.parseInt(fields.group(2))));
+      edges.add(
+          InetSocketAddress.createUnresolved(fields.group(1), Integer.parseInt(fields.group(2))));
     }
-    return new VenueProfile(new VenueMap(blocks, edgesPerSector), edges,
-        matchValue(properties, "origin_public_key", "\\p{XDigit}{64}", "64 hexadecimal digits").group(),
+    return new VenueProfile(
+        new VenueMap(blocks, edgesPerSector),
+        edges,
+        matchValue(properties, "origin_public_key", "\\p{XDigit}{64}", "64 hexadecimal digits")
+            .group(),
         matchValue(properties, "ca_certificate", "[A-Za-z0-9+/=]+", "Base64").group());
   }
 
@@ -86,14 +101,19 @@ public record VenueProfile(VenueMap map, List<InetSocketAddress> edgeAddresses, 
       KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
       trustStore.load(null);
       byte[] certificate = Base64.getDecoder().decode(caCertificateBase64);
-      trustStore.setCertificateEntry("venue", CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(certificate)));
-      TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trustStore.setCertificateEntry(
+          "venue",
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(certificate)));
+      TrustManagerFactory trust =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(trustStore);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
       return context.getSocketFactory();
     } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
-      throw new IllegalArgumentException("venue profile: ca_certificate is not an X.509 certificate", e);
+      throw new IllegalArgumentException(
+          "venue profile: ca_certificate is not an X.509 certificate", e);
     }
   }
 
@@ -101,11 +121,18 @@ public record VenueProfile(VenueMap map, List<InetSocketAddress> edgeAddresses, 
     return Integer.parseInt(matchValue(properties, key, "[1-9]\\d{0,3}", "1 to 9999").group());
   }
 
-  private static Matcher matchValue(Properties properties, String key, String pattern, String expected) {
+  private static Matcher matchValue(
+      Properties properties, String key, String pattern, String expected) {
     String value = properties.getProperty(key, "").trim();
     Matcher matcher = Pattern.compile(pattern).matcher(value);
     if (!matcher.matches()) {
-      throw new IllegalArgumentException("venue profile: " + key + " is " + (value.isEmpty() ? "missing" : value) + ", expected " + expected);
+      throw new IllegalArgumentException(
+          "venue profile: "
+              + key
+              + " is "
+              + (value.isEmpty() ? "missing" : value)
+              + ", expected "
+              + expected);
     }
     return matcher;
   }

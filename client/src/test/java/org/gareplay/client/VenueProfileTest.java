@@ -11,10 +11,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class VenueProfileTest {
-  private static final VenueProfile PROFILE = new VenueProfile(
-      new VenueMap(List.of(new VenueMap.Block(-3.5, 1e-15, 0), new VenueMap.Block(4, 2, 1)), 1),
-      List.of(InetSocketAddress.createUnresolved("edge0.example", 7100), InetSocketAddress.createUnresolved("::1", 7101)),
-      "ab".repeat(32), "AAA=");
+  private static final VenueProfile PROFILE =
+      new VenueProfile(
+          new VenueMap(List.of(new VenueMap.Block(-3.5, 1e-15, 0), new VenueMap.Block(4, 2, 1)), 1),
+          List.of(
+              InetSocketAddress.createUnresolved("edge0.example", 7100),
+              InetSocketAddress.createUnresolved("::1", 7101)),
+          "ab".repeat(32),
+          "AAA=");
 
   @Test
   void profileSurvivesByteOrderMarkAndCrLf() {
@@ -24,13 +28,22 @@ class VenueProfileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"version=2, version is 2", "block.1=4 2, block.1 is 4 2", "edges_per_sector=2, edge.2 is missing", "origin_public_key=ab, origin_public_key is ab"})
+  @CsvSource({
+    "version=2, version is 2",
+    "block.1=4 2, block.1 is 4 2",
+    "edges_per_sector=2, edge.2 is missing",
+    "origin_public_key=ab, origin_public_key is ab"
+  })
   void errorNamesTheKey(String override, String expectedMessage) {
-    assertThatIllegalArgumentException().isThrownBy(() -> VenueProfile.parseProfile(PROFILE.formatProfile() + override)).withMessageContaining(expectedMessage);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> VenueProfile.parseProfile(PROFILE.formatProfile() + override))
+        .withMessageContaining(expectedMessage);
   }
 
   @Test
   void invalidCertificateIsRefused() {
-    assertThatIllegalArgumentException().isThrownBy(PROFILE::createTlsFactory).withMessageContaining("ca_certificate");
+    assertThatIllegalArgumentException()
+        .isThrownBy(PROFILE::createTlsFactory)
+        .withMessageContaining("ca_certificate");
   }
 }

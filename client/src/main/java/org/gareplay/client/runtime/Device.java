@@ -9,4 +9,5 @@ import org.gareplay.client.Radio;
  *
  * @param clock converts a {@link System#nanoTime} value to the phone's monotonic microseconds
  */
-public record Device(Radio radio, TowerLink tower, DoubleSupplier batteryLevel, LongUnaryOperator clock) {}
+public record Device(
+    Radio radio, TowerLink tower, DoubleSupplier batteryLevel, LongUnaryOperator clock) {}

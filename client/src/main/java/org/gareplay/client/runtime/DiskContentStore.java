@@ -25,9 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A write-behind {@link ContentStore} with one file per generation, named {@code SEQUENCE-ID.v1}.
- * Writes and deletions run on an executor and are never synced: the phone verifies what it finds.
- * A slow or full disk loses entries instead of delaying the caller. The only synchronous I/O is
- * the read of one generation that has already been written.
+ * Writes and deletions run on an executor and are never synced: the phone verifies what it finds. A
+ * slow or full disk loses entries instead of delaying the caller. The only synchronous I/O is the
+ * read of one generation that has already been written.
  */
 public final class DiskContentStore implements ContentStore, Closeable {
   static final int MAX_UNWRITTEN_BYTES = 8 << 20;
@@ -60,7 +60,9 @@ public final class DiskContentStore implements ContentStore, Closeable {
   public DiskContentStore(Path directory, Executor diskExecutor) throws IOException {
     this.directory = Files.createDirectories(directory);
     this.diskExecutor = diskExecutor;
-    lockChannel = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lockChannel =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       if (!tryLockDirectory()) {
         throw new IOException("cache directory " + directory + " is in use by another phone");
@@ -138,7 +140,11 @@ public final class DiskContentStore implements ContentStore, Closeable {
     for (Path file : files) {
       Matcher name = FILE_NAME.matcher(file.getFileName().toString());
       if (name.matches()) {
-        Entry entry = new Entry(Long.parseLong(name.group(1)), Long.parseUnsignedLong(name.group(2), 16), (int) Files.size(file));
+        Entry entry =
+            new Entry(
+                Long.parseLong(name.group(1)),
+                Long.parseUnsignedLong(name.group(2), 16),
+                (int) Files.size(file));
         removeContent(entry.generationId);
         entries.put(entry.generationId, entry);
         nextSequence = entry.sequence + 1;
@@ -147,7 +153,8 @@ public final class DiskContentStore implements ContentStore, Closeable {
   }
 
   private Path resolveFile(Entry entry) {
-    return directory.resolve(String.format(Locale.ROOT, "%012d-%016x.v1", entry.sequence, entry.generationId));
+    return directory.resolve(
+        String.format(Locale.ROOT, "%012d-%016x.v1", entry.sequence, entry.generationId));
   }
 
   private void writeFile(Entry entry, byte[] content) {

@@ -45,7 +45,11 @@ final class EdgeConnection implements AutoCloseable {
   private long responsePendingSinceNs;
 
   /** Connects in the background, after a jittered backoff if earlier attempts failed. */
-  EdgeConnection(InetSocketAddress address, SSLSocketFactory tlsFactory, int previousFailureCount, Consumer<byte[]> receiver) {
+  EdgeConnection(
+      InetSocketAddress address,
+      SSLSocketFactory tlsFactory,
+      int previousFailureCount,
+      Consumer<byte[]> receiver) {
     this.address = address;
     this.tlsFactory = tlsFactory;
     this.previousFailureCount = previousFailureCount;
@@ -97,12 +101,14 @@ final class EdgeConnection implements AutoCloseable {
   private void runWriter() {
     try {
       if (previousFailureCount > 0) {
-        long backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << Math.min(previousFailureCount, 10));
+        long backoffMs =
+            Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << Math.min(previousFailureCount, 10));
         Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs));
       }
       Socket socket = connectSocket();
       DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+      DataOutputStream output =
+          new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
       Threads.startDaemon("tower-reader", () -> runReader(input));
       while (!closed) {
         byte[] message = outbox.take();
@@ -114,7 +120,11 @@ final class EdgeConnection implements AutoCloseable {
       }
     } catch (IOException | InterruptedException e) {
       if (!closed && previousFailureCount == 0) {
-        LOGGER.warn("connection to edge {}:{} failed, retrying: {}", address.getHostString(), address.getPort(), e.toString());
+        LOGGER.warn(
+            "connection to edge {}:{} failed, retrying: {}",
+            address.getHostString(),
+            address.getPort(),
+            e.toString());
       }
     } finally {
       closeSocket();
@@ -129,7 +139,8 @@ final class EdgeConnection implements AutoCloseable {
     if (LOOPBACK_LITERAL.matcher(host).matches()) {
       return tcpSocket;
     }
-    SSLSocket socket = (SSLSocket) tlsFactory.createSocket(tcpSocket, host, address.getPort(), true);
+    SSLSocket socket =
+        (SSLSocket) tlsFactory.createSocket(tcpSocket, host, address.getPort(), true);
     SSLParameters parameters = socket.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     socket.setSSLParameters(parameters);

@@ -18,7 +18,8 @@ public final class EventLoop implements Executor, AutoCloseable {
   private record Timer(long dueNs, Runnable task) {}
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final PriorityQueue<Timer> timers = new PriorityQueue<>((left, right) -> Long.signum(left.dueNs - right.dueNs));
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>((left, right) -> Long.signum(left.dueNs - right.dueNs));
   private final Thread thread;
   private volatile boolean parked;
   private volatile boolean closed;

@@ -72,13 +72,22 @@ public final class ListenerQueue implements PhoneListener {
 
   synchronized void checkRequestCapacity() {
     if (requestedBytes >= MAX_REQUESTED_BYTES) {
-      throw new IllegalStateException("listeners have not consumed " + requestedBytes + " requested bytes, limit is " + MAX_REQUESTED_BYTES);
+      throw new IllegalStateException(
+          "listeners have not consumed "
+              + requestedBytes
+              + " requested bytes, limit is "
+              + MAX_REQUESTED_BYTES);
     }
   }
 
   @Override
-  public synchronized void onSegmentPlayed(String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
-    liveSegments.add(new LiveSegment(stream, segment, listener -> listener.onSegmentPlayed(stream, segment, outcome, bytes, verifiedAtUs)));
+  public synchronized void onSegmentPlayed(
+      String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+    liveSegments.add(
+        new LiveSegment(
+            stream,
+            segment,
+            listener -> listener.onSegmentPlayed(stream, segment, outcome, bytes, verifiedAtUs)));
     if (liveSegments.size() > MAX_LIVE_SEGMENT_COUNT) {
       skipSegment(liveSegments.remove());
     }
@@ -87,12 +96,14 @@ public final class ListenerQueue implements PhoneListener {
 
   @Override
   public void onSegmentFetched(String stream, int segment, byte[] bytes) {
-    addRequestedSegment(bytes.length, listener -> listener.onSegmentFetched(stream, segment, bytes));
+    addRequestedSegment(
+        bytes.length, listener -> listener.onSegmentFetched(stream, segment, bytes));
   }
 
   @Override
   public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
-    addRequestedSegment(bytes.length, listener -> listener.onClipSegmentFetched(clip, index, bytes));
+    addRequestedSegment(
+        bytes.length, listener -> listener.onClipSegmentFetched(clip, index, bytes));
   }
 
   @Override
@@ -112,7 +123,10 @@ public final class ListenerQueue implements PhoneListener {
 
   private void skipSegment(LiveSegment live) {
     SkippedRange previous = skippedRanges.peekLast();
-    boolean contiguous = previous != null && previous.stream.equals(live.stream) && previous.last + 1 == live.segment;
+    boolean contiguous =
+        previous != null
+            && previous.stream.equals(live.stream)
+            && previous.last + 1 == live.segment;
     int first = contiguous ? skippedRanges.removeLast().first : live.segment;
     skippedRanges.add(new SkippedRange(live.stream, first, live.segment));
   }
@@ -160,7 +174,8 @@ public final class ListenerQueue implements PhoneListener {
       if (range.first < range.last) {
         skippedRanges.addFirst(new SkippedRange(range.stream, range.first + 1, range.last));
       }
-      return listener -> listener.onSegmentPlayed(range.stream, range.first, Outcome.SKIPPED, NO_BYTES, 0);
+      return listener ->
+          listener.onSegmentPlayed(range.stream, range.first, Outcome.SKIPPED, NO_BYTES, 0);
     }
     if (!liveSegments.isEmpty()) {
       return liveSegments.remove().event;

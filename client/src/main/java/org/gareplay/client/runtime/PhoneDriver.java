@@ -28,8 +28,8 @@ public final class PhoneDriver implements AutoCloseable {
     /** Reports how long after its due time a transmitting phone's timer ran. */
     default void onSenderTimer(long latenessUs) {}
 
-    /** Reports the age of the oldest frame in each batch that the node handles. */
-    default void onFrameBatch(long ageUs) {}
+    /** Reports how long after its reception the node handles a frame. */
+    default void onFrame(long ageUs) {}
 
     /** Reports a frame or tower message that was dropped because the inbox was full. */
     default void onInboxOverflow() {}
@@ -61,15 +61,18 @@ public final class PhoneDriver implements AutoCloseable {
   private final Runnable drainTask = this::onDrainDue;
   private volatile EventLoop loop;
   private volatile boolean paused;
-  private boolean closed;
-  private boolean batchHasFrame;
-  private long nowUs;
+  private volatile boolean closed;
+  private long nowUs = Long.MIN_VALUE;
   private long senderUntilUs = Long.MIN_VALUE;
   private long timerBlockedUntilUs = Long.MIN_VALUE;
   private @Nullable Wakeup wakeup;
 
   /** Creates and starts the node. The driver owns the device's radio and tower link. */
-  public PhoneDriver(EventLoopGroup loops, Device device, Monitor monitor, Function<PhoneHost, PhoneNode> nodeFactory) {
+  public PhoneDriver(
+      EventLoopGroup loops,
+      Device device,
+      Monitor monitor,
+      Function<PhoneHost, PhoneNode> nodeFactory) {
     this.loops = loops;
     this.device = device;
     this.monitor = monitor;
@@ -84,8 +87,10 @@ public final class PhoneDriver implements AutoCloseable {
   }
 
   public void submitCommand(Command command) {
-    inbox.add(command);
-    scheduleDrain();
+    if (!closed) {
+      inbox.add(command);
+      scheduleDrain();
+    }
   }
 
   /** Freezes or resumes the node. A frozen node loses radio frames and keeps tower messages. */
@@ -108,23 +113,22 @@ public final class PhoneDriver implements AutoCloseable {
     if (paused || !reserveInboxBytes(frame)) {
       return;
     }
-    submitCommand((target, timeUs) -> {
-      releaseInboxBytes(frame);
-      long receivedAtUs = Math.min(timeUs, device.clock().applyAsLong(receivedAtNs));
-      if (!batchHasFrame) {
-        batchHasFrame = true;
-        monitor.onFrameBatch(timeUs - receivedAtUs);
-      }
-      target.onRadioFrame(timeUs, receivedAtUs, frame, rssiDbm);
-    });
+    submitCommand(
+        (target, timeUs) -> {
+          releaseInboxBytes(frame);
+          long receivedAtUs = Math.min(timeUs, device.clock().applyAsLong(receivedAtNs));
+          monitor.onFrame(timeUs - receivedAtUs);
+          target.onRadioFrame(timeUs, receivedAtUs, frame, rssiDbm);
+        });
   }
 
   private void onTowerMessage(int edgeId, byte[] message) {
     if (reserveInboxBytes(message)) {
-      submitCommand((target, timeUs) -> {
-        releaseInboxBytes(message);
-        target.onTowerMessage(timeUs, edgeId, message);
-      });
+      submitCommand(
+          (target, timeUs) -> {
+            releaseInboxBytes(message);
+            target.onTowerMessage(timeUs, edgeId, message);
+          });
     }
   }
 
@@ -158,7 +162,6 @@ public final class PhoneDriver implements AutoCloseable {
       return;
     }
     try {
-      batchHasFrame = false;
       for (int count = 0; count < MAX_BATCH_SIZE && !inbox.isEmpty(); count++) {
         inbox.remove().applyTo(node, readClockUs());
       }
@@ -197,7 +200,7 @@ public final class PhoneDriver implements AutoCloseable {
   }
 
   private long readClockUs() {
-    nowUs = device.clock().applyAsLong(System.nanoTime());
+    nowUs = Math.max(nowUs, device.clock().applyAsLong(System.nanoTime()));
     return nowUs;
   }
 
@@ -231,7 +234,8 @@ public final class PhoneDriver implements AutoCloseable {
 
     @Override
     public void sendFrame(byte[] frame, Rate rate, int powerDbm) {
-      senderUntilUs = Math.min(Math.max(senderUntilUs, nowUs) + SENDER_CREDIT_US, nowUs + MAX_SENDER_CREDIT_US);
+      senderUntilUs =
+          Math.min(Math.max(senderUntilUs, nowUs) + SENDER_CREDIT_US, nowUs + MAX_SENDER_CREDIT_US);
       device.radio().sendFrame(frame, rate, powerDbm);
     }
 

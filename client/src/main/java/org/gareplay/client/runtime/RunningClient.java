@@ -4,22 +4,27 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneStatus;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link GaReplayClient} API on a {@link PhoneDriver} whose node reports to a {@link ListenerQueue}. */
+/**
+ * The {@link GaReplayClient} API on a {@link PhoneDriver} whose node reports to a {@link
+ * ListenerQueue}.
+ */
 public final class RunningClient implements GaReplayClient {
-  private final PhoneDriver driver;
+  private final Consumer<PhoneDriver.Command> driver;
   private final ListenerQueue listeners;
   private final Runnable closeAction;
   private final Set<CompletableFuture<PhoneStatus>> statusRequests = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  /** Creates a client that runs {@code closeAction} once, after it has closed {@code driver}. */
-  public RunningClient(PhoneDriver driver, ListenerQueue listeners, Runnable closeAction) {
+  /** Creates a client that submits commands to {@code driver} and runs {@code closeAction} once. */
+  public RunningClient(
+      Consumer<PhoneDriver.Command> driver, ListenerQueue listeners, Runnable closeAction) {
     this.driver = driver;
     this.listeners = listeners;
     this.closeAction = closeAction;
@@ -37,27 +42,34 @@ public final class RunningClient implements GaReplayClient {
 
   @Override
   public void subscribeStream(@Nullable String stream) {
-    driver.submitCommand((node, nowUs) -> node.subscribeStream(nowUs, stream));
+    driver.accept((node, nowUs) -> node.subscribeStream(nowUs, stream));
   }
 
   @Override
   public void requestSegments(String stream, int first, int last) {
     if (first < 0 || last < first || last - first >= MAX_REQUEST_SEGMENT_COUNT) {
-      throw new IllegalArgumentException("segment range is " + first + ".." + last + ", expected 1 to " + MAX_REQUEST_SEGMENT_COUNT + " non-negative numbers");
+      throw new IllegalArgumentException(
+          "segment range is "
+              + first
+              + ".."
+              + last
+              + ", expected 1 to "
+              + MAX_REQUEST_SEGMENT_COUNT
+              + " non-negative numbers");
     }
     listeners.checkRequestCapacity();
-    driver.submitCommand((node, nowUs) -> node.requestSegments(nowUs, stream, first, last));
+    driver.accept((node, nowUs) -> node.requestSegments(nowUs, stream, first, last));
   }
 
   @Override
   public void requestClip(String clip) {
     listeners.checkRequestCapacity();
-    driver.submitCommand((node, nowUs) -> node.requestClip(nowUs, clip));
+    driver.accept((node, nowUs) -> node.requestClip(nowUs, clip));
   }
 
   @Override
   public void setDutyLimits(DutyLimits limits) {
-    driver.submitCommand((node, nowUs) -> node.setDutyLimits(nowUs, limits));
+    driver.accept((node, nowUs) -> node.setDutyLimits(nowUs, limits));
   }
 
   @Override
@@ -68,17 +80,17 @@ public final class RunningClient implements GaReplayClient {
       cancelStatusRequests();
       return status;
     }
-    driver.submitCommand((node, nowUs) -> {
-      status.complete(node.getStatus(nowUs));
-      statusRequests.remove(status);
-    });
+    driver.accept(
+        (node, nowUs) -> {
+          status.complete(node.getStatus(nowUs));
+          statusRequests.remove(status);
+        });
     return status;
   }
 
   @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {
-      driver.close();
       listeners.removeAllListeners();
       cancelStatusRequests();
       closeAction.run();

@@ -37,7 +37,12 @@ public final class TcpTowerLink implements TowerLink {
     if (connection == null || connection.isClosed()) {
       Receiver target = receiver;
       int failureCount = connection == null ? 0 : connection.getFailureCount();
-      connection = new EdgeConnection(edgeAddresses.get(edgeId), tlsFactory, failureCount, bytes -> target.onMessage(edgeId, bytes));
+      connection =
+          new EdgeConnection(
+              edgeAddresses.get(edgeId),
+              tlsFactory,
+              failureCount,
+              bytes -> target.onMessage(edgeId, bytes));
       connections.put(edgeId, connection);
     }
     connection.sendMessage(message);

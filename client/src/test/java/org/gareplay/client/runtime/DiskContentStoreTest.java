@@ -62,7 +62,9 @@ class DiskContentStoreTest {
   @Test
   void secondStoreOnOneDirectoryIsRefused() throws IOException {
     try (DiskContentStore unused = new DiskContentStore(directory, Runnable::run)) {
-      assertThatIOException().isThrownBy(() -> new DiskContentStore(directory, Runnable::run)).withMessageContaining("in use");
+      assertThatIOException()
+          .isThrownBy(() -> new DiskContentStore(directory, Runnable::run))
+          .withMessageContaining("in use");
     }
   }
 }

@@ -15,22 +15,24 @@ class ListenerQueueTest {
   private final ManualExecutor executor = new ManualExecutor();
   private final ListenerQueue queue = new ListenerQueue(executor);
   private final List<String> events = new ArrayList<>();
-  private final PhoneListener recorder = new PhoneListener() {
-    @Override
-    public void onSegmentPlayed(String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
-      events.add(segment + " " + outcome + " " + bytes.length);
-    }
+  private final PhoneListener recorder =
+      new PhoneListener() {
+        @Override
+        public void onSegmentPlayed(
+            String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+          events.add(segment + " " + outcome + " " + bytes.length);
+        }
 
-    @Override
-    public void onSegmentFetched(String stream, int segment, byte[] bytes) {
-      events.add("fetched " + segment);
-    }
+        @Override
+        public void onSegmentFetched(String stream, int segment, byte[] bytes) {
+          events.add("fetched " + segment);
+        }
 
-    @Override
-    public void onDirectoryChanged(Directory directory) {
-      events.add("directory " + directory.version());
-    }
-  };
+        @Override
+        public void onDirectoryChanged(Directory directory) {
+          events.add("directory " + directory.version());
+        }
+      };
 
   @Test
   void stalledListenerReceivesOneOrderedOutcomePerSegmentAndOnlyTheNewestBytes() {
@@ -42,7 +44,11 @@ class ListenerQueueTest {
     executor.runTasks();
 
     int firstFull = 5400 - ListenerQueue.MAX_LIVE_SEGMENT_COUNT;
-    assertThat(events).isEqualTo(IntStream.range(0, 5400).mapToObj(segment -> segment + (segment < firstFull ? " SKIPPED 0" : " FULL 3")).toList());
+    assertThat(events)
+        .isEqualTo(
+            IntStream.range(0, 5400)
+                .mapToObj(segment -> segment + (segment < firstFull ? " SKIPPED 0" : " FULL 3"))
+                .toList());
   }
 
   @Test
@@ -72,9 +78,10 @@ class ListenerQueueTest {
 
   @Test
   void throwingListenerDoesNotAffectOthers() {
-    queue.addListener((stream, segment, outcome, bytes, verifiedAtUs) -> {
-      throw new IllegalStateException("application defect");
-    });
+    queue.addListener(
+        (stream, segment, outcome, bytes, verifiedAtUs) -> {
+          throw new IllegalStateException("application defect");
+        });
     queue.addListener(recorder);
     queue.onSegmentPlayed("live", 0, Outcome.FULL, new byte[1], 0);
     queue.onSegmentPlayed("live", 1, Outcome.KEY_ONLY, new byte[1], 0);

@@ -29,7 +29,10 @@ class TcpTowerLinkTest {
   void startLink() throws IOException {
     edge = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
     edge.setSoTimeout(20);
-    link = new TcpTowerLink(List.of(InetSocketAddress.createUnresolved("127.0.0.1", edge.getLocalPort())), (SSLSocketFactory) SSLSocketFactory.getDefault());
+    link =
+        new TcpTowerLink(
+            List.of(InetSocketAddress.createUnresolved("127.0.0.1", edge.getLocalPort())),
+            (SSLSocketFactory) SSLSocketFactory.getDefault());
     link.start((edgeId, message) -> received.add(message));
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.gareplay.server.net.EventLoops;
@@ -91,12 +92,16 @@ final class NodeRunner implements AutoCloseable {
     }
   }
 
-  void requestSync(LongConsumer onSynced) {
+  void requestSync(long minDurationUs, LongConsumer onSynced) {
+    long earliestEndNs = System.nanoTime() + 1000 * minDurationUs;
     syncThread.execute(
         () -> {
           try {
             disk.completeSync();
-            submitEvent(onSynced);
+            while (earliestEndNs - System.nanoTime() > 0) {
+          LockSupport.parkNanos(earliestEndNs - System.nanoTime());
+        }
+        submitEvent(onSynced);
           } catch (UncheckedIOException e) {
             submitEvent(
                 nowUs -> {

@@ -21,16 +21,17 @@ public record OriginOptions(
     StartMode startMode,
     Hooks hooks) {
   /**
-   * What an emulator may replace or observe. All three are called on the replica's event loop.
+   * What an emulator may replace or observe. All are called on the replica's event loop.
    *
    * @param publicationListener receives each committed record, again after a restart
    * @param peerLinksCut whether messages to and from the other replicas are dropped
+   * @param minSyncUs the least time that a disk sync takes
    */
   public record Hooks(
       LongSupplier clockUs,
       Consumer<SignedRecord> publicationListener,
-      BooleanSupplier peerLinksCut) {
-    public static final Hooks NONE = new Hooks(ServerClock::getNowUs, record -> {}, () -> false);
+      BooleanSupplier peerLinksCut, LongSupplier minSyncUs) {
+    public static final Hooks NONE = new Hooks(ServerClock::getNowUs, record -> {}, () -> false, () -> 0);
   }
 
   public OriginOptions {

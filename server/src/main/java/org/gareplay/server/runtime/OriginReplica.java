@@ -205,7 +205,7 @@ public final class OriginReplica implements AutoCloseable {
 
     @Override
     public void requestDiskSync() {
-      runner.requestSync(origin::onDiskSynced);
+      runner.requestSync(options.hooks().minSyncUs().getAsLong(), origin::onDiskSynced);
     }
 
     @Override

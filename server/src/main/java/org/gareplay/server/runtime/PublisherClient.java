@@ -143,7 +143,7 @@ public final class PublisherClient implements AutoCloseable {
 
     @Override
     public void requestDiskSync() {
-      runner.requestSync(publisher::onDiskSynced);
+      runner.requestSync(0, publisher::onDiskSynced);
     }
 
     @Override

@@ -50,7 +50,8 @@ final class DatagramLink {
   }
 
   /** Passes each datagram that has a whole header to {@code handler}, until the socket closes. */
-  static void receiveDatagrams(DatagramChannel socket, BiConsumer<InetSocketAddress, ByteBuffer> handler) {
+  static void receiveDatagrams(
+      DatagramChannel socket, BiConsumer<InetSocketAddress, ByteBuffer> handler) {
     ByteBuffer datagram = ByteBuffer.allocate(LOOPBACK_DATAGRAM_BYTES);
     while (socket.isOpen()) {
       try {
@@ -71,11 +72,20 @@ final class DatagramLink {
   }
 
   synchronized void sendBatch(byte[] batch, InetSocketAddress target) {
-    int capacity = (target.getAddress().isLoopbackAddress() ? LOOPBACK_DATAGRAM_BYTES : NETWORK_DATAGRAM_BYTES) - HEADER_BYTES;
+    int capacity =
+        (target.getAddress().isLoopbackAddress() ? LOOPBACK_DATAGRAM_BYTES : NETWORK_DATAGRAM_BYTES)
+            - HEADER_BYTES;
     for (int offset = 0; offset < batch.length; offset += capacity) {
       int length = Math.min(capacity, batch.length - offset);
-      int flags = (offset == 0 ? FLAG_FIRST : 0) | (offset + length == batch.length ? FLAG_LAST : 0);
-      sendBuffer.clear().putLong(sessionId).putInt(sendSequence++).put((byte) flags).put(batch, offset, length).flip();
+      int flags =
+          (offset == 0 ? FLAG_FIRST : 0) | (offset + length == batch.length ? FLAG_LAST : 0);
+      sendBuffer
+          .clear()
+          .putLong(sessionId)
+          .putInt(sendSequence++)
+          .put((byte) flags)
+          .put(batch, offset, length)
+          .flip();
       try {
         socket.send(sendBuffer, target);
       } catch (IOException e) {

@@ -57,10 +57,16 @@ final class EmulatedRadio implements Radio {
       sentAtNs = nowNs - lastSentAtNs < BURST_NS ? lastSentAtNs : nowNs;
       lastSentAtNs = sentAtNs;
       RadioProfile profile = getProfile();
-      int durationUs = profile.getAirtimeUs(rate, frame.length + RadioProfile.LINK_HEADER_BYTES) + RadioProfile.MEAN_ACCESS_DELAY_US / profile.getAggregation();
-      unconfirmedFrames.add(new QueuedFrame(sequence, sentAtNs + 1000L * client.getTiming().hostLatencyUs(), 1000L * durationUs));
+      int durationUs =
+          profile.getAirtimeUs(rate, frame.length + RadioProfile.LINK_HEADER_BYTES)
+              + RadioProfile.MEAN_ACCESS_DELAY_US / profile.getAggregation();
+      unconfirmedFrames.add(
+          new QueuedFrame(
+              sequence, sentAtNs + 1000L * client.getTiming().hostLatencyUs(), 1000L * durationUs));
     }
-    client.sendFrame(new SentFrame(phone, sequence, client.getClock().toMediumNs(sentAtNs), rate, powerDbm, frame));
+    client.sendFrame(
+        new SentFrame(
+            phone, sequence, client.getClock().toMediumNs(sentAtNs), rate, powerDbm, frame));
   }
 
   @Override
@@ -98,7 +104,8 @@ final class EmulatedRadio implements Radio {
   }
 
   private void expireFrames(long nowNs) {
-    while (!unconfirmedFrames.isEmpty() && nowNs - unconfirmedFrames.element().readyAtNs > CONFIRMATION_TIMEOUT_NS) {
+    while (!unconfirmedFrames.isEmpty()
+        && nowNs - unconfirmedFrames.element().readyAtNs > CONFIRMATION_TIMEOUT_NS) {
       unconfirmedFrames.remove();
     }
   }

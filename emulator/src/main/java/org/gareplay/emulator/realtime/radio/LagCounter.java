@@ -10,7 +10,8 @@ public final class LagCounter {
     public static final Totals ZERO = new Totals(0, 0, 0);
 
     public Totals mergeWith(Totals other) {
-      return new Totals(count + other.count, lateCount + other.lateCount, Math.max(maxUs, other.maxUs));
+      return new Totals(
+          count + other.count, lateCount + other.lateCount, Math.max(maxUs, other.maxUs));
     }
 
     public double computeLateShare() {

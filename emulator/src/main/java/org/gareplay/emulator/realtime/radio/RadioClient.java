@@ -17,7 +17,9 @@ import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
-/** A process's UDP socket to the medium. It serves its phones' radios and measures the clock offset. */
+/**
+ * A process's UDP socket to the medium. It serves its phones' radios and measures the clock offset.
+ */
 public final class RadioClient implements Closeable {
   private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long INITIAL_PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -34,20 +36,25 @@ public final class RadioClient implements Closeable {
   private volatile RadioProfile profile;
 
   /** Connects to the medium and waits until the clock offset is known. */
-  public RadioClient(InetSocketAddress mediumAddress, RadioSession session, RadioProfile profile) throws IOException {
+  public RadioClient(InetSocketAddress mediumAddress, RadioSession session, RadioProfile profile)
+      throws IOException {
     this.mediumAddress = mediumAddress;
     this.session = session;
     this.profile = profile;
     radios = new AtomicReferenceArray<>(session.phoneCount());
     socket = DatagramLink.openSocket().connect(mediumAddress);
     link = new DatagramLink(socket, session.id(), lostDatagramCount);
-    Threads.startDaemon("radio-receiver", () -> DatagramLink.receiveDatagrams(socket, (source, datagram) -> onDatagram(datagram)));
+    Threads.startDaemon(
+        "radio-receiver",
+        () -> DatagramLink.receiveDatagrams(socket, (source, datagram) -> onDatagram(datagram)));
     synchroniseClock();
-    Threads.startDaemon("clock-probe", () -> {
-      while (socket.isOpen()) {
-        probeClock(PROBE_INTERVAL_NS);
-      }
-    });
+    Threads.startDaemon(
+        "clock-probe",
+        () -> {
+          while (socket.isOpen()) {
+            probeClock(PROBE_INTERVAL_NS);
+          }
+        });
   }
 
   public Radio createRadio(int phone) {
@@ -101,14 +108,24 @@ public final class RadioClient implements Closeable {
     while (!clock.isSynchronised()) {
       if (System.nanoTime() - deadlineNs > 0) {
         socket.close();
-        throw new IOException("the medium at " + mediumAddress + " did not answer on UDP within " + SYNCHRONISATION_TIMEOUT_S + " s");
+        throw new IOException(
+            "the medium at "
+                + mediumAddress
+                + " did not answer on UDP within "
+                + SYNCHRONISATION_TIMEOUT_S
+                + " s");
       }
       probeClock(INITIAL_PROBE_INTERVAL_NS);
     }
   }
 
   private void probeClock(long intervalNs) {
-    link.sendBatch(new WireWriter().writeInt8(RecordType.CLOCK_PROBE).writeInt64(System.nanoTime()).toByteArray(), mediumAddress);
+    link.sendBatch(
+        new WireWriter()
+            .writeInt8(RecordType.CLOCK_PROBE)
+            .writeInt64(System.nanoTime())
+            .toByteArray(),
+        mediumAddress);
     LockSupport.parkNanos(intervalNs);
   }
 
@@ -121,8 +138,10 @@ public final class RadioClient implements Closeable {
     while (reader.getRemaining() > 0) {
       int type = reader.readUint8();
       switch (type) {
-        case RecordType.CLOCK_PROBE -> clock.addSample(reader.readInt64(), reader.readInt64(), System.nanoTime());
-        case RecordType.TRANSMISSION -> onTransmission(reader.readUint16(), reader.readInt32(), reader.readInt64());
+        case RecordType.CLOCK_PROBE ->
+            clock.addSample(reader.readInt64(), reader.readInt64(), System.nanoTime());
+        case RecordType.TRANSMISSION ->
+            onTransmission(reader.readUint16(), reader.readInt32(), reader.readInt64());
         case RecordType.DELIVERY -> onDelivery(reader);
         default -> throw new UnknownTypeException("radio record", type);
       }

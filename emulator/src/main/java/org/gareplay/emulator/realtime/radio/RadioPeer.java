@@ -30,7 +30,11 @@ final class RadioPeer {
   }
 
   void addTransmission(int phone, int sequence, long startNs) {
-    batch.writeInt8(RecordType.TRANSMISSION).writeInt16(phone).writeInt32(sequence).writeInt64(startNs);
+    batch
+        .writeInt8(RecordType.TRANSMISSION)
+        .writeInt16(phone)
+        .writeInt32(sequence)
+        .writeInt64(startNs);
   }
 
   void addReception(int phone, long timeNs, byte[] frame, float rssiDbm) {
@@ -55,7 +59,8 @@ final class RadioPeer {
         return delivery;
       }
     }
-    Delivery delivery = new Delivery(timeNs, frame, new WireWriter(RECEIVER_BYTES * session.phoneCount()));
+    Delivery delivery =
+        new Delivery(timeNs, frame, new WireWriter(RECEIVER_BYTES * session.phoneCount()));
     deliveries.add(delivery);
     return delivery;
   }
@@ -64,7 +69,9 @@ final class RadioPeer {
     flushedDeliveries.sort(Comparator.comparingLong(Delivery::timeNs));
     for (Delivery delivery : flushedDeliveries) {
       writer.writeInt8(RecordType.DELIVERY).writeInt64(delivery.timeNs).writeBlob(delivery.frame);
-      writer.writeInt16(delivery.receivers.getSize() / RECEIVER_BYTES).writeBytes(delivery.receivers.toByteArray());
+      writer
+          .writeInt16(delivery.receivers.getSize() / RECEIVER_BYTES)
+          .writeBytes(delivery.receivers.toByteArray());
     }
     InetSocketAddress target = address;
     if (target != null) {

@@ -38,7 +38,8 @@ public final class RadioServer implements Closeable {
   private final Queue<SentFrame> sentFrames = new ConcurrentLinkedQueue<>();
   private final AtomicLong lostDatagramCount = new AtomicLong();
 
-  public RadioServer(InetSocketAddress address, int phoneCount, RadioSession.Timing timing) throws IOException {
+  public RadioServer(InetSocketAddress address, int phoneCount, RadioSession.Timing timing)
+      throws IOException {
     this.timing = timing;
     peersByPhone = new RadioPeer[phoneCount];
     socket = DatagramLink.openSocket();
@@ -46,9 +47,15 @@ public final class RadioServer implements Closeable {
       socket.bind(address);
     } catch (IOException e) {
       socket.close();
-      throw new IOException("cannot listen on UDP port " + address.getPort() + ": " + e.getMessage(), e);
+      throw new IOException(
+          "cannot listen on UDP port " + address.getPort() + ": " + e.getMessage(), e);
     }
-    Threads.startDaemon("radio-receiver", () -> DatagramLink.receiveDatagrams(socket, this::onDatagram));
+    Threads.startDaemon(
+        "radio-receiver", () -> DatagramLink.receiveDatagrams(socket, this::onDatagram));
+  }
+
+  RadioSession.Timing getTiming() {
+    return timing;
   }
 
   public int getPort() {
@@ -62,7 +69,11 @@ public final class RadioServer implements Closeable {
     while (sendLoops.size() <= loopIndex) {
       sendLoops.add(new EventLoop("radio-sender-" + sendLoops.size()));
     }
-    RadioPeer peer = new RadioPeer(session, new DatagramLink(socket, session.id(), lostDatagramCount), sendLoops.get(loopIndex));
+    RadioPeer peer =
+        new RadioPeer(
+            session,
+            new DatagramLink(socket, session.id(), lostDatagramCount),
+            sendLoops.get(loopIndex));
     peersBySession.put(session.id(), peer);
     Arrays.fill(peersByPhone, firstPhone, firstPhone + phoneCount, peer);
     return session;
@@ -71,22 +82,23 @@ public final class RadioServer implements Closeable {
   /** Closes a session. Call it before opening another for the same phones. */
   public void closeSession(RadioSession session) {
     peersBySession.remove(session.id());
-    Arrays.fill(peersByPhone, session.firstPhone(), session.firstPhone() + session.phoneCount(), null);
+    Arrays.fill(
+        peersByPhone, session.firstPhone(), session.firstPhone() + session.phoneCount(), null);
   }
 
-  public @Nullable SentFrame pollFrame() {
+  @Nullable SentFrame pollFrame() {
     return sentFrames.poll();
   }
 
   /** Confirms to its sender that the transmission of {@code frame} has started. */
-  public void addTransmission(SentFrame frame, long startNs) {
+  void addTransmission(SentFrame frame, long startNs) {
     RadioPeer peer = peersByPhone[frame.phone()];
     if (peer != null) {
       peer.addTransmission(frame.phone(), frame.sequence(), startNs);
     }
   }
 
-  public void addReception(int phone, long timeNs, byte[] frame, float rssiDbm) {
+  void addReception(int phone, long timeNs, byte[] frame, float rssiDbm) {
     RadioPeer peer = peersByPhone[phone];
     if (peer != null) {
       peer.addReception(phone, timeNs, frame, rssiDbm);
@@ -94,7 +106,7 @@ public final class RadioServer implements Closeable {
   }
 
   /** Sends the transmissions and receptions that were added since the previous call. */
-  public void flushBatches() {
+  void flushBatches() {
     peersBySession.values().forEach(RadioPeer::flushBatch);
   }
 
@@ -119,7 +131,10 @@ public final class RadioServer implements Closeable {
     WireReader reader = new WireReader(batch);
     int type = reader.readUint8();
     switch (type) {
-      case RecordType.CLOCK_PROBE -> peer.link.sendBatch(new WireWriter().writeBytes(batch).writeInt64(System.nanoTime()).toByteArray(), source);
+      case RecordType.CLOCK_PROBE ->
+          peer.link.sendBatch(
+              new WireWriter().writeBytes(batch).writeInt64(System.nanoTime()).toByteArray(),
+              source);
       case RecordType.FRAME -> {
         SentFrame frame = SentFrame.readFrom(reader);
         if (peer.session.containsPhone(frame.phone())) {

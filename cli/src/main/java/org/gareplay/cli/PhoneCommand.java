@@ -1,0 +1,134 @@
+package org.gareplay.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.gareplay.cli.fan.FanServer;
+import org.gareplay.client.ClientBuilder;
+import org.gareplay.client.GaReplayClient;
+import org.gareplay.client.MulticastRadio;
+import org.gareplay.emulator.realtime.ResourceStack;
+import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.record.Sha256;
+import org.gareplay.server.net.Address;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "phone",
+    description = "Run one phone on a LAN, and print the outcome of each live segment.")
+final class PhoneCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private DeploymentOptions deployment;
+
+  @Option(
+      names = "--radio",
+      required = true,
+      paramLabel = "URI",
+      description = "multicast://GROUP:PORT, optionally with ?interface=NAME.")
+  private URI radioUri;
+
+  @Option(
+      names = "--ticket",
+      required = true,
+      paramLabel = "TOKEN",
+      defaultValue = "${env:GAREPLAY_TICKET}",
+      description = "Ticket token from 'keygen --tickets' (default: GAREPLAY_TICKET).")
+  private String ticketToken;
+
+  @Option(
+      names = "--cache",
+      required = true,
+      paramLabel = "DIR",
+      description = "Directory for this phone's cache.")
+  private Path cacheDirectory;
+
+  @Option(
+      names = "--cache-mb",
+      paramLabel = "MB",
+      description = "Cache size (default: ${DEFAULT-VALUE}).")
+  private int cacheMb = 200;
+
+  @Option(
+      names = "--stream",
+      paramLabel = "NAME",
+      description = "Live stream to watch (default: ${DEFAULT-VALUE}).")
+  private String stream = "live";
+
+  @Option(names = "--no-head-duty", description = "Never download video for other phones.")
+  private boolean headDutyDeclined;
+
+  @Option(
+      names = "--fan-port",
+      paramLabel = "PORT",
+      description = "Serve the fan page and HLS on this loopback port; 0 selects a free one.")
+  private @Nullable Integer fanPort;
+
+  @Override
+  public Integer call() throws IOException {
+    ClientBuilder builder =
+        new ClientBuilder(ProfileCommand.readProfile(deployment), ticketToken, cacheDirectory)
+            .setCacheBytes(1_000_000L * cacheMb);
+    DutyLimits limits =
+        new DutyLimits(
+            !headDutyDeclined,
+            DutyLimits.DEFAULT.minBatteryLevel(),
+            DutyLimits.DEFAULT.maxMobileBytes());
+    OutcomePrinter printer =
+        new OutcomePrinter(spec.commandLine().getOut(), new CompletableFuture<>());
+    try (ResourceStack resources = new ResourceStack()) {
+      GaReplayClient client =
+          resources.addResource(
+              builder.startClient(resources.addResource(MulticastRadio.openRadio(radioUri))));
+      client.addListener(printer);
+      client.setDutyLimits(limits);
+      if (fanPort != null) {
+        URI originApi = deployment.readVenue().origins().get(0).getHttpAddress().toHttpUri();
+        FanServer server =
+            resources.addResource(
+                FanServer.start(
+                    client,
+                    new FanServer.Options(
+                        Address.LOOPBACK_HOST, fanPort, originApi, ticketToken, stream, limits)));
+        printer.output.println(
+            "Fan page: " + new Address(Address.LOOPBACK_HOST, server.getPort()).toHttpUri() + "/");
+      }
+      client.subscribeStream(stream);
+      throw new IllegalArgumentException(
+          switch (printer.failure.join()) {
+            case TICKET_REJECTED -> "the edge rejected --ticket";
+            case WRONG_ORIGIN_KEY -> "signing.pub in --keys is not the key of this venue's origin";
+          });
+    }
+  }
+
+  private record OutcomePrinter(PrintWriter output, CompletableFuture<Failure> failure)
+      implements PhoneListener {
+    @Override
+    public void onSegmentPlayed(
+        String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+      output.println(
+          stream
+              + " "
+              + segment
+              + " "
+              + outcome.name().toLowerCase(Locale.ROOT)
+              + (outcome == Outcome.SKIPPED ? "" : " " + Sha256.hashBytes(bytes)));
+    }
+
+    @Override
+    public void onFailure(Failure cause) {
+      failure.complete(cause);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package org.gareplay.emulator.realtime;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.LengthFieldPrepender;
+import io.netty.handler.codec.bytes.ByteArrayDecoder;
+import io.netty.handler.codec.bytes.ByteArrayEncoder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import org.gareplay.emulator.realtime.control.Message;
+import org.gareplay.server.net.Address;
+import org.gareplay.server.net.EventLoops;
+import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.net.MessageClient;
+import org.gareplay.server.net.VenueFile;
+
+/**
+ * The edge side of the tower model: one TCP connection per phone and edge, as in a venue, all on
+ * one thread. Its methods are thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, which loses messages.
+final class EdgeConnections implements AutoCloseable {
+  private static final int MAX_MESSAGE_BYTES = 1 << 20;
+  private static final int CONNECT_TIMEOUT_MS = 2000;
+
+  private record Key(int phone, int edgeId) {}
+
+  private final EventLoop loop = EventLoops.createEventLoop("tower");
+  private final List<Address> addresses;
+  private final List<InetSocketAddress> resolvedAddresses;
+  private final SSLContext tlsContext;
+  private final Consumer<Message.TowerData> receiver;
+  private final Map<Key, Link> links = new HashMap<>();
+
+  EdgeConnections(VenueFile venue, KeyDirectory keys, Consumer<Message.TowerData> receiver)
+      throws IOException {
+    addresses = venue.edges().stream().map(VenueFile.Node::getMessageAddress).toList();
+    resolvedAddresses =
+        addresses.stream()
+            .map(address -> new InetSocketAddress(address.host(), address.port()))
+            .toList();
+    tlsContext = keys.createClientTlsContext();
+    this.receiver = receiver;
+  }
+
+  void sendMessage(int phone, int edgeId, byte[] message) {
+    loop.execute(() -> ensureLink(new Key(phone, edgeId)).sendMessage(message));
+  }
+
+  /** Closes the connections of a phone's previous start. A crash itself is silent. */
+  void resetPhone(int phone) {
+    loop.execute(
+        () -> {
+          for (int edgeId = 0; edgeId < addresses.size(); edgeId++) {
+            Link link = links.remove(new Key(phone, edgeId));
+            if (link != null) {
+              link.connecting.channel().close();
+            }
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    EventLoops.stopEventLoop(loop);
+  }
+
+  private Link ensureLink(Key key) {
+    Link link = links.get(key);
+    if (link == null || !link.connecting.channel().isOpen()) {
+      link = new Link(key);
+      links.put(key, link);
+    }
+    return link;
+  }
+
+  private final class Link extends SimpleChannelInboundHandler<byte[]> {
+    final ChannelFuture connecting;
+
+    private final Key key;
+
+    Link(Key key) {
+      this.key = key;
+      Address address = addresses.get(key.edgeId);
+      connecting =
+          new Bootstrap()
+              .group(loop)
+              .channel(NioSocketChannel.class)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+              .handler(
+                  new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                      if (address.usesTls()) {
+                        channel
+                            .pipeline()
+                            .addLast(MessageClient.createTlsHandler(tlsContext, address));
+                      }
+                      channel
+                          .pipeline()
+                          .addLast(
+                              new LengthFieldBasedFrameDecoder(
+                                  MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+                              new ByteArrayDecoder(),
+                              new LengthFieldPrepender(Integer.BYTES),
+                              new ByteArrayEncoder(),
+                              Link.this);
+                    }
+                  })
+              .connect(resolvedAddresses.get(key.edgeId));
+    }
+
+    /** Listeners run in order of addition, and at once if the connection is established. */
+    void sendMessage(byte[] message) {
+      connecting.addListener(result -> connecting.channel().writeAndFlush(message));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, byte[] message) {
+      receiver.accept(new Message.TowerData(key.phone, key.edgeId, message));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,369 @@
+package org.gareplay.emulator.realtime;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.gareplay.client.GaReplayClient;
+import org.gareplay.client.runtime.EventLoop;
+import org.gareplay.emulator.harness.Harness;
+import org.gareplay.emulator.harness.NodeId;
+import org.gareplay.emulator.realtime.control.Message;
+import org.gareplay.emulator.realtime.control.ProcessId;
+import org.gareplay.emulator.realtime.host.Host;
+import org.gareplay.emulator.realtime.node.Directories;
+import org.gareplay.emulator.realtime.node.EmbeddedPhone;
+import org.gareplay.emulator.realtime.node.NodeProcess;
+import org.gareplay.emulator.realtime.node.WarmUp;
+import org.gareplay.emulator.realtime.radio.RadioServer;
+import org.gareplay.emulator.realtime.radio.RadioSession;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.ProtocolKind;
+import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.scenario.ScenarioEvent;
+import org.gareplay.emulator.scenario.StreamSettings;
+import org.gareplay.emulator.scenario.Venue;
+import org.gareplay.emulator.tower.Tower;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.server.net.Address;
+import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.net.KeyGenerator;
+import org.gareplay.server.net.ServerClock;
+import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.runtime.PublisherClient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A scenario running in real time. The calling JVM is the medium; phones, edges and origin replicas
+ * are processes on this or other machines. Thread-safe.
+ */
+public final class Emulation implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Emulation.class);
+  private static final int PARTITION_SIZE = 125;
+  private static final int POLL_INTERVAL_MS = 20;
+  private static final int STARTUP_TIMEOUT_S = 600;
+  private static final int FINISH_TIMEOUT_S = 5;
+
+  private final Scenario scenario;
+  private final EmulationOptions options;
+  private final ResourceStack resources;
+  private final long createdAtNs = System.nanoTime();
+  private final long serverClockOffsetUs = ServerClock.getNowUs() - createdAtNs / 1000;
+  private final EventLoop loop = new EventLoop("medium");
+  private final MessageRouter router = new MessageRouter();
+  private final EmbeddedPhone embeddedPhone = new EmbeddedPhone();
+  private final EmulationOptions.Network network;
+  private final RadioServer radio;
+  private final ProcessRegistry registry;
+  private final VenueFile venue;
+  private final RealTimeDriver driver;
+  private final Medium medium;
+  private final CompletableFuture<Boolean> ended;
+
+  private Emulation(Scenario scenario, EmulationOptions options, ResourceStack resources)
+      throws IOException {
+    this.scenario = scenario;
+    this.options = options;
+    this.resources = resources;
+    resources.addResource(loop);
+    resources.addResource(embeddedPhone.getClient());
+    Path workDirectory =
+        Files.createTempDirectory(Files.createDirectories(options.outputDirectory()), "work-");
+    resources.addResource(() -> Directories.deleteRecursively(workDirectory));
+    network =
+        options.network() != null
+            ? options.network()
+            : createLoopbackNetwork(workDirectory.resolve("keys"));
+    List<Placement> placements = Placement.placeProcesses(scenario, options, network);
+    ControlServer control =
+        resources.addResource(
+            new ControlServer(
+                network,
+                (connection, message) ->
+                    loop.execute(() -> router.onControlMessage(connection, message))));
+    radio = resources.addResource(openRadio(scenario, network));
+    registry = new ProcessRegistry(placements, control, radio);
+    loop.execute(() -> router.registry = registry);
+    resources.addResource(() -> runOnLoop(registry::finishHosts));
+    startLocalHosts(
+        placements, new Address(network.address().host(), control.getPort()), workDirectory);
+    awaitEmpty("hosts to connect", registry::listMissingHosts);
+    venue = createVenue();
+    EdgeConnections edges =
+        resources.addResource(
+            new EdgeConnections(
+                venue, network.keys(), data -> loop.execute(() -> router.onEdgeMessage(data))));
+    Map<String, PublisherClient> publishers = new HashMap<>();
+    driver =
+        new RealTimeDriver(registry, edges, publishers, router::getTimeUs, scenario.protocol());
+    Harness harness = resources.addResource(new Harness(scenario, driver, createHarnessOptions()));
+    runOnLoop(() -> registry.launchProcesses(this::createConfiguration));
+    if (options.warmUp()) {
+      WarmUp.runWarmUp(0, workDirectory);
+    }
+    awaitEmpty("processes to start", () -> listProcesses(process -> !process.ready));
+    publishers.putAll(startPublishers(workDirectory));
+    awaitEmpty(
+        "an election",
+        () ->
+            listProcesses(process -> process.leader).isEmpty()
+                ? List.of("origin leader")
+                : List.of());
+    MediumServices services =
+        new MediumServices(loop, radio, registry, edges, network.mediumDelayUs());
+    medium =
+        callOnLoop(
+            () ->
+                router.medium = new Medium(scenario, harness, services, driver, System.nanoTime()));
+    resources.addResource(() -> runOnLoop(medium::stopRun));
+    ended = callOnLoop(medium::startRun);
+    LOGGER.info("the run has started");
+  }
+
+  /** Starts all processes and returns at time 0. They are stopped if the JVM exits. */
+  public static Emulation start(Scenario scenario, EmulationOptions options) throws IOException {
+    ResourceStack resources = new ResourceStack();
+    try {
+      return new Emulation(scenario, options, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /** Returns the addresses of the origin replicas and edges. */
+  public VenueFile getVenue() {
+    return venue;
+  }
+
+  public KeyDirectory getKeys() {
+    return network.keys();
+  }
+
+  /** Returns the last phone of an {@link EmulationOptions#interactive} run. */
+  public GaReplayClient getLocalClient() {
+    if (!options.interactive()) {
+      throw new IllegalStateException("only an interactive emulation has a local client");
+    }
+    return embeddedPhone.getClient();
+  }
+
+  /** Fires one element of a scenario's {@code events}. Its {@code at_s} counts from now. */
+  public void injectEvent(String eventJson) {
+    ScenarioEvent event =
+        scenario.withValues(Map.of("events", "[" + eventJson + "]")).events().get(0);
+    runOnLoop(() -> medium.injectEvent(event));
+  }
+
+  /** Restarts all phones and edges with another protocol. */
+  public void setProtocol(ProtocolKind protocol) {
+    runOnLoop(() -> medium.restartWithProtocol(protocol));
+  }
+
+  public Snapshot getSnapshot() {
+    return callOnLoop(medium::takeSnapshot);
+  }
+
+  /**
+   * Waits for the end of the scenario and writes its files. Reports the time in seconds meanwhile.
+   */
+  public Report awaitReport(DoubleConsumer progressListener) throws IOException {
+    while (!waitUntil(ended::isDone, 1)) {
+      progressListener.accept(callOnLoop(medium::getTimeUs) / 1e6);
+    }
+    ended.join();
+    waitUntil(
+        () -> listProcesses(process -> process.isResponsive() && !process.finished).isEmpty(),
+        FINISH_TIMEOUT_S);
+    runOnLoop(() -> router.medium = null);
+    return medium.writeReport((System.nanoTime() - createdAtNs) / 1e9);
+  }
+
+  /** Stops all processes and deletes their data. */
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private static EmulationOptions.Network createLoopbackNetwork(Path keyDirectory)
+      throws IOException {
+    KeyGenerator.generateKeys(keyDirectory, List.of());
+    return new EmulationOptions.Network(
+        new Address(Address.LOOPBACK_HOST, 0),
+        new KeyDirectory(keyDirectory),
+        Map.of(),
+        EmulationOptions.DEFAULT_MEDIUM_DELAY_US);
+  }
+
+  private static RadioServer openRadio(Scenario scenario, EmulationOptions.Network network)
+      throws IOException {
+    Address address = network.address();
+    return new RadioServer(
+        address.usesTls()
+            ? new InetSocketAddress(address.port())
+            : new InetSocketAddress(address.host(), address.port()),
+        scenario.getPhoneCount(),
+        new RadioSession.Timing(Medium.WINDOW_US, Medium.WINDOW_US + 2 * network.mediumDelayUs()));
+  }
+
+  private void startLocalHosts(
+      List<Placement> placements, Address mediumAddress, Path workDirectory) throws IOException {
+    int port = network.address().port();
+    Address serverAddress = new Address(mediumAddress.host(), port == 0 ? 0 : port + 1);
+    for (NodeId.Kind kind : NodeId.Kind.values()) {
+      if (network.getHostCount(kind) == 0) {
+        resources.addResource(
+            new Host(
+                new Host.Options(
+                    new ProcessId(kind, 0),
+                    mediumAddress,
+                    network.keys(),
+                    serverAddress,
+                    workDirectory,
+                    options.outputDirectory().resolve("logs"))));
+      }
+    }
+    for (Placement placement : placements) {
+      if (placement.host() == null) {
+        resources.addResource(
+            new NodeProcess(
+                new NodeProcess.Options(
+                    mediumAddress,
+                    network.keys(),
+                    workDirectory.resolve("phone"),
+                    placement.id(),
+                    0),
+                embeddedPhone,
+                failure -> LOGGER.error("the local phone failed", failure)));
+      }
+    }
+  }
+
+  private VenueFile createVenue() {
+    Venue seats = scenario.drawVenue();
+    EdgeConfig.Capacity capacity =
+        new EdgeConfig.Capacity(
+            scenario.radio().getRadioProfile(),
+            scenario.tower().sectorMbps(),
+            Tower.getDownloaderLimit(seats.getSectorPhoneCount(0)));
+    return callOnLoop(
+        () -> {
+          try (PortAllocator ports = new PortAllocator()) {
+            return VenueFile.createVenue(
+                seats.map(),
+                capacity,
+                registry.allocateAddresses(NodeId.Kind.ORIGIN, ports),
+                registry.allocateAddresses(NodeId.Kind.EDGE, ports));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  private Harness.Options createHarnessOptions() throws IOException {
+    return new Harness.Options(
+        options.outputDirectory(),
+        HexFormat.of().formatHex(network.keys().readTicketSecret()),
+        HexFormat.of().formatHex(network.keys().readSigningKey()),
+        Medium.WINDOW_US,
+        PARTITION_SIZE);
+  }
+
+  private Message.Configure createConfiguration(RemoteProcess process, RadioSession session) {
+    RadioProfile profile =
+        router.medium == null
+            ? scenario.radio().getRadioProfile()
+            : router.medium.getRadioProfile();
+    return new Message.Configure(
+        session,
+        radio.getPort(),
+        profile,
+        venue,
+        driver.getProtocol(),
+        scenario.playoutDelayMs(),
+        serverClockOffsetUs,
+        process.wipe,
+        options.warmUp() && router.medium == null);
+  }
+
+  private Map<String, PublisherClient> startPublishers(Path workDirectory) throws IOException {
+    Map<String, PublisherClient> publishers = new HashMap<>();
+    for (StreamSettings stream :
+        options.interactive() ? List.<StreamSettings>of() : scenario.streams()) {
+      publishers.put(
+          stream.name(),
+          resources.addResource(
+              PublisherClient.start(
+                  venue,
+                  network.keys(),
+                  stream.name(),
+                  workDirectory.resolve("spool-" + publishers.size()),
+                  manifest -> {})));
+    }
+    return publishers;
+  }
+
+  private List<ProcessId> listProcesses(Predicate<RemoteProcess> filter) {
+    return registry.getProcesses().stream()
+        .filter(filter)
+        .map(process -> process.placement.id())
+        .toList();
+  }
+
+  /** Waits for one phase of the start-up, which ends when {@code pending} is empty. */
+  private void awaitEmpty(String phase, Supplier<List<?>> pending) throws IOException {
+    LOGGER.info("waiting for {}", phase);
+    if (!waitUntil(
+        () -> router.processFailure != null || pending.get().isEmpty(), STARTUP_TIMEOUT_S)) {
+      throw new IOException(
+          "timed out after "
+              + STARTUP_TIMEOUT_S
+              + " s waiting for "
+              + phase
+              + ": "
+              + callOnLoop(pending));
+    }
+    if (router.processFailure != null) {
+      throw new IOException(router.processFailure);
+    }
+  }
+
+  /** Polls {@code condition} on the event loop, and returns false on timeout. */
+  private boolean waitUntil(Supplier<Boolean> condition, int timeoutS)
+      throws InterruptedIOException {
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutS);
+    try {
+      while (!callOnLoop(condition)) {
+        if (System.nanoTime() - deadlineNs > 0) {
+          return false;
+        }
+        Thread.sleep(POLL_INTERVAL_MS);
+      }
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the emulation was interrupted");
+    }
+  }
+
+  private <T> T callOnLoop(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, loop).join();
+  }
+
+  private void runOnLoop(Runnable task) {
+    CompletableFuture.runAsync(task, loop).join();
+  }
+}

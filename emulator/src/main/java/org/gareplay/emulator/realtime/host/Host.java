@@ -1,0 +1,154 @@
+package org.gareplay.emulator.realtime.host;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.gareplay.emulator.realtime.control.Message;
+import org.gareplay.emulator.realtime.control.MessageCodec;
+import org.gareplay.emulator.realtime.control.ProcessId;
+import org.gareplay.emulator.realtime.node.Directories;
+import org.gareplay.server.net.Address;
+import org.gareplay.server.net.EventLoops;
+import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.net.MessageClient;
+import org.gareplay.server.net.Role;
+
+/**
+ * Supervises the node processes of one role on one machine. The medium can make it start, pause and
+ * kill processes of that role, and nothing else: the command line is fixed here.
+ */
+public final class Host implements AutoCloseable {
+  /**
+   * The settings of a host.
+   *
+   * @param serverAddress this machine's name, and the first of two ports per edge or replica
+   * @param dataDirectory the parent of a temporary directory that is deleted on close
+   */
+  public record Options(
+      ProcessId id,
+      Address medium,
+      KeyDirectory keys,
+      Address serverAddress,
+      Path dataDirectory,
+      Path logDirectory) {}
+
+  private static final int HELLO_INTERVAL_MS = 200;
+  private static final int MEDIUM_TIMEOUT_S = 180;
+
+  private final Options options;
+  private final EventLoop loop = EventLoops.createEventLoop("host");
+  private final MessageClient client;
+  private final Map<ProcessId, ChildProcess> children = new HashMap<>();
+  private final CompletableFuture<Boolean> runFinished = new CompletableFuture<>();
+  private long lastConnectedNs = System.nanoTime();
+  private boolean closed;
+
+  /** Starts connecting to the medium, which need not be running yet. */
+  public Host(Options options) throws IOException {
+    Files.createDirectories(options.logDirectory());
+    client =
+        MessageClient.connect(
+            loop,
+            options.medium(),
+            options.keys(),
+            Role.ADMIN,
+            bytes -> onMessage(MessageCodec.decodeMessage(bytes)));
+    Path dataDirectory =
+        Files.createTempDirectory(Files.createDirectories(options.dataDirectory()), "data-");
+    this.options =
+        new Options(
+            options.id(),
+            options.medium(),
+            options.keys(),
+            options.serverAddress(),
+            dataDirectory,
+            options.logDirectory());
+    var unused =
+        loop.scheduleWithFixedDelay(this::sendHello, 0, HELLO_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Waits for the end of the run. */
+  public void awaitFinish() throws IOException {
+    if (!runFinished.join()) {
+      throw new IOException(
+          "no connection to the medium at "
+              + options.medium()
+              + " for "
+              + MEDIUM_TIMEOUT_S
+              + " s: "
+              + client.getLastError());
+    }
+  }
+
+  /** Kills all node processes and deletes their data. */
+  @Override
+  public void close() throws IOException {
+    synchronized (this) {
+      closed = true;
+      children.values().forEach(ChildProcess::killProcess);
+      children.values().forEach(ChildProcess::awaitExit);
+      Directories.deleteRecursively(options.dataDirectory());
+    }
+    client.close();
+    EventLoops.stopEventLoop(loop);
+  }
+
+  private void sendMessage(Message message) {
+    client.sendMessage(MessageCodec.encodeMessage(message));
+  }
+
+  private void sendHello() {
+    if (client.isConnected()) {
+      lastConnectedNs = System.nanoTime();
+      sendMessage(new Message.HostHello(options.id(), options.serverAddress()));
+    } else if (System.nanoTime() - lastConnectedNs > TimeUnit.SECONDS.toNanos(MEDIUM_TIMEOUT_S)) {
+      runFinished.complete(false);
+    }
+  }
+
+  private synchronized void onMessage(Message message) {
+    if (message instanceof Message.Finish) {
+      client.close();
+      runFinished.complete(true);
+    } else if (!closed
+        && message instanceof Message.SetProcess request
+        && request.process().kind() == options.id().kind()) {
+      Consumer<String> exitListener =
+          reason ->
+              sendMessage(
+                  new Message.ProcessExited(request.process(), request.incarnation(), reason));
+      try {
+        reconcileProcess(request, exitListener);
+      } catch (IOException e) {
+        exitListener.accept(e.toString());
+      }
+    }
+  }
+
+  private void reconcileProcess(Message.SetProcess request, Consumer<String> exitListener)
+      throws IOException {
+    ChildProcess child = children.get(request.process());
+    boolean killed = request.state() == Message.ProcessState.KILLED;
+    if (child != null && (killed || child.incarnation != request.incarnation())) {
+      child.killProcess();
+    }
+    if (killed) {
+      return;
+    }
+    if (child == null || child.incarnation != request.incarnation()) {
+      if (child != null) {
+        child.awaitExit();
+      }
+      child = new ChildProcess(options, request);
+      child.setExitListener(exitListener);
+      children.put(request.process(), child);
+    }
+    child.setPaused(request.state() == Message.ProcessState.PAUSED);
+  }
+}

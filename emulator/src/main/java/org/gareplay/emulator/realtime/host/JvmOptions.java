@@ -1,0 +1,34 @@
+package org.gareplay.emulator.realtime.host;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The JVM options of node processes. journal/real-time-emulation.md has the measurements. */
+final class JvmOptions {
+  private static final int BASE_HEAP_MB = 512;
+  private static final int HEAP_MB_PER_PHONE = 7;
+
+  private JvmOptions() {}
+
+  static List<String> selectOptions(int phoneCount) {
+    List<String> options =
+        new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
+    String override = System.getenv(phoneCount == 0 ? "X_SERVER" : "X_PHONE");
+    if (override != null) {
+      options.addAll(List.of(override.split(" ")));
+    } else if (phoneCount == 0) {
+      options.addAll(
+          List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=2", "-Xmx1g"));
+    } else if (phoneCount == 1) {
+      options.addAll(
+          List.of(
+              "-XX:+UseSerialGC", "-Xmn8m", "-Xms96m", "-Xmx256m", "-XX:ActiveProcessorCount=1"));
+    } else {
+      int heapMb = BASE_HEAP_MB + HEAP_MB_PER_PHONE * phoneCount;
+      options.addAll(
+          List.of(
+              "-XX:+UseZGC", "-Xms" + heapMb + "m", "-Xmx" + heapMb + "m", "-XX:+AlwaysPreTouch"));
+    }
+    return options;
+  }
+}

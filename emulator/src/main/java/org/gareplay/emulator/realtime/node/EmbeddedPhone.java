@@ -1,0 +1,112 @@
+package org.gareplay.emulator.realtime.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.gareplay.client.GaReplayClient;
+import org.gareplay.client.runtime.EventLoop;
+import org.gareplay.client.runtime.ListenerQueue;
+import org.gareplay.client.runtime.PhoneDriver;
+import org.gareplay.client.runtime.RunningClient;
+import org.gareplay.emulator.harness.ProtocolPlugin;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.phone.ContentStore;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
+import org.jspecify.annotations.Nullable;
+
+/** Exposes one emulated phone through the client API, across its restarts. */
+public final class EmbeddedPhone {
+  private final EventLoop listenerLoop = new EventLoop("listener");
+  private final ListenerQueue listeners = new ListenerQueue(listenerLoop);
+  private final GaReplayClient client =
+      new RunningClient(this::submitCommand, listeners, listenerLoop::close);
+  private final List<PhoneDriver.Command> deferredCommands = new ArrayList<>();
+  private @Nullable PhoneDriver driver;
+
+  public GaReplayClient getClient() {
+    return client;
+  }
+
+  /** Sets the running phone, or null while it is crashed. */
+  synchronized void setDriver(@Nullable PhoneDriver driver) {
+    this.driver = driver;
+    if (driver != null) {
+      deferredCommands.forEach(driver::submitCommand);
+      deferredCommands.clear();
+    }
+  }
+
+  /** Returns a plugin whose phone also reports to the client's listeners. */
+  ProtocolPlugin copyOutput(ProtocolPlugin plugin) {
+    return new ProtocolPlugin() {
+      @Override
+      public PhoneNode createPhone(
+          PhoneConfig config,
+          PhoneHost host,
+          PhoneListener listener,
+          ContentStore store,
+          ContentEngine engine) {
+        return plugin.createPhone(config, host, new CopyingListener(listener), store, engine);
+      }
+
+      @Override
+      public EdgeNode createEdge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
+        return plugin.createEdge(config, host, engine);
+      }
+    };
+  }
+
+  private synchronized void submitCommand(PhoneDriver.Command command) {
+    deferredCommands.add(command);
+    setDriver(driver);
+  }
+
+  /** Only live outcomes go to the history, which has no record of the client's requests. */
+  private final class CopyingListener implements PhoneListener {
+    private final PhoneListener historyListener;
+
+    CopyingListener(PhoneListener historyListener) {
+      this.historyListener = historyListener;
+    }
+
+    @Override
+    public void onSegmentPlayed(
+        String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+      listeners.onSegmentPlayed(stream, segment, outcome, bytes, verifiedAtUs);
+      historyListener.onSegmentPlayed(stream, segment, outcome, bytes, verifiedAtUs);
+    }
+
+    @Override
+    public void onSegmentFetched(String stream, int segment, byte[] bytes) {
+      listeners.onSegmentFetched(stream, segment, bytes);
+    }
+
+    @Override
+    public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
+      listeners.onClipSegmentFetched(clip, index, bytes);
+    }
+
+    @Override
+    public void onDirectoryChanged(Directory directory) {
+      listeners.onDirectoryChanged(directory);
+    }
+
+    @Override
+    public void onCatalogueChanged(ClipEntry clip) {
+      listeners.onCatalogueChanged(clip);
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+      listeners.onFailure(failure);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package org.gareplay.emulator.realtime.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import org.gareplay.emulator.scenario.ScenarioParser;
+import org.gareplay.emulator.simulate.Simulation;
+
+/** Loads and compiles the protocol and the models before time 0, by running a small simulation. */
+public final class WarmUp {
+  private static final int MIN_PHONE_COUNT = 6;
+  private static final int MAX_PHONE_COUNT = 60;
+  private static final String SCENARIO =
+      """
+      {"duration_s": %d, "warmup_s": 0, "origin": {"replicas": 1},
+       "layout": [{"shape": "disc", "radius_m": 12.5, "phones": %d}]}
+      """;
+
+  private WarmUp() {}
+
+  /** Warms up a process that serves {@code phoneCount} phones. */
+  public static void runWarmUp(int phoneCount, Path parentDirectory) throws IOException {
+    Path directory =
+        Files.createTempDirectory(Files.createDirectories(parentDirectory), "warm-up-");
+    try {
+      String json =
+          String.format(
+              Locale.ROOT,
+              SCENARIO,
+              phoneCount == 1 ? 8 : 20,
+              Math.max(MIN_PHONE_COUNT, Math.min(MAX_PHONE_COUNT, phoneCount)));
+      Simulation.runSimulation(ScenarioParser.parseJson(json, directory, List.of()), directory, 1);
+    } finally {
+      Directories.deleteRecursively(directory);
+    }
+    System.gc();
+  }
+}

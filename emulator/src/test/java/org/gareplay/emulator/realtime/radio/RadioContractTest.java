@@ -1,0 +1,143 @@
+package org.gareplay.emulator.realtime.radio;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.gareplay.client.Radio;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The behaviour that every {@link Radio} has on a channel without loss. */
+@Timeout(60)
+abstract class RadioContractTest {
+  private record Reception(ByteBuffer frame, float rssiDbm, long receivedAtNs) {}
+
+  private record Station(Radio radio, BlockingQueue<Reception> receptions) {
+    void sendFrame(byte[] frame) {
+      radio.sendFrame(frame, Rate.MBPS_6, 15);
+    }
+
+    byte[] takeFrame() throws InterruptedException {
+      return receptions.take().frame.array();
+    }
+  }
+
+  private final List<Radio> radios = new ArrayList<>();
+  private Station first;
+  private Station second;
+  private Station third;
+
+  /** Opens radio {@code index} of three that are within range of each other. */
+  abstract Radio openRadio(int index) throws IOException;
+
+  @BeforeEach
+  void startStations() throws IOException {
+    first = startStation();
+    second = startStation();
+    third = startStation();
+  }
+
+  @AfterEach
+  void closeRadios() {
+    radios.forEach(Radio::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000, RadioProfile.MAX_FRAME_BYTES})
+  void frameReachesEveryOtherRadioUnchanged(int length) throws InterruptedException {
+    first.sendFrame(createFrame(length, 1));
+
+    assertThat(second.takeFrame()).isEqualTo(createFrame(length, 1));
+    assertThat(third.takeFrame()).isEqualTo(createFrame(length, 1));
+  }
+
+  @Test
+  void senderDoesNotReceiveItsOwnFrame() throws InterruptedException {
+    first.sendFrame(createFrame(10, 1));
+    second.takeFrame();
+    second.sendFrame(createFrame(10, 2));
+
+    assertThat(first.takeFrame()).isEqualTo(createFrame(10, 2));
+  }
+
+  @Test
+  void receptionHasASignalStrengthAndTheTimeAtWhichTheFrameEnded() throws InterruptedException {
+    long airtimeNs = 1000L * first.radio.getProfile().getAirtimeUs(Rate.MBPS_6, 1000);
+    long sentAtNs = System.nanoTime();
+    first.sendFrame(createFrame(1000, 1));
+    Reception reception = second.receptions.take();
+
+    assertThat(reception.rssiDbm).isBetween(-82f, 0f);
+    assertThat(reception.receivedAtNs - sentAtNs)
+        .isBetween(airtimeNs, System.nanoTime() - sentAtNs);
+  }
+
+  @Test
+  void burstArrivesInOrderAndEmptiesTheQueue() throws InterruptedException {
+    for (int index = 0; index < 30; index++) {
+      first.sendFrame(createFrame(1400, index));
+    }
+    for (int index = 0; index < 30; index++) {
+      assertThat(second.takeFrame()).isEqualTo(createFrame(1400, index));
+    }
+    assertThat(first.radio.getQueuedFrameCount()).isZero();
+  }
+
+  @Test
+  void overloadFillsTheQueueUpToItsCapacity() {
+    byte[] frame = createFrame(1400, 1);
+    int peakCount = 0;
+    for (int index = 0; index < 5000; index++) {
+      first.sendFrame(frame);
+      peakCount = Math.max(peakCount, first.radio.getQueuedFrameCount());
+    }
+    assertThat(peakCount).isBetween(2, Radio.MAX_QUEUED_FRAME_COUNT);
+  }
+
+  @Test
+  void oversizedFrameIsRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> first.sendFrame(new byte[RadioProfile.MAX_FRAME_BYTES + 1]))
+        .withMessageContaining("1473");
+  }
+
+  @Test
+  void closedRadioNeitherSendsNorReceives() throws InterruptedException {
+    first.radio.close();
+    first.sendFrame(createFrame(10, 1));
+    second.sendFrame(createFrame(10, 2));
+    second.sendFrame(createFrame(10, 3));
+
+    assertThat(third.takeFrame()).isEqualTo(createFrame(10, 2));
+    assertThat(third.takeFrame()).isEqualTo(createFrame(10, 3));
+    assertThat(first.receptions).isEmpty();
+  }
+
+  private Station startStation() throws IOException {
+    Station station = new Station(openRadio(radios.size()), new LinkedBlockingQueue<>());
+    radios.add(station.radio);
+    station.radio.start(
+        (frame, rssiDbm, receivedAtNs) ->
+            station.receptions.add(new Reception(ByteBuffer.wrap(frame), rssiDbm, receivedAtNs)));
+    return station;
+  }
+
+  private static byte[] createFrame(int length, int seed) {
+    byte[] frame = new byte[length];
+    new Random(seed).nextBytes(frame);
+    return frame;
+  }
+}
