@@ -45,7 +45,9 @@ public final class Encoder {
     }
   }
 
-  /** Overwrites the payload of {@code symbol} with the one that its identifier or vector implies. */
+  /**
+   * Overwrites the payload of {@code symbol} with the one that its identifier or vector implies.
+   */
   public void writePayload(byte[] symbol) {
     int symbolId = SymbolFormat.readSymbolId(symbol, 0);
     int offset = format.getPayloadOffset(symbolId);

@@ -118,7 +118,8 @@ final class Matrix {
     return Gf256.doubleWord(times8);
   }
 
-  private static void storeFourSums(long[] multiples, int index, long common, long first, long second) {
+  private static void storeFourSums(
+      long[] multiples, int index, long common, long first, long second) {
     multiples[index] = common;
     multiples[index + 1] = common ^ first;
     multiples[index + 2] = common ^ second;

@@ -43,7 +43,8 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   private byte @Nullable [] content;
   private @Nullable GenerationBuffer payloadBuffer;
 
-  CoefficientBuffer(GenerationInfo generation, ContentRegistry registry, @Nullable SymbolVerifier verifier) {
+  CoefficientBuffer(
+      GenerationInfo generation, ContentRegistry registry, @Nullable SymbolVerifier verifier) {
     super(RlncContentEngine.createFormat(generation));
     this.generation = generation;
     this.registry = registry;
@@ -65,7 +66,9 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     }
     Encoder reference = getEncoder();
     if (heldCount == computeCapacity(format.symbolCount())
-        || (verifier != null && senderId != TRUSTED_SENDER && !verifier.verifySymbol(reference, bytes, offset, length))) {
+        || (verifier != null
+            && senderId != TRUSTED_SENDER
+            && !verifier.verifySymbol(reference, bytes, offset, length))) {
       payloadBuffer = createPayloadBuffer();
       return payloadBuffer.addSymbol(bytes, offset, length, senderId);
     }

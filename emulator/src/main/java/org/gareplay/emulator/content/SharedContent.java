@@ -26,7 +26,9 @@ public final class SharedContent {
   private final Cache<List<ByteBuffer>, Boolean> signatureResults =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(SIGNATURE_CACHE_SIZE).build();
 
-  /** Returns whether {@code bytes} is the coefficient engine's substitute for a segment or layer. */
+  /**
+   * Returns whether {@code bytes} is the coefficient engine's substitute for a segment or layer.
+   */
   public static boolean isUnhashed(byte[] bytes) {
     return bytes.length == 0;
   }
@@ -47,8 +49,8 @@ public final class SharedContent {
   /**
    * Returns the engine of {@link #getCoefficientEngine()}.
    *
-   * @param verifySymbols whether to compare received symbols with the true content; false saves
-   *     one encoding per frame and is valid only if no phone pollutes
+   * @param verifySymbols whether to compare received symbols with the true content; false saves one
+   *     encoding per frame and is valid only if no phone pollutes
    */
   public ContentEngine getCoefficientEngine(boolean verifySymbols) {
     registry.enableRetention();

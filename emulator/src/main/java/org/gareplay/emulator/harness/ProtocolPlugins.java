@@ -1,5 +1,6 @@
 package org.gareplay.emulator.harness;
 
+import org.gareplay.emulator.baseline.BaselinePlugin;
 import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.Edge;
@@ -20,8 +21,7 @@ public final class ProtocolPlugins {
   public static ProtocolPlugin getPlugin(ProtocolKind kind) {
     return switch (kind) {
       case GAREPLAY -> new GaReplayPlugin();
-      default ->
-          throw new IllegalArgumentException("protocol: unknown value " + kind.getJsonName());
+      case UNICAST, FLOOD, PERIODIC_FEEDBACK, PER_CLUSTER -> new BaselinePlugin(kind);
     };
   }
 

@@ -28,7 +28,8 @@ final class ExclusionHypotheses {
    * @param recoded the untrusted symbols with explicit vectors, which may inherit errors
    * @param surplusCount held symbols beyond the generation's symbol count
    */
-  static Set<BitSet> listHypotheses(int[] senderIds, BitSet untrusted, BitSet recoded, int surplusCount) {
+  static Set<BitSet> listHypotheses(
+      int[] senderIds, BitSet untrusted, BitSet recoded, int surplusCount) {
     List<BitSet> senders = groupBySender(senderIds, untrusted);
     senders.removeIf(symbols -> symbols.cardinality() > surplusCount);
     List<BitSet> groups = new ArrayList<>();

@@ -24,8 +24,8 @@ public interface GenerationBuffer {
   AddResult addSymbol(byte[] bytes, int offset, int length, int senderId);
 
   /**
-   * Returns the estimated number of further symbols needed: at least 1 until {@link #tryDecode}
-   * has succeeded. After a hash mismatch it includes the surplus that locates polluted symbols.
+   * Returns the estimated number of further symbols needed: at least 1 until {@link #tryDecode} has
+   * succeeded. After a hash mismatch it includes the surplus that locates polluted symbols.
    */
   int getDeficit();
 

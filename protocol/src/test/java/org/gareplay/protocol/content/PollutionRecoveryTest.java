@@ -25,11 +25,14 @@ class PollutionRecoveryTest {
     TestGeneration generation = new TestGeneration(LENGTH, seed);
     GenerationBuffer buffer = generation.createBuffer();
     int count =
-        feedUntilDecoded(generation, buffer, index -> {
-          byte[] symbol = generation.receiveSymbol();
-          boolean wrong = index % 2 == 0 && index < 2 * wrongCount;
-          addSymbol(buffer, wrong ? generation.randomizePayload(symbol) : symbol, 1);
-        });
+        feedUntilDecoded(
+            generation,
+            buffer,
+            index -> {
+              byte[] symbol = generation.receiveSymbol();
+              boolean wrong = index % 2 == 0 && index < 2 * wrongCount;
+              addSymbol(buffer, wrong ? generation.randomizePayload(symbol) : symbol, 1);
+            });
     assertThat(count).isLessThanOrEqualTo(SYMBOL_COUNT + (wrongCount + 5) * 7 / 6);
     assertThat(buffer.isPolluted()).isTrue();
     assertThat(buffer.getPollutingSenders()).hasSize(wrongCount);
@@ -40,10 +43,14 @@ class PollutionRecoveryTest {
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 2) int polluterCount) {
     TestGeneration generation = new TestGeneration(LENGTH, seed);
     GenerationBuffer buffer = generation.createBuffer();
-    feedUntilDecoded(generation, buffer, index -> {
-      byte[] symbol = generation.receiveSymbol();
-      addSymbol(buffer, index % 5 < polluterCount ? generation.flipBit(symbol) : symbol, index % 5);
-    });
+    feedUntilDecoded(
+        generation,
+        buffer,
+        index -> {
+          byte[] symbol = generation.receiveSymbol();
+          addSymbol(
+              buffer, index % 5 < polluterCount ? generation.flipBit(symbol) : symbol, index % 5);
+        });
     assertThat(buffer.getPollutingSenders()).containsOnly(0, polluterCount - 1);
   }
 
@@ -55,14 +62,18 @@ class PollutionRecoveryTest {
     byte[] wrong = generation.flipBit(generation.receiveSymbol());
     addSymbol(relay, wrong, 1);
     addSymbol(buffer, wrong, 1);
-    int count = feedUntilDecoded(generation, buffer, index -> {
-      if (index % 5 == 0) {
-        addSymbol(relay, generation.receiveSymbol(), 1);
-        addSymbol(buffer, relay.recodeSymbol(generation.random, false), 100 + index);
-      } else {
-        addSymbol(buffer, generation.receiveSymbol(), 1);
-      }
-    });
+    int count =
+        feedUntilDecoded(
+            generation,
+            buffer,
+            index -> {
+              if (index % 5 == 0) {
+                addSymbol(relay, generation.receiveSymbol(), 1);
+                addSymbol(buffer, relay.recodeSymbol(generation.random, false), 100 + index);
+              } else {
+                addSymbol(buffer, generation.receiveSymbol(), 1);
+              }
+            });
     assertThat(count).isLessThan(SYMBOL_COUNT * 3 / 2);
   }
 
@@ -83,13 +94,21 @@ class PollutionRecoveryTest {
   void floodFromOneSenderDisplacesOnlyItself(@ForAll long seed, @ForAll boolean sourceSymbols) {
     TestGeneration generation = new TestGeneration(LENGTH, seed);
     GenerationBuffer buffer = generation.createBuffer();
-    int count = feedUntilDecoded(generation, buffer, index -> {
-      for (int repeat = 0; repeat < 10; repeat++) {
-        int symbolId = generation.random.nextInt(sourceSymbols ? SYMBOL_COUNT / 2 : 1 << 30);
-        addSymbol(buffer, generation.randomizePayload(generation.encoder.encodeSymbol(symbolId)), POLLUTER);
-      }
-      addSymbol(buffer, generation.receiveSymbol(), 1);
-    });
+    int count =
+        feedUntilDecoded(
+            generation,
+            buffer,
+            index -> {
+              for (int repeat = 0; repeat < 10; repeat++) {
+                int symbolId =
+                    generation.random.nextInt(sourceSymbols ? SYMBOL_COUNT / 2 : 1 << 30);
+                addSymbol(
+                    buffer,
+                    generation.randomizePayload(generation.encoder.encodeSymbol(symbolId)),
+                    POLLUTER);
+              }
+              addSymbol(buffer, generation.receiveSymbol(), 1);
+            });
     assertThat(count).isLessThan(SYMBOL_COUNT + 8);
   }
 
@@ -97,10 +116,15 @@ class PollutionRecoveryTest {
   void recoversOnceSpoofedDependentErrorsStop(@ForAll long seed) {
     TestGeneration generation = new TestGeneration(LENGTH, seed);
     GenerationBuffer buffer = generation.createBuffer();
-    int count = feedUntilDecoded(generation, buffer, index -> {
-      byte[] symbol = generation.receiveSymbol();
-      addSymbol(buffer, index < 200 && index % 3 == 0 ? generation.flipBit(symbol) : symbol, 1);
-    });
+    int count =
+        feedUntilDecoded(
+            generation,
+            buffer,
+            index -> {
+              byte[] symbol = generation.receiveSymbol();
+              addSymbol(
+                  buffer, index < 200 && index % 3 == 0 ? generation.flipBit(symbol) : symbol, 1);
+            });
     assertThat(count).isLessThan(200 + SYMBOL_COUNT + 20);
   }
 
@@ -108,12 +132,17 @@ class PollutionRecoveryTest {
   void trustedSymbolsDecodeUnderAnyPollution(@ForAll long seed) {
     TestGeneration generation = new TestGeneration(LENGTH, seed);
     GenerationBuffer buffer = generation.createBuffer();
-    int count = feedUntilDecoded(generation, buffer, index -> {
-      for (int repeat = 0; repeat < 5; repeat++) {
-        addSymbol(buffer, generation.flipBit(generation.receiveSymbol()), 5 * index + repeat);
-      }
-      addSymbol(buffer, generation.encoder.encodeSymbol(index), TRUSTED_SENDER);
-    });
+    int count =
+        feedUntilDecoded(
+            generation,
+            buffer,
+            index -> {
+              for (int repeat = 0; repeat < 5; repeat++) {
+                addSymbol(
+                    buffer, generation.flipBit(generation.receiveSymbol()), 5 * index + repeat);
+              }
+              addSymbol(buffer, generation.encoder.encodeSymbol(index), TRUSTED_SENDER);
+            });
     assertThat(count).isEqualTo(SYMBOL_COUNT);
   }
 

@@ -1,0 +1,228 @@
+package org.gareplay.emulator.baseline;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.content.SymbolEncoder;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each watched stream to one sender per cluster, or in unicast mode to each viewer. */
+final class BaselineEdge implements EdgeNode {
+  private static final long ELECTION_DELAY_US = Registration.SURVEY_DURATION_US + 100_000;
+  private static final long SENDER_TIMEOUT_US = 4 * Registration.SENDER_INTERVAL_US;
+  private static final long MEMBER_TIMEOUT_US = 2 * Registration.MEMBER_INTERVAL_US;
+  private static final long TIMER_INTERVAL_US = 50_000;
+
+  /** A new recipient receives the messages of this period, which covers the open segment. */
+  private static final long REPLAY_DURATION_US = 2_200_000;
+
+  /** Small stripes let a sender forward the start of a generation while it downloads the rest. */
+  private static final int STRIPE_SYMBOL_COUNT = 8;
+
+  private record Member(int connectionId, Registration registration, long heardAtUs) {}
+
+  private record StreamMessage(int streamId, long createdAtUs, byte[] bytes) {}
+
+  /** The phones that share one download: a cluster, or in unicast mode a single phone. */
+  private static final class Group {
+    final Map<Integer, Member> membersByPhoneId = new TreeMap<>();
+    final Set<Integer> streamIds = new TreeSet<>();
+    @Nullable Member recipient;
+    long electionDueUs;
+  }
+
+  private final boolean unicast;
+  private final int edgeId;
+  private final EdgeHost host;
+  private final ContentEngine engine;
+  private final Map<Integer, Group> groups = new TreeMap<>();
+  private final Deque<StreamMessage> recentMessages = new ArrayDeque<>();
+  private final Map<Integer, SignedRecord> latestManifests = new HashMap<>();
+  private Directory directory = Directory.EMPTY;
+  private @Nullable SignedRecord directoryRecord;
+  private long nextTimerUs;
+
+  BaselineEdge(boolean unicast, int edgeId, EdgeHost host, ContentEngine engine) {
+    this.unicast = unicast;
+    this.edgeId = edgeId;
+    this.host = host;
+    this.engine = engine;
+  }
+
+  @Override
+  public void onPhoneMessage(long nowUs, int connectionId, byte[] message) {
+    Registration registration = Registration.parseMessage(message);
+    Group group =
+        groups.computeIfAbsent(
+            unicast ? registration.phoneId() : registration.block(), key -> new Group());
+    if (group.membersByPhoneId.isEmpty()) {
+      group.electionDueUs = unicast ? nowUs : nowUs + ELECTION_DELAY_US;
+    }
+    group.membersByPhoneId.put(
+        registration.phoneId(), new Member(connectionId, registration, nowUs));
+    if (group.recipient != null && group.recipient.connectionId() == connectionId) {
+      group.electionDueUs = nowUs + getRecipientTimeoutUs();
+    }
+    host.sendToPhone(
+        connectionId, new DownlinkMessage.TimeReply(registration.sentAtUs(), nowUs).toBytes());
+    if (directoryRecord != null && registration.directoryVersion() < directory.version()) {
+      host.sendToPhone(connectionId, encodeRecord(directoryRecord, false));
+    }
+    SignedRecord manifest = latestManifests.get(findStreamId(registration));
+    if (manifest != null && registration.needsManifest()) {
+      host.sendToPhone(connectionId, encodeRecord(manifest, false));
+    }
+  }
+
+  @Override
+  public void onGeneration(long nowUs, SignedRecord announcement, byte[] content) {
+    GenerationInfo generation = ((GenerationAnnouncement) announcement.getBody()).generation();
+    int streamId = generation.segment().streamId();
+    sendToRecipients(new StreamMessage(streamId, nowUs, encodeRecord(announcement, !unicast)));
+    SymbolEncoder encoder = engine.createEncoder(generation, content);
+    int symbolCount = generation.getSymbolCount();
+    for (int first = 0; first < symbolCount; first += STRIPE_SYMBOL_COUNT) {
+      List<byte[]> symbols =
+          IntStream.range(first, Math.min(first + STRIPE_SYMBOL_COUNT, symbolCount))
+              .mapToObj(encoder::encodeSymbol)
+              .toList();
+      byte[] stripe =
+          new DownlinkMessage.Stripe(
+                  generation.id(), nowUs, true, unicast ? 0 : symbols.size(), symbols)
+              .toBytes();
+      sendToRecipients(new StreamMessage(streamId, nowUs, stripe));
+    }
+  }
+
+  @Override
+  public void onRecord(long nowUs, SignedRecord record) {
+    if (record.getBody() instanceof Manifest manifest) {
+      int streamId = manifest.segment().streamId();
+      latestManifests.put(streamId, record);
+      sendToRecipients(new StreamMessage(streamId, nowUs, encodeRecord(record, !unicast)));
+    } else if (record.getBody() instanceof Directory latest
+        && latest.version() > directory.version()) {
+      directory = latest;
+      directoryRecord = record;
+      byte[] message = encodeRecord(record, false);
+      for (Group group : groups.values()) {
+        group
+            .membersByPhoneId
+            .values()
+            .forEach(member -> host.sendToPhone(member.connectionId(), message));
+      }
+    }
+  }
+
+  @Override
+  public void onTimer(long nowUs) {
+    nextTimerUs = nowUs + TIMER_INTERVAL_US;
+    recentMessages.removeIf(message -> nowUs - message.createdAtUs() > REPLAY_DURATION_US);
+    for (Group group : groups.values()) {
+      group
+          .membersByPhoneId
+          .values()
+          .removeIf(member -> nowUs - member.heardAtUs() > MEMBER_TIMEOUT_US);
+      if (nowUs >= group.electionDueUs) {
+        electRecipient(nowUs, group);
+      }
+      if (group.recipient != null) {
+        updateStreams(group, group.recipient.connectionId());
+      }
+    }
+  }
+
+  private void electRecipient(long nowUs, Group group) {
+    if (group.recipient != null && !unicast) {
+      int phoneId = group.recipient.registration().phoneId();
+      group.membersByPhoneId.remove(phoneId);
+      host.onHeadRemoved(phoneId, false);
+    }
+    group.recipient =
+        group.membersByPhoneId.values().stream()
+            .max(Comparator.comparingDouble(member -> member.registration().centralityDbm()))
+            .orElse(null);
+    group.streamIds.clear();
+    group.electionDueUs = nowUs + getRecipientTimeoutUs();
+  }
+
+  private void updateStreams(Group group, int connectionId) {
+    Set<Integer> watchedIds = new TreeSet<>();
+    group
+        .membersByPhoneId
+        .values()
+        .forEach(member -> watchedIds.add(findStreamId(member.registration())));
+    for (StreamMessage message : recentMessages) {
+      if (watchedIds.contains(message.streamId())
+          && !group.streamIds.contains(message.streamId())) {
+        host.sendToPhone(connectionId, message.bytes());
+      }
+    }
+    group.streamIds.clear();
+    group.streamIds.addAll(watchedIds);
+    if (recentMessages.stream().noneMatch(message -> watchedIds.contains(message.streamId()))) {
+      // A phone learns that it is the sender from video, so an idle one is not timed out.
+      group.electionDueUs = nextTimerUs + getRecipientTimeoutUs();
+    }
+  }
+
+  private void sendToRecipients(StreamMessage message) {
+    recentMessages.add(message);
+    for (Group group : groups.values()) {
+      if (group.recipient != null && group.streamIds.contains(message.streamId())) {
+        host.sendToPhone(group.recipient.connectionId(), message.bytes());
+      }
+    }
+  }
+
+  private long getRecipientTimeoutUs() {
+    return unicast ? MEMBER_TIMEOUT_US : SENDER_TIMEOUT_US;
+  }
+
+  /** Returns the identifier of the watched stream, or 0. */
+  private int findStreamId(Registration registration) {
+    Directory.Entry stream = directory.findStream(registration.stream());
+    return stream == null ? 0 : stream.streamId();
+  }
+
+  private static byte[] encodeRecord(SignedRecord record, boolean forBroadcast) {
+    return new DownlinkMessage.RecordDelivery(record, forBroadcast ? 1 : 0).toBytes();
+  }
+
+  @Override
+  public long getNextTimerUs() {
+    return nextTimerUs;
+  }
+
+  @Override
+  public void onPhoneDisconnected(long nowUs, int connectionId) {}
+
+  @Override
+  public void onStoredSegment(long nowUs, SignedRecord manifest, List<byte[]> contents) {}
+
+  @Override
+  public void setCapacity(long nowUs, EdgeConfig.Capacity capacity) {}
+
+  @Override
+  public EdgeStatus getStatus(long nowUs) {
+    return new EdgeStatus(edgeId, 0, List.of(), Map.of());
+  }
+}

@@ -1,0 +1,283 @@
+package org.gareplay.emulator.baseline;
+
+import java.util.DoubleSummaryStatistics;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.gareplay.emulator.scenario.ProtocolKind;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.content.GenerationBuffer;
+import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.KeyChain;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A phone of any baseline. It ignores other clusters' frames, and is its cluster's sender while the
+ * edge sends it video to broadcast.
+ */
+final class BaselinePhone implements PhoneNode {
+  private static final long SENDER_LEASE_US = 4_000_000;
+
+  /** Generations outlive their deadline by this much, so that a late timer can still play them. */
+  private static final long EXPIRY_MARGIN_US = 20_000;
+
+  private final ProtocolKind kind;
+  private final int edgeId;
+  private final PhoneListener listener;
+  private final KeyChain keyChain;
+  private final BaselineRadio radio;
+  private final GenerationTable table;
+  private final Transmitter transmitter;
+  private final DeficitReporter reporter;
+  private final DoubleSummaryStatistics beaconStrengthsDbm = new DoubleSummaryStatistics();
+  private BaselinePlayout playout;
+  private Directory directory = Directory.EMPTY;
+
+  /** The least upper bound of the origin's clock minus the local clock. */
+  private long clockOffsetUs = Long.MAX_VALUE;
+
+  private long senderUntilUs = Long.MIN_VALUE;
+  private long beaconDueUs = Long.MAX_VALUE;
+  private long registrationDueUs;
+  private long nextTimerUs = Long.MAX_VALUE;
+
+  BaselinePhone(
+      ProtocolKind kind,
+      PhoneConfig config,
+      PhoneHost host,
+      PhoneListener listener,
+      ContentEngine engine) {
+    this.kind = kind;
+    this.listener = listener;
+    edgeId = config.venue().getEdgeId(config.ticket().block(), 0);
+    keyChain = new KeyChain(HexFormat.of().parseHex(config.originPublicKeyHex()), engine);
+    radio =
+        new BaselineRadio(
+            host,
+            config.ticket(),
+            BaselineSettings.selectSettings(kind, config.venue(), config.ticket().block()),
+            new SplittableRandom(config.randomSeed()));
+    table = new GenerationTable(engine);
+    transmitter = new Transmitter(radio, table, engine);
+    reporter = new DeficitReporter(radio, table, kind == ProtocolKind.PERIODIC_FEEDBACK);
+    playout = new BaselinePlayout(table, listener, "");
+  }
+
+  @Override
+  public void start(long nowUs) {
+    if (kind != ProtocolKind.UNICAST) {
+      beaconDueUs = nowUs + radio.random().nextLong(Registration.SURVEY_DURATION_US);
+    }
+    sendRegistration(nowUs);
+    registrationDueUs = nowUs + Registration.SURVEY_DURATION_US;
+    nextTimerUs = nowUs;
+  }
+
+  @Override
+  public void subscribeStream(long nowUs, @Nullable String stream) {
+    playout = new BaselinePlayout(table, listener, stream == null ? "" : stream);
+    sendRegistration(nowUs);
+  }
+
+  @Override
+  public void onRadioFrame(long nowUs, byte[] bytes, float rssiDbm) {
+    Frame frame;
+    try {
+      frame = Frame.parseFrame(bytes);
+    } catch (MalformedMessageException e) {
+      return; // A damaged frame is a lost frame.
+    }
+    if (frame.block() != radio.ticket().block()) {
+      return;
+    }
+    if (frame.body() instanceof FrameBody.Data data) {
+      onSymbol(nowUs, data, frame.senderId());
+    } else if (frame.body() instanceof FrameBody.RecordCopy copy) {
+      onRecord(nowUs, copy.record());
+    } else if (frame.body() instanceof FrameBody.Feedback feedback) {
+      onFeedback(nowUs, feedback.deficits(), frame.fromHead());
+    } else if (frame.body() instanceof FrameBody.Beacon) {
+      beaconStrengthsDbm.accept(rssiDbm);
+    }
+  }
+
+  private void onSymbol(long nowUs, FrameBody.Data data, int senderId) {
+    Generation generation = table.findGeneration(data.generationId());
+    if (generation == null) {
+      table.addSymbol(data, senderId);
+    } else if (generation.content == null) {
+      int previousDeficit = kind == ProtocolKind.FLOOD ? generation.getDeficit() : 0;
+      generation.addSymbol(data.bytes(), data.offset(), data.length(), senderId);
+      boolean recodes = kind == ProtocolKind.FLOOD && generation.getDeficit() < previousDeficit;
+      generation.pendingCount += recodes ? 1 : 0;
+      if (recodes || generation.content != null) {
+        nextTimerUs = nowUs;
+      }
+    }
+  }
+
+  private void onFeedback(long nowUs, List<Deficit> deficits, boolean isFlush) {
+    if (isFlush) {
+      reporter.onFlush(nowUs, deficits);
+      nextTimerUs = Math.min(nextTimerUs, reporter.getReportDueUs());
+    } else if (isSender(nowUs)) {
+      deficits.forEach(deficit -> transmitter.addDeficit(nowUs, deficit));
+      nextTimerUs = nowUs;
+    } else {
+      reporter.onReport(deficits);
+    }
+  }
+
+  private void onRecord(long nowUs, SignedRecord record) {
+    if (clockOffsetUs == Long.MAX_VALUE || !keyChain.acceptRecord(record)) {
+      return;
+    }
+    nextTimerUs = nowUs;
+    if (record.getBody() instanceof Directory latest) {
+      directory = latest;
+    } else if (record.getBody() instanceof GenerationAnnouncement announcement) {
+      GenerationInfo info = announcement.generation();
+      long earliestDeadlineMs = record.getSignedAtMs() + directory.playoutDelayMs();
+      table.addGeneration(
+          info, record, getExpiryUs(earliestDeadlineMs + 2 * Manifest.NOMINAL_DURATION_MS));
+      if (isWatched(info.segment()) && info.index() == 0) {
+        playout.startAtSegment(
+            info.segment().number(), earliestDeadlineMs + Manifest.NOMINAL_DURATION_MS * 3 / 4);
+      }
+    } else if (record.getBody() instanceof Manifest manifest) {
+      manifest
+          .generations()
+          .forEach(info -> table.addGeneration(info, record, getExpiryUs(manifest.deadlineMs())));
+      if (isWatched(manifest.segment())) {
+        playout.addManifest(manifest);
+      }
+    }
+  }
+
+  @Override
+  public void onTowerMessage(long nowUs, int sourceEdgeId, byte[] bytes) {
+    DownlinkMessage message = DownlinkMessage.parseMessage(bytes);
+    nextTimerUs = nowUs;
+    if (message instanceof DownlinkMessage.TimeReply reply) {
+      clockOffsetUs = Math.min(clockOffsetUs, reply.edgeTimeUs() - reply.requestSentAtUs());
+    } else if (message instanceof DownlinkMessage.RecordDelivery delivery) {
+      onRecord(nowUs, delivery.record());
+      if (delivery.broadcastCount() > 0 && delivery.record().getBody() instanceof Manifest) {
+        transmitter.addManifest(nowUs, delivery.record());
+      }
+    } else if (message instanceof DownlinkMessage.Stripe stripe) {
+      onStripe(nowUs, stripe);
+    }
+  }
+
+  private void onStripe(long nowUs, DownlinkMessage.Stripe stripe) {
+    if (stripe.quota() > 0) {
+      senderUntilUs = nowUs + SENDER_LEASE_US;
+      registrationDueUs = Math.min(registrationDueUs, nowUs + Registration.SENDER_INTERVAL_US);
+    }
+    Generation generation = table.findGeneration(stripe.generationId());
+    if (generation != null) {
+      for (byte[] symbol : stripe.symbols()) {
+        generation.addSymbol(symbol, 0, symbol.length, GenerationBuffer.TRUSTED_SENDER);
+      }
+      if (stripe.quota() > 0) {
+        transmitter.addTowerSymbols(generation, stripe.symbols());
+      }
+    }
+  }
+
+  @Override
+  public void onTimer(long nowUs) {
+    if (nowUs >= beaconDueUs) {
+      beaconDueUs = Long.MAX_VALUE;
+      radio.sendBeacon();
+    }
+    if (nowUs >= registrationDueUs) {
+      sendRegistration(nowUs);
+      registrationDueUs =
+          nowUs
+              + (isSender(nowUs)
+                  ? Registration.SENDER_INTERVAL_US
+                  : Registration.MEMBER_INTERVAL_US);
+    }
+    table.expireGenerations(nowUs);
+    reporter.sendDueReport(nowUs);
+    nextTimerUs = Math.min(Math.min(beaconDueUs, registrationDueUs), reporter.getReportDueUs());
+    nextTimerUs = Math.min(nextTimerUs, playout.playSegments(nowUs, clockOffsetUs));
+    nextTimerUs = Math.min(nextTimerUs, transmitter.sendFrames(nowUs, isSender(nowUs)));
+  }
+
+  private void sendRegistration(long nowUs) {
+    Ticket ticket = radio.ticket();
+    double centralityDbm =
+        beaconStrengthsDbm.getCount() == 0
+            ? Double.NEGATIVE_INFINITY
+            : beaconStrengthsDbm.getAverage();
+    Registration registration =
+        new Registration(
+            nowUs,
+            ticket.phoneId(),
+            ticket.block(),
+            playout.getStream(),
+            (float) centralityDbm,
+            directory.version(),
+            playout.needsManifest());
+    radio.host().sendToEdge(edgeId, registration.toBytes());
+  }
+
+  private long getExpiryUs(long deadlineMs) {
+    return 1000 * deadlineMs - clockOffsetUs + EXPIRY_MARGIN_US;
+  }
+
+  private boolean isWatched(SegmentId segment) {
+    Directory.Entry stream = directory.findStream(playout.getStream());
+    return stream != null && stream.streamId() == segment.streamId();
+  }
+
+  private boolean isSender(long nowUs) {
+    return nowUs < senderUntilUs;
+  }
+
+  @Override
+  public long getNextTimerUs() {
+    return nextTimerUs;
+  }
+
+  @Override
+  public PhoneStatus getStatus(long nowUs) {
+    boolean enrolled = clockOffsetUs != Long.MAX_VALUE;
+    return new PhoneStatus(
+        enrolled,
+        isSender(nowUs),
+        radio.ticket().block(),
+        enrolled ? nowUs + clockOffsetUs : nowUs,
+        Map.of());
+  }
+
+  @Override
+  public void requestSegments(long nowUs, String stream, int first, int last) {}
+
+  @Override
+  public void requestClip(long nowUs, String clip) {}
+
+  @Override
+  public void setDutyLimits(long nowUs, DutyLimits limits) {}
+}

@@ -1,0 +1,85 @@
+package org.gareplay.emulator.baseline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.ScenarioParser;
+import org.gareplay.emulator.simulate.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BaselineTest {
+  private static final String CLUSTER =
+      """
+      {"layout": [{"shape": "disc", "radius_m": 12.5, "phones": 100}],
+       "streams": [{"name": "live"}], "duration_s": 10, "warmup_s": 2}
+      """;
+
+  @TempDir Path outputDirectory;
+
+  @Test
+  void perClusterMatchesNormUnderIndependentLoss() throws IOException {
+    Report report =
+        runCluster(
+            "protocol=per-cluster",
+            "phones.loss_burst_ms=0",
+            "radio.rician_k_db=null",
+            "radio.shadowing_db=0");
+    assertThat(report.getNumber("full_share")).isEqualTo(1);
+    assertThat(report.getNumber("air_bytes_per_source_byte")).isBetween(1.60, 1.67);
+    assertThat(report.getNumber("tower_copies")).isLessThan(1.05);
+    assertThat(report.getNumber("control_airtime_share")).isLessThan(0.02);
+  }
+
+  @Test
+  void perClusterReplacesACrashedSender() throws IOException {
+    Report report =
+        runCluster(
+            "protocol=per-cluster",
+            "layout.0.phones=20",
+            "events=[{\"at_s\": 4.5, \"action\": \"crash\", \"target\": {\"role\": \"head\"}}]");
+    assertThat(report.getNumber("failover_max_ms")).isBetween(1.0, 1000.0);
+    assertThat(report.getNumber("full_share")).isEqualTo(1);
+  }
+
+  @Test
+  void periodicFeedbackSpendsAirtimeOnReports() throws IOException {
+    Report report = runCluster("protocol=periodic-feedback");
+    assertThat(report.getNumber("control_airtime_share")).isGreaterThan(0.05);
+    assertThat(report.getNumber("collision_share")).isGreaterThan(0.05);
+  }
+
+  @Test
+  void floodCausesABroadcastStorm() throws IOException {
+    Report report = runCluster("protocol=flood", "duration_s=6", "warmup_s=0");
+    assertThat(report.getNumber("collision_share")).isGreaterThan(0.6);
+    assertThat(report.getNumber("full_share")).isLessThan(0.5);
+  }
+
+  @Test
+  void unicastCollapsesTheTower() throws IOException {
+    Report report = runCluster("protocol=unicast");
+    assertThat(report.getNumber("tower_collapses")).isPositive();
+    assertThat(report.getNumber("full_share")).isZero();
+  }
+
+  @Test
+  void unicastServesAsManyPhonesAsTheTowerCarries() throws IOException {
+    Report report = runCluster("protocol=unicast", "layout.0.phones=20");
+    assertThat(report.getNumber("full_share")).isEqualTo(1);
+    assertThat(report.getNumber("tower_copies")).isBetween(20.0, 21.0);
+  }
+
+  private Report runCluster(String... overrides) throws IOException {
+    Report report =
+        Simulation.runSimulation(
+            ScenarioParser.parseJson(CLUSTER, outputDirectory, List.of(overrides)),
+            outputDirectory,
+            1);
+    assertThat(report.formatViolations()).isEmpty();
+    return report;
+  }
+}
