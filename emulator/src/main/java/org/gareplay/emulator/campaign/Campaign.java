@@ -1,5 +1,8 @@
 package org.gareplay.emulator.campaign;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.TreeMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,6 +28,9 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory) {
   private static final double MIN_RECOVERED_FULL_SHARE = 0.99;
   private static final String SCENARIO_FILE_NAME = "scenario.json";
   private static final int MAX_FRAME_COUNT = 6;
+
+  /** Load in the last second, when nothing is left to deliver, reveals a self-sustaining loop. */
+  private static final Map<String, Double> IDLE_LIMITS_BY_SERIES = new TreeMap<>(Map.of("tower_downlink_mbps", 1.0, "airtime_share", 0.1));
 
   /** Any finite publication lag passes: it means that every captured segment was published. */
   private static final List<Requirement> REQUIREMENTS =
@@ -65,6 +71,13 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory) {
     if (!(fullShare >= MIN_RECOVERED_FULL_SHARE)) {
       failures.add(String.format(Locale.ROOT, "full_share from %d s is %.4f, expected >= %s", RECOVERED_BY_S, fullShare, MIN_RECOVERED_FULL_SHARE));
     }
+    IDLE_LIMITS_BY_SERIES.forEach((name, limit) -> {
+      JsonNode values = report.json().path("series").path(name);
+      double lastValue = values.path(values.size() - 1).asDouble();
+      if (lastValue > limit) {
+        failures.add(name + " is " + lastValue + " after the last deadline, expected <= " + limit);
+      }
+    });
     return failures;
   }
 

@@ -2,7 +2,7 @@
 "use strict";
 
 const data = JSON.parse(document.getElementById("data").textContent);
-const CHART = { width: 580, left: 46, right: 566, top: 8, axisHeight: 22 };
+const CHART = { width: 580, left: 46, right: 552, top: 8, axisHeight: 22 };
 
 /** Appends an element. Text is never parsed as markup. */
 function appendElement(parent, tag, text = "", attributes = {}) {
@@ -47,9 +47,8 @@ function appendPlot(parent, bottom, maxX, unit) {
   const scaleX = (x) => CHART.left + ((CHART.right - CHART.left) * x) / maxX;
   for (const tick of createTicks(maxX, 8).filter((value) => value <= maxX)) {
     const x = scaleX(tick);
-    const anchor = x > CHART.right - 12 ? "end" : "middle";
     appendElement(svg, "line", "", { x1: x, x2: x, y1: CHART.top, y2: bottom + 4 });
-    appendElement(svg, "text", `${tick} ${unit}`, { x, y: bottom + 16, "text-anchor": anchor });
+    appendElement(svg, "text", `${tick} ${unit}`, { x, y: bottom + 16, "text-anchor": "middle" });
   }
   return { svg, scaleX };
 }

@@ -1,0 +1,200 @@
+package org.gareplay.emulator.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.gareplay.emulator.history.HistoryEvent.ClipPublished;
+import org.gareplay.emulator.history.HistoryEvent.FailoverClock;
+import org.gareplay.emulator.history.HistoryEvent.HeadLost;
+import org.gareplay.emulator.history.HistoryEvent.HeadStarted;
+import org.gareplay.emulator.history.HistoryEvent.Played;
+import org.gareplay.emulator.history.HistoryEvent.Published;
+import org.gareplay.emulator.history.HistoryEvent.RunEnded;
+import org.gareplay.emulator.history.HistoryEvent.RunStarted;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.history.TestHistory;
+import org.gareplay.protocol.phone.Outcome;
+import org.junit.jupiter.api.Test;
+import static org.gareplay.emulator.history.TestHistory.LIVE;
+import static org.gareplay.emulator.history.TestHistory.createHash;
+import static org.gareplay.emulator.history.TestHistory.createKeyHash;
+
+/** Each test changes a valid history, in which the deadline of segment 2 is 8,010 ms. */
+class HistoryCheckerTest {
+  private static final HistoryEvent.Source GOAL = HistoryEvent.Source.ofClip("goal");
+
+  private final TestHistory history = TestHistory.createValid();
+
+  @Test
+  void validHistoryHolds() {
+    assertHeld();
+  }
+
+  @Test
+  void fullOutcomeWithAnotherHashBreaksIntegrity() {
+    replaceLastOutcome(Outcome.FULL, createKeyHash(2), 0);
+    assertBroken(Promise.INTEGRITY, "expected " + createHash(2));
+  }
+
+  @Test
+  void keyOnlyOutcomeWithAnotherHashBreaksIntegrity() {
+    replaceLastOutcome(Outcome.KEY_ONLY, createKeyHash(2), 0);
+    assertHeld();
+    replaceLastOutcome(Outcome.KEY_ONLY, createHash(2), 0);
+    assertBroken(Promise.INTEGRITY, "expected " + createKeyHash(2));
+  }
+
+  @Test
+  void playingBeforeVerificationBreaksIntegrity() {
+    replaceLastOutcome(Outcome.FULL, createHash(2), 7_500_000);
+    assertBroken(Promise.INTEGRITY, "before verifying");
+  }
+
+  @Test
+  void missingHashBreaksIntegrityUpTo1000Phones() {
+    replaceLastOutcome(Outcome.FULL, null, 0);
+    assertBroken(Promise.INTEGRITY, "without sha256");
+    history.removeEvents(RunStarted.class).addEvent(new RunStarted(0, 1001, 2000, 0));
+    assertHeld();
+  }
+
+  @Test
+  void playingBeforePublicationBreaksIntegrity() {
+    history.removePlayed(1, 2).addPlayed(6005, 1, 2, Outcome.FULL);
+    assertBroken(Promise.INTEGRITY, "not published");
+  }
+
+  @Test
+  void publishingOtherBytesThanCapturedBreaksIntegrity() {
+    history.addCapture(3).addEvent(new Published(59_000_000, "live", 3, createHash(9), createKeyHash(3), 61_000_000));
+    assertBroken(Promise.INTEGRITY, "did not capture");
+  }
+
+  @Test
+  void clipSegmentWithAnotherHashBreaksIntegrity() {
+    history.addEvent(new ClipPublished(0, "goal", List.of(createHash(0), createHash(9)), List.of(1, 1))).addFetch(1, 0, GOAL, 0);
+    assertHeld();
+    history.addFetch(2, 0, GOAL, 1);
+    assertBroken(Promise.INTEGRITY, "segment 1 of clip goal");
+  }
+
+  @Test
+  void missingOutcomeBreaksPlayoutUnlessThePhoneWasOffline() {
+    history.removePlayed(1, 2);
+    assertBroken(Promise.PLAYOUT, "phone 1 gave no outcome for segment 2");
+    history.addOffline(5000, 1).addOnline(5001, 1);
+    assertHeld();
+  }
+
+  @Test
+  void warmupExcusesAMissingOutcomeButNotADuplicate() {
+    history.removeEvents(RunStarted.class).addEvent(new RunStarted(0, 3, 2000, 2_000_000)).removePlayed(1, 0);
+    assertHeld();
+    history.addPlayed(2200, 0, 0, Outcome.FULL);
+    assertBroken(Promise.PLAYOUT, "second outcome");
+  }
+
+  @Test
+  void outcomesOutOfOrderBreakPlayout() {
+    history.removePlayed(1, 1).addPlayed(6105, 1, 1, Outcome.FULL);
+    assertBroken(Promise.PLAYOUT, "out of order");
+  }
+
+  @Test
+  void deadlineHasAToleranceOf100Ms() {
+    history.removePlayed(1, 2).addPlayed(8110, 1, 2, Outcome.FULL);
+    assertHeld();
+    history.removePlayed(1, 2).addPlayed(8111, 1, 2, Outcome.SKIPPED);
+    assertBroken(Promise.PLAYOUT, "by its deadline");
+  }
+
+  @Test
+  void resumedPhoneMaySkipButNotPlayAfterTheDeadline() {
+    history.addOffline(5000, 1).addOnline(9000, 1).removePlayed(1, 2).addPlayed(9000, 1, 2, Outcome.SKIPPED);
+    assertHeld();
+    history.removePlayed(1, 2).addPlayed(9000, 1, 2, Outcome.FULL);
+    assertBroken(Promise.PLAYOUT, "990 ms after its deadline");
+  }
+
+  @Test
+  void repeatedSegmentIsAllowedAfterACrashButNotAfterAPause() {
+    history.addOffline(6200, 1).addOnline(6300, 1).addPlayed(6400, 1, 2, Outcome.FULL);
+    assertBroken(Promise.PLAYOUT, "second outcome");
+    history.addCrash(6200, 1);
+    assertHeld();
+  }
+
+  @Test
+  void unservedRecoveryBreaksDurability() {
+    history.addRequest(20_000, 2, LIVE, 1);
+    assertBroken(Promise.DURABILITY, "never received");
+    history.addFetch(59_000, 2, LIVE, 1);
+    assertHeld();
+  }
+
+  @Test
+  void recoveryIsNotJudgedForUnsavedSegmentsOrShortlyBeforeTheEnd() {
+    history.addRequest(20_000, 2, LIVE, 3).addRequest(30_001, 2, LIVE, 1);
+    assertHeld();
+  }
+
+  @Test
+  void recoveryIsPromisedForAnAbsenceOfUpTo60Seconds() {
+    history.removeEvents(RunEnded.class).addEvent(new RunEnded(200_000_000));
+    history.addOffline(7000, 0).addOnline(67_001, 0).addRequest(67_001, 0, LIVE, 2);
+    assertHeld();
+    history.addOffline(7000, 1).addOnline(67_000, 1).addRequest(67_000, 1, LIVE, 2);
+    assertBroken(Promise.DURABILITY, "phone 1");
+  }
+
+  @Test
+  void changingAPublishedHashBreaksDurability() {
+    history.addEvent(new Published(9_000_000, "live", 2, createHash(9), createKeyHash(9), 11_000_000));
+    assertThat(findViolations()).extracting(Violation::promise).containsExactly(Promise.INTEGRITY, Promise.DURABILITY);
+  }
+
+  @Test
+  void eachLostHeadNeedsItsOwnReplacementWithinOneSecond() {
+    history.addEvent(new HeadLost(3_000_000, 5, 0)).addEvent(new HeadStarted(4_000_000, 0, 0));
+    assertHeld();
+    history.addEvent(new HeadLost(3_000_000, 6, 0)).addEvent(new HeadStarted(3_100_000, 9, 1));
+    assertBroken(Promise.FAILOVER, "never replaced");
+    history.addEvent(new HeadStarted(4_001_000, 1, 0));
+    assertBroken(Promise.FAILOVER, "replaced after 1001 ms");
+  }
+
+  @Test
+  void failoverExcludesTheTimeInWhichTheClockIsStopped() {
+    history.addEvent(new HeadLost(3_000_000, 5, 0)).addEvent(new FailoverClock(3_600_000, 0, false)).addEvent(new HeadStarted(9_500_000, 0, 0));
+    assertHeld();
+    history.addEvent(new FailoverClock(9_000_000, 0, true));
+    assertBroken(Promise.FAILOVER, "replaced after 1100 ms");
+  }
+
+  @Test
+  void historyWithOnlyTheRequiredEventsIsJudgedToo() {
+    history.removeEvents(RunStarted.class).removeEvents(RunEnded.class).addEvent(new HeadStarted(0, 5, 0)).addCrash(3000, 6);
+    assertHeld();
+    history.addCrash(3000, 5).addRequest(5000, 2, LIVE, 0).removePlayed(1, 2);
+    assertThat(findViolations()).extracting(Violation::promise).containsExactly(Promise.FAILOVER, Promise.DURABILITY, Promise.PLAYOUT);
+  }
+
+  private void replaceLastOutcome(Outcome outcome, String sha256, long verifiedUs) {
+    history.removePlayed(1, 2).addEvent(new Played(7_000_000, 1, "live", 2, outcome, sha256, verifiedUs));
+  }
+
+  private void assertHeld() {
+    assertThat(findViolations()).isEmpty();
+  }
+
+  private void assertBroken(Promise promise, String expectedMessage) {
+    List<Violation> violations = findViolations();
+    assertThat(violations).extracting(Violation::promise).containsExactly(promise);
+    assertThat(violations.get(0).message()).contains(expectedMessage);
+  }
+
+  private List<Violation> findViolations() {
+    HistoryChecker checker = new HistoryChecker();
+    history.getSortedEvents().forEach(checker);
+    return checker.finishCheck().getViolations();
+  }
+}

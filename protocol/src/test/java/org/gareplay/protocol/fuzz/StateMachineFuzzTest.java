@@ -1,0 +1,51 @@
+package org.gareplay.protocol.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+import com.code_intelligence.jazzer.mutation.annotation.NotNull;
+import com.code_intelligence.jazzer.mutation.annotation.WithLength;
+
+/**
+ * Whatever messages they receive, phones and edges must not throw, loop on a timer, or play wrong
+ * bytes. JAZZER_FUZZ=1 fuzzes.
+ */
+class StateMachineFuzzTest {
+  private static final int MAX_INPUT_BYTES = 2048;
+
+  static Stream<byte[]> createSeeds() {
+    return IntStream.range(0, 20).mapToObj(seed -> {
+      byte[] bytes = new byte[MAX_INPUT_BYTES];
+      new SplittableRandom(seed).nextBytes(bytes);
+      return bytes;
+    });
+  }
+
+  @Test
+  void networkWithoutMutationsPlaysEverySegment() {
+    assertThat(new TestNetwork((link, message) -> List.of(message)).runMatch()).isEqualTo(TestNetwork.PHONE_COUNT * TestNetwork.SEGMENT_COUNT);
+  }
+
+  @MethodSource("createSeeds")
+  @FuzzTest(maxDuration = "90s")
+  void mutateRadioFrames(byte @NotNull @WithLength(max = MAX_INPUT_BYTES) [] instructions) {
+    new TestNetwork(new MessageMutator(TestNetwork.Link.RADIO, instructions)).runMatch();
+  }
+
+  @MethodSource("createSeeds")
+  @FuzzTest(maxDuration = "90s")
+  void mutateUplinkMessages(byte @NotNull @WithLength(max = MAX_INPUT_BYTES) [] instructions) {
+    new TestNetwork(new MessageMutator(TestNetwork.Link.UPLINK, instructions)).runMatch();
+  }
+
+  @MethodSource("createSeeds")
+  @FuzzTest(maxDuration = "90s")
+  void mutateDownlinkMessages(byte @NotNull @WithLength(max = MAX_INPUT_BYTES) [] instructions) {
+    new TestNetwork(new MessageMutator(TestNetwork.Link.DOWNLINK, instructions)).runMatch();
+  }
+}
