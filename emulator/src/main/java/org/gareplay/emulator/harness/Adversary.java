@@ -42,6 +42,7 @@ final class Adversary {
   private final int clockBiasUs;
 
   private long overheardCount;
+  private int overheardMemberId = ABSENT_PHONE_ID;
   private long protocolTimeUs;
   private long nextForgeryUs = Long.MAX_VALUE;
   private double pollutedShare;
@@ -73,7 +74,9 @@ final class Adversary {
     } catch (MalformedMessageException damagedFrame) {
       return;
     }
-    if (frame.fromHead() && frame.body() instanceof FrameBody.Data) {
+    if (!frame.fromHead()) {
+      overheardMemberId = frame.senderId();
+    } else if (frame.body() instanceof FrameBody.Data) {
       int index = (int) (overheardCount++ % RECENT_FRAME_COUNT);
       if (index == recentFrames.size()) {
         recentFrames.add(frame);
@@ -154,7 +157,10 @@ final class Adversary {
             .limit(FrameBody.Feedback.MAX_ENTRY_COUNT)
             .toList();
     int[] relayIds = {
-      FrameBody.Feedback.HEADS_ONLY, FrameBody.Feedback.ANY_MEMBER, ABSENT_PHONE_ID
+      FrameBody.Feedback.HEADS_ONLY,
+      FrameBody.Feedback.ANY_MEMBER,
+      ABSENT_PHONE_ID,
+      overheardMemberId
     };
     return new FrameBody.Feedback(relayIds[random.nextInt(relayIds.length)], deficits, List.of());
   }

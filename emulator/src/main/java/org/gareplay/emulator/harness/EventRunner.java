@@ -174,7 +174,8 @@ final class EventRunner {
   private void recordFault(Action action, boolean isUndo, List<NodeState> nodes) {
     List<NodeId> ids = nodes.stream().map(node -> node.id).toList();
     context.history.accept(
-        new HistoryEvent.Fault(context.getActionTimeUs(),
+        new HistoryEvent.Fault(
+            context.getActionTimeUs(),
             action.getJsonName(),
             isUndo,
             ids.stream().filter(NodeId::isPhone).map(NodeId::index).toList(),

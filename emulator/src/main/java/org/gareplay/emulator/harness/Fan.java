@@ -152,7 +152,8 @@ final class Fan {
     }
     if (onlineStream != null) {
       context.history.accept(
-          new HistoryEvent.Offline(context.getActionTimeUs(), phone.index, phone.seat.cluster(), onlineStream));
+          new HistoryEvent.Offline(
+              context.getActionTimeUs(), phone.index, phone.seat.cluster(), onlineStream));
     }
     if (watched != null) {
       context.history.accept(

@@ -148,14 +148,14 @@ public final class Harness implements TransmitListener, Closeable {
   }
 
   /**
- * Applies an action that no event caused, such as the loss of a host.
- *
- * @param sinceUs when it took effect; not before the latest {@link #flushHistory}
- */
- public void applyAction(List<NodeId> nodes, Action action, long sinceUs) {
-   context.detectionDelayUs = context.getNowUs() - sinceUs;
-   eventRunner.applyAction(action, nodes.stream().map(context::getNode).toList());
-   context.detectionDelayUs = 0;
+   * Applies an action that no event caused, such as the loss of a host.
+   *
+   * @param sinceUs when it took effect; not before the latest {@link #flushHistory}
+   */
+  public void applyAction(List<NodeId> nodes, Action action, long sinceUs) {
+    context.detectionDelayUs = context.getNowUs() - sinceUs;
+    eventRunner.applyAction(action, nodes.stream().map(context::getNode).toList());
+    context.detectionDelayUs = 0;
   }
 
   /** Undoes {@link #applyAction}. */

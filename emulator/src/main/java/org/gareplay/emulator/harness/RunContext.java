@@ -26,8 +26,8 @@ final class RunContext {
   final List<NodeState> edges;
   final List<NodeState> replicas;
 
-/** Non-zero only while an external fault is being recorded after the fact. */
-long detectionDelayUs;
+  /** Non-zero only while an external fault is being recorded after the fact. */
+  long detectionDelayUs;
 
   RunContext(
       Scenario scenario, Driver driver, Harness.Options options, Consumer<HistoryEvent> history) {
@@ -65,11 +65,11 @@ long detectionDelayUs;
   }
 
   /** Returns the time at which the action that is being applied took effect. */
- long getActionTimeUs() {
- return getNowUs() - detectionDelayUs;
- }
+  long getActionTimeUs() {
+    return getNowUs() - detectionDelayUs;
+  }
 
- NodeState getNode(NodeId id) {
+  NodeState getNode(NodeId id) {
     return switch (id.kind()) {
       case PHONE -> phones.get(id.index());
       case EDGE -> edges.get(id.index());

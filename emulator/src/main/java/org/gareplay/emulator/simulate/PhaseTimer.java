@@ -27,7 +27,9 @@ final class PhaseTimer {
   Map<String, Double> getSecondsByPhase() {
     Map<String, Double> seconds = new LinkedHashMap<>();
     for (Phase phase : Phase.values()) {
-      seconds.put(phase.name().toLowerCase(Locale.ROOT), Math.round(elapsedNs[phase.ordinal()] / 1e6) / 1e3);
+      seconds.put(
+          phase.name().toLowerCase(Locale.ROOT),
+          Math.round(elapsedNs[phase.ordinal()] / 1e6) / 1e3);
     }
     return seconds;
   }

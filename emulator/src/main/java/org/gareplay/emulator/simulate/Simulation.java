@@ -32,7 +32,7 @@ public final class Simulation {
   private final List<WindowTask> tasks;
   private final List<Effect> effects = new ArrayList<>();
   private final TransmitListener transmitListener;
- private final PhaseTimer timer = new PhaseTimer();
+  private final PhaseTimer timer = new PhaseTimer();
 
   private Simulation(VirtualDriver driver, WindowExecutor executor) {
     this.driver = driver;
@@ -58,14 +58,14 @@ public final class Simulation {
   }
 
   /** Runs {@code plugin}, which must use the wire format of the scenario's protocol. */
-  static Report runSimulation(Scenario scenario, SimulationOptions options, ProtocolPlugin plugin)
-      throws IOException {
+  public static Report runSimulation(
+      Scenario scenario, SimulationOptions options, ProtocolPlugin plugin) throws IOException {
     long startNs = System.nanoTime();
     try (VirtualDriver driver = new VirtualDriver(scenario, options, plugin);
         WindowExecutor executor = new WindowExecutor(options.threadCount())) {
       Simulation simulation = new Simulation(driver, executor);
- try {
- simulation.runWindows(options.progressListener());
+      try {
+        simulation.runWindows(options.progressListener());
       } catch (IllegalArgumentException e) {
         // The scenario is valid at this point, so the caller must not report bad input.
         throw new IllegalStateException("simulation failed", e);
@@ -104,11 +104,11 @@ public final class Simulation {
 
   private void runWindow(long startUs, long endUs) {
     timer.endPhase(PhaseTimer.Phase.HARNESS);
-harness.getTower().advanceTo(startUs);
+    harness.getTower().advanceTo(startUs);
     harness.getTower().deliverMessages(endUs, driver);
     timer.endPhase(PhaseTimer.Phase.TOWER);
-harness.getChannel().advanceTo(endUs, transmitListener);
-timer.endPhase(PhaseTimer.Phase.MEDIUM_ACCESS);
+    harness.getChannel().advanceTo(endUs, transmitListener);
+    timer.endPhase(PhaseTimer.Phase.MEDIUM_ACCESS);
     executor.runTasks(
         tasks.size(),
         index -> {
@@ -117,10 +117,10 @@ timer.endPhase(PhaseTimer.Phase.MEDIUM_ACCESS);
           task.moveEffects(effects);
         });
     timer.endPhase(PhaseTimer.Phase.NODES);
-Collections.sort(effects);
+    Collections.sort(effects);
     effects.forEach(effect -> effect.action().run());
     effects.clear();
     timer.endPhase(PhaseTimer.Phase.EFFECTS);
-harness.flushHistory(endUs);
+    harness.flushHistory(endUs);
   }
 }

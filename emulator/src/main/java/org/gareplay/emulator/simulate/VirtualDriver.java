@@ -1,6 +1,5 @@
 package org.gareplay.emulator.simulate;
 
-import org.gareplay.emulator.scenario.Action;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.gareplay.emulator.harness.PhoneCommand;
 import org.gareplay.emulator.harness.PhoneSample;
 import org.gareplay.emulator.harness.PhoneSetup;
 import org.gareplay.emulator.harness.ProtocolPlugin;
+import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.tower.TowerListener;
 import org.gareplay.media.LayerChunk;
@@ -73,8 +73,9 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
                 payloadPhones.set(
                     cluster.firstPhone(),
                     cluster.firstPhone() + Math.min(1, cluster.phoneCount())));
-    boolean hasPolluters = scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Pollute);
- for (int first = 0; first < phoneCount; first += partitionSize) {
+    boolean hasPolluters =
+        scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Pollute);
+    for (int first = 0; first < phoneCount; first += partitionSize) {
       partitions.add(
           new PhonePartition(
               context,

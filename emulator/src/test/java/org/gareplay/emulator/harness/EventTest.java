@@ -1,13 +1,14 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.history.HistoryEvent;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.List;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.report.Report;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.radio.Rate;
-import org.gareplay.emulator.report.Report;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class EventTest extends HarnessFixture {
   @Test
@@ -23,15 +24,19 @@ class EventTest extends HarnessFixture {
 
   @Test
   void memberShare_excludesHeadsAndRoundsDown() throws IOException {
-    startRun("{'at_s': 2, 'action': 'pause', 'target': {'role': 'member', 'share': 0.9, 'clusters': [1]}}");
+    startRun(
+        "{'at_s': 2, 'action': 'pause', 'target': {'role': 'member', 'share': 0.9, 'clusters': [1]}}");
     driver.heads.addAll(List.of(10, 11, 12, 13, 14));
     finishRun();
-    assertThat(readEvents(HistoryEvent.Fault.class).get(0).phones()).hasSize(4).isSubsetOf(15, 16, 17, 18, 19);
+    assertThat(readEvents(HistoryEvent.Fault.class).get(0).phones())
+        .hasSize(4)
+        .isSubsetOf(15, 16, 17, 18, 19);
   }
 
   @Test
   void simultaneousEvents_fireInFileOrderAndShareLabels() throws IOException {
-    startRun("""
+    startRun(
+        """
         {'at_s': 2, 'action': 'pause', 'target': {'count': 2}, 'label': 'group'},
         {'at_s': 2, 'action': 'crash', 'target': {'label': 'group'}}""");
     finishRun();
@@ -44,8 +49,13 @@ class EventTest extends HarnessFixture {
   void timeRanges_areDrawnPerNode() throws IOException {
     startRun("{'at_s': [2, 4], 'duration_s': [5, 6], 'action': 'pause'}");
     finishRun();
-    assertThat(readEvents(HistoryEvent.Offline.class)).extracting(HistoryEvent::timeUs).hasSize(20).doesNotHaveDuplicates().allMatch(timeUs -> timeUs >= 2e6 && timeUs <= 4e6);
-    assertThat(readEvents(HistoryEvent.Online.class).subList(20, 40)).allMatch(event -> event.timeUs() >= 7e6 && event.timeUs() <= 10e6);
+    assertThat(readEvents(HistoryEvent.Offline.class))
+        .extracting(HistoryEvent::timeUs)
+        .hasSize(20)
+        .doesNotHaveDuplicates()
+        .allMatch(timeUs -> timeUs >= 2e6 && timeUs <= 4e6);
+    assertThat(readEvents(HistoryEvent.Online.class).subList(20, 40))
+        .allMatch(event -> event.timeUs() >= 7e6 && event.timeUs() <= 10e6);
   }
 
   @Test
@@ -54,12 +64,15 @@ class EventTest extends HarnessFixture {
     assertThat(driver.commandsByPhone).isEmpty();
     finishRun();
     assertThat(readEvents(HistoryEvent.Offline.class)).isEmpty();
-    assertThat(readEvents(HistoryEvent.Online.class)).hasSize(20).allMatch(event -> event.timeUs() == 3_000_000);
+    assertThat(readEvents(HistoryEvent.Online.class))
+        .hasSize(20)
+        .allMatch(event -> event.timeUs() == 3_000_000);
   }
 
   @Test
   void overlappingCrashes_restartOnceWithWipedDisk() throws IOException {
-    startRun("""
+    startRun(
+        """
         {'at_s': 1, 'duration_s': 2, 'action': 'crash', 'wipe': true,
          'target': {'role': 'origin_leader'}, 'label': 'leader'},
         {'at_s': 2, 'duration_s': 3, 'action': 'crash', 'target': {'label': 'leader'}}""");
@@ -71,20 +84,26 @@ class EventTest extends HarnessFixture {
 
   @Test
   void cut_takesPhoneOfflineOnlyWithoutReceiverAndTower() throws IOException {
-    startRun("""
+    startRun(
+        """
         {'at_s': 1, 'duration_s': 4, 'action': 'cut', 'links': ['tower']},
         {'at_s': 3, 'duration_s': 4, 'action': 'cut', 'links': ['radio_rx']}""");
     advanceTo(2);
     assertThat(harness.getTower().isReachable(0)).isFalse();
     finishRun();
     assertThat(harness.getTower().isReachable(0)).isTrue();
-    assertThat(readEvents(HistoryEvent.Offline.class)).extracting(HistoryEvent::timeUs).containsOnly(3_000_000L);
-    assertThat(readEvents(HistoryEvent.Online.class)).extracting(HistoryEvent::timeUs).containsOnly(0L, 5_000_000L);
+    assertThat(readEvents(HistoryEvent.Offline.class))
+        .extracting(HistoryEvent::timeUs)
+        .containsOnly(3_000_000L);
+    assertThat(readEvents(HistoryEvent.Online.class))
+        .extracting(HistoryEvent::timeUs)
+        .containsOnly(0L, 5_000_000L);
   }
 
   @Test
   void walk_movesAtItsSpeedAndAreaUsesCurrentPositions() throws IOException {
-    startRun("""
+    startRun(
+        """
         {'at_s': 0, 'action': 'walk', 'path_m': [[60, 5], [60, 45]], 'speed_mps': 10,
          'spread_m': 2, 'target': {'clusters': [0]}},
         {'at_s': 8, 'action': 'pause', 'target': {'area_m': [58, 43, 62, 47]}},
@@ -96,7 +115,8 @@ class EventTest extends HarnessFixture {
 
   @Test
   void set_appliesGlobalAndTargetValuesUntilUndone() throws IOException {
-    startRun("""
+    startRun(
+        """
         {'at_s': 1, 'duration_s': 2, 'action': 'set', 'target': {'clusters': [1]},
          'values': {'phones.downlink_mbps': 0, 'radio.max_rate_mbps': 6, 'tower.sector_mbps': 7}},
         {'at_s': 1, 'duration_s': 2, 'action': 'set', 'target': {'role': 'origin_leader'},
@@ -115,18 +135,21 @@ class EventTest extends HarnessFixture {
 
   @Test
   void restartedPhone_keepsItsStreamAndItsAttack() throws IOException {
-    startRun("""
+    startRun(
+        """
         {'at_s': 1, 'action': 'pollute', 'share': 0.5},
         {'at_s': 1, 'action': 'subscribe', 'stream': 'other'},
         {'at_s': 2, 'duration_s': 1, 'action': 'crash'}""",
         "streams=[{'name': 'live'}, {'name': 'other', 'audience': 0}]");
     advanceTo(3);
-    assertThat(driver.commandsByPhone.get(0)).contains(new PhoneCommand.SetPollution(0.5), new PhoneCommand.Subscribe("other"));
+    assertThat(driver.commandsByPhone.get(0))
+        .contains(new PhoneCommand.SetPollution(0.5), new PhoneCommand.Subscribe("other"));
   }
 
   @Test
   void recover_requestsMissedSegmentsAndRepeatsPendingOnesAfterRestart() throws IOException {
-    startRun("""
+    startRun(
+        """
         {'at_s': 5, 'duration_s': 6, 'action': 'cut', 'links': ['radio_rx'], 'recover': true},
         {'at_s': 12, 'duration_s': 1, 'action': 'crash'}""");
     reportPlayed(0, Outcome.FULL);
@@ -134,24 +157,33 @@ class EventTest extends HarnessFixture {
     reportPlayed(2, Outcome.FULL);
     reportPlayed(3, Outcome.SKIPPED);
     advanceTo(11);
-    assertThat(driver.commandsByPhone.get(0)).endsWith(new PhoneCommand.RequestSegments("live", 1, 1), new PhoneCommand.RequestSegments("live", 3, 5));
+    assertThat(driver.commandsByPhone.get(0))
+        .endsWith(
+            new PhoneCommand.RequestSegments("live", 1, 1),
+            new PhoneCommand.RequestSegments("live", 3, 5));
     harness.onPhoneOutput(new PhoneOutput.Fetched(11_000_000, 0, "live", 1, null));
     advanceTo(13);
-    assertThat(driver.commandsByPhone.get(0)).containsExactly(new PhoneCommand.Subscribe("live"), new PhoneCommand.RequestSegments("live", 3, 5));
+    assertThat(driver.commandsByPhone.get(0))
+        .containsExactly(
+            new PhoneCommand.Subscribe("live"), new PhoneCommand.RequestSegments("live", 3, 5));
   }
 
   @Test
   void clipRequestOfCrashedPhone_isMadeAfterRestart() throws IOException {
-    startRun("{'at_s': 1, 'duration_s': 9, 'action': 'crash'}",
+    startRun(
+        "{'at_s': 1, 'duration_s': 9, 'action': 'crash'}",
         "clips=[{'name': 'goal', 'at_s': 2, 'duration_s': 3, 'audience': 0.5, 'median_delay_s': 0.1}]");
     finishRun();
     assertThat(driver.lifecycleCalls).contains("upload clip goal");
-    assertThat(readEvents(HistoryEvent.Requested.class)).hasSize(20).allMatch(event -> event.timeUs() == 10_000_000);
+    assertThat(readEvents(HistoryEvent.Requested.class))
+        .hasSize(20)
+        .allMatch(event -> event.timeUs() == 10_000_000);
   }
 
   private void reportPlayed(int segment, Outcome outcome) {
     long timeUs = (segment + 2) * HistoryEvent.SEGMENT_US;
     harness.advanceTo(timeUs);
-    harness.onPhoneOutput(new PhoneOutput.Played(timeUs, 0, "live", segment, outcome, null, timeUs));
+    harness.onPhoneOutput(
+        new PhoneOutput.Played(timeUs, 0, "live", segment, outcome, null, timeUs));
   }
 }

@@ -1,20 +1,20 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.protocol.radio.FrameBody;
-import org.gareplay.emulator.history.HistoryEvent;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Measurements;
-import java.nio.file.Path;
-import org.gareplay.protocol.radio.Rate;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.Rate;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A harness with a {@link RecordingDriver}: 20 s, two 10 m cells of ten phones each. */
 abstract class HarnessFixture {
@@ -35,9 +35,16 @@ abstract class HarnessFixture {
 
   /** Starts a run and forgets the initial starts. Single quotes stand for double quotes. */
   void startRun(String eventsJson, String... assignments) throws IOException {
-    List<String> overrides = Stream.concat(Stream.of("events=[" + eventsJson + "]"), Stream.of(assignments)).map(text -> text.replace('\'', '"')).toList();
+    List<String> overrides =
+        Stream.concat(Stream.of("events=[" + eventsJson + "]"), Stream.of(assignments))
+            .map(text -> text.replace('\'', '"'))
+            .toList();
     Scenario scenario = ScenarioParser.parseJson(SCENARIO_JSON, outputDirectory, overrides);
-    harness = new Harness(scenario, driver, new Harness.Options(outputDirectory, "11".repeat(32), "22".repeat(32), 0, 100));
+    harness =
+        new Harness(
+            scenario,
+            driver,
+            new Harness.Options(outputDirectory, "11".repeat(32), "22".repeat(32), 0, 100));
     harness.advanceTo(0);
     driver.lifecycleCalls.clear();
   }
@@ -54,8 +61,14 @@ abstract class HarnessFixture {
 
   void transmitHeadFrame(double timeS, int phone, int symbolBytes) {
     advanceTo(timeS);
-    byte[] bytes = new Frame(phone, 0, true, 15, 0, new FrameBody.Data(1, new byte[symbolBytes], 0, symbolBytes)).toBytes();
-    harness.onTransmit(phone, Scheduler.toMicroseconds(timeS), new org.gareplay.emulator.channel.Frame(bytes, 0, Rate.MBPS_24, 15));
+    byte[] bytes =
+        new Frame(
+                phone, 0, true, 15, 0, new FrameBody.Data(1, new byte[symbolBytes], 0, symbolBytes))
+            .toBytes();
+    harness.onTransmit(
+        phone,
+        Scheduler.toMicroseconds(timeS),
+        new org.gareplay.emulator.channel.Frame(bytes, 0, Rate.MBPS_24, 15));
   }
 
   Report finishRun() throws IOException {

@@ -1,19 +1,20 @@
 package org.gareplay.emulator.harness;
 
-import java.util.ArrayList;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryReader;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.io.InputStream;
 
 /** Reads the history of a finished run. */
 public final class Histories {
   private Histories() {}
 
-  public static <T extends HistoryEvent> List<T> readEvents(Path outputDirectory, Class<T> type) throws IOException {
+  public static <T extends HistoryEvent> List<T> readEvents(Path outputDirectory, Class<T> type)
+      throws IOException {
     List<HistoryEvent> events = new ArrayList<>();
     try (InputStream input = Files.newInputStream(outputDirectory.resolve("history.jsonl"))) {
       HistoryReader.readEvents(input, events::add);

@@ -1,21 +1,24 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.history.HistoryEvent;
-import java.io.IOException;
-import org.gareplay.media.LayerChunk;
-import org.gareplay.media.Layers;
-import java.util.Map;
-import org.gareplay.emulator.report.Report;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.io.IOException;
+import java.util.Map;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.Layers;
+import org.junit.jupiter.api.Test;
+
 class MeasurementTest extends HarnessFixture {
-  private static final String HEAD_CRASH = "{'at_s': 7, 'action': 'crash', 'target': {'role': 'head', 'count': 1}}";
+  private static final String HEAD_CRASH =
+      "{'at_s': 7, 'action': 'crash', 'target': {'role': 'head', 'count': 1}}";
 
   @Test
   void failover_endsAtFirstFrameOfNewHeadInSameCluster() throws IOException {
-    startRun("{'at_s': 7, 'action': 'cut', 'links': ['tower'], 'target': {'role': 'head', 'count': 1}}");
+    startRun(
+        "{'at_s': 7, 'action': 'cut', 'links': ['tower'], 'target': {'role': 'head', 'count': 1}}");
     transmitAsHead(6, 0, 1000);
     transmitAsHead(6, 1, 100);
     transmitAsHead(7.05, 0, 100);
@@ -56,7 +59,9 @@ class MeasurementTest extends HarnessFixture {
 
   @Test
   void clockError_comparesOnlySendersWithinRange() throws IOException {
-    startRun("", """
+    startRun(
+        "",
+        """
         layout=[{'shape': 'disc', 'radius_m': 5, 'phones': 10},
                 {'shape': 'disc', 'radius_m': 5, 'phones': 10, 'x_m': 200}]""");
     driver.clockOffsetsUs.putAll(Map.of(1, 1500L, 2, 90_000L, 10, 50_000L));
@@ -71,7 +76,8 @@ class MeasurementTest extends HarnessFixture {
     startRun("");
     harness.getTower().sendDownlink(0, 0, 0, new byte[2_000_000], true);
     Report report = finishRun();
-    assertThat(report.getNumber("worst_battery_per_hour")).isCloseTo((38 + 145 * 0.1) / 4400, within(1e-5));
+    assertThat(report.getNumber("worst_battery_per_hour"))
+        .isCloseTo((38 + 145 * 0.1) / 4400, within(1e-5));
     assertThat(report.json().at("/phone_counters/events").asLong()).isEqualTo(40);
   }
 
@@ -80,18 +86,27 @@ class MeasurementTest extends HarnessFixture {
     startRun("", "phones.battery=0.00001");
     finishRun();
     assertThat(driver.lifecycleCalls).hasSize(20).allMatch(call -> call.startsWith("crash PHONE"));
-    assertThat(readEvents(HistoryEvent.Offline.class)).extracting(HistoryEvent::timeUs).containsOnly(5_000_000L);
+    assertThat(readEvents(HistoryEvent.Offline.class))
+        .extracting(HistoryEvent::timeUs)
+        .containsOnly(5_000_000L);
   }
 
   @Test
   void progressiveCamera_emitsTenChunksAndStopsFourSecondsEarly() throws IOException {
     startRun("", "streams.0.size_factor=1");
     advanceTo(0.4);
-    assertThat(driver.chunks).extracting(chunk -> Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes()).length).containsExactly(23_500, 8500);
+    assertThat(driver.chunks)
+        .extracting(chunk -> Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes()).length)
+        .containsExactly(23_500, 8500);
     finishRun();
     assertThat(driver.chunks).hasSize(80);
     assertThat(driver.feedEndCount).isEqualTo(1);
-    assertThat(readEvents(HistoryEvent.Captured.class)).hasSize(8).allMatch(event -> event.byteCount() == 100_000 && event.timeUs() == (event.segment() + 1) * 2_000_000L);
+    assertThat(readEvents(HistoryEvent.Captured.class))
+        .hasSize(8)
+        .allMatch(
+            event ->
+                event.byteCount() == 100_000
+                    && event.timeUs() == (event.segment() + 1) * 2_000_000L);
   }
 
   @Test

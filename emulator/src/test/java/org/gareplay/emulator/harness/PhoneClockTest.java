@@ -1,9 +1,10 @@
 package org.gareplay.emulator.harness;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PhoneClockTest {
   @ParameterizedTest
@@ -16,7 +17,8 @@ class PhoneClockTest {
       assertThat(clock.readLocalUs(trueUs - 1)).isLessThan(localUs);
       assertThat(clock.readLocalUs(trueUs)).isGreaterThanOrEqualTo(localUs);
     }
-    assertThat(clock.readLocalUs(4_000_000_000L) - startUs - 4e9).isBetween(4000 * driftPpm - 1, 4000 * driftPpm + 1);
+    assertThat(clock.readLocalUs(4_000_000_000L) - startUs - 4e9)
+        .isBetween(4000 * driftPpm - 1, 4000 * driftPpm + 1);
   }
 
   @Test

@@ -1,17 +1,17 @@
 package org.gareplay.emulator.harness;
 
 import java.util.ArrayList;
-import org.gareplay.protocol.edge.EdgeConfig;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.gareplay.media.LayerChunk;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import org.gareplay.server.origin.OriginConfig;
 import java.util.Set;
-import org.gareplay.protocol.venue.Ticket;
 import java.util.TreeMap;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.origin.OriginConfig;
 
 /** A driver without nodes, which records the harness's commands. */
 final class RecordingDriver implements Driver {
@@ -41,7 +41,9 @@ final class RecordingDriver implements Driver {
 
   @Override
   public void startOrigin(OriginConfig config, boolean wipe) {
-    recordCall((wipe ? "wipe " : "start ") + config.startMode(), new NodeId(NodeId.Kind.ORIGIN, config.replicaId()));
+    recordCall(
+        (wipe ? "wipe " : "start ") + config.startMode(),
+        new NodeId(NodeId.Kind.ORIGIN, config.replicaId()));
   }
 
   @Override
@@ -96,7 +98,11 @@ final class RecordingDriver implements Driver {
 
   @Override
   public PhoneSample getPhoneSample(int phone) {
-    return new PhoneSample(true, heads.contains(phone), clustersByPhone.get(phone), clockOffsetsUs.getOrDefault(phone, 0L));
+    return new PhoneSample(
+        true,
+        heads.contains(phone),
+        clustersByPhone.get(phone),
+        clockOffsetsUs.getOrDefault(phone, 0L));
   }
 
   @Override

@@ -1,15 +1,16 @@
 package org.gareplay.emulator.tower;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.gareplay.emulator.scenario.Range;
-import org.junit.jupiter.api.Test;
-import org.gareplay.emulator.scenario.TowerSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.emulator.scenario.Range;
+import org.gareplay.emulator.scenario.TowerSettings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TowerTest {
   private static final int PHONES_PER_SECTOR = 200;
@@ -42,7 +43,9 @@ class TowerTest {
     }
     runUntil(2_000_000);
     assertThat(downlinks).extracting(Delivery::phone).containsExactly(PHONES_PER_SECTOR, 0, 1, 2);
-    assertThat(downlinks).extracting(delivery -> delivery.timeUs() - DELAY_US).containsExactly(125_000L, 250_000L, 250_000L, 1_000_000L);
+    assertThat(downlinks)
+        .extracting(delivery -> delivery.timeUs() - DELAY_US)
+        .containsExactly(125_000L, 250_000L, 250_000L, 1_000_000L);
   }
 
   @Test
@@ -62,7 +65,11 @@ class TowerTest {
     }
     runUntil(1_000_000);
     assertThat(downlinks).extracting(Delivery::byteCount).hasSize(500).isSorted();
-    assertThat(downlinks).allSatisfy(delivery -> assertThat(delivery.timeUs() - 1001L * delivery.byteCount()).isBetween(20_000L, 40_000L));
+    assertThat(downlinks)
+        .allSatisfy(
+            delivery ->
+                assertThat(delivery.timeUs() - 1001L * delivery.byteCount())
+                    .isBetween(20_000L, 40_000L));
   }
 
   @Test
@@ -92,8 +99,15 @@ class TowerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"40, 1000, true, 0", "41, 1000, true, 1", "200, 1000, false, 0", "200, 25000, true, 0", "200, 24900, true, 1"})
-  void collapse_requiresMoreVideoDownloadersInOneSecondThanTheLimit(int phoneCount, long intervalUs, boolean isVideo, int expectedCollapseCount) {
+  @CsvSource({
+    "40, 1000, true, 0",
+    "41, 1000, true, 1",
+    "200, 1000, false, 0",
+    "200, 25000, true, 0",
+    "200, 24900, true, 1"
+  })
+  void collapse_requiresMoreVideoDownloadersInOneSecondThanTheLimit(
+      int phoneCount, long intervalUs, boolean isVideo, int expectedCollapseCount) {
     for (int phone = 0; phone < phoneCount; phone++) {
       tower.sendDownlink(phone * intervalUs, 0, phone, new byte[100], isVideo);
     }
@@ -130,7 +144,8 @@ class TowerTest {
   }
 
   private static Tower createTower(double sectorMbps, Range delayMs) {
-    int[] sectors = IntStream.range(0, 2 * PHONES_PER_SECTOR).map(phone -> phone / PHONES_PER_SECTOR).toArray();
+    int[] sectors =
+        IntStream.range(0, 2 * PHONES_PER_SECTOR).map(phone -> phone / PHONES_PER_SECTOR).toArray();
     Tower tower = new Tower(new TowerSettings(2, 2, sectorMbps, delayMs), sectors, 1);
     for (int phone = 0; phone < sectors.length; phone++) {
       tower.setPhoneRates(0, phone, 8, 0.5);
@@ -140,16 +155,18 @@ class TowerTest {
 
   private void runUntil(long endUs) {
     tower.advanceTo(endUs);
-    tower.deliverMessages(endUs, new TowerListener() {
-      @Override
-      public void onDownlinkMessage(long arrivalUs, int edgeId, int phone, byte[] message) {
-        downlinks.add(new Delivery(arrivalUs, phone, edgeId, message.length));
-      }
+    tower.deliverMessages(
+        endUs,
+        new TowerListener() {
+          @Override
+          public void onDownlinkMessage(long arrivalUs, int edgeId, int phone, byte[] message) {
+            downlinks.add(new Delivery(arrivalUs, phone, edgeId, message.length));
+          }
 
-      @Override
-      public void onUplinkMessage(long arrivalUs, int phone, int edgeId, byte[] message) {
-        uplinks.add(new Delivery(arrivalUs, phone, edgeId, message.length));
-      }
-    });
+          @Override
+          public void onUplinkMessage(long arrivalUs, int phone, int edgeId, byte[] message) {
+            uplinks.add(new Delivery(arrivalUs, phone, edgeId, message.length));
+          }
+        });
   }
 }

@@ -1,0 +1,205 @@
+package org.gareplay.emulator.simulate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.emulator.simulate.InterceptingPlugin.VICTIM;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.zip.CRC32;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.phone.ContentStore;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.junit.jupiter.api.Test;
+
+/** Withholds or alters selected inputs of one phone in a running cluster. */
+class InputFaultTest extends SimulationFixture {
+  private static final int SEGMENT = 5;
+
+  @Test
+  void withheldManifest_skipsOneSegmentWithBoundedRetries() throws IOException {
+    RecordFilter filter =
+        new RecordFilter(
+            record ->
+                !(record.getBody() instanceof Manifest manifest)
+                    || manifest.segment().number() != SEGMENT);
+    runScenario(createSmallScenario(), filter);
+    assertOnlyOneSegmentIsSkipped();
+    assertThat(filter.droppedCount).as("copies that the retries caused").isBetween(1, 200);
+  }
+
+  @Test
+  void dependentLayerWithoutKeyLayer_isSkipped() throws IOException {
+    // Generation identifiers depend only on the seed, so a first run reveals them.
+    Set<Long> keyGenerationIds = new HashSet<>();
+    runScenario(
+        createSmallScenario(),
+        new RecordFilter(
+            record -> {
+              if (record.getBody() instanceof Manifest manifest
+                  && manifest.segment().number() == SEGMENT) {
+                manifest.generations().stream()
+                    .filter(GenerationInfo::keyLayer)
+                    .forEach(generation -> keyGenerationIds.add(generation.id()));
+              }
+              return true;
+            }));
+    runScenario(createSmallScenario(), new RecordFilter(record -> true, keyGenerationIds));
+    assertOnlyOneSegmentIsSkipped();
+  }
+
+  @Test
+  void lostInitialRecords_delayLateJoinerByLessThanOneSegment() throws IOException {
+    Map<Integer, Integer> copyCountsByType = new HashMap<>();
+    RecordFilter filter =
+        new RecordFilter(
+            record -> copyCountsByType.merge(record.getBody().getTypeCode(), 1, Integer::sum) > 3);
+    Report report =
+        runScenario(
+            createSmallScenario("events=[{'at_s': 0, 'duration_s': [0.1, 10], 'action': 'crash'}]"),
+            filter);
+    assertThat(filter.droppedCount).isGreaterThanOrEqualTo(9);
+    assertThat(report.getFullShareFrom(12)).isEqualTo(1);
+  }
+
+  @Test
+  void wrongOriginKey_isReportedAndPlaysNothing() throws IOException {
+    List<PhoneListener.Failure> failures = new ArrayList<>();
+    List<Outcome> outcomes = new ArrayList<>();
+    PhoneListener recorder =
+        new PhoneListener() {
+          @Override
+          public void onSegmentPlayed(
+              String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+            outcomes.add(outcome);
+          }
+
+          @Override
+          public void onFailure(Failure failure) {
+            failures.add(failure);
+          }
+        };
+    InterceptingPlugin plugin =
+        new InterceptingPlugin() {
+          @Override
+          PhoneNode createVictim(
+              PhoneConfig config,
+              PhoneHost host,
+              PhoneListener listener,
+              ContentStore store,
+              ContentEngine engine) {
+            String wrongKeyHex =
+                HexFormat.of().formatHex(SignedRecord.derivePublicKey(new byte[32]));
+            return super.createVictim(
+                new PhoneConfig(
+                    config.ticket(),
+                    config.venue(),
+                    wrongKeyHex,
+                    config.cacheBytes(),
+                    config.randomSeed()),
+                host,
+                recorder,
+                store,
+                engine);
+          }
+        };
+    Simulation.runSimulation(
+        createSmallScenario("duration_s=12"),
+        SimulationOptions.createDefault(outputDirectory, 1),
+        plugin);
+    assertThat(failures).containsOnly(PhoneListener.Failure.WRONG_ORIGIN_KEY);
+    assertThat(outcomes).doesNotContain(Outcome.FULL, Outcome.KEY_ONLY);
+  }
+
+  @Test
+  void mutatedHeadersWithValidChecksums_leaveLaterTrafficDecodable() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    InterceptingPlugin plugin =
+        new InterceptingPlugin() {
+          private int frameCount;
+
+          @Override
+          List<byte[]> interceptFrame(byte[] frame) {
+            if (++frameCount > 1000) {
+              return List.of(frame);
+            }
+            int length = frame.length - Integer.BYTES;
+            byte[] mutated = frame.clone();
+            mutated[frameCount % Math.min(32, length)] ^= (byte) random.nextInt(1, 256);
+            CRC32 checksum = new CRC32();
+            checksum.update(mutated, 0, length);
+            return List.of(
+                ByteBuffer.wrap(mutated).putInt(length, (int) checksum.getValue()).array(), frame);
+          }
+        };
+    Report report = runScenario(createSmallScenario(), plugin);
+    assertThat(report.json().at("/phone_counters/frames_unknown").asLong()).isPositive();
+    assertThat(report.getFullShareFrom(14)).isEqualTo(1);
+  }
+
+  private void assertOnlyOneSegmentIsSkipped() throws IOException {
+    Map<Integer, Outcome> outcomes = readOutcomes(VICTIM);
+    for (int segment = 3; segment < 10; segment++) {
+      assertThat(outcomes)
+          .containsEntry(segment, segment == SEGMENT ? Outcome.SKIPPED : Outcome.FULL);
+    }
+  }
+
+  /** Drops the victim's copies of records and generations, from the radio and from the tower. */
+  private static final class RecordFilter extends InterceptingPlugin {
+    private final Predicate<SignedRecord> acceptsRecord;
+    private final Set<Long> droppedGenerationIds;
+    int droppedCount;
+
+    RecordFilter(Predicate<SignedRecord> acceptsRecord) {
+      this(acceptsRecord, Set.of());
+    }
+
+    RecordFilter(Predicate<SignedRecord> acceptsRecord, Set<Long> droppedGenerationIds) {
+      this.acceptsRecord = acceptsRecord;
+      this.droppedGenerationIds = droppedGenerationIds;
+    }
+
+    @Override
+    List<byte[]> interceptFrame(byte[] frame) {
+      FrameBody body = Frame.parseFrame(frame).body();
+      boolean isDropped =
+          (body instanceof FrameBody.RecordCopy copy && !acceptsRecord.test(copy.record()))
+              || (body instanceof FrameBody.Data data
+                  && droppedGenerationIds.contains(data.generationId()));
+      droppedCount += isDropped ? 1 : 0;
+      return isDropped ? List.of() : List.of(frame);
+    }
+
+    @Override
+    boolean acceptsTowerMessage(byte[] bytes) {
+      DownlinkMessage message = DownlinkMessage.parseMessage(bytes);
+      boolean isDropped =
+          (message instanceof DownlinkMessage.RecordDelivery delivery
+                  && !acceptsRecord.test(delivery.record()))
+              || (message instanceof DownlinkMessage.Stripe stripe
+                  && droppedGenerationIds.contains(stripe.generationId()));
+      droppedCount += isDropped ? 1 : 0;
+      return !isDropped;
+    }
+  }
+}
