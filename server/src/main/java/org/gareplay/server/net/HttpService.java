@@ -77,11 +77,6 @@ public final class HttpService implements AutoCloseable {
     new UptimeMetrics().bindTo(registry);
   }
 
-  /** Refuses the request with 401 unless its bearer token is {@code adminToken}. */
-  public static void requireAdminToken(Context context, String adminToken) {
-    requireToken(context, Role.ADMIN, adminToken);
-  }
-
   /** Refuses the request with 401 unless its bearer token is {@code token}, that of {@code role}. */
   public static void requireToken(Context context, Role role, String token) {
     String header = Objects.requireNonNullElse(context.header("Authorization"), "");

@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import io.netty.handler.flush.FlushConsolidationHandler;
+import java.util.HashMap;
 import java.util.function.ToIntFunction;
 
 /**
@@ -54,7 +54,8 @@ public final class PhoneServer implements AutoCloseable {
   private final EventLoopGroup workers;
   private final Channel listener;
   private final AtomicInteger lastConnectionId = new AtomicInteger();
-  private final Map<Integer, Connection> connectionsById = new ConcurrentHashMap<>();
+  private final Map<Integer, Channel> channelsById = new ConcurrentHashMap<>();
+  private final Map<EventLoop, WriteBatch> batches = new HashMap<>();
   private final Map<Integer, Connection> connectionsByPhone = new ConcurrentHashMap<>();
   private final Set<Connection> unenrolled = Collections.synchronizedSet(new LinkedHashSet<>());
 
@@ -79,11 +80,11 @@ public final class PhoneServer implements AutoCloseable {
     return Listeners.getPort(listener);
   }
 
-  /** Sends a message; it is lost silently if the connection is closed. */
+  /** Sends a message from the event loop; it is lost silently if the connection is closed. */
   public void sendMessage(int connectionId, byte[] message) {
-    Connection connection = connectionsById.get(connectionId);
-    if (connection != null) {
-      connection.sendMessage(message);
+    Channel channel = channelsById.get(connectionId);
+    if (channel != null) {
+      batches.computeIfAbsent(channel.eventLoop(), worker -> new WriteBatch(loop, worker)).addMessage(channel, message);
     }
   }
 
@@ -95,10 +96,9 @@ public final class PhoneServer implements AutoCloseable {
   private void acceptChannel(Channel channel) {
     Limits limits = options.limits();
     Connection connection = new Connection(lastConnectionId.incrementAndGet(), channel, null);
-    connectionsById.put(connection.getId(), connection);
+    channelsById.put(connection.getId(), channel);
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limits.queuedBytes(), limits.queuedBytes()));
     channel.pipeline().addLast(
-        new FlushConsolidationHandler(64, true),
         new IdleStateHandler(limits.idleTimeout().toMillis(), 0, 0, TimeUnit.MILLISECONDS),
         new FrameDecoder(limits.messageBytes()),
         new PhoneHandler(connection));
@@ -189,7 +189,7 @@ public final class PhoneServer implements AutoCloseable {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      connectionsById.remove(connection.getId());
+      channelsById.remove(connection.getId());
       connectionsByPhone.remove(phoneId, connection);
       unenrolled.remove(connection);
       loop.execute(() -> handler.onClosed(connection));

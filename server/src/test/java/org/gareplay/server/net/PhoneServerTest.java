@@ -26,7 +26,7 @@ class PhoneServerTest {
   private final MeterRegistry registry = new SimpleMeterRegistry();
   private final List<Socket> sockets = new ArrayList<>();
   private final BlockingQueue<Connection> senders = new LinkedBlockingQueue<>();
-  private PhoneServer server;
+  private volatile PhoneServer server;
 
   @AfterEach
   void stopServer() throws IOException {
@@ -93,7 +93,10 @@ class PhoneServerTest {
     Connection connection = senders.take();
     byte[] message = new byte[100_000];
     for (int index = 0; index < 1000; index++) {
-      connection.sendMessage(message);
+      loop.execute(() -> server.sendMessage(connection.getId(), message));
+    }
+    while (registry.counter("gareplay.edge.connections.closed", "reason", "write_queue_full").count() == 0) {
+      Thread.sleep(5);
     }
     connectPhone((byte) 6);
     assertThat(stalled.getInputStream().transferTo(OutputStream.nullOutputStream())).isLessThan(50_000_000);
@@ -105,7 +108,7 @@ class PhoneServerTest {
         new PhoneServer.Limits(2, 100, 10, 500, 1 << 20, idleTimeout), message -> message[0]);
     server = new PhoneServer(loop, options, registry, (connection, message) -> {
       senders.add(connection);
-      connection.sendMessage(message);
+      server.sendMessage(connection.getId(), message);
     });
   }
 
