@@ -22,7 +22,7 @@ final class RedundancyController {
   private static final double KEY_LAYER_FACTOR = Tuning.get("keyFactor", 1.1);
 
   /** The mean of the largest reported deficit, as a share of the generation, to settle at. */
-  private static final double TARGET_DEFICIT_SHARE = Tuning.get("target", 0.08);
+  private static final double TARGET_DEFICIT_SHARE = Tuning.get("target", 0.05);
 
   private static final double GAIN_PER_SYMBOL = 1.0 / Tuning.get("gain", 4000);
 

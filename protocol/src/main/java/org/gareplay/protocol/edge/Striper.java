@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge;
 
+import org.gareplay.protocol.record.GenerationInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +22,7 @@ final class Striper {
   /** Without spatial reuse, heads overhear enough to recode everything above this many copies. */
   private static final double SUPPLIED_COPY_COUNT = Tuning.get("supply", 1.3);
 
+  private static final double MAX_MARGIN_SYMBOL_COUNT = Tuning.get("margin", 20);
   private static final long HISTORY_US = 1_500_000;
 
   /** Dependent layers are withheld from a head whose downlink lags this much; all at twice this. */
@@ -63,8 +65,10 @@ final class Striper {
     }
     int symbolCount = entry.info.getSymbolCount();
     double rounding = context.random.nextDouble();
-    int quota = (int) (symbolCount * redundancy / plan.coverage() + rounding);
-    int supply = cached ? 0 : Math.min(quota, (int) (symbolCount * getSupplyShare(plan, redundancy) + rounding));
+    // Losses average out less in a short generation, so it gets a margin.
+    double margin = Math.min(MAX_MARGIN_SYMBOL_COUNT, 4 + symbolCount / 2.0) * (1 - (double) symbolCount / GenerationInfo.MAX_SYMBOL_COUNT);
+    int quota = (int) ((symbolCount + margin) * redundancy / plan.coverage() + rounding);
+    int supply = cached ? 0 : Math.min(quota, (int) Math.min(symbolCount, (symbolCount + margin) * getSupplyShare(plan, redundancy) + rounding));
     // Each slot of the cycle carries different source symbols; coded symbols fill the rest.
     List<Integer> symbolIds = new ArrayList<>();
     int firstIndex = (int) Math.floorMod(entry.info.id() % plan.slotCount() + plan.slot(), (long) plan.slotCount());

@@ -49,6 +49,7 @@ final class FeedbackSender {
     ALL
   }
 
+  private static final boolean DEBUG = Tuning.get("debug", 0) > 0;
   private final PhoneContext context;
   private final SegmentCache cache;
   private final RecordRequests requests;
@@ -150,6 +151,7 @@ final class FeedbackSender {
     for (GenerationState generation : generations) {
       startRound(generation);
       membersNeeded |= needsMembers(generation);
+      if (DEBUG) System.err.println("F " + context.clock.getTimeUs(context.nowUs) / 1000 % 100000 + " p" + context.phoneId + " g" + generation.segment.id.number() + "." + generation.info.index() + " k" + generation.symbolCount + " d" + generation.getDeficit() + " h" + generation.headFrameCount + " m" + generation.memberFrameCount + " s" + getRound(generation).stallCount + (membersNeeded ? " r" + relays.selectRelay() : ""));
       deficits.add(new Deficit(generation.info.id(), generation.getDeficit()));
     }
     FrameBody.Feedback feedback = new FrameBody.Feedback(membersNeeded ? relays.selectRelay() : FrameBody.Feedback.HEADS_ONLY, deficits, keys);

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.venue;
 
+import org.gareplay.protocol.wire.Tuning;
 import java.util.List;
 
 /**
@@ -28,6 +29,6 @@ public record VenueMap(List<Block> blocks, int edgesPerSector) {
    * venues with spatial reuse need long generations to average out reception between turns.
    */
   public int getGenerationTargetBytes() {
-    return blocks.size() <= 30 ? 60_000 : 220_000;
+    return (int) Tuning.get("gen", 210_000);
   }
 }
