@@ -1,5 +1,6 @@
 package org.gareplay.emulator.harness;
 
+import java.util.EnumMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -28,7 +29,7 @@ final class Fan {
   private final List<ClipSettings> deferredClips = new ArrayList<>(0);
 
   private final BitSet playedWhileAbsent = new BitSet(0);
-  private final int[] outcomeCounts = new int[Outcome.values().length];
+  private final Map<Outcome, Integer> outcomeCounts = new EnumMap<>(Outcome.class);
   private @Nullable String stream;
   private @Nullable String onlineStream;
   private int nextSegment;
@@ -46,7 +47,7 @@ final class Fan {
   }
 
   int getOutcomeCount(Outcome outcome) {
-    return outcomeCounts[outcome.ordinal()];
+    return outcomeCounts.getOrDefault(outcome, 0);
   }
 
   /** Marks the start of a fault after which the application recovers what it missed. */
@@ -107,7 +108,7 @@ final class Fan {
             played.outcome(),
             played.sha256(),
             played.verifiedUs()));
-    outcomeCounts[played.outcome().ordinal()]++;
+    outcomeCounts.merge(played.outcome(), 1, Integer::sum);
     if (played.stream().equals(stream)) {
       nextSegment = played.segment() + 1;
       if (firstMissedSegment != NO_ABSENCE && played.outcome() == Outcome.FULL) {

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.simulate;
 
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -15,12 +16,12 @@ final class PhaseTimer {
     EFFECTS
   }
 
-  private final long[] elapsedNs = new long[Phase.values().length];
+  private final Map<Phase, Long> elapsedNs = new EnumMap<>(Phase.class);
   private long phaseStartNs = System.nanoTime();
 
   void endPhase(Phase phase) {
     long nowNs = System.nanoTime();
-    elapsedNs[phase.ordinal()] += nowNs - phaseStartNs;
+    elapsedNs.merge(phase, nowNs - phaseStartNs, Long::sum);
     phaseStartNs = nowNs;
   }
 
@@ -29,7 +30,7 @@ final class PhaseTimer {
     for (Phase phase : Phase.values()) {
       seconds.put(
           phase.name().toLowerCase(Locale.ROOT),
-          Math.round(elapsedNs[phase.ordinal()] / 1e6) / 1e3);
+          Math.round(elapsedNs.getOrDefault(phase, 0L) / 1e6) / 1e3);
     }
     return seconds;
   }
