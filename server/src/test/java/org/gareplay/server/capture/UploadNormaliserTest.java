@@ -71,7 +71,7 @@ class UploadNormaliserTest {
         createUpload(
             "-f lavfi -i color="
                 + colour
-                + ":s=160x90:d=0.1,format=yuv420p10le,setparams=color_trc="
+                + ":s=160x90:d=0.1 -vf format=yuv420p10le,setparams=color_trc="
                 + transfer
                 + " -f mp4");
     Path output = saveRecording(UploadNormaliser.normaliseUpload(upload));
