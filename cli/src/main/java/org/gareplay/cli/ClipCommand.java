@@ -55,7 +55,7 @@ final class ClipCommand {
 
   @Command(name = "cut", description = "Publish a part of a live stream as a replay.")
   void cutClip(@Mixin OriginApiOptions api, @Mixin Labels labels, @Mixin Range range)
-      throws IOException, InterruptedException {
+      throws IOException {
     ObjectNode body =
         Json.MAPPER
             .createObjectNode()
@@ -74,7 +74,7 @@ final class ClipCommand {
   @Command(name = "upload", description = "Publish a video file of at most 64 s as a replay.")
   void uploadClip(
       @Mixin OriginApiOptions api, @Mixin Labels labels, @Parameters(paramLabel = "FILE") Path file)
-      throws IOException, InterruptedException {
+      throws IOException {
     String query =
         "?title="
             + URLEncoder.encode(Names.checkTitle(labels.title), StandardCharsets.UTF_8)
@@ -91,7 +91,7 @@ final class ClipCommand {
               defaultValue = "all",
               description = "all (default), published, pending or withdrawn.")
           String state)
-      throws IOException, InterruptedException {
+      throws IOException {
     OriginApiClient client = api.connect();
     for (int before = Integer.MAX_VALUE; before > 0; ) {
       JsonNode page =
@@ -109,7 +109,7 @@ final class ClipCommand {
 
   @Command(name = "approve", description = "Publish a fan's pending upload or live feed.")
   void approveClip(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
-      throws IOException, InterruptedException {
+      throws IOException {
     api.printJson(
         api.connect().sendRequest("POST", "clips/" + Names.checkClipName(name) + "/approve", null));
   }
@@ -118,7 +118,7 @@ final class ClipCommand {
       name = "withdraw",
       description = "Withdraw a clip for good. A pending upload is deleted.")
   void withdrawClip(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
-      throws IOException, InterruptedException {
+      throws IOException {
     api.printJson(
         api.connect()
             .sendRequest("POST", "clips/" + Names.checkClipName(name) + "/withdraw", null));

@@ -14,7 +14,7 @@ final class OriginApiOptions {
 
   @Mixin private DeploymentOptions deployment;
 
-  OriginApiClient connect() throws IOException, InterruptedException {
+  OriginApiClient connect() throws IOException {
     return new OriginApiClient(deployment.readVenue(), deployment.getKeys());
   }
 

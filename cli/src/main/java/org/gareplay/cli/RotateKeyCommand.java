@@ -14,7 +14,7 @@ final class RotateKeyCommand implements Callable<Integer> {
   @Mixin private OriginApiOptions api;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     api.printJson(api.connect().sendRequest("POST", "keys/rotate", null));
     return 0;
   }

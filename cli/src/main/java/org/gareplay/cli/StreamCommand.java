@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
     })
 final class StreamCommand {
   @Command(name = "list", description = "List the streams.")
-  void listStreams(@Mixin OriginApiOptions api) throws IOException, InterruptedException {
+  void listStreams(@Mixin OriginApiOptions api) throws IOException {
     sendRequest(api, "GET", "streams", null);
   }
 
@@ -26,7 +26,7 @@ final class StreamCommand {
   void rankStreams(
       @Mixin OriginApiOptions api,
       @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names)
-      throws IOException, InterruptedException {
+      throws IOException {
     sendRequest(api, "PUT", "streams/order", Map.of("names", names));
   }
 
@@ -34,25 +34,24 @@ final class StreamCommand {
       name = "stop",
       description = "Stop a stream on all phones, and discard its video until it is resumed.")
   void stopStream(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
-      throws IOException, InterruptedException {
+      throws IOException {
     sendRequest(api, "POST", "streams/" + Names.checkStreamName(name) + "/stop", null);
   }
 
   @Command(name = "resume", description = "Resume a stopped stream.")
   void resumeStream(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
-      throws IOException, InterruptedException {
+      throws IOException {
     sendRequest(api, "POST", "streams/" + Names.checkStreamName(name) + "/resume", null);
   }
 
   @Command(name = "remove", description = "Take a stopped stream off the list. Its clips stay.")
   void removeStream(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
-      throws IOException, InterruptedException {
+      throws IOException {
     sendRequest(api, "DELETE", "streams/" + Names.checkStreamName(name), null);
   }
 
   private static void sendRequest(
-      OriginApiOptions api, String method, String path, @Nullable Object body)
-      throws IOException, InterruptedException {
+      OriginApiOptions api, String method, String path, @Nullable Object body) throws IOException {
     api.connect().sendRequest(method, path, body).path("streams").forEach(api::printJson);
   }
 }

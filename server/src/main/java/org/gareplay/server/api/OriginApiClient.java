@@ -1,17 +1,18 @@
 package org.gareplay.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.gareplay.server.capture.UploadNormaliser;
 import org.gareplay.server.net.Json;
 import org.gareplay.server.net.KeyDirectory;
@@ -19,62 +20,61 @@ import org.gareplay.server.net.Role;
 import org.gareplay.server.net.VenueFile;
 import org.jspecify.annotations.Nullable;
 
-/** Calls the HTTP API as the operator, on the first healthy replica. */
+/**
+ * Calls the HTTP API as the operator, on the first healthy replica. It serves short commands, so it
+ * uses {@link HttpURLConnection}, which starts and exits faster than {@code HttpClient}.
+ */
 public final class OriginApiClient {
-  private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(20);
+  private static final int HEALTH_TIMEOUT_MS = 2000;
+  private static final int REQUEST_TIMEOUT_MS = 30_000;
+  private static final int UPLOAD_TIMEOUT_MS = 600_000;
 
-  private final HttpClient client;
+  private final KeyDirectory keys;
   private final String token;
   private final URI baseUri;
+  private @Nullable SSLSocketFactory tlsSocketFactory;
 
   /** Selects a replica. An unhealthy one is the last resort: its errors explain the problem. */
-  public OriginApiClient(VenueFile venue, KeyDirectory keys)
-      throws IOException, InterruptedException {
+  public OriginApiClient(VenueFile venue, KeyDirectory keys) throws IOException {
+    this.keys = keys;
     token = keys.readToken(Role.ADMIN);
-    client = keys.createHttpClient();
-    baseUri =
-        selectReplica(
-            client,
-            venue.origins().stream().map(node -> node.getHttpAddress().toHttpUri()).toList());
+    baseUri = selectReplica(venue);
   }
 
-  private static URI selectReplica(HttpClient client, List<URI> replicas)
-      throws IOException, InterruptedException {
+  private URI selectReplica(VenueFile venue) throws IOException {
     URI reachable = null;
     List<String> failures = new ArrayList<>();
-    for (URI replica : replicas) {
+    for (VenueFile.Node node : venue.origins()) {
+      URI replica = node.getHttpAddress().toHttpUri();
       try {
-        HttpRequest request =
-            HttpRequest.newBuilder(replica.resolve("/healthz")).timeout(HEALTH_TIMEOUT).build();
-        if (client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200) {
+        if (readResponse(openConnection(replica, "status", HEALTH_TIMEOUT_MS))
+            .path("problem")
+            .isNull()) {
           return replica;
         }
         reachable = replica;
       } catch (IOException e) {
-        failures.add(
-            replica + " (" + Objects.requireNonNullElse(e.getMessage(), "cannot connect") + ")");
+        failures.add(replica + ": " + e.getMessage());
       }
     }
     if (reachable == null) {
-      throw new IOException("no origin replica is reachable: " + String.join(", ", failures));
+      throw new IOException("no origin replica is usable: " + String.join("; ", failures));
     }
     return reachable;
   }
 
   /** Sends {@code body} as JSON to {@code path} below {@code /api/v1/}. */
   public JsonNode sendRequest(String method, String path, @Nullable Object body)
-      throws IOException, InterruptedException {
-    byte[] bytes = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
-    return readResponse(
-        startRequest(path)
-            .timeout(REQUEST_TIMEOUT)
-            .header("Content-Type", "application/json")
-            .method(method, HttpRequest.BodyPublishers.ofByteArray(bytes)));
+      throws IOException {
+    HttpURLConnection connection = openConnection(baseUri, path, REQUEST_TIMEOUT_MS);
+    if (!method.equals("GET")) {
+      byte[] bytes = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
+      writeBody(connection, method, new ByteArrayInputStream(bytes), bytes.length);
+    }
+    return readResponse(connection);
   }
 
-  public JsonNode uploadFile(String path, Path file) throws IOException, InterruptedException {
+  public JsonNode uploadFile(String path, Path file) throws IOException {
     long sizeBytes = Files.size(file);
     if (sizeBytes > UploadNormaliser.MAX_UPLOAD_BYTES || !Files.isRegularFile(file)) {
       throw new IOException(
@@ -83,23 +83,53 @@ public final class OriginApiClient {
               + UploadNormaliser.MAX_UPLOAD_BYTES
               + " bytes");
     }
-    return readResponse(
-        startRequest(path).timeout(UPLOAD_TIMEOUT).POST(HttpRequest.BodyPublishers.ofFile(file)));
-  }
-
-  private HttpRequest.Builder startRequest(String path) {
-    return HttpRequest.newBuilder(URI.create(baseUri + "/api/v1/" + path))
-        .header("Authorization", "Bearer " + token);
-  }
-
-  private JsonNode readResponse(HttpRequest.Builder request)
-      throws IOException, InterruptedException {
-    HttpResponse<byte[]> response =
-        client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-    JsonNode body = Json.MAPPER.readTree(response.body());
-    if (response.statusCode() >= 300) {
-      throw new IOException(body.path("error").asText() + " (HTTP " + response.statusCode() + ")");
+    HttpURLConnection connection = openConnection(baseUri, path, UPLOAD_TIMEOUT_MS);
+    connection.setRequestProperty("Content-Type", "application/octet-stream");
+    try (InputStream body = Files.newInputStream(file)) {
+      writeBody(connection, "POST", body, sizeBytes);
     }
-    return body;
+    return readResponse(connection);
+  }
+
+  private HttpURLConnection openConnection(URI replica, String path, int timeoutMs)
+      throws IOException {
+    HttpURLConnection connection =
+        (HttpURLConnection) URI.create(replica + "/api/v1/" + path).toURL().openConnection();
+    if (connection instanceof HttpsURLConnection tlsConnection) {
+      if (tlsSocketFactory == null) {
+        tlsSocketFactory = keys.createClientTlsContext().getSocketFactory();
+      }
+      tlsConnection.setSSLSocketFactory(tlsSocketFactory);
+    }
+    connection.setConnectTimeout(HEALTH_TIMEOUT_MS);
+    connection.setReadTimeout(timeoutMs);
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    connection.setRequestProperty("Content-Type", "application/json");
+    return connection;
+  }
+
+  /** Streaming mode also keeps the JDK from repeating a failed POST. */
+  private static void writeBody(
+      HttpURLConnection connection, String method, InputStream body, long sizeBytes)
+      throws IOException {
+    connection.setRequestMethod(method);
+    connection.setDoOutput(true);
+    connection.setFixedLengthStreamingMode(sizeBytes);
+    try (OutputStream output = connection.getOutputStream()) {
+      body.transferTo(output);
+    }
+  }
+
+  private static JsonNode readResponse(HttpURLConnection connection) throws IOException {
+    int status = connection.getResponseCode();
+    try (InputStream stream =
+        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+      JsonNode body = stream == null ? Json.MAPPER.missingNode() : Json.MAPPER.readTree(stream);
+      if (status >= 300) {
+        throw new IOException(
+            body.path("error").asText("request failed") + " (HTTP " + status + ")");
+      }
+      return body;
+    }
   }
 }

@@ -58,7 +58,7 @@ final class UploadRoutes {
     }
     try {
       Recording recording =
-          receiveRecording(context, operator ? operatorTranscoder : fanTranscoder);
+          receiveRecording(context, name, operator ? operatorTranscoder : fanTranscoder);
       Upload upload =
           new Upload(
               name,
@@ -75,21 +75,22 @@ final class UploadRoutes {
     }
   }
 
-  /** Refuses a name that is taken before the file is received and transcoded. */
-  private String chooseName(Context context) {
+  private static String chooseName(Context context) {
     String requestedName = context.queryParam("name");
     if (requestedName != null) {
       ApiRouter.requireOperator(context, "choosing a name");
     }
-    String name =
-        requestedName == null
-            ? ClipRoutes.createUniqueName("upload-")
-            : Names.checkClipName(requestedName);
+    return requestedName == null
+        ? ClipRoutes.createUniqueName("upload-")
+        : Names.checkClipName(requestedName);
+  }
+
+  /** Runs after the file is received, because many clients cannot read an earlier answer. */
+  private void checkNameIsFree(String name) {
     if (replica.queryMatch(match -> match.getCatalogue().findClip(name) != null)) {
       throw new CommandException(
           CommandResult.Status.CONFLICT, "clip \"" + name + "\" already exists");
     }
-    return name;
   }
 
   private void checkPendingCount() {
@@ -125,11 +126,12 @@ final class UploadRoutes {
     uploadingPhoneIds.remove(phoneId);
   }
 
-  private static Recording receiveRecording(Context context, Semaphore transcoder)
+  private Recording receiveRecording(Context context, String name, Semaphore transcoder)
       throws IOException, InterruptedException {
     Path file = Files.createTempFile("gareplay-upload", null);
     try {
       saveBody(context, file);
+      checkNameIsFree(name);
       transcoder.acquire();
       try {
         return UploadNormaliser.normaliseUpload(file);

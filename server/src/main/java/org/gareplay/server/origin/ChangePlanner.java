@@ -3,6 +3,7 @@ package org.gareplay.server.origin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
@@ -18,8 +19,10 @@ final class ChangePlanner {
   private final ReplicaContext context;
   private final MatchState state;
   private final int playoutDelayMs;
+  private final Predicate<String> hasPublisher;
 
-  ChangePlanner(Replica replica) {
+  ChangePlanner(Replica replica, Predicate<String> hasPublisher) {
+    this.hasPublisher = hasPublisher;
     context = replica.context();
     state = replica.state();
     playoutDelayMs = replica.config().playoutDelayMs();
@@ -84,6 +87,10 @@ final class ChangePlanner {
         throw new CommandException(
             Status.CONFLICT,
             "stream \"" + entry.name() + "\" must be stopped before it is removed");
+      }
+      if (hasPublisher.test(entry.name())) {
+        throw new CommandException(
+            Status.CONFLICT, "stream \"" + entry.name() + "\" still has a publisher");
       }
       streams.remove(entry);
     } else {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.gareplay.media.Layers;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
@@ -60,12 +61,12 @@ final class CommandService {
   /** The one request that is being replicated, or 0. The next is planned on its outcome. */
   private long committingRequestId;
 
-  CommandService(Replica replica) {
+  CommandService(Replica replica, Predicate<String> hasPublisher) {
     config = replica.config();
     context = replica.context();
     log = replica.log();
     state = replica.state();
-    planner = new ChangePlanner(replica);
+    planner = new ChangePlanner(replica, hasPublisher);
   }
 
   void submitCommand(Command command, Consumer<CommandResult> callback) {

@@ -52,6 +52,18 @@ final class IngestService {
     sessionsByStream.clear();
   }
 
+  boolean hasPublisher(String stream) {
+    removeExpiredSessions();
+    return sessionsByStream.containsKey(stream);
+  }
+
+  private void removeExpiredSessions() {
+    long oldestUs = context.getNowUs() - PUBLISHER_TIMEOUT_US;
+    sessionsByStream
+        .values()
+        .removeIf(session -> !session.committing && session.heardAtUs < oldestUs);
+  }
+
   void onProbe(int connectionId, OriginMessage.Probe probe) {
     OriginMessage.IngestPosition position = probe.position();
     Session session = admitPublisher(connectionId, position);
@@ -129,12 +141,7 @@ final class IngestService {
   private @Nullable Session admitPublisher(
       int connectionId, OriginMessage.IngestPosition position) {
     String stream = Names.checkStreamName(position.stream());
-    sessionsByStream
-        .values()
-        .removeIf(
-            session ->
-                !session.committing
-                    && context.getNowUs() - session.heardAtUs > PUBLISHER_TIMEOUT_US);
+    removeExpiredSessions();
     Session session = sessionsByStream.get(stream);
     if (session == null) {
       session = new Session();

@@ -62,7 +62,7 @@ public final class Origin {
     state = new MatchState(log, new Signer(config.signingKey()));
     Replica replica = new Replica(config, host, context, log, state);
     feed = new FeedService(replica);
-    commands = new CommandService(replica);
+    commands = new CommandService(replica, this::hasPublisher);
     ingest = new IngestService(replica, feed, commands);
   }
 
@@ -166,6 +166,10 @@ public final class Origin {
         malformedMessageCount);
   }
 
+  private boolean hasPublisher(String stream) {
+    return ingest.hasPublisher(stream);
+  }
+
   private void handleMessage(long nowUs, Runnable handler) {
     handleEvent(
         nowUs,
@@ -218,6 +222,7 @@ public final class Origin {
 
     @Override
     public void onLeadershipChanged() {
+      state.getSigner().clearPendingRotation();
       ingest.onLeadershipChanged();
       commands.onLeadershipChanged();
       feed.onLeadershipChanged();

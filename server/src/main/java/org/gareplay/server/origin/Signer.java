@@ -19,6 +19,9 @@ final class Signer {
   private final List<byte[]> privateKeys = new ArrayList<>();
   private final List<SignedRecord> rotations = new ArrayList<>();
 
+  /** While a rotation is being committed: the last time at which the current key is valid. */
+  private long maxSigningTimeMs = Long.MAX_VALUE;
+
   Signer(byte[] firstKey) {
     privateKeys.add(firstKey);
   }
@@ -29,7 +32,8 @@ final class Signer {
         && rotations.get(keyIndex).getSignedAtMs() + ACTIVATION_DELAY_MS <= nowMs) {
       keyIndex++;
     }
-    return SignedRecord.signRecord(body, nowMs, keyIndex, privateKeys.get(keyIndex));
+    return SignedRecord.signRecord(
+        body, Math.min(nowMs, maxSigningTimeMs), keyIndex, privateKeys.get(keyIndex));
   }
 
   SignedRecord signRotation(byte[] nextKey, long nowMs) {
@@ -39,12 +43,18 @@ final class Signer {
           CommandResult.Status.CONFLICT,
           "a match allows at most " + MAX_KEY_INDEX + " key rotations");
     }
+    maxSigningTimeMs = nowMs + KeyChain.ROTATION_OVERLAP_MS;
     KeyRotation rotation =
         new KeyRotation(HexFormat.of().formatHex(SignedRecord.derivePublicKey(nextKey)));
     return SignedRecord.signRecord(rotation, nowMs, keyIndex, privateKeys.get(keyIndex));
   }
 
+  void clearPendingRotation() {
+    maxSigningTimeMs = Long.MAX_VALUE;
+  }
+
   void addKey(SignedRecord rotation, byte[] privateKey) {
+    clearPendingRotation();
     rotations.add(rotation);
     privateKeys.add(privateKey);
   }

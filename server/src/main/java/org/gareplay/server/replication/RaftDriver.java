@@ -44,7 +44,7 @@ final class RaftDriver implements Transport, StateMachine {
 
   private static final long HEARTBEAT_INTERVAL_MS = 100;
   private static final long LEADER_TIMEOUT_MS = 500;
-  private static final long ELECTION_TIMEOUT_MS = 80;
+  private static final long ELECTION_TIMEOUT_MS = 150;
 
   private final ReplicaContext context;
   private final LogStore store;
@@ -53,8 +53,13 @@ final class RaftDriver implements Transport, StateMachine {
   private final RaftScheduler scheduler;
   private final RaftNodeImpl node;
 
+  /** Replicas that start together would otherwise split their first vote. */
+  private final long firstElectionUs;
+
   /** An index that is committed; MicroRaft itself forgets its commit index in a restart. */
   private long knownCommitIndex;
+
+  private long sentCommitIndex;
 
   /** Up to this index, the entries of the latest request are committed and need no blob yet. */
   private long leaderCommitIndex;
@@ -72,6 +77,8 @@ final class RaftDriver implements Transport, StateMachine {
     this.peers = peers;
     this.blobs = blobs;
     scheduler = new RaftScheduler(context);
+    firstElectionUs =
+        context.getNowUs() + context.getConfig().replicaId() * ELECTION_TIMEOUT_MS * 1000;
     knownCommitIndex =
         store.getEntries().stream()
             .mapToLong(entry -> Operation.fromEntry(entry).knownCommitIndex)
@@ -167,6 +174,11 @@ final class RaftDriver implements Transport, StateMachine {
     }
     scheduler.runDueTasks();
     knownCommitIndex = Math.max(knownCommitIndex, getCommitIndex());
+    if (isLeader() && getCommitIndex() > sentCommitIndex) {
+      // The local fsync finished last, after MicroRaft had already announced the commit.
+      sentCommitIndex = getCommitIndex();
+      node.broadcastAppendEntriesRequest();
+    }
     if (failure != null) {
       throw failure;
     }
@@ -255,11 +267,11 @@ final class RaftDriver implements Transport, StateMachine {
   public void send(RaftEndpoint target, RaftMessage message) {
     if (message instanceof AppendEntriesRequest request) {
       // The followers may sync an entry while the leader does.
-      sendNow(target, RaftCodec.copyRequest(request).setCommitIndex(getCommitIndex()).build());
+      sentCommitIndex = getCommitIndex();
+      sendNow(target, RaftCodec.copyRequest(request).setCommitIndex(sentCommitIndex).build());
       return;
     }
-    if (!isSupportable(message)
-        || (message instanceof PreVoteRequest && peers.shouldAvoidLeadership())) {
+    if (!isSupportable(message) || (message instanceof PreVoteRequest && !mayStartElection())) {
       return;
     }
     if (message instanceof AppendEntriesSuccessResponse && !store.isDurable()) {
@@ -267,6 +279,10 @@ final class RaftDriver implements Transport, StateMachine {
       sendNow(target, RaftCodec.createAppendSuccess(message.getSender(), message.getTerm(), 0, 0));
     }
     store.runWhenDurable(() -> sendNow(target, message));
+  }
+
+  private boolean mayStartElection() {
+    return context.getNowUs() >= firstElectionUs && !peers.shouldAvoidLeadership();
   }
 
   private void sendNow(RaftEndpoint target, RaftMessage message) {

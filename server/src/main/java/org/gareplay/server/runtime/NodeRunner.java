@@ -99,9 +99,9 @@ final class NodeRunner implements AutoCloseable {
           try {
             disk.completeSync();
             while (earliestEndNs - System.nanoTime() > 0) {
-          LockSupport.parkNanos(earliestEndNs - System.nanoTime());
-        }
-        submitEvent(onSynced);
+              LockSupport.parkNanos(earliestEndNs - System.nanoTime());
+            }
+            submitEvent(onSynced);
           } catch (UncheckedIOException e) {
             submitEvent(
                 nowUs -> {

@@ -30,8 +30,10 @@ public record OriginOptions(
   public record Hooks(
       LongSupplier clockUs,
       Consumer<SignedRecord> publicationListener,
-      BooleanSupplier peerLinksCut, LongSupplier minSyncUs) {
-    public static final Hooks NONE = new Hooks(ServerClock::getNowUs, record -> {}, () -> false, () -> 0);
+      BooleanSupplier peerLinksCut,
+      LongSupplier minSyncUs) {
+    public static final Hooks NONE =
+        new Hooks(ServerClock::getNowUs, record -> {}, () -> false, () -> 0);
   }
 
   public OriginOptions {

@@ -204,7 +204,10 @@ class OriginServerTest {
                 .at("/streams/0/stopped")
                 .asBoolean())
         .isTrue();
-    assertThat(origins.requestAsOperator(2, "DELETE streams/goal").findValuesAsText("name"))
+    waitUntil(
+        () ->
+            origins.sendRequest(2, origins.adminToken, "DELETE streams/goal").statusCode() == 200);
+    assertThat(origins.requestAsOperator(2, "GET streams").findValuesAsText("name"))
         .doesNotContain("goal");
   }
 

@@ -138,6 +138,35 @@ class OriginCommandTest {
   }
 
   @Test
+  void shouldSignVerifiableManifestsWhileARotationIsStalled() {
+    try (VirtualCluster single = new VirtualCluster(1, 1)) {
+      single.advanceMs(1900);
+      single.nodes.get(0).fsyncUs = 15_000_000;
+      // The rotation is proposed during the fsync of a segment whose manifest is not signed yet.
+      single.advanceMs(200);
+      single.nodes.get(0).fsyncUs = 5000;
+      byte[] key = new byte[32];
+      single.random.nextBytes(key);
+      assertThat(single.executeCommand(0, new Command.RotateKey(key)).status())
+          .isEqualTo(CommandResult.Status.UNAVAILABLE);
+      single.assertConverged();
+      assertThat(single.edge.lastKeyIndex).isEqualTo(1);
+      assertThat(single.edge.rejectedRecordCount).isZero();
+    }
+  }
+
+  @Test
+  void shouldRemoveAStreamOnlyWhenNoPublisherWouldRecreateIt() {
+    executeCommand(new Command.SetStreamStopped("live", true));
+    assertThat(cluster.executeCommand(followerId, new Command.RemoveStream("live")).message())
+        .contains("still has a publisher");
+    cluster.crashNode(VirtualCluster.PUBLISHER);
+    cluster.advanceMs(1100);
+    executeCommand(new Command.RemoveStream("live"));
+    assertThat(cluster.edge.directory.streams()).isEmpty();
+  }
+
+  @Test
   void shouldReportUnavailableWithoutAQuorum() {
     cluster.setIsolated(followerId, true);
     assertThat(

@@ -172,6 +172,29 @@ class OriginFaultTest {
   }
 
   @Test
+  void shouldNotElectALaggingReplicaIfTheLeaderCrashesDuringARebuild() {
+    try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
+      cluster.advanceMs(2500);
+      int leaderId = cluster.getLeaderId();
+      int wipedId = (leaderId + 1) % 3;
+      cluster.cutLinks[leaderId][(leaderId + 2) % 3] = true;
+      cluster.advanceMs(4000);
+      cluster.replaceDisk(wipedId, new SimulatedDisk());
+      cluster.startNode(wipedId);
+      while (cluster.getRole(wipedId) == Role.WAITING_FOR_PEERS) {
+        cluster.runNextEvent();
+      }
+      cluster.crashNode(leaderId);
+      cluster.advanceMs(5000);
+      assertThat(cluster.getLeaderId()).isEqualTo(-1);
+
+      cluster.setIsolated(leaderId, false);
+      cluster.startNode(leaderId);
+      cluster.assertConverged();
+    }
+  }
+
+  @Test
   void shouldIgnoreAReplicaWithTheDiskOfAnotherMatch() {
     try (VirtualCluster cluster = new VirtualCluster(3, 1);
         VirtualCluster otherMatch = new VirtualCluster(3, 2)) {
