@@ -5,18 +5,14 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs thousands of short parallel batches per second, such as the partitions of a window.
  *
- * <p>Task {@code i} is in the queue of thread {@code i % threadCount} in every batch, which keeps its
- * state in that thread's cache and spreads a busy area over many threads. Each queue starts with the
- * task that took longest in the previous batch. A thread whose queue is empty steals from the others.
- *
- * <p>A batch ends when its tasks are done, not when all threads have arrived, so a descheduled
- * thread that holds no task delays nothing.
+ * <p>Each thread starts on the same range of task indexes in every batch, which keeps that range's
+ * state in its cache, and then steals from the other ranges. A batch ends when its tasks are done,
+ * not when all threads have arrived, so a descheduled thread that holds no task delays nothing.
  */
 public final class WindowExecutor implements AutoCloseable {
   /** How long an idle thread spins before it parks. */
@@ -27,13 +23,6 @@ public final class WindowExecutor implements AutoCloseable {
 
   private final int threadCount;
   private final Thread[] workers;
-
-  /** Thread {@code t} runs the tasks at positions {@code t}, {@code t + threadCount} and so on. */
-  private int[] taskOrder = new int[0];
-
-  /** The latest duration of the task at each position of {@link #taskOrder}. */
-  private long[] durationsNs = new long[0];
-
   private volatile Batch batch;
   private volatile boolean isClosed;
 
@@ -67,7 +56,6 @@ public final class WindowExecutor implements AutoCloseable {
       }
       return;
     }
-    sortQueues(taskCount);
     Batch current = new Batch(taskCount, task);
     batch = current;
     unparkChildren(0);
@@ -89,26 +77,6 @@ public final class WindowExecutor implements AutoCloseable {
     isClosed = true;
     for (Thread worker : workers) {
       LockSupport.unpark(worker);
-    }
-  }
-
-  /** Sorts each thread's queue by descending duration; an insertion sort, as little changes. */
-  private void sortQueues(int taskCount) {
-    if (taskOrder.length != taskCount) {
-      taskOrder = IntStream.range(0, taskCount).toArray();
-      durationsNs = new long[taskCount];
-    }
-    for (int next = threadCount; next < taskCount; next++) {
-      int taskIndex = taskOrder[next];
-      long durationNs = durationsNs[next];
-      int position = next;
-      while (position >= threadCount && durationsNs[position - threadCount] < durationNs) {
-        taskOrder[position] = taskOrder[position - threadCount];
-        durationsNs[position] = durationsNs[position - threadCount];
-        position -= threadCount;
-      }
-      taskOrder[position] = taskIndex;
-      durationsNs[position] = durationNs;
     }
   }
 
@@ -163,7 +131,7 @@ public final class WindowExecutor implements AutoCloseable {
 
     void runTasks(int threadIndex) {
       for (int offset = 0; offset < threadCount; offset++) {
-        int completedCount = runQueue((threadIndex + offset) % threadCount);
+        int completedCount = runRange((threadIndex + offset) % threadCount);
         if (completedCount > 0
             && remainingCount.addAndGet(-completedCount) == 0
             && threadIndex != 0) {
@@ -172,20 +140,18 @@ public final class WindowExecutor implements AutoCloseable {
       }
     }
 
-    private int runQueue(int queue) {
-      int length = (taskCount - queue + threadCount - 1) / threadCount;
+    private int runRange(int range) {
+      int first = (int) ((long) taskCount * range / threadCount);
+      int length = (int) ((long) taskCount * (range + 1) / threadCount) - first;
       int completedCount = 0;
-      while (cursors.get(queue * CURSOR_STRIDE) < length) {
-        int offset = cursors.getAndIncrement(queue * CURSOR_STRIDE);
+      while (cursors.get(range * CURSOR_STRIDE) < length) {
+        int offset = cursors.getAndIncrement(range * CURSOR_STRIDE);
         if (offset < length) {
-          int position = queue + offset * threadCount;
-          long startNs = System.nanoTime();
           try {
-            task.accept(taskOrder[position]);
+            task.accept(first + offset);
           } catch (RuntimeException | Error exception) {
             failure.compareAndSet(null, exception);
           }
-          durationsNs[position] = System.nanoTime() - startNs;
           completedCount++;
         }
       }
