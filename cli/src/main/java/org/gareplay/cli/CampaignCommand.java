@@ -1,5 +1,6 @@
 package org.gareplay.cli;
 
+import picocli.CommandLine.Option;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -20,10 +21,15 @@ final class CampaignCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private BatchOptions options;
 
+  // Off by default because it costs one run per event; use it to diagnose a seed. See
+  // journal/fault-campaign.md.
+  @Option(names = "--shrink", description = "Also reduces each failing scenario to the events that its failure needs.")
+  private boolean shrink;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
-    Campaign campaign = new Campaign(options.createRunner(), options.getOutputDirectory());
+    Campaign campaign = new Campaign(options.createRunner(), options.getOutputDirectory(), shrink);
     List<Long> seeds = options.getSeeds().isEmpty() ? DEFAULT_SEEDS : options.getSeeds();
     List<Boolean> passed = ParallelJobs.runJobs(options.getJobCount(), seeds, seed -> {
       List<String> failures = campaign.runSeed(seed);

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.campaign;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,8 +23,10 @@ import org.gareplay.emulator.scenario.Scenario;
 /**
  * Runs generated fault scenarios. A seed passes if the promises hold throughout, the tower never
  * collapses, and the system has fully recovered soon after the last fault.
+ *
+ * @param shrink whether a failing seed also gets a minimal scenario, in {@code seed-N/shrunk}
  */
-public record Campaign(ScenarioRunner runner, Path outputDirectory) {
+public record Campaign(ScenarioRunner runner, Path outputDirectory, boolean shrink) {
   private static final int RECOVERED_BY_S = ScenarioGenerator.QUIET_START_S + 10;
   private static final double MIN_RECOVERED_FULL_SHARE = 0.99;
   private static final String SCENARIO_FILE_NAME = "scenario.json";
@@ -42,21 +45,42 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory) {
    */
   public List<String> runSeed(long seed) throws IOException {
     Scenario scenario = ScenarioGenerator.generateScenario(seed);
-    Path directory = Files.createDirectories(outputDirectory.resolve("seed-" + seed));
+    Path directory = outputDirectory.resolve("seed-" + seed);
+    List<String> failures = runScenario(scenario, directory);
+    if (failures.isEmpty()) {
+      deleteRunFiles(directory);
+    } else if (shrink) {
+      shrinkScenario(scenario, failures.get(0).split(" ", 2)[0], directory.resolve("shrunk"));
+    }
+    return failures;
+  }
+
+  /** Removes each event and clip without which a failure of the same kind still occurs. */
+  private void shrinkScenario(Scenario scenario, String failureKind, Path directory) throws IOException {
+    Scenario smallest = scenario;
+    for (String section : List.of("events", "clips")) {
+      for (int index = Json.MAPPER.readTree(scenario.json()).path(section).size() - 1; index >= 0; index--) {
+        ArrayNode elements = Json.MAPPER.readTree(smallest.json()).withArrayProperty(section);
+        elements.remove(index);
+        Scenario candidate = smallest.withValues(Map.of(section, elements.toString()));
+        if (runScenario(candidate, directory).stream().anyMatch(failure -> failure.startsWith(failureKind))) {
+          smallest = candidate;
+        }
+      }
+    }
+    runScenario(smallest, directory);
+  }
+
+  private List<String> runScenario(Scenario scenario, Path directory) throws IOException {
+    Files.createDirectories(directory);
     Files.writeString(directory.resolve(SCENARIO_FILE_NAME), Json.MAPPER.readTree(scenario.json()).toPrettyString() + "\n");
-    Report report;
     try {
-      report = runner.runScenario(scenario, directory);
+      return findFailures(runner.runScenario(scenario, directory));
     } catch (UncheckedIOException e) {
       throw e;
     } catch (RuntimeException | AssertionError e) {
       return List.of(describeRootCause(e));
     }
-    List<String> failures = findFailures(report);
-    if (failures.isEmpty()) {
-      deleteRunFiles(directory);
-    }
-    return failures;
   }
 
   private static String describeRootCause(Throwable error) {

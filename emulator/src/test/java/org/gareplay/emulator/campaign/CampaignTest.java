@@ -1,5 +1,6 @@
 package org.gareplay.emulator.campaign;
 
+import org.gareplay.emulator.experiment.ScenarioRunner;
 import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ class CampaignTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void seedPassesAndLeavesNoFiles(long seed) throws IOException {
-    Campaign campaign = new Campaign((scenario, output) -> Simulation.runSimulation(scenario, output, 1), directory);
+    Campaign campaign = new Campaign((scenario, output) -> Simulation.runSimulation(scenario, output, 1), directory, false);
 
     assertThat(campaign.runSeed(seed)).isEmpty();
     assertThat(directory).isEmptyDirectory();
@@ -43,10 +44,22 @@ class CampaignTest {
 
   @Test
   void seedThatThrowsKeepsItsScenario() throws IOException {
-    Campaign campaign = new Campaign((scenario, output) -> { throw new IllegalStateException(new ArithmeticException("overflow")); }, directory);
+    Campaign campaign = new Campaign((scenario, output) -> { throw new IllegalStateException(new ArithmeticException("overflow")); }, directory, false);
 
     assertThat(campaign.runSeed(7)).singleElement().asString().startsWith("java.lang.ArithmeticException: overflow");
     assertThat(ScenarioParser.readFile(directory.resolve("seed-7/scenario.json"), List.of()).json()).isEqualTo(ScenarioGenerator.generateScenario(7).json());
+  }
+
+  @Test
+  void shrinkingKeepsOnlyTheEventThatCausesTheFailure() throws IOException {
+    ScenarioEvent cause = ScenarioGenerator.generateScenario(6).events().get(2);
+    ScenarioRunner runner = (scenario, output) -> {
+      throw scenario.events().contains(cause) ? new ArithmeticException() : new IllegalStateException();
+    };
+
+    new Campaign(runner, directory, true).runSeed(6);
+
+    assertThat(ScenarioParser.readFile(directory.resolve("seed-6/shrunk/scenario.json"), List.of()).events()).containsExactly(cause);
   }
 
   @Test
@@ -57,7 +70,7 @@ class CampaignTest {
          "series": {"airtime_share": [0.9, 0.4], "outcomes": [[20, 0, 0, 10], [40, 9, 1, 0]]}}
         """));
 
-    assertThat(new Campaign((scenario, output) -> report, directory).runSeed(1))
+    assertThat(new Campaign((scenario, output) -> report, directory, false).runSeed(1))
         .containsExactly("recovered_share is 0.9, expected = 1", "full_share from 32 s is 0.9000, expected >= 0.99", "airtime_share is 0.4 after the last deadline, expected <= 0.1");
   }
 }

@@ -1,0 +1,111 @@
+package org.gareplay.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import com.microsoft.playwright.Page;
+import org.gareplay.cli.fan.TestBrowser;
+import org.junit.jupiter.api.BeforeAll;
+
+/** Runs {@code sweep} once, then {@code check} and {@code compare} on its output. */
+class ResultCommandsTest {
+  @TempDir static Path directory;
+
+  private record Execution(int exitCode, String output) {}
+
+  @BeforeAll
+  static void runSweep() throws IOException {
+    Path scenario = Files.writeString(directory.resolve("small.json"), """
+        {"duration_s": 14, "layout": [{"shape": "disc", "radius_m": 5, "phones": 8}]}
+        """);
+
+    Execution sweep = executeCommand("sweep", scenario, "--out", directory, "--vary", "streams.0.mbps=0.2,0.4", "--require", "full_share=1");
+
+    assertThat(sweep.output).containsPattern("small streams.0.mbps=0.4 +1/1 +1 ");
+    assertThat(sweep.exitCode).isZero();
+  }
+
+  @Test
+  void checkAcceptsARecordedHistory() {
+    Execution check = executeCommand("check", getRunDirectory("0.2").resolve("history.jsonl"));
+
+    assertThat(check.output).contains("integrity: held", "durability: held", "playout: held", "failover: held");
+    assertThat(check.exitCode).isZero();
+  }
+
+  @Test
+  void checkExitsWith1IfOneOutcomeIsRemoved() throws IOException {
+    Execution check = checkWithoutLine("\"played\",\"phone\":3,\"stream\":\"live\",\"segment\":4");
+
+    assertThat(check.output).contains("playout: BROKEN", "phone 3 gave no outcome for segment 4");
+    assertThat(check.exitCode).isEqualTo(1);
+  }
+
+  @Test
+  void checkExitsWith2IfTheHistoryIsTruncated() throws IOException {
+    Execution check = checkWithoutLine("run_ended");
+
+    assertThat(check.output).contains("truncated");
+    assertThat(check.exitCode).isEqualTo(2);
+  }
+
+  @Test
+  void compareShowsOneColumnPerRun() {
+    Path page = directory.resolve("two.html");
+
+    Execution compare = executeCommand("compare", getRunDirectory("0.2"), getRunDirectory("0.4").resolve("report.json"), "--html", page);
+
+    assertThat(compare.output).containsPattern("scored_count +16 +16");
+    assertThat(page).content().contains("mbps=0.2", "mbps=0.4");
+  }
+
+  @Test
+  void pagesDrawTheirChartsInChromium() {
+    List<String> errors = new ArrayList<>();
+    try (TestBrowser browser = new TestBrowser()) {
+      Page page = browser.openPage();
+      page.onPageError(errors::add);
+
+      page.navigate(getRunDirectory("0.2").resolve("report.html").toUri().toString());
+      assertThat(page.locator("#seats .legend").textContent()).isEqualTo("all full: 8");
+      assertThat(page.locator("svg:has(path)").count()).isEqualTo(4);
+
+      page.navigate(directory.resolve("compare.html").toUri().toString());
+      assertThat(page.locator("#tower path").count()).isEqualTo(2);
+      assertThat(page.locator("#table").textContent()).contains("tower_copies");
+    }
+    assertThat(errors).isEmpty();
+  }
+
+  @Test
+  void searchExitsWith1IfNoValuePasses() {
+    Execution search = executeCommand("search", directory.resolve("small.json"), "--out", directory.resolve("search"),
+        "--path", "streams.0.mbps", "--from", "0.1", "--to", "0.2", "--step", "0.1", "--require", "tower_copies<0.5");
+
+    assertThat(search.output).contains("No value passed.");
+    assertThat(search.exitCode).isEqualTo(1);
+  }
+
+  private static Execution checkWithoutLine(String text) throws IOException {
+    List<String> lines = Files.readAllLines(getRunDirectory("0.2").resolve("history.jsonl"));
+    return executeCommand("check", Files.write(directory.resolve("edited.jsonl"), lines.stream().filter(line -> !line.contains(text)).toList()));
+  }
+
+  private static Path getRunDirectory(String mbps) {
+    return directory.resolve("small_streams.0.mbps=" + mbps).resolve("seed-1");
+  }
+
+  private static Execution executeCommand(Object... arguments) {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output, true);
+    int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+    return new Execution(exitCode, output.toString());
+  }
+}
