@@ -70,6 +70,12 @@ final class CandidatePool {
     }
   }
 
+  /** Returns whether a live standby has been listening long enough to have heard a working head. */
+  boolean hasEstablishedStandby(long nowUs) {
+    return sessions.stream().anyMatch(session -> session.standbySinceUs != Session.NEVER_US
+        && nowUs - session.standbySinceUs > 2 * LIVENESS_US && nowUs - session.heardAtUs < LIVENESS_US);
+  }
+
   /** Asks the best members for proof of life; none of them is a candidate until it answers. */
   void pollMembers(long nowUs, Predicate<Session> isHead) {
     rankMembers(nowUs, isHead).stream().limit(POLL_COUNT).forEach(session -> requestStatus(nowUs, session));

@@ -142,11 +142,18 @@ final class Cluster {
     controller.recordDeficits(heartbeat.sourceSymbolCount(), heartbeat.deficitSymbolCount());
     for (UplinkMessage.PeerReport report : heartbeat.peers()) {
       long heardAtUs = nowUs - 1000L * report.ageMs();
-      head.heardPeerAtUs = Math.max(head.heardPeerAtUs, heardAtUs);
+      
       Head peer = selector.findHead(report.phoneId());
       if (peer != null && peer != head) {
         peer.witnessedAtUs = Math.max(peer.witnessedAtUs, heardAtUs);
       }
+    }
+  }
+
+  void onWitness(long nowUs, UplinkMessage.Witness witness) {
+    Head head = selector.findHead(witness.headId());
+    if (head != null) {
+      head.witnessedAtUs = nowUs;
     }
   }
 

@@ -127,6 +127,8 @@ public final class Edge implements EdgeNode {
       directDownloads.serveRequest(nowUs, session, cluster.isHead(session), request);
     } else if (message instanceof UplinkMessage.StripeRequest request && cluster.isHead(session)) {
       cluster.onStripeRequest(request);
+    } else if (message instanceof UplinkMessage.Witness witness) {
+      cluster.onWitness(nowUs, witness);
     } else if (message instanceof UplinkMessage.Leave leave) {
       boolean wholeCluster = leave.failback() && cluster.isHead(session);
       for (Session leaving : wholeCluster ? new ArrayList<>(cluster.getSessions()) : Collections.singletonList(session)) {

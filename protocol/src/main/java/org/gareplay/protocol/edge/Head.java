@@ -51,6 +51,7 @@ final class Head {
     heartbeatAtUs = nowUs;
     receivedUpToUs = Math.min(nowUs, Math.max(receivedUpToUs, heartbeat.receivedUpToUs()));
     transmittedUpToUs = receivedUpToUs - 1000L * heartbeat.backlogMs();
+    heardPeerAtUs = Math.max(heardPeerAtUs, nowUs - 1000L * heartbeat.silenceMs());
     accusedPhoneId = heartbeat.polluterId();
   }
 

@@ -6,25 +6,37 @@ import org.jspecify.annotations.Nullable;
 /** Judges heads by their output: heartbeats, downlink progress, and what other heads hear. */
 final class HeadHealth {
   private static final long MAX_DOWNLINK_LAG_US = 600_000;
-  private static final long MIN_RADIO_TIMEOUT_US = 400_000;
+  private static final long MIN_SUSPICION_US = 220_000;
+  private static final long MAX_SUSPICION_US = 440_000;
+
+  /** A suspected head is asked for a beacon at each tick for this long before it is replaced. */
+  private static final long PROBE_US = 300_000;
+
   private static final long REPORT_DELAY_US = 100_000;
 
   private HeadHealth() {}
 
+  /** Returns how long a head may go unheard before the edge probes it. */
+  static long getSuspicionUs(int cycleUs) {
+    return Math.max(MIN_SUSPICION_US, Math.min(MAX_SUSPICION_US, cycleUs + REPORT_DELAY_US));
+  }
+
   /** Returns the name of the fault that {@code head} shows, or null if it is healthy. */
-  static @Nullable String findFault(long nowUs, Head head, List<Head> heads, int cycleUs) {
+  static @Nullable String findFault(long nowUs, Head head, List<Head> heads, int cycleUs, boolean standbyListening) {
     if (head.isSilent(nowUs)) {
       return "silent";
     }
-    long radioTimeoutUs = Math.max(MIN_RADIO_TIMEOUT_US, 5L * cycleUs / 2) + REPORT_DELAY_US;
+    long radioTimeoutUs = getSuspicionUs(cycleUs) + PROBE_US;
     long lowestLagUs = Long.MAX_VALUE / 4;
     int witnessCount = 0;
+    int audiblePeerCount = 0;
     int accuserCount = 0;
     for (Head other : heads) {
       if (other != head) {
         lowestLagUs = Math.min(lowestLagUs, nowUs - other.receivedUpToUs);
         accuserCount += other.accusedPhoneId == head.session.phoneId ? 1 : 0;
-        boolean established = nowUs - other.appointedAtUs > radioTimeoutUs;
+        boolean established = nowUs - other.appointedAtUs > PROBE_US;
+        audiblePeerCount += established && nowUs - other.witnessedAtUs < PROBE_US ? 1 : 0;
         witnessCount += established && nowUs - other.session.heardAtUs < REPORT_DELAY_US ? 1 : 0;
       }
     }
@@ -35,12 +47,10 @@ final class HeadHealth {
     if (accuserCount >= Math.max(1, Math.min(2, heads.size() - 1))) {
       return "polluting";
     }
-    // Few witnesses miss all frames of a healthy head more often, so they must miss more of them.
-    long timeoutUs = witnessCount >= 3 ? radioTimeoutUs : radioTimeoutUs + 3L * cycleUs;
-    if (witnessCount > 0 && nowUs - head.witnessedAtUs > timeoutUs) {
+    if ((witnessCount > 0 || (heads.size() == 1 && standbyListening)) && nowUs - head.witnessedAtUs > radioTimeoutUs) {
       return "not_transmitting";
     }
-    if (witnessCount > 0 && nowUs - head.heardPeerAtUs > timeoutUs) {
+    if (audiblePeerCount > 0 && nowUs - head.heardPeerAtUs > radioTimeoutUs) {
       return "not_receiving";
     }
     return null;

@@ -53,7 +53,7 @@ final class HeadSelector {
     boolean pollNeeded = false;
     List<Head> previousHeads = new ArrayList<>(heads);
     for (Head head : previousHeads) {
-      String fault = HeadHealth.findFault(nowUs, head, previousHeads, cycleUs);
+      String fault = HeadHealth.findFault(nowUs, head, previousHeads, cycleUs, previousHeads.size() == 1 && pool.hasEstablishedStandby(nowUs));
       if (fault != null) {
         context.counters.increment("head_failures_" + fault);
         head.session.penalisedUntilUs = nowUs + PENALTY_US;
@@ -62,6 +62,7 @@ final class HeadSelector {
         pollNeeded |= nowUs - head.appointedAtUs < EARLY_FAILURE_US;
       }
     }
+    probeHeads(nowUs, HeadHealth.getSuspicionUs(cycleUs));
     while (!pollNeeded && heads.size() < targetCount) {
       Session candidate = pool.findCandidate(nowUs, this::isHead);
       if (candidate == null) {
@@ -77,6 +78,17 @@ final class HeadSelector {
       reviewedAtUs = nowUs;
       rotateHead(nowUs, targetCount);
       pool.updateStandbys(nowUs, this::isHead);
+    }
+  }
+
+  /** Requests beacons from each unheard head, and from a peer of each head that hears nothing. */
+  private void probeHeads(long nowUs, long suspicionUs) {
+    for (int index = 0; index < heads.size() && pool.getSessions().size() > 1; index++) {
+      Head head = heads.get(index);
+      Head listener = heads.get((index + 1) % heads.size());
+      if (nowUs - head.witnessedAtUs > suspicionUs || (listener != head && nowUs - listener.heardPeerAtUs > suspicionUs)) {
+        context.sendMessage(head.session.connectionId, new DownlinkMessage.BeaconRequest());
+      }
     }
   }
 

@@ -29,7 +29,7 @@ final class Striper {
   private static final long CONGESTION_LAG_US = 900_000;
 
   /** The symbols and the transmit quota that one head received for one generation. */
-  private record Share(ContentCatalogue.Entry entry, boolean live, int quota, List<Integer> symbolIds, int broadcastCount) {}
+  private record Share(long createdAtUs, ContentCatalogue.Entry entry, boolean live, int quota, List<Integer> symbolIds, int broadcastCount) {}
 
   private record Delivery(Head head, long sentAtUs, Share share) {}
 
@@ -89,7 +89,7 @@ final class Striper {
           }
         }
       }
-      sendShare(nowUs, heads.get(position), new Share(entry, live, headQuota, headSymbolIds, divideCount(broadcastCount, position)));
+      sendShare(nowUs, heads.get(position), new Share(nowUs, entry, live, headQuota, headSymbolIds, divideCount(broadcastCount, position)));
     }
     rotation = (rotation + quota) % (unit * heads.size());
     return quota;
@@ -128,11 +128,11 @@ final class Striper {
   /** Gives a new head the work of a failed one, and one symbol that tests its whole path at once. */
   void onHeadAppointed(long nowUs, Head head) {
     if (latestEntry != null && context.catalogue.isDistributable(latestEntry.info.segment().streamId())) {
-      sendShare(nowUs, head, new Share(latestEntry, false, 1, Collections.singletonList(context.drawCodedSymbolId()), 0));
+      sendShare(nowUs, head, new Share(nowUs, latestEntry, false, 1, Collections.singletonList(context.drawCodedSymbolId()), 0));
     }
     List<Delivery> lost = orphans.pollLast();
     if (lost != null) {
-      lost.stream().filter(delivery -> nowUs - delivery.sentAtUs < HISTORY_US).forEach(delivery -> sendShare(nowUs, head, delivery.share));
+      lost.stream().filter(delivery -> delivery.share.live && nowUs - delivery.share.createdAtUs < HISTORY_US).forEach(delivery -> sendShare(nowUs, head, delivery.share));
     }
   }
 

@@ -26,6 +26,7 @@ final class HeadRole {
   /** A head sends at most this multiple of an equal share of repair; some heads miss a request. */
   private static final double REPAIR_SHARE_FACTOR = Tuning.get("repairShare", 1.6);
 
+  private static final int PROBE_MARGIN_DB = 3;
   private static final long DIRECT_REQUEST_RETRY_US = 300_000;
   private static final long REPLAY_FORWARD_INTERVAL_US = 10_000;
 
@@ -44,6 +45,7 @@ final class HeadRole {
   private final Map<Integer, Long> peerHeardAtUs = new TreeMap<>();
   private DownlinkMessage.@Nullable HeadAssignment assignment;
   private boolean active;
+  private long headHeardAtUs = PhoneContext.NEVER_US;
   private long drainUntilUs;
   private long heartbeatDueUs;
   private long receivedUpToUs;
@@ -107,11 +109,18 @@ final class HeadRole {
     }
   }
 
+  void sendProbeBeacon() {
+    if (active) {
+      context.sendFrame(records.createBeacon(false), true, context.getControlRate(), context.getLocalPowerDbm() + PROBE_MARGIN_DB, 0);
+    }
+  }
+
   void onRecordOverheard(SignedRecord record) {
     recordQueue.onRecordOverheard(record);
   }
 
   void onHeadFrame(Frame frame, long receivedAtUs) {
+    headHeardAtUs = receivedAtUs;
     if (frame.block() != context.getBlock()) {
       scheduler.onForeignHeadFrame(receivedAtUs);
     } else if (assignment != null && assignment.headIds().contains(frame.senderId())) {
@@ -187,7 +196,7 @@ final class HeadRole {
     List<UplinkMessage.PeerReport> peers = new ArrayList<>();
     peerHeardAtUs.forEach((phoneId, heardAtUs) -> peers.add(new UplinkMessage.PeerReport(phoneId, toUint16Ms(context.nowUs - heardAtUs))));
     edge.sendRequest(new UplinkMessage.Heartbeat(context.nowUs, receivedUpToUs, toUint16Ms(symbols.getBacklogUs()),
-        sourceSymbolCount, deficitSymbolCount, receiver.getPolluterId(), peers));
+        sourceSymbolCount, deficitSymbolCount, receiver.getPolluterId(), toUint16Ms(context.nowUs - headHeardAtUs), peers));
     sourceSymbolCount = 0;
     deficitSymbolCount = 0;
     heartbeatDueUs = context.nowUs + UplinkMessage.Heartbeat.INTERVAL_US;
@@ -203,7 +212,7 @@ final class HeadRole {
    * air. Heads ask one after another, so that one download usually serves all of them.
    */
   private void requestMissingSymbols(int headIndex) {
-    if (context.isDense() || peerHeardAtUs.values().stream().noneMatch(heardAtUs -> context.nowUs - heardAtUs < DIRECT_REQUEST_RETRY_US)) {
+    if (context.isDense() || context.nowUs - headHeardAtUs > DIRECT_REQUEST_RETRY_US) {
       return;
     }
     long stallUs = 3 * context.getSymbolGapUs() + 250_000 + 120_000L * headIndex;

@@ -97,6 +97,8 @@ public final class Phone implements PhoneNode {
     }
     if (frame.fromHead() && head.isActive()) {
       head.onHeadFrame(frame, receivedAtUs);
+    } else if (frame.fromHead()) {
+      reporter.onHeadFrame(frame);
     }
     if (frame.body() instanceof FrameBody.Data data) {
       onDataFrame(frame, data, rssiDbm);
@@ -197,6 +199,8 @@ public final class Phone implements PhoneNode {
       live.onNotPublished(notPublished);
     } else if (message instanceof DownlinkMessage.StatusRequest request) {
  reporter.onStatusRequest(request);
+    } else if (message instanceof DownlinkMessage.BeaconRequest) {
+      head.sendProbeBeacon();
     } else if (message instanceof DownlinkMessage.Redirect) {
       edge.selectPreferredEdge();
     } else if (message instanceof DownlinkMessage.TicketRejected && !ticketRejected) {

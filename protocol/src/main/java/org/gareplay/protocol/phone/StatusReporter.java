@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 
@@ -8,6 +9,7 @@ final class StatusReporter {
   /** Phones that open the app together enrol spread over this time. */
   private static final long START_JITTER_US = 1_000_000;
 
+  private static final long WITNESS_INTERVAL_US = 100_000;
   private static final long FIRST_INTERVAL_US = 1_500_000;
   private static final long MAX_INTERVAL_US = 10_000_000;
 
@@ -24,6 +26,8 @@ final class StatusReporter {
   private long beaconDueUs = PhoneContext.FOREVER_US;
   private long requestedAtEdgeUs;
   private boolean standby;
+  private int witnessedHeadId = -1;
+  private long witnessDueUs;
   private boolean reportedDutyAllowed;
   private int reportedStreamId;
 
@@ -42,8 +46,18 @@ final class StatusReporter {
     beaconDueUs = context.nowUs + context.drawDelayUs(START_JITTER_US);
   }
 
-  boolean isStandby() {
-    return standby;
+  /** Lets a standby vouch for a head that has no other head to do so. */
+  void onHeadFrame(Frame frame) {
+    if (!standby || frame.block() != context.getBlock()) {
+      return;
+    }
+    if (frame.senderId() != witnessedHeadId) {
+      witnessedHeadId = frame.senderId();
+      witnessDueUs = context.nowUs + WITNESS_INTERVAL_US;
+    } else if (context.nowUs >= witnessDueUs) {
+      witnessDueUs = context.nowUs + WITNESS_INTERVAL_US;
+      edge.sendMessage(new UplinkMessage.Witness(witnessedHeadId));
+    }
   }
 
   void setStandby(boolean standby) {

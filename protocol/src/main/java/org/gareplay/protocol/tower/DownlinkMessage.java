@@ -29,6 +29,7 @@ public sealed interface DownlinkMessage {
       case Stripe.TYPE_CODE -> Stripe.readFrom(reader);
       case StatusRequest.TYPE_CODE -> new StatusRequest(reader.readInt64());
       case Redirect.TYPE_CODE -> new Redirect();
+      case BeaconRequest.TYPE_CODE -> new BeaconRequest();
       default -> throw new UnknownTypeException("downlink message", typeCode);
     };
   }
@@ -139,6 +140,16 @@ public sealed interface DownlinkMessage {
  static final int TYPE_CODE = 8;
 
  @Override public byte[] toBytes() { return new WireWriter().writeInt8(TYPE_CODE).writeInt64(edgeTimeUs).toByteArray();
+    }
+  }
+
+  /** Asks a head that nobody has heard lately for a beacon now, outside its turn. */
+  record BeaconRequest() implements DownlinkMessage {
+    static final int TYPE_CODE = 10;
+
+    @Override
+    public byte[] toBytes() {
+      return new byte[] {TYPE_CODE};
     }
   }
 

@@ -28,6 +28,7 @@ public sealed interface UplinkMessage {
       case SymbolRequest.TYPE_CODE -> new SymbolRequest(SegmentId.readFrom(reader),
           reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom));
       case StripeRequest.TYPE_CODE -> new StripeRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readInt64());
+      case Witness.TYPE_CODE -> new Witness(reader.readInt32());
       case Leave.TYPE_CODE -> new Leave(reader.readBoolean());
       default -> throw new UnknownTypeException("uplink message", typeCode);
     };
@@ -111,22 +112,33 @@ public sealed interface UplinkMessage {
    * @param sourceSymbolCount size of the live generations retired since the previous heartbeat
    * @param deficitSymbolCount sum of the largest deficit reported for each of those generations
    * @param polluterId a head whose symbols were repeatedly wrong, or -1
+   * @param silenceMs time since the head last heard any other head
    */
   record Heartbeat(long sentAtUs, long receivedUpToUs, int backlogMs, int sourceSymbolCount, int deficitSymbolCount,
-      int polluterId, List<PeerReport> peers) implements UplinkMessage {
+      int polluterId, int silenceMs, List<PeerReport> peers) implements UplinkMessage {
     public static final long INTERVAL_US = 50_000;
     static final int TYPE_CODE = 3;
 
     static Heartbeat readFrom(WireReader reader) {
       return new Heartbeat(reader.readInt64(), reader.readInt64(), reader.readUint16(), reader.readUint16(), reader.readUint16(),
-          reader.readInt32(), reader.readList(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, in -> new PeerReport(in.readInt32(), in.readUint16())));
+          reader.readInt32(), reader.readUint16(), reader.readList(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, in -> new PeerReport(in.readInt32(), in.readUint16())));
     }
 
     @Override
     public byte[] toBytes() {
       return new WireWriter().writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeInt64(receivedUpToUs).writeInt16(backlogMs)
-          .writeInt16(sourceSymbolCount).writeInt16(deficitSymbolCount).writeInt32(polluterId)
+          .writeInt16(sourceSymbolCount).writeInt16(deficitSymbolCount).writeInt32(polluterId).writeInt16(silenceMs)
           .writeList(peers, (out, peer) -> out.writeInt32(peer.phoneId).writeInt16(peer.ageMs)).toByteArray();
+    }
+  }
+
+  /** A standby has just heard {@code headId}, the only head of its cluster that it hears. */
+  record Witness(int headId) implements UplinkMessage {
+    static final int TYPE_CODE = 8;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter().writeInt8(TYPE_CODE).writeInt32(headId).toByteArray();
     }
   }
 
