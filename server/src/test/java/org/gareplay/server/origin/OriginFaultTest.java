@@ -117,6 +117,18 @@ class OriginFaultTest {
     }
   }
 
+  @Test
+  void shouldNotPublishWhileTheFollowersReceiveTheEntryButNotTheVideo() {
+    try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
+      cluster.maxMessageBytes = 5 * cluster.chunkBytes;
+      cluster.advanceMs(3500);
+      assertThat(cluster.getLeaderId()).isNotNegative();
+      assertThat(cluster.published).isEmpty();
+      cluster.maxMessageBytes = Integer.MAX_VALUE;
+      cluster.assertConverged();
+    }
+  }
+
   /** Only the crashed leader and the replica that loses data hold segments 2 and 3. */
   @ParameterizedTest
   @ValueSource(strings = {"empty", "old", "restored", "corrupt", "truncated"})

@@ -159,6 +159,7 @@ final class VirtualCluster implements AutoCloseable {
   Publisher publisher;
   Consumer<byte[]> messageObserver = message -> {};
   double lossShare;
+  int maxMessageBytes = Integer.MAX_VALUE;
   int chunkBytes = 2000;
   boolean capturing = true;
   long nowUs;
@@ -373,7 +374,9 @@ final class VirtualCluster implements AutoCloseable {
             .writeBytes(message)
             .toByteArray());
     messageObserver.accept(message);
-    if (cutLinks[sender.id][receiver.id] || (lossShare > 0 && random.nextDouble() < lossShare)) {
+    if (cutLinks[sender.id][receiver.id]
+        || message.length > maxMessageBytes
+        || (lossShare > 0 && random.nextDouble() < lossShare)) {
       return;
     }
     receiver.scheduleCall(
