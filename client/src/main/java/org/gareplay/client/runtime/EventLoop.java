@@ -9,8 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One thread that runs tasks in submission order, and due timers ahead of them. It waits with
- * {@link LockSupport#parkNanos}, because a selector's 1 ms resolution is as long as a radio turn.
+ * One thread that runs tasks and due timers in one FIFO order, so that neither starves the other.
+ * It waits with {@link LockSupport#parkNanos}, because a selector's 1 ms resolution is as long as a
+ * radio turn.
  */
 public final class EventLoop implements Executor, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(EventLoop.class);
@@ -28,6 +29,14 @@ public final class EventLoop implements Executor, AutoCloseable {
     thread = Threads.startDaemon(name, this::runLoop);
   }
 
+  boolean isCurrentThread() {
+    return Thread.currentThread() == thread;
+  }
+
+  void lowerPriority() {
+    thread.setPriority(Thread.MIN_PRIORITY);
+  }
+
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
@@ -39,7 +48,7 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   /** Runs {@code task} once {@link System#nanoTime} reaches {@code dueNs}. */
   public void scheduleTask(long dueNs, Runnable task) {
-    if (Thread.currentThread() == thread) {
+    if (isCurrentThread()) {
       timers.add(new Timer(dueNs, task));
     } else {
       execute(() -> scheduleTask(dueNs, task));
@@ -57,7 +66,11 @@ public final class EventLoop implements Executor, AutoCloseable {
     while (!closed) {
       Timer timer = timers.peek();
       long delayNs = timer == null ? Long.MAX_VALUE : timer.dueNs - System.nanoTime();
-      Runnable task = delayNs <= 0 ? timers.remove().task : tasks.poll();
+      if (delayNs <= 0) {
+        tasks.add(timers.remove().task);
+        continue;
+      }
+      Runnable task = tasks.poll();
       if (task != null) {
         runTask(task);
         continue;

@@ -19,6 +19,9 @@ public final class EventLoopGroup implements AutoCloseable {
     for (int index = 0; index < receiverLoopCount; index++) {
       receiverLoops.add(new EventLoop("phone-" + index));
     }
+    if (senderLoopCount > 0) {
+      receiverLoops.forEach(EventLoop::lowerPriority);
+    }
     for (int index = 0; index < senderLoopCount; index++) {
       senderLoops.add(new EventLoop("sender-" + index));
     }

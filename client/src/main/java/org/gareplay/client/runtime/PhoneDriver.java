@@ -41,11 +41,11 @@ public final class PhoneDriver implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PhoneDriver.class);
   private static final int MAX_INBOX_BYTES = 4 << 20;
   private static final int INPUT_OVERHEAD_BYTES = 64;
-  private static final int MAX_BATCH_SIZE = 64;
+  private static final int MAX_BATCH_SIZE = 4096;
   private static final long MAX_TIMER_DELAY_US = 1_000_000;
   private static final long EXCEPTION_BACKOFF_US = 50_000;
 
-  /** Each sent frame adds this much time on a sender loop, up to {@link #MAX_SENDER_CREDIT_US}. */
+  /** Each send adds this much time on a sender loop, up to {@link #MAX_SENDER_CREDIT_US}. */
   private static final long SENDER_CREDIT_US = 100_000;
 
   private static final long MAX_SENDER_CREDIT_US = 1_000_000;
@@ -56,12 +56,14 @@ public final class PhoneDriver implements AutoCloseable {
   private final Monitor monitor;
   private final PhoneNode node;
   private final Queue<Command> inbox = new ConcurrentLinkedQueue<>();
+  private final Queue<Command> urgentInbox = new ConcurrentLinkedQueue<>();
   private final AtomicInteger inboxBytes = new AtomicInteger();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final Runnable drainTask = this::onDrainDue;
   private volatile EventLoop loop;
   private volatile boolean paused;
   private volatile boolean closed;
+  private boolean head;
   private long nowUs = Long.MIN_VALUE;
   private long senderUntilUs = Long.MIN_VALUE;
   private long timerBlockedUntilUs = Long.MIN_VALUE;
@@ -122,13 +124,15 @@ public final class PhoneDriver implements AutoCloseable {
         });
   }
 
+  /** Tower messages overtake frames: they time round trips and appoint heads. */
   private void onTowerMessage(int edgeId, byte[] message) {
     if (reserveInboxBytes(message)) {
-      submitCommand(
+      urgentInbox.add(
           (target, timeUs) -> {
             releaseInboxBytes(message);
             target.onTowerMessage(timeUs, edgeId, message);
           });
+      loops.selectLoop(phoneIndex, true).execute(this::onTowerMessageDue);
     }
   }
 
@@ -151,9 +155,48 @@ public final class PhoneDriver implements AutoCloseable {
     }
   }
 
+  /** Leaves a member's frames to its own loop, which keeps the sender loop free. */
+  private synchronized void onTowerMessageDue() {
+    if (closed || paused) {
+      return;
+    }
+    try {
+      drainUrgentInbox();
+    } catch (RuntimeException e) {
+      onNodeException(e);
+    }
+    if (isSender()) {
+      runNode();
+    } else {
+      scheduleDrain();
+    }
+  }
+
+  private void drainUrgentInbox() {
+    while (!urgentInbox.isEmpty()) {
+      urgentInbox.remove().applyTo(node, readClockUs());
+      head = node.getStatus(nowUs).head();
+    }
+  }
+
+  /** A single frame, such as feedback, does not make a phone a sender. */
+  private boolean isSender() {
+    return head || nowUs + SENDER_CREDIT_US < senderUntilUs;
+  }
+
+  private void onNodeException(RuntimeException exception) {
+    LOGGER.error("phone state machine threw an exception", exception);
+    monitor.onNodeException();
+    timerBlockedUntilUs = nowUs + EXCEPTION_BACKOFF_US;
+  }
+
   private void onDrainDue() {
     drainScheduled.set(false);
-    runNode();
+    if (loop.isCurrentThread()) {
+      runNode();
+    } else {
+      scheduleDrain();
+    }
   }
 
   /** Handles input before the timer, so that an overheard frame can suppress a due transmission. */
@@ -162,6 +205,7 @@ public final class PhoneDriver implements AutoCloseable {
       return;
     }
     try {
+      drainUrgentInbox();
       for (int count = 0; count < MAX_BATCH_SIZE && !inbox.isEmpty(); count++) {
         inbox.remove().applyTo(node, readClockUs());
       }
@@ -169,14 +213,13 @@ public final class PhoneDriver implements AutoCloseable {
         node.onTimer(nowUs);
       }
     } catch (RuntimeException e) {
-      LOGGER.error("phone state machine threw an exception", e);
-      monitor.onNodeException();
-      timerBlockedUntilUs = nowUs + EXCEPTION_BACKOFF_US;
+      onNodeException(e);
     }
     readClockUs();
-    EventLoop selectedLoop = loops.selectLoop(phoneIndex, nowUs < senderUntilUs);
+    EventLoop selectedLoop = loops.selectLoop(phoneIndex, isSender());
     if (selectedLoop != loop) {
       loop = selectedLoop;
+      drainScheduled.set(false);
       wakeup = null;
     }
     scheduleWakeup();
@@ -193,6 +236,11 @@ public final class PhoneDriver implements AutoCloseable {
       wakeup = new Wakeup(dueUs);
       loop.scheduleTask(nowNs + 1000 * (dueUs - device.clock().applyAsLong(nowNs)), wakeup);
     }
+  }
+
+  private void addSenderCredit() {
+    senderUntilUs =
+        Math.min(Math.max(senderUntilUs, nowUs) + SENDER_CREDIT_US, nowUs + MAX_SENDER_CREDIT_US);
   }
 
   private long getTimerDueUs() {
@@ -218,7 +266,8 @@ public final class PhoneDriver implements AutoCloseable {
           return;
         }
         wakeup = null;
-        if (readClockUs() < senderUntilUs) {
+        readClockUs();
+        if (isSender()) {
           monitor.onSenderTimer(Math.max(0, nowUs - dueUs));
         }
         runNode();
@@ -234,8 +283,7 @@ public final class PhoneDriver implements AutoCloseable {
 
     @Override
     public void sendFrame(byte[] frame, Rate rate, int powerDbm) {
-      senderUntilUs =
-          Math.min(Math.max(senderUntilUs, nowUs) + SENDER_CREDIT_US, nowUs + MAX_SENDER_CREDIT_US);
+      addSenderCredit();
       device.radio().sendFrame(frame, rate, powerDbm);
     }
 

@@ -162,7 +162,7 @@ public final class EmulatedPhone implements PhoneNode {
   }
 
   private static @Nullable String hashBytes(byte[] bytes) {
-    return SharedContent.isUnhashed(bytes) ? null : Hashes.hashToHex(bytes);
+    return SharedContent.isUnhashed(bytes) ? null : Hashes.hashRepeatedToHex(bytes);
   }
 
   private final class HashingListener implements PhoneListener {

@@ -13,14 +13,17 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.LengthFieldPrepender;
 import io.netty.handler.codec.bytes.ByteArrayDecoder;
 import io.netty.handler.codec.bytes.ByteArrayEncoder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.gareplay.emulator.realtime.control.Message;
+import org.gareplay.emulator.scenario.Venue;
 import org.gareplay.server.net.Address;
 import org.gareplay.server.net.EventLoops;
 import org.gareplay.server.net.KeyDirectory;
@@ -35,6 +38,8 @@ import org.gareplay.server.net.VenueFile;
 final class EdgeConnections implements AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
   private static final int CONNECT_TIMEOUT_MS = 2000;
+
+  private static final int MAX_CONCURRENT_CONNECTS = 32;
 
   private record Key(int phone, int edgeId) {}
 
@@ -58,6 +63,22 @@ final class EdgeConnections implements AutoCloseable {
 
   void sendMessage(int phone, int edgeId, byte[] message) {
     loop.execute(() -> ensureLink(new Key(phone, edgeId)).sendMessage(message));
+  }
+
+  /**
+   * Connects each phone to the edges of its sector and waits. Real phones share the cost of their
+   * handshakes; this one thread would delay the first seconds of the run.
+   */
+  void connectPhones(Venue venue) {
+    int edgeCount = venue.map().edgesPerSector();
+    Semaphore permits = new Semaphore(MAX_CONCURRENT_CONNECTS);
+    for (int index = 0; index < venue.phones().size() * edgeCount; index++) {
+      int phone = index / edgeCount;
+      Key key = new Key(phone, venue.phones().get(phone).sector() * edgeCount + index % edgeCount);
+      permits.acquireUninterruptibly();
+      loop.execute(() -> ensureLink(key).runWhenSettled(permits::release));
+    }
+    permits.acquireUninterruptibly(MAX_CONCURRENT_CONNECTS);
   }
 
   /** Closes the connections of a phone's previous start. A crash itself is silent. */
@@ -121,6 +142,18 @@ final class EdgeConnections implements AutoCloseable {
                     }
                   })
               .connect(resolvedAddresses.get(key.edgeId));
+    }
+
+    void runWhenSettled(Runnable action) {
+      connecting.addListener(
+          result -> {
+            SslHandler tls = connecting.channel().pipeline().get(SslHandler.class);
+            if (tls == null || !result.isSuccess()) {
+              action.run();
+            } else {
+              tls.handshakeFuture().addListener(handshake -> action.run());
+            }
+          });
     }
 
     /** Listeners run in order of addition, and at once if the connection is established. */

@@ -116,6 +116,7 @@ public final class Emulation implements AutoCloseable {
     }
     awaitEmpty("processes to start", () -> listProcesses(process -> !process.ready));
     publishers.putAll(startPublishers(workDirectory));
+    edges.connectPhones(harness.getVenue());
     awaitEmpty(
         "an election",
         () ->

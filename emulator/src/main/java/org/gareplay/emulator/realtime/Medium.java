@@ -172,7 +172,6 @@ final class Medium implements TowerListener {
         Map.of("real_time", figures));
   }
 
-  /** A late window goes through the task queue, so that catching up does not starve messages. */
   private void scheduleWindow() {
     long endUs =
         Math.min(getTimeUs() + WINDOW_US, Math.min(harness.getNextEventUs(), harness.getEndUs()));
@@ -181,19 +180,15 @@ final class Medium implements TowerListener {
         .loop()
         .scheduleTask(
             dueNs,
-            () ->
-                services
-                    .loop()
-                    .execute(
-                        () -> {
-                          try {
-                            if (!stopped) {
-                              runWindow(endUs, (System.nanoTime() - dueNs) / 1000);
-                            }
-                          } catch (RuntimeException e) {
-                            ended.completeExceptionally(e);
-                          }
-                        }));
+            () -> {
+              try {
+                if (!stopped) {
+                  runWindow(endUs, (System.nanoTime() - dueNs) / 1000);
+                }
+              } catch (RuntimeException e) {
+                ended.completeExceptionally(e);
+              }
+            });
   }
 
   private void runWindow(long endUs, long lagUs) {

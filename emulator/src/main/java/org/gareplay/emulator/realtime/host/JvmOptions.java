@@ -12,13 +12,26 @@ final class JvmOptions {
 
   static List<String> selectOptions(int phoneCount) {
     List<String> options =
-        new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
+        new ArrayList<>(
+            List.of(
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:-UsePerfData",
+                "-XX:ThreadPriorityPolicy=1",
+                "-XX:JavaPriority1_To_OSPriority=10",
+                "-XX:VMThreadPriority=0",
+                "-XX:CompilerThreadPriority=5"));
     String override = System.getenv(phoneCount == 0 ? "X_SERVER" : "X_PHONE");
     if (override != null) {
       options.addAll(List.of(override.split(" ")));
     } else if (phoneCount == 0) {
       options.addAll(
-          List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=2", "-Xmx1g"));
+          List.of(
+              "-XX:+UseSerialGC",
+              "-Xmn16m",
+              "-Xms512m",
+              "-Xmx1g",
+              "-XX:TieredStopAtLevel=1",
+              "-XX:ActiveProcessorCount=1"));
     } else if (phoneCount == 1) {
       options.addAll(
           List.of(

@@ -52,9 +52,9 @@ final class NodeContext {
     return configuration.session().phoneCount() <= 1;
   }
 
-  /** Ignores events before the start: a restarted replica repeats the records on its disk. */
+  /** Queues an event, except the records that a restarting replica repeats from its disk. */
   void addEvent(NodeEvent event) {
-    if (event.timeUs() == 0) {
+    if (event.timeUs() == 0 && options.incarnation() > 0) {
       return;
     }
 

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PhoneService implements NodeService {
   private static final int PHONES_PER_LOOP = 34;
+  private static final int PHONES_PER_SENDER_LOOP = 300;
   private static final int MAX_LOOP_COUNT = 6;
   private static final long CLOCK_SAMPLE_RESOLUTION_US = 10;
 
@@ -40,6 +41,7 @@ final class PhoneService implements NodeService {
     @Nullable ContentStore store;
     @Nullable PhoneDriver driver;
     @Nullable PhoneSample reportedSample;
+    TowerLink.Receiver downlink = (edgeId, message) -> {};
     boolean paused;
     volatile @Nullable PhoneSample sample;
     volatile Map<String, Long> counters = Map.of();
@@ -62,15 +64,14 @@ final class PhoneService implements NodeService {
         Math.max(1, Math.min(MAX_LOOP_COUNT, Runtime.getRuntime().availableProcessors() - 1));
     loops =
         new EventLoopGroup(
-            Math.min(loopLimit, 1 + phoneCount / PHONES_PER_LOOP), phoneCount == 1 ? 0 : 1);
+            Math.min(loopLimit, 1 + phoneCount / PHONES_PER_LOOP),
+            phoneCount == 1 ? 0 : 1 + phoneCount / PHONES_PER_SENDER_LOOP);
   }
 
   @Override
   public void onMessage(Message message) throws IOException {
     if (message instanceof Message.TowerData data) {
-      submitCommand(
-          getSlot(data.phone()),
-          (phone, nowUs) -> phone.onTowerMessage(nowUs, data.edgeId(), data.bytes()));
+      getSlot(data.phone()).downlink.onMessage(data.edgeId(), data.bytes());
     } else if (message instanceof Message.ControlPhone control) {
       submitCommand(
           getSlot(control.phone()), (phone, nowUs) -> phone.applyCommand(nowUs, control.command()));
@@ -233,7 +234,9 @@ final class PhoneService implements NodeService {
     }
 
     @Override
-    public void start(Receiver receiver) {}
+    public void start(Receiver receiver) {
+      getSlot(phone).downlink = receiver;
+    }
 
     @Override
     public void sendMessage(int edgeId, byte[] message) {
@@ -241,6 +244,8 @@ final class PhoneService implements NodeService {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      start((edgeId, message) -> {});
+    }
   }
 }

@@ -5,11 +5,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import org.gareplay.emulator.realtime.control.Message;
+import org.gareplay.emulator.realtime.control.MessageCodec;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.simulate.Simulation;
 
 /** Loads and compiles the protocol and the models before time 0, by running a small simulation. */
 public final class WarmUp {
+  private static final int CODEC_ITERATION_COUNT = 6000;
   private static final int MIN_PHONE_COUNT = 6;
   private static final int MAX_PHONE_COUNT = 60;
   private static final String SCENARIO =
@@ -34,6 +37,10 @@ public final class WarmUp {
       Simulation.runSimulation(ScenarioParser.parseJson(json, directory, List.of()), directory, 1);
     } finally {
       Directories.deleteRecursively(directory);
+    }
+    for (int index = 0; index < CODEC_ITERATION_COUNT; index++) {
+      MessageCodec.decodeMessage(
+          MessageCodec.encodeMessage(new Message.TowerData(index, 0, new byte[index % 1500])));
     }
     System.gc();
   }
