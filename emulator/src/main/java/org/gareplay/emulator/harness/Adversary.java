@@ -238,6 +238,7 @@ final class Adversary {
         heartbeat.sourceSymbolCount(),
         heartbeat.sourceSymbolCount(),
         peers.isEmpty() ? -1 : peers.get(0).phoneId(),
+        heartbeat.silenceMs(),
         peers);
   }
 }
