@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes the harness's commands on virtual nodes, and routes tower messages to them. */
 final class VirtualDriver implements Driver, TowerListener, Closeable {
   private static final int MIN_PARTITION_SIZE = 25;
-  private static final int MAX_PARTITION_SIZE = 100;
+  private static final int MAX_PARTITION_SIZE = 192;
 
   final SimulationContext context;
   private final Backbone backbone;
