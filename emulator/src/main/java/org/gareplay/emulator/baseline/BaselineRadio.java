@@ -10,11 +10,11 @@ import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.venue.Ticket;
 
-/** Sends the frames of one baseline phone at the rate and power of its settings. */
+/** Sends the frames of one baseline phone at full power and at the rate of its settings. */
 record BaselineRadio(
     PhoneHost host, Ticket ticket, BaselineSettings settings, SplittableRandom random) {
   void sendFrame(FrameBody body, boolean asSender) {
-    int powerDbm = host.getRadioProfile().maxPowerDbm() - settings.powerReductionDb();
+    int powerDbm = host.getRadioProfile().maxPowerDbm();
     Frame frame = new Frame(ticket.phoneId(), ticket.block(), asSender, powerDbm, 0, body);
     host.sendFrame(frame.toBytes(), getRate(), powerDbm);
   }

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * symbols.
  */
 final class Transmitter {
-  private static final int FLUSH_COUNT = 12;
   private static final long FIRST_RECORD_INTERVAL_US = 10_000;
   private static final int ANNOUNCEMENT_COPY_COUNT = 3;
   private static final int MANIFEST_COPY_COUNT = 10;
@@ -51,7 +50,7 @@ final class Transmitter {
     if (generation.content != null) {
       generation.pendingCount =
           (int) Math.ceil((radio.settings().redundancy() - 1) * generation.info.getSymbolCount());
-      generation.remainingFlushCount = FLUSH_COUNT;
+      generation.remainingFlushCount = radio.settings().flushCount();
     }
   }
 
@@ -67,7 +66,7 @@ final class Transmitter {
     }
     int repairCount = (int) Math.round(radio.settings().repairFactor() * deficit.symbolCount());
     generation.pendingCount = Math.max(generation.pendingCount, repairCount);
-    generation.remainingFlushCount = FLUSH_COUNT;
+    generation.remainingFlushCount = radio.settings().flushCount();
   }
 
   /** Sends what is due and returns the time of the next call. */
