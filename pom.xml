@@ -15,6 +15,7 @@
     <module>server</module>
     <module>emulator</module>
     <module>cli</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>
