@@ -22,12 +22,15 @@ final class CheckCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
-  @Parameters(paramLabel = "HISTORY", description = "A history.jsonl, or the output directory of a run.")
+  @Parameters(
+      paramLabel = "HISTORY",
+      description = "A history.jsonl, or the output directory of a run.")
   private Path history;
 
   @Override
   public Integer call() throws IOException {
-    Path file = Files.isDirectory(history) ? history.resolve(RunRecorder.HISTORY_FILE_NAME) : history;
+    Path file =
+        Files.isDirectory(history) ? history.resolve(RunRecorder.HISTORY_FILE_NAME) : history;
     HistoryChecker checker = new HistoryChecker();
     long eventCount;
     try (InputStream input = Files.newInputStream(file)) {
@@ -41,15 +44,22 @@ final class CheckCommand implements Callable<Integer> {
     Verdict verdict = checker.finishCheck();
     boolean held = verdict.getViolations().isEmpty();
     if (held && checker.isTruncated()) {
-      throw new IllegalArgumentException(file + ": the history is truncated: run_ended is missing; its " + eventCount + " events break no promise");
+      throw new IllegalArgumentException(
+          file
+              + ": the history is truncated: run_ended is missing; its "
+              + eventCount
+              + " events break no promise");
     }
     PrintWriter output = spec.commandLine().getOut();
     output.println("Checked " + eventCount + " events.");
     for (Promise promise : Promise.values()) {
       long count = verdict.getViolationCount(promise);
-      output.println(promise.getJsonName() + (count == 0 ? ": held" : ": BROKEN, violations: " + count));
-      verdict.getViolations().stream().filter(violation -> violation.promise() == promise)
-          .limit(MAX_PRINTED_COUNT_PER_PROMISE).forEach(violation -> output.println("  " + violation));
+      output.println(
+          promise.getJsonName() + (count == 0 ? ": held" : ": BROKEN, violations: " + count));
+      verdict.getViolations().stream()
+          .filter(violation -> violation.promise() == promise)
+          .limit(MAX_PRINTED_COUNT_PER_PROMISE)
+          .forEach(violation -> output.println("  " + violation));
     }
     return held ? 0 : 1;
   }

@@ -19,7 +19,10 @@ import picocli.CommandLine.Spec;
 final class CompareCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Parameters(arity = "1..*", paramLabel = "RUN", description = "The output directory of a run, or its report.json.")
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "RUN",
+      description = "The output directory of a run, or its report.json.")
   private List<Path> runs;
 
   @Option(names = "--html", paramLabel = "FILE", description = "Also writes a page with charts.")
@@ -28,7 +31,8 @@ final class CompareCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (page != null && !page.toString().matches("(?i).*\\.html?")) {
-      throw new IllegalArgumentException("--html: expected a file name that ends in .html, got " + page);
+      throw new IllegalArgumentException(
+          "--html: expected a file name that ends in .html, got " + page);
     }
     Map<String, Report> reportsByLabel = new LinkedHashMap<>();
     for (Path run : runs) {

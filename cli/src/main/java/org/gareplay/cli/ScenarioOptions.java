@@ -14,7 +14,10 @@ public final class ScenarioOptions {
   @Parameters(index = "0", paramLabel = "SCENARIO", description = "Scenario file (JSON).")
   private Path file;
 
-  @Option(names = "--set", paramLabel = "PATH=VALUE", description = "Overrides a scenario value, for example streams.0.mbps=8.")
+  @Option(
+      names = "--set",
+      paramLabel = "PATH=VALUE",
+      description = "Overrides a scenario value, for example streams.0.mbps=8.")
   private List<String> assignments = new ArrayList<>();
 
   public Scenario readScenario() throws IOException {

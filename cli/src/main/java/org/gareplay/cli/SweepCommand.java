@@ -23,7 +23,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "sweep", description = "Simulates every combination of scenarios, settings and seeds, and prints each figure's range over the seeds.")
+@Command(
+    name = "sweep",
+    description =
+        "Simulates every combination of scenarios, settings and seeds, and prints each figure's range over the seeds.")
 final class SweepCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ExperimentOptions options;
@@ -31,13 +34,19 @@ final class SweepCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "SCENARIO", description = "Scenario files (JSON).")
   private List<Path> files;
 
-  @Option(names = "--vary", paramLabel = "PATH=VALUES", description = "Tries each value: radio.width_mhz=20,40, or a JSON list.")
+  @Option(
+      names = "--vary",
+      paramLabel = "PATH=VALUES",
+      description = "Tries each value: radio.width_mhz=20,40, or a JSON list.")
   private List<String> variations = new ArrayList<>();
 
   @Option(names = "--baselines", description = "Runs GaReplay and each baseline protocol.")
   private boolean baselines;
 
-  @Option(names = "--require", paramLabel = "CONDITION", description = "Fails a run, like a broken promise, unless for example 'full_share>=0.999'.")
+  @Option(
+      names = "--require",
+      paramLabel = "CONDITION",
+      description = "Fails a run, like a broken promise, unless for example 'full_share>=0.999'.")
   private List<String> requirements = new ArrayList<>();
 
   @Override
@@ -47,7 +56,9 @@ final class SweepCommand implements Callable<Integer> {
     spec.commandLine().getOut().println(options.formatTable(results));
 
     Map<String, Report> firstReports = new LinkedHashMap<>();
-    results.forEach(result -> firstReports.put(result.label(), result.reportsBySeed().values().iterator().next()));
+    results.forEach(
+        result ->
+            firstReports.put(result.label(), result.reportsBySeed().values().iterator().next()));
     Path page = sweep.outputDirectory().resolve("compare.html");
     new Comparison(firstReports).writePage(page);
     spec.commandLine().getOut().println("Charts of the first seed: " + page);
@@ -61,7 +72,11 @@ final class SweepCommand implements Callable<Integer> {
     }
     Map<String, String> valuesByPath = Overrides.parseAssignments(variations);
     if (baselines) {
-      valuesByPath.put("protocol", Stream.of(ProtocolKind.values()).map(ProtocolKind::getJsonName).collect(Collectors.joining(",")));
+      valuesByPath.put(
+          "protocol",
+          Stream.of(ProtocolKind.values())
+              .map(ProtocolKind::getJsonName)
+              .collect(Collectors.joining(",")));
     }
     for (Map.Entry<String, String> variation : valuesByPath.entrySet()) {
       variants = Variant.expandVariants(variants, variation.getKey(), variation.getValue());

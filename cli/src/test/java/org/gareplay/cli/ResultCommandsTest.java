@@ -1,6 +1,8 @@
 package org.gareplay.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Page;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -8,11 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import com.microsoft.playwright.Page;
 import org.gareplay.cli.fan.TestBrowser;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code sweep} once, then {@code check} and {@code compare} on its output. */
 class ResultCommandsTest {
@@ -22,11 +23,23 @@ class ResultCommandsTest {
 
   @BeforeAll
   static void runSweep() throws IOException {
-    Path scenario = Files.writeString(directory.resolve("small.json"), """
+    Path scenario =
+        Files.writeString(
+            directory.resolve("small.json"),
+            """
         {"duration_s": 14, "layout": [{"shape": "disc", "radius_m": 5, "phones": 8}]}
         """);
 
-    Execution sweep = executeCommand("sweep", scenario, "--out", directory, "--vary", "streams.0.mbps=0.2,0.4", "--require", "full_share=1");
+    Execution sweep =
+        executeCommand(
+            "sweep",
+            scenario,
+            "--out",
+            directory,
+            "--vary",
+            "streams.0.mbps=0.2,0.4",
+            "--require",
+            "full_share=1");
 
     assertThat(sweep.output).containsPattern("small streams.0.mbps=0.4 +1/1 +1 ");
     assertThat(sweep.exitCode).isZero();
@@ -36,7 +49,8 @@ class ResultCommandsTest {
   void checkAcceptsARecordedHistory() {
     Execution check = executeCommand("check", getRunDirectory("0.2").resolve("history.jsonl"));
 
-    assertThat(check.output).contains("integrity: held", "durability: held", "playout: held", "failover: held");
+    assertThat(check.output)
+        .contains("integrity: held", "durability: held", "playout: held", "failover: held");
     assertThat(check.exitCode).isZero();
   }
 
@@ -60,7 +74,13 @@ class ResultCommandsTest {
   void compareShowsOneColumnPerRun() {
     Path page = directory.resolve("two.html");
 
-    Execution compare = executeCommand("compare", getRunDirectory("0.2"), getRunDirectory("0.4").resolve("report.json"), "--html", page);
+    Execution compare =
+        executeCommand(
+            "compare",
+            getRunDirectory("0.2"),
+            getRunDirectory("0.4").resolve("report.json"),
+            "--html",
+            page);
 
     assertThat(compare.output).containsPattern("scored_count +16 +16");
     assertThat(page).content().contains("mbps=0.2", "mbps=0.4");
@@ -86,8 +106,22 @@ class ResultCommandsTest {
 
   @Test
   void searchExitsWith1IfNoValuePasses() {
-    Execution search = executeCommand("search", directory.resolve("small.json"), "--out", directory.resolve("search"),
-        "--path", "streams.0.mbps", "--from", "0.1", "--to", "0.2", "--step", "0.1", "--require", "tower_copies<0.5");
+    Execution search =
+        executeCommand(
+            "search",
+            directory.resolve("small.json"),
+            "--out",
+            directory.resolve("search"),
+            "--path",
+            "streams.0.mbps",
+            "--from",
+            "0.1",
+            "--to",
+            "0.2",
+            "--step",
+            "0.1",
+            "--require",
+            "tower_copies<0.5");
 
     assertThat(search.output).contains("No value passed.");
     assertThat(search.exitCode).isEqualTo(1);
@@ -95,7 +129,11 @@ class ResultCommandsTest {
 
   private static Execution checkWithoutLine(String text) throws IOException {
     List<String> lines = Files.readAllLines(getRunDirectory("0.2").resolve("history.jsonl"));
-    return executeCommand("check", Files.write(directory.resolve("edited.jsonl"), lines.stream().filter(line -> !line.contains(text)).toList()));
+    return executeCommand(
+        "check",
+        Files.write(
+            directory.resolve("edited.jsonl"),
+            lines.stream().filter(line -> !line.contains(text)).toList()));
   }
 
   private static Path getRunDirectory(String mbps) {
@@ -105,7 +143,11 @@ class ResultCommandsTest {
   private static Execution executeCommand(Object... arguments) {
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
-    int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
     return new Execution(exitCode, output.toString());
   }
 }

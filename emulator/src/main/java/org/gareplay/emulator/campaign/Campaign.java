@@ -1,9 +1,7 @@
 package org.gareplay.emulator.campaign;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
-import java.util.TreeMap;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gareplay.emulator.experiment.Requirement;
@@ -33,11 +33,18 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory, boolean shri
   private static final int MAX_FRAME_COUNT = 6;
 
   /** Load in the last second, when nothing is left to deliver, reveals a self-sustaining loop. */
-  private static final Map<String, Double> IDLE_LIMITS_BY_SERIES = new TreeMap<>(Map.of("tower_downlink_mbps", 1.0, "airtime_share", 0.1));
+  private static final Map<String, Double> IDLE_LIMITS_BY_SERIES =
+      new TreeMap<>(Map.of("tower_downlink_mbps", 1.0, "airtime_share", 0.1));
 
   /** Any finite publication lag passes: it means that every captured segment was published. */
   private static final List<Requirement> REQUIREMENTS =
-      Stream.of("tower_collapses=0", "recovered_share=1", "clip_complete_share=1", "publish_lag_max_ms>=0").map(Requirement::parseRequirement).toList();
+      Stream.of(
+              "tower_collapses=0",
+              "recovered_share=1",
+              "clip_complete_share=1",
+              "publish_lag_max_ms>=0")
+          .map(Requirement::parseRequirement)
+          .toList();
 
   /**
    * Runs one seed and returns its failures. Only a failing seed keeps its scenario, history and
@@ -56,14 +63,18 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory, boolean shri
   }
 
   /** Removes each event and clip without which a failure of the same kind still occurs. */
-  private void shrinkScenario(Scenario scenario, String failureKind, Path directory) throws IOException {
+  private void shrinkScenario(Scenario scenario, String failureKind, Path directory)
+      throws IOException {
     Scenario smallest = scenario;
     for (String section : List.of("events", "clips")) {
-      for (int index = Json.MAPPER.readTree(scenario.json()).path(section).size() - 1; index >= 0; index--) {
+      for (int index = Json.MAPPER.readTree(scenario.json()).path(section).size() - 1;
+          index >= 0;
+          index--) {
         ArrayNode elements = Json.MAPPER.readTree(smallest.json()).withArrayProperty(section);
         elements.remove(index);
         Scenario candidate = smallest.withValues(Map.of(section, elements.toString()));
-        if (runScenario(candidate, directory).stream().anyMatch(failure -> failure.startsWith(failureKind))) {
+        if (runScenario(candidate, directory).stream()
+            .anyMatch(failure -> failure.startsWith(failureKind))) {
           smallest = candidate;
         }
       }
@@ -73,7 +84,9 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory, boolean shri
 
   private List<String> runScenario(Scenario scenario, Path directory) throws IOException {
     Files.createDirectories(directory);
-    Files.writeString(directory.resolve(SCENARIO_FILE_NAME), Json.MAPPER.readTree(scenario.json()).toPrettyString() + "\n");
+    Files.writeString(
+        directory.resolve(SCENARIO_FILE_NAME),
+        Json.MAPPER.readTree(scenario.json()).toPrettyString() + "\n");
     try {
       return findFailures(runner.runScenario(scenario, directory));
     } catch (UncheckedIOException e) {
@@ -85,28 +98,46 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory, boolean shri
 
   private static String describeRootCause(Throwable error) {
     Throwable cause = error.getCause();
-    return cause != null ? describeRootCause(cause)
-        : error + Stream.of(error.getStackTrace()).limit(MAX_FRAME_COUNT).map(frame -> " at " + frame).collect(Collectors.joining());
+    return cause != null
+        ? describeRootCause(cause)
+        : error
+            + Stream.of(error.getStackTrace())
+                .limit(MAX_FRAME_COUNT)
+                .map(frame -> " at " + frame)
+                .collect(Collectors.joining());
   }
 
   private static List<String> findFailures(Report report) {
     List<String> failures = new ArrayList<>(Requirement.findFailures(REQUIREMENTS, report));
     double fullShare = report.getFullShareFrom(RECOVERED_BY_S);
     if (!(fullShare >= MIN_RECOVERED_FULL_SHARE)) {
-      failures.add(String.format(Locale.ROOT, "full_share from %d s is %.4f, expected >= %s", RECOVERED_BY_S, fullShare, MIN_RECOVERED_FULL_SHARE));
+      failures.add(
+          String.format(
+              Locale.ROOT,
+              "full_share from %d s is %.4f, expected >= %s",
+              RECOVERED_BY_S,
+              fullShare,
+              MIN_RECOVERED_FULL_SHARE));
     }
-    IDLE_LIMITS_BY_SERIES.forEach((name, limit) -> {
-      JsonNode values = report.json().path("series").path(name);
-      double lastValue = values.path(values.size() - 1).asDouble();
-      if (lastValue > limit) {
-        failures.add(name + " is " + lastValue + " after the last deadline, expected <= " + limit);
-      }
-    });
+    IDLE_LIMITS_BY_SERIES.forEach(
+        (name, limit) -> {
+          JsonNode values = report.json().path("series").path(name);
+          double lastValue = values.path(values.size() - 1).asDouble();
+          if (lastValue > limit) {
+            failures.add(
+                name + " is " + lastValue + " after the last deadline, expected <= " + limit);
+          }
+        });
     return failures;
   }
 
   private static void deleteRunFiles(Path directory) throws IOException {
-    for (String name : List.of(SCENARIO_FILE_NAME, Report.FILE_NAME, RunRecorder.PAGE_FILE_NAME, RunRecorder.HISTORY_FILE_NAME)) {
+    for (String name :
+        List.of(
+            SCENARIO_FILE_NAME,
+            Report.FILE_NAME,
+            RunRecorder.PAGE_FILE_NAME,
+            RunRecorder.HISTORY_FILE_NAME)) {
       Files.deleteIfExists(directory.resolve(name));
     }
     try (Stream<Path> remainingFiles = Files.list(directory)) {

@@ -1,9 +1,9 @@
 package org.gareplay.emulator.campaign;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.scenario.Range;
-import java.util.random.RandomGenerator;
 
 /** Draws the values of a generated scenario, rounded so that its file is readable. */
 record Draws(RandomGenerator random) {
@@ -27,6 +27,9 @@ record Draws(RandomGenerator random) {
   /** Returns one of the non-empty subsets, each with the same probability. */
   List<String> drawSubset(List<String> choices) {
     int mask = random.nextInt(1, 1 << choices.size());
-    return IntStream.range(0, choices.size()).filter(index -> (mask & (1 << index)) != 0).mapToObj(choices::get).toList();
+    return IntStream.range(0, choices.size())
+        .filter(index -> (mask & (1 << index)) != 0)
+        .mapToObj(choices::get)
+        .toList();
   }
 }

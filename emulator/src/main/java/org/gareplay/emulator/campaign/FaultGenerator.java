@@ -27,13 +27,35 @@ final class FaultGenerator {
   }
 
   ArrayNode generateEvents() {
-    List<Consumer<ObjectNode>> kinds = List.of(this::addPhoneFault, this::addPhoneFault, this::addPhoneFault, this::addPermanentCrash,
-        this::addEdgeFault, this::addOriginFault, this::addWalk, this::addSwitch, this::addInterferer, this::addPolluter, this::addForger, this::addSettingChange);
+    List<Consumer<ObjectNode>> kinds =
+        List.of(
+            this::addPhoneFault,
+            this::addPhoneFault,
+            this::addPhoneFault,
+            this::addPermanentCrash,
+            this::addEdgeFault,
+            this::addOriginFault,
+            this::addWalk,
+            this::addSwitch,
+            this::addInterferer,
+            this::addPolluter,
+            this::addForger,
+            this::addSettingChange);
     ArrayNode events = Json.MAPPER.createArrayNode();
     for (int count = draws.drawInt(1, MAX_EVENT_COUNT); count > 0; count--) {
-      double atS = draws.drawBoolean(0.05) ? 0 : draws.drawNumber(3, ScenarioGenerator.QUIET_START_S - 2);
-      double maxDurationS = draws.drawBoolean(0.2) ? 1 : Math.min(MAX_FAULT_DURATION_S, ScenarioGenerator.QUIET_START_S - atS);
-      draws.drawChoice(kinds).accept(events.addObject().put("at_s", atS).put("duration_s", draws.drawNumber(0.05, maxDurationS)));
+      double atS =
+          draws.drawBoolean(0.05) ? 0 : draws.drawNumber(3, ScenarioGenerator.QUIET_START_S - 2);
+      double maxDurationS =
+          draws.drawBoolean(0.2)
+              ? 1
+              : Math.min(MAX_FAULT_DURATION_S, ScenarioGenerator.QUIET_START_S - atS);
+      draws
+          .drawChoice(kinds)
+          .accept(
+              events
+                  .addObject()
+                  .put("at_s", atS)
+                  .put("duration_s", draws.drawNumber(0.05, maxDurationS)));
     }
     return events;
   }
@@ -47,7 +69,13 @@ final class FaultGenerator {
   /** Crashes heads for the rest of the run, once, in a cluster that keeps most of its phones. */
   private void addPermanentCrash(ObjectNode event) {
     int cluster = draws.drawInt(0, venue.clusters().size() - 1);
-    event.put("action", "crash").putObject("target").put("role", "head").put("count", draws.drawInt(1, 5)).putArray("clusters").add(cluster);
+    event
+        .put("action", "crash")
+        .putObject("target")
+        .put("role", "head")
+        .put("count", draws.drawInt(1, 5))
+        .putArray("clusters")
+        .add(cluster);
     if (!permanentCrashAdded && venue.clusters().get(cluster).phoneCount() >= 12) {
       event.remove("duration_s");
       permanentCrashAdded = true;
@@ -65,7 +93,10 @@ final class FaultGenerator {
     int count = draws.drawBoolean(0.3) ? draws.drawInt(1, replicaCount) : 1;
     addOutage(event, List.of("replicas"), count == 1 && replicaCount > 1 && !replicaWiped);
     replicaWiped |= event.path("wipe").asBoolean();
-    event.putObject("target").put("role", count == 1 && draws.drawBoolean(0.7) ? "origin_leader" : "origin").put("count", count);
+    event
+        .putObject("target")
+        .put("role", count == 1 && draws.drawBoolean(0.7) ? "origin_leader" : "origin")
+        .put("count", count);
   }
 
   private void addOutage(ObjectNode event, List<String> links, boolean wipeAllowed) {
@@ -80,11 +111,23 @@ final class FaultGenerator {
   private void addWalk(ObjectNode event) {
     VenueMap.Block destination = draws.drawChoice(venue.map().blocks());
     double spreadM = 3;
-    double maxDistanceM = venue.phones().stream().mapToDouble(seat -> StrictMath.hypot(seat.xM() - destination.xM(), seat.yM() - destination.yM())).max().orElseThrow();
+    double maxDistanceM =
+        venue.phones().stream()
+            .mapToDouble(
+                seat ->
+                    StrictMath.hypot(seat.xM() - destination.xM(), seat.yM() - destination.yM()))
+            .max()
+            .orElseThrow();
     double availableS = ScenarioGenerator.QUIET_START_S - event.path("at_s").asDouble();
     event.remove("duration_s");
-    event.put("action", "walk").put("spread_m", spreadM).put("speed_mps", Math.ceil((maxDistanceM + spreadM) / availableS))
-        .putArray("path_m").addArray().add(destination.xM()).add(destination.yM());
+    event
+        .put("action", "walk")
+        .put("spread_m", spreadM)
+        .put("speed_mps", Math.ceil((maxDistanceM + spreadM) / availableS))
+        .putArray("path_m")
+        .addArray()
+        .add(destination.xM())
+        .add(destination.yM());
     addPhoneTarget(event);
   }
 
@@ -95,8 +138,14 @@ final class FaultGenerator {
 
   private void addInterferer(ObjectNode event) {
     int periodMs = draws.drawInt(5, 200);
-    event.put("action", "interfere").put("x_m", draws.drawNumber(-20, 20)).put("y_m", draws.drawNumber(-20, 20)).put("power_dbm", draws.drawInt(0, 20))
-        .put("period_ms", periodMs).put("on_ms", draws.drawNumber(0.05 * periodMs, 0.7 * periodMs)).put("carrier_sense", draws.drawBoolean(0.5));
+    event
+        .put("action", "interfere")
+        .put("x_m", draws.drawNumber(-20, 20))
+        .put("y_m", draws.drawNumber(-20, 20))
+        .put("power_dbm", draws.drawInt(0, 20))
+        .put("period_ms", periodMs)
+        .put("on_ms", draws.drawNumber(0.05 * periodMs, 0.7 * periodMs))
+        .put("carrier_sense", draws.drawBoolean(0.5));
   }
 
   private void addPolluter(ObjectNode event) {
@@ -105,7 +154,9 @@ final class FaultGenerator {
   }
 
   private void addForger(ObjectNode event) {
-    draws.drawSubset(List.of("feedback", "head_claim", "time", "address")).forEach(event.put("action", "forge").putArray("kinds")::add);
+    draws
+        .drawSubset(List.of("feedback", "head_claim", "time", "address"))
+        .forEach(event.put("action", "forge").putArray("kinds")::add);
     addSinglePhoneTarget(event);
   }
 
@@ -141,7 +192,11 @@ final class FaultGenerator {
   }
 
   private void addSinglePhoneTarget(ObjectNode event) {
-    event.putObject("target").put("role", draws.drawChoice(List.of("head", "member"))).put("count", 1)
-        .putArray("clusters").add(draws.drawInt(0, venue.clusters().size() - 1));
+    event
+        .putObject("target")
+        .put("role", draws.drawChoice(List.of("head", "member")))
+        .put("count", 1)
+        .putArray("clusters")
+        .add(draws.drawInt(0, venue.clusters().size() - 1));
   }
 }

@@ -6,13 +6,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.gareplay.emulator.history.HistoryAnalyser;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Fault;
 import org.gareplay.emulator.history.HistoryEvent.Fetched;
 import org.gareplay.emulator.history.HistoryEvent.Offline;
 import org.gareplay.emulator.history.HistoryEvent.Online;
 import org.gareplay.emulator.history.HistoryEvent.Published;
 import org.gareplay.emulator.history.HistoryEvent.Requested;
-import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.SegmentKey;
 
 /**
@@ -48,10 +48,14 @@ final class DurabilityChecker implements HistoryAnalyser {
       checkHashIsStable(published);
     } else if (event instanceof Requested requested && !requested.source().isClip()) {
       PhoneState phone = getPhone(requested.phone());
-      phone.requests.putIfAbsent(new SegmentKey(requested.source(), requested.segment()),
-          new PendingRequest(requested.timeUs(), requested.timeUs() - phone.offlineAtUs <= MAX_ABSENCE_US));
+      phone.requests.putIfAbsent(
+          new SegmentKey(requested.source(), requested.segment()),
+          new PendingRequest(
+              requested.timeUs(), requested.timeUs() - phone.offlineAtUs <= MAX_ABSENCE_US));
     } else if (event instanceof Fetched fetched) {
-      getPhone(fetched.phone()).requests.remove(new SegmentKey(fetched.source(), fetched.segment()));
+      getPhone(fetched.phone())
+          .requests
+          .remove(new SegmentKey(fetched.source(), fetched.segment()));
     } else if (event instanceof Online online) {
       PhoneState phone = getPhone(online.phone());
       phone.offline = false;
@@ -67,16 +71,28 @@ final class DurabilityChecker implements HistoryAnalyser {
 
   @Override
   public void finishHistory(long endUs) {
-    phones.forEach((phoneId, phone) -> phone.requests.forEach((key, request) -> {
-      Published published = publications.get(key);
-      if (published != null && !phone.offline && isOverdue(phone, request, published, endUs)) {
-        sink.accept(Violation.ofPhone(Promise.DURABILITY, request.timeUs, phoneId, "requested the saved " + key + " and never received it"));
-      }
-    }));
+    phones.forEach(
+        (phoneId, phone) ->
+            phone.requests.forEach(
+                (key, request) -> {
+                  Published published = publications.get(key);
+                  if (published != null
+                      && !phone.offline
+                      && isOverdue(phone, request, published, endUs)) {
+                    sink.accept(
+                        Violation.ofPhone(
+                            Promise.DURABILITY,
+                            request.timeUs,
+                            phoneId,
+                            "requested the saved " + key + " and never received it"));
+                  }
+                }));
   }
 
-  private static boolean isOverdue(PhoneState phone, PendingRequest request, Published published, long endUs) {
-    boolean promised = request.afterShortAbsence || request.timeUs - published.timeUs() <= MAX_ABSENCE_US;
+  private static boolean isOverdue(
+      PhoneState phone, PendingRequest request, Published published, long endUs) {
+    boolean promised =
+        request.afterShortAbsence || request.timeUs - published.timeUs() <= MAX_ABSENCE_US;
     long recoverableAtUs = Math.max(phone.onlineAtUs, Math.max(request.timeUs, published.timeUs()));
     return promised && endUs - recoverableAtUs >= RECOVERY_TIMEOUT_US;
   }
@@ -84,8 +100,16 @@ final class DurabilityChecker implements HistoryAnalyser {
   private void checkHashIsStable(Published published) {
     SegmentKey key = SegmentKey.ofStream(published.stream(), published.segment());
     Published first = publications.putIfAbsent(key, published);
-    if (first != null && !(first.sha256().equals(published.sha256()) && first.keySha256().equals(published.keySha256()))) {
-      sink.accept(new Violation(Promise.DURABILITY, published.timeUs(), key + " was published again with other hashes than at " + Violation.formatMs(first.timeUs())));
+    if (first != null
+        && !(first.sha256().equals(published.sha256())
+            && first.keySha256().equals(published.keySha256()))) {
+      sink.accept(
+          new Violation(
+              Promise.DURABILITY,
+              published.timeUs(),
+              key
+                  + " was published again with other hashes than at "
+                  + Violation.formatMs(first.timeUs())));
     }
   }
 

@@ -3,20 +3,21 @@ package org.gareplay.emulator.check;
 import java.util.List;
 import java.util.function.Consumer;
 import org.gareplay.emulator.history.HistoryAnalyser;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.RunEnded;
 import org.gareplay.emulator.history.HistoryEvent.RunStarted;
-import org.gareplay.emulator.history.HistoryEvent;
 
 /** Checks a history against the four promises. It shares no logic with the phone. */
 public final class HistoryChecker implements Consumer<HistoryEvent> {
   public static final long MAX_FAILOVER_US = 1_000_000;
 
   private final Verdict verdict = new Verdict();
-  private final List<HistoryAnalyser> checkers = List.of(
-      new IntegrityChecker(verdict::addViolation),
-      new DurabilityChecker(verdict::addViolation),
-      new PlayoutChecker(verdict::addViolation),
-      new FailoverChecker(verdict::addViolation));
+  private final List<HistoryAnalyser> checkers =
+      List.of(
+          new IntegrityChecker(verdict::addViolation),
+          new DurabilityChecker(verdict::addViolation),
+          new PlayoutChecker(verdict::addViolation),
+          new FailoverChecker(verdict::addViolation));
   private boolean started;
   private boolean ended;
   private long lastEventUs;

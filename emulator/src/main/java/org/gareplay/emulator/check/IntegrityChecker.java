@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.gareplay.emulator.history.HistoryAnalyser;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Captured;
 import org.gareplay.emulator.history.HistoryEvent.ClipPublished;
 import org.gareplay.emulator.history.HistoryEvent.Fetched;
@@ -13,7 +14,6 @@ import org.gareplay.emulator.history.HistoryEvent.Online;
 import org.gareplay.emulator.history.HistoryEvent.Played;
 import org.gareplay.emulator.history.HistoryEvent.Published;
 import org.gareplay.emulator.history.HistoryEvent.RunStarted;
-import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.SegmentKey;
 import org.gareplay.protocol.phone.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +42,22 @@ final class IntegrityChecker implements HistoryAnalyser {
   public void accept(HistoryEvent event) {
     if (event instanceof Played played && played.outcome() != Outcome.SKIPPED) {
       SegmentKey key = SegmentKey.ofStream(played.stream(), played.segment());
-      checkDelivery(played.timeUs(), played.phone(), key, played.sha256(), played.outcome() == Outcome.FULL ? sourceHashes : sourceKeyHashes);
+      checkDelivery(
+          played.timeUs(),
+          played.phone(),
+          key,
+          played.sha256(),
+          played.outcome() == Outcome.FULL ? sourceHashes : sourceKeyHashes);
       if (played.verifiedUs() > played.timeUs() + VERIFICATION_TOLERANCE_US) {
-        sink.accept(Violation.ofPhone(Promise.INTEGRITY, played.timeUs(), played.phone(), "played " + key + " before verifying it at " + Violation.formatMs(played.verifiedUs())));
+        sink.accept(
+            Violation.ofPhone(
+                Promise.INTEGRITY,
+                played.timeUs(),
+                played.phone(),
+                "played "
+                    + key
+                    + " before verifying it at "
+                    + Violation.formatMs(played.verifiedUs())));
       }
     } else if (event instanceof Fetched fetched) {
       checkFetch(fetched);
@@ -55,12 +68,19 @@ final class IntegrityChecker implements HistoryAnalyser {
     } else if (event instanceof Published published) {
       SegmentKey key = SegmentKey.ofStream(published.stream(), published.segment());
       publishedSegments.add(key);
-      if (!published.sha256().equals(sourceHashes.get(key)) || !published.keySha256().equals(sourceKeyHashes.get(key))) {
-        sink.accept(new Violation(Promise.INTEGRITY, published.timeUs(), key + " was published with hashes that the source did not capture"));
+      if (!published.sha256().equals(sourceHashes.get(key))
+          || !published.keySha256().equals(sourceKeyHashes.get(key))) {
+        sink.accept(
+            new Violation(
+                Promise.INTEGRITY,
+                published.timeUs(),
+                key + " was published with hashes that the source did not capture"));
       }
     } else if (event instanceof ClipPublished clip) {
       for (int index = 0; index < clip.sha256s().size(); index++) {
-        addClipSegment(new SegmentKey(HistoryEvent.Source.ofClip(clip.clip()), index), clip.sha256s().get(index));
+        addClipSegment(
+            new SegmentKey(HistoryEvent.Source.ofClip(clip.clip()), index),
+            clip.sha256s().get(index));
       }
     } else if (event instanceof Online online) {
       phones.add(online.phone());
@@ -91,13 +111,39 @@ final class IntegrityChecker implements HistoryAnalyser {
     publishedSegments.add(key);
   }
 
-  private void checkDelivery(long timeUs, int phone, SegmentKey key, @Nullable String sha256, Map<SegmentKey, String> expectedHashes) {
+  private void checkDelivery(
+      long timeUs,
+      int phone,
+      SegmentKey key,
+      @Nullable String sha256,
+      Map<SegmentKey, String> expectedHashes) {
     if (!publishedSegments.contains(key)) {
-      sink.accept(Violation.ofPhone(Promise.INTEGRITY, timeUs, phone, "delivered " + key + ", which was not published"));
+      sink.accept(
+          Violation.ofPhone(
+              Promise.INTEGRITY, timeUs, phone, "delivered " + key + ", which was not published"));
     } else if (sha256 != null && !sha256.equals(expectedHashes.get(key))) {
-      sink.accept(Violation.ofPhone(Promise.INTEGRITY, timeUs, phone, "delivered " + key + " with sha256 " + sha256 + ", expected " + expectedHashes.get(key)));
+      sink.accept(
+          Violation.ofPhone(
+              Promise.INTEGRITY,
+              timeUs,
+              phone,
+              "delivered "
+                  + key
+                  + " with sha256 "
+                  + sha256
+                  + ", expected "
+                  + expectedHashes.get(key)));
     } else if (sha256 == null && firstMissingHash == null) {
-      firstMissingHash = Violation.ofPhone(Promise.INTEGRITY, timeUs, phone, "delivered " + key + " without sha256 in a run of at most " + MAX_FULLY_HASHED_PHONE_COUNT + " phones");
+      firstMissingHash =
+          Violation.ofPhone(
+              Promise.INTEGRITY,
+              timeUs,
+              phone,
+              "delivered "
+                  + key
+                  + " without sha256 in a run of at most "
+                  + MAX_FULLY_HASHED_PHONE_COUNT
+                  + " phones");
     }
   }
 }

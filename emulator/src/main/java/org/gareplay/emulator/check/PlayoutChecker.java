@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.gareplay.emulator.history.HistoryAnalyser;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Captured;
 import org.gareplay.emulator.history.HistoryEvent.Fault;
 import org.gareplay.emulator.history.HistoryEvent.Online;
 import org.gareplay.emulator.history.HistoryEvent.Played;
 import org.gareplay.emulator.history.HistoryEvent.Published;
-import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.PhoneSegmentJoiner;
 import org.gareplay.emulator.history.SegmentKey;
 import org.gareplay.protocol.phone.Outcome;
@@ -45,7 +45,8 @@ final class PlayoutChecker implements HistoryAnalyser {
     } else if (event instanceof Captured captured && joiner.isInWarmup(captured)) {
       warmupSegments.add(SegmentKey.ofStream(captured.stream(), captured.segment()));
     } else if (event instanceof Published published) {
-      deadlinesUs.putIfAbsent(SegmentKey.ofStream(published.stream(), published.segment()), published.deadlineUs());
+      deadlinesUs.putIfAbsent(
+          SegmentKey.ofStream(published.stream(), published.segment()), published.deadlineUs());
     } else if (event instanceof Online online) {
       String previousStream = streamByPhone.put(online.phone(), online.stream());
       if (previousStream != null && !previousStream.equals(online.stream())) {
@@ -63,28 +64,50 @@ final class PlayoutChecker implements HistoryAnalyser {
   }
 
   private void checkOrder(Played played, SegmentKey key) {
-    Map<String, Integer> highestByStream = highestSegmentsByPhone.computeIfAbsent(played.phone(), phone -> new HashMap<>(2));
+    Map<String, Integer> highestByStream =
+        highestSegmentsByPhone.computeIfAbsent(played.phone(), phone -> new HashMap<>(2));
     int highest = highestByStream.getOrDefault(played.stream(), -1);
     if (played.segment() > highest) {
       highestByStream.put(played.stream(), played.segment());
     } else {
-      sink.accept(Violation.ofPhone(Promise.PLAYOUT, played.timeUs(), played.phone(),
-          played.segment() == highest ? "gave a second outcome for " + key : "gave an outcome for " + key + " out of order, after segment " + highest));
+      sink.accept(
+          Violation.ofPhone(
+              Promise.PLAYOUT,
+              played.timeUs(),
+              played.phone(),
+              played.segment() == highest
+                  ? "gave a second outcome for " + key
+                  : "gave an outcome for " + key + " out of order, after segment " + highest));
     }
   }
 
   private void checkDeadline(Played played, SegmentKey key) {
     long delayUs = played.timeUs() - deadlinesUs.getOrDefault(key, played.timeUs());
-    if (played.outcome() != Outcome.SKIPPED && delayUs > PhoneSegmentJoiner.DEADLINE_TOLERANCE_US && !warmupSegments.contains(key)) {
-      sink.accept(Violation.ofPhone(Promise.PLAYOUT, played.timeUs(), played.phone(), "played " + key + " " + Violation.formatMs(delayUs) + " after its deadline"));
+    if (played.outcome() != Outcome.SKIPPED
+        && delayUs > PhoneSegmentJoiner.DEADLINE_TOLERANCE_US
+        && !warmupSegments.contains(key)) {
+      sink.accept(
+          Violation.ofPhone(
+              Promise.PLAYOUT,
+              played.timeUs(),
+              played.phone(),
+              "played " + key + " " + Violation.formatMs(delayUs) + " after its deadline"));
     }
   }
 
   private void checkOutcomeExists(PhoneSegmentJoiner.PhoneSegment scored) {
     Published published = scored.published();
-    if (scored.played() == null && published != null && published.deadlineUs() + PhoneSegmentJoiner.DEADLINE_TOLERANCE_US < endUs) {
-      sink.accept(Violation.ofPhone(Promise.PLAYOUT, published.deadlineUs(), scored.phone(),
-          "gave no outcome for " + SegmentKey.ofStream(published.stream(), published.segment()) + " by its deadline"));
+    if (scored.played() == null
+        && published != null
+        && published.deadlineUs() + PhoneSegmentJoiner.DEADLINE_TOLERANCE_US < endUs) {
+      sink.accept(
+          Violation.ofPhone(
+              Promise.PLAYOUT,
+              published.deadlineUs(),
+              scored.phone(),
+              "gave no outcome for "
+                  + SegmentKey.ofStream(published.stream(), published.segment())
+                  + " by its deadline"));
     }
   }
 }

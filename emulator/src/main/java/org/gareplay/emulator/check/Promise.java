@@ -4,7 +4,10 @@ import java.util.Locale;
 
 /** The four guarantees that every history must satisfy. */
 public enum Promise {
-  INTEGRITY, DURABILITY, PLAYOUT, FAILOVER;
+  INTEGRITY,
+  DURABILITY,
+  PLAYOUT,
+  FAILOVER;
 
   public String getJsonName() {
     return name().toLowerCase(Locale.ROOT);

@@ -22,8 +22,11 @@ public record LimitSearch(String path, BigDecimal from, BigDecimal to, BigDecima
   public record Result(@Nullable String limit, List<VariantResult> trials) {}
 
   public LimitSearch {
-    if (step.signum() <= 0 || !(Math.abs(to.doubleValue() - from.doubleValue()) / step.doubleValue() <= MAX_STEP_COUNT)) {
-      throw new IllegalArgumentException("step: expected a positive number that gives at most 1e9 values, got " + step);
+    if (step.signum() <= 0
+        || !(Math.abs(to.doubleValue() - from.doubleValue()) / step.doubleValue()
+            <= MAX_STEP_COUNT)) {
+      throw new IllegalArgumentException(
+          "step: expected a positive number that gives at most 1e9 values, got " + step);
     }
   }
 
@@ -35,7 +38,10 @@ public record LimitSearch(String path, BigDecimal from, BigDecimal to, BigDecima
     Map<Long, VariantResult> trialsByIndex = new TreeMap<>();
     while (failingIndex - passingIndex > 1) {
       long index = (passingIndex + failingIndex) / 2;
-      String value = from.add(signedStep.multiply(BigDecimal.valueOf(index))).stripTrailingZeros().toPlainString();
+      String value =
+          from.add(signedStep.multiply(BigDecimal.valueOf(index)))
+              .stripTrailingZeros()
+              .toPlainString();
       VariantResult trial = sweep.runVariants(List.of(base.withValue(path, value))).get(0);
       trialsByIndex.put(index, trial);
       if (trial.failedSeeds().isEmpty()) {

@@ -19,10 +19,12 @@ public final class ParallelJobs {
   private ParallelJobs() {}
 
   /** Returns the results in the order of {@code inputs}. A failure cancels the remaining jobs. */
-  public static <I, R> List<R> runJobs(int threadCount, List<I> inputs, Job<I, R> job) throws IOException, InterruptedException {
+  public static <I, R> List<R> runJobs(int threadCount, List<I> inputs, Job<I, R> job)
+      throws IOException, InterruptedException {
     ExecutorService executor = Executors.newFixedThreadPool(threadCount);
     try {
-      List<Future<R>> futures = inputs.stream().map(input -> executor.submit(() -> job.runJob(input))).toList();
+      List<Future<R>> futures =
+          inputs.stream().map(input -> executor.submit(() -> job.runJob(input))).toList();
       List<R> results = new ArrayList<>();
       for (Future<R> future : futures) {
         results.add(future.get());
@@ -32,7 +34,9 @@ public final class ParallelJobs {
       if (e.getCause() instanceof IOException cause) {
         throw cause;
       }
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(e.getCause());
     } finally {
       executor.shutdownNow();
     }

@@ -10,25 +10,40 @@ import org.gareplay.emulator.report.Report;
 
 /** A bound on a figure of a report, such as {@code full_share>=0.999}. */
 public record Requirement(String key, String operator, double bound) {
-  private static final Pattern SYNTAX = Pattern.compile("(\\w+) *(<=|>=|<|>|=) *(\\d{1,18}(\\.\\d+)?)");
+  private static final Pattern SYNTAX =
+      Pattern.compile("(\\w+) *(<=|>=|<|>|=) *(\\d{1,18}(\\.\\d+)?)");
 
   public static Requirement parseRequirement(String text) {
     Matcher matcher = SYNTAX.matcher(text);
     if (!matcher.matches()) {
-      throw new IllegalArgumentException("expected a requirement such as 'full_share>=0.999' (quote it in a shell), got \"" + text + "\"");
+      throw new IllegalArgumentException(
+          "expected a requirement such as 'full_share>=0.999' (quote it in a shell), got \""
+              + text
+              + "\"");
     }
-    return new Requirement(matcher.group(1), matcher.group(2), Double.parseDouble(matcher.group(3)));
+    return new Requirement(
+        matcher.group(1), matcher.group(2), Double.parseDouble(matcher.group(3)));
   }
 
   /** Returns one line for each broken promise and each unmet requirement. */
   public static List<String> findFailures(List<Requirement> requirements, Report report) {
     List<String> failures = new ArrayList<>();
     for (Promise promise : Promise.values()) {
-      report.formatViolations().stream().filter(line -> line.startsWith(promise.getJsonName())).limit(1).forEach(failures::add);
+      report.formatViolations().stream()
+          .filter(line -> line.startsWith(promise.getJsonName()))
+          .limit(1)
+          .forEach(failures::add);
     }
     for (Requirement requirement : requirements) {
       if (!requirement.isMetBy(report)) {
-        failures.add(requirement.key + " is " + report.formatFigure(requirement.key) + ", expected " + requirement.operator + " " + JsonField.formatNumber(requirement.bound));
+        failures.add(
+            requirement.key
+                + " is "
+                + report.formatFigure(requirement.key)
+                + ", expected "
+                + requirement.operator
+                + " "
+                + JsonField.formatNumber(requirement.bound));
       }
     }
     return failures;
@@ -37,6 +52,8 @@ public record Requirement(String key, String operator, double bound) {
   /** A null figure meets no requirement. */
   private boolean isMetBy(Report report) {
     double value = report.getNumber(key);
-    return (operator.contains("=") && value == bound) || (operator.contains("<") && value < bound) || (operator.contains(">") && value > bound);
+    return (operator.contains("=") && value == bound)
+        || (operator.contains("<") && value < bound)
+        || (operator.contains(">") && value > bound);
   }
 }

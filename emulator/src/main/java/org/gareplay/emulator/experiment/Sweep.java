@@ -19,12 +19,18 @@ import org.gareplay.emulator.scenario.Scenario;
  * @param seeds if empty, each scenario runs on its own seed
  * @param progress receives one line per finished run, from any thread
  */
-public record Sweep(ScenarioRunner runner, Path outputDirectory, int jobCount, List<Long> seeds,
-    List<Requirement> requirements, Consumer<String> progress) {
+public record Sweep(
+    ScenarioRunner runner,
+    Path outputDirectory,
+    int jobCount,
+    List<Long> seeds,
+    List<Requirement> requirements,
+    Consumer<String> progress) {
   private record Run(Variant variant, long seed) {}
 
   /** Writes each run to {@code outputDirectory/VARIANT/seed-N}. */
-  public List<VariantResult> runVariants(List<Variant> variants) throws IOException, InterruptedException {
+  public List<VariantResult> runVariants(List<Variant> variants)
+      throws IOException, InterruptedException {
     Set<String> directoryNames = new HashSet<>();
     List<Run> runs = new ArrayList<>();
     for (Variant variant : variants) {
@@ -38,8 +44,11 @@ public record Sweep(ScenarioRunner runner, Path outputDirectory, int jobCount, L
     for (Variant variant : variants) {
       Map<Long, Report> reportsBySeed = new LinkedHashMap<>();
       getSeeds(variant).forEach(seed -> reportsBySeed.put(seed, reports.next()));
-      List<Long> failedSeeds = reportsBySeed.entrySet().stream()
-          .filter(entry -> !Requirement.findFailures(requirements, entry.getValue()).isEmpty()).map(Map.Entry::getKey).toList();
+      List<Long> failedSeeds =
+          reportsBySeed.entrySet().stream()
+              .filter(entry -> !Requirement.findFailures(requirements, entry.getValue()).isEmpty())
+              .map(Map.Entry::getKey)
+              .toList();
       results.add(new VariantResult(variant.label(), reportsBySeed, failedSeeds));
     }
     return results;
@@ -51,9 +60,17 @@ public record Sweep(ScenarioRunner runner, Path outputDirectory, int jobCount, L
 
   private Report executeRun(Run run) throws IOException {
     Scenario scenario = run.variant.scenario().withValues(Map.of("seed", Long.toString(run.seed)));
-    Report report = runner.runScenario(scenario, outputDirectory.resolve(run.variant.getDirectoryName()).resolve("seed-" + run.seed));
+    Report report =
+        runner.runScenario(
+            scenario,
+            outputDirectory.resolve(run.variant.getDirectoryName()).resolve("seed-" + run.seed));
     List<String> failures = Requirement.findFailures(requirements, report);
-    progress.accept(run.variant.label() + ", seed " + run.seed + ": " + (failures.isEmpty() ? "passed" : String.join("; ", failures)));
+    progress.accept(
+        run.variant.label()
+            + ", seed "
+            + run.seed
+            + ": "
+            + (failures.isEmpty() ? "passed" : String.join("; ", failures)));
     return report;
   }
 }

@@ -30,7 +30,9 @@ public record VariantResult(String label, Map<Long, Report> reportsBySeed, List<
     for (VariantResult result : results) {
       int runCount = result.reportsBySeed.size();
       String passed = (runCount - result.failedSeeds.size()) + "/" + runCount;
-      rows.add(Stream.concat(Stream.of(result.label, passed), keys.stream().map(result::formatRange)).toList());
+      rows.add(
+          Stream.concat(Stream.of(result.label, passed), keys.stream().map(result::formatRange))
+              .toList());
     }
     return TextTable.formatRows(rows);
   }

@@ -48,7 +48,10 @@ enum EventType {
     if (event instanceof Fault fault && fault.undo()) {
       return FAULT_ENDED;
     }
-    return VALUES.stream().filter(type -> type.eventClass.isInstance(event)).findFirst().orElseThrow();
+    return VALUES.stream()
+        .filter(type -> type.eventClass.isInstance(event))
+        .findFirst()
+        .orElseThrow();
   }
 
   String getJsonName() {

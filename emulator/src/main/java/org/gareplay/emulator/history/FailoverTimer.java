@@ -65,7 +65,10 @@ public final class FailoverTimer implements HistoryAnalyser {
       ClusterState cluster = getCluster(clock.cluster());
       cluster.advanceClock(clock.timeUs());
       cluster.running = clock.running();
-    } else if (!hasExplicitLosses && event instanceof Fault fault && !fault.undo() && DISABLING_ACTIONS.contains(fault.action())) {
+    } else if (!hasExplicitLosses
+        && event instanceof Fault fault
+        && !fault.undo()
+        && DISABLING_ACTIONS.contains(fault.action())) {
       for (int phone : fault.phones()) {
         Integer cluster = clusterByHead.remove(phone);
         if (cluster != null) {
@@ -92,7 +95,8 @@ public final class FailoverTimer implements HistoryAnalyser {
   private void completeOldestLoss(ClusterState cluster, long nowUs, boolean replaced) {
     PendingLoss pending = cluster.losses.poll();
     if (pending != null) {
-      sink.accept(new Failover(pending.loss, cluster.advanceClock(nowUs) - pending.clockUs, replaced));
+      sink.accept(
+          new Failover(pending.loss, cluster.advanceClock(nowUs) - pending.clockUs, replaced));
     }
   }
 

@@ -15,16 +15,21 @@ public sealed interface HistoryEvent {
   long timeUs();
 
   /** The first line, which marks a history that has the events beyond the required ones. */
-  record RunStarted(long timeUs, int phoneCount, int playoutDelayMs, long warmupUs) implements HistoryEvent {}
+  record RunStarted(long timeUs, int phoneCount, int playoutDelayMs, long warmupUs)
+      implements HistoryEvent {}
 
   /** The last line. */
   record RunEnded(long timeUs) implements HistoryEvent {}
 
   /** The source's bytes, at the end of the capture. */
-  record Captured(long timeUs, String stream, int segment, String sha256, String keySha256, int byteCount) implements HistoryEvent {}
+  record Captured(
+      long timeUs, String stream, int segment, String sha256, String keySha256, int byteCount)
+      implements HistoryEvent {}
 
   /** The origin has stored the segment durably and signed its hashes. */
-  record Published(long timeUs, String stream, int segment, String sha256, String keySha256, long deadlineUs) implements HistoryEvent {}
+  record Published(
+      long timeUs, String stream, int segment, String sha256, String keySha256, long deadlineUs)
+      implements HistoryEvent {}
 
   /**
    * The origin has published a clip.
@@ -32,7 +37,8 @@ public sealed interface HistoryEvent {
    * @param sha256s the hash of each of the source's segments
    * @param byteCounts the size of each segment
    */
-  record ClipPublished(long timeUs, String clip, List<String> sha256s, List<Integer> byteCounts) implements HistoryEvent {}
+  record ClipPublished(long timeUs, String clip, List<String> sha256s, List<Integer> byteCounts)
+      implements HistoryEvent {}
 
   /** A phone starts watching a stream. */
   record Online(long timeUs, int phone, int cluster, String stream) implements HistoryEvent {}
@@ -46,7 +52,15 @@ public sealed interface HistoryEvent {
    * @param sha256 null if the segment is skipped or the phone carries only coefficient vectors
    * @param verifiedUs ignored if the segment is skipped
    */
-  record Played(long timeUs, int phone, String stream, int segment, Outcome outcome, @Nullable String sha256, long verifiedUs) implements HistoryEvent {}
+  record Played(
+      long timeUs,
+      int phone,
+      String stream,
+      int segment,
+      Outcome outcome,
+      @Nullable String sha256,
+      long verifiedUs)
+      implements HistoryEvent {}
 
   /** The live stream or clip that a requested segment belongs to. */
   record Source(String name, boolean isClip) {
@@ -63,7 +77,8 @@ public sealed interface HistoryEvent {
   record Requested(long timeUs, int phone, Source source, int segment) implements HistoryEvent {}
 
   /** The application receives a requested segment. */
-  record Fetched(long timeUs, int phone, Source source, int segment, @Nullable String sha256) implements HistoryEvent {}
+  record Fetched(long timeUs, int phone, Source source, int segment, @Nullable String sha256)
+      implements HistoryEvent {}
 
   /**
    * A scenario action starts or is undone. An empty battery is recorded as a {@code crash}.
@@ -71,7 +86,14 @@ public sealed interface HistoryEvent {
    * @param servers names of the form {@code edge-3} and {@code origin-0}
    * @param links the links of a {@code cut}, such as {@code radio_rx}; otherwise empty
    */
-  record Fault(long timeUs, String action, boolean undo, List<Integer> phones, List<String> servers, List<String> links) implements HistoryEvent {}
+  record Fault(
+      long timeUs,
+      String action,
+      boolean undo,
+      List<Integer> phones,
+      List<String> servers,
+      List<String> links)
+      implements HistoryEvent {}
 
   /** A phone's first video frame on the air since it became a head, or since its HeadLost. */
   record HeadStarted(long timeUs, int phone, int cluster) implements HistoryEvent {}

@@ -1,9 +1,9 @@
 package org.gareplay.emulator.history;
 
-import com.fasterxml.jackson.core.util.JsonParserDelegate;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,7 +56,10 @@ public final class HistoryReader {
           JsonField field = new JsonField("", Json.MAPPER.readTree(parser));
           event = readEvent(field);
           if (event.timeUs() < previousUs) {
-            throw field.getMember("t_ms").createTypeError("time order, at least " + JsonField.formatNumber(previousUs / 1e3));
+            throw field
+                .getMember("t_ms")
+                .createTypeError(
+                    "time order, at least " + JsonField.formatNumber(previousUs / 1e3));
           }
         } catch (IllegalArgumentException e) {
           throw new IllegalArgumentException("line " + line + ": " + e.getMessage(), e);
@@ -76,20 +79,59 @@ public final class HistoryReader {
     long timeUs = readTimeUs(event, "t_ms");
     return switch (type) {
       case PLAYED -> readPlayed(event, timeUs);
-      case REQUESTED -> new Requested(timeUs, readInt(event, "phone"), readSource(event), readInt(event, "segment"));
-      case FETCHED -> new Fetched(timeUs, readInt(event, "phone"), readSource(event), readInt(event, "segment"), event.getMember("sha256").readOptional(HistoryReader::readHash));
-      case ONLINE -> new Online(timeUs, readInt(event, "phone"), readInt(event, "cluster"), readName(event, "stream"));
-      case OFFLINE -> new Offline(timeUs, readInt(event, "phone"), readInt(event, "cluster"), readName(event, "stream"));
-      case CAPTURED -> new Captured(timeUs, readName(event, "stream"), readInt(event, "segment"), readHash(event.getMember("sha256")), readHash(event.getMember("key_sha256")), readInt(event, "bytes"));
-      case PUBLISHED -> new Published(timeUs, readName(event, "stream"), readInt(event, "segment"), readHash(event.getMember("sha256")), readHash(event.getMember("key_sha256")), readTimeUs(event, "deadline_ms"));
+      case REQUESTED ->
+          new Requested(
+              timeUs, readInt(event, "phone"), readSource(event), readInt(event, "segment"));
+      case FETCHED ->
+          new Fetched(
+              timeUs,
+              readInt(event, "phone"),
+              readSource(event),
+              readInt(event, "segment"),
+              event.getMember("sha256").readOptional(HistoryReader::readHash));
+      case ONLINE ->
+          new Online(
+              timeUs,
+              readInt(event, "phone"),
+              readInt(event, "cluster"),
+              readName(event, "stream"));
+      case OFFLINE ->
+          new Offline(
+              timeUs,
+              readInt(event, "phone"),
+              readInt(event, "cluster"),
+              readName(event, "stream"));
+      case CAPTURED ->
+          new Captured(
+              timeUs,
+              readName(event, "stream"),
+              readInt(event, "segment"),
+              readHash(event.getMember("sha256")),
+              readHash(event.getMember("key_sha256")),
+              readInt(event, "bytes"));
+      case PUBLISHED ->
+          new Published(
+              timeUs,
+              readName(event, "stream"),
+              readInt(event, "segment"),
+              readHash(event.getMember("sha256")),
+              readHash(event.getMember("key_sha256")),
+              readTimeUs(event, "deadline_ms"));
       case CLIP_PUBLISHED -> readClipPublished(event, timeUs);
       case FAULT, FAULT_ENDED -> readFault(event, timeUs, type == EventType.FAULT_ENDED);
-      case HEAD_STARTED -> new HeadStarted(timeUs, readInt(event, "phone"), readInt(event, "cluster"));
+      case HEAD_STARTED ->
+          new HeadStarted(timeUs, readInt(event, "phone"), readInt(event, "cluster"));
       case HEAD_LOST -> new HeadLost(timeUs, readInt(event, "phone"), readInt(event, "cluster"));
-      case FAILOVER_CLOCK -> new FailoverClock(timeUs, readInt(event, "cluster"), event.getMember("running").getBoolean());
+      case FAILOVER_CLOCK ->
+          new FailoverClock(
+              timeUs, readInt(event, "cluster"), event.getMember("running").getBoolean());
       case RUN_STARTED -> {
         event.getMember("version").getInt(1, HistoryWriter.FORMAT_VERSION);
-        yield new RunStarted(timeUs, readInt(event, "phone_count"), readInt(event, "playout_delay_ms"), readTimeUs(event, "warmup_ms"));
+        yield new RunStarted(
+            timeUs,
+            readInt(event, "phone_count"),
+            readInt(event, "playout_delay_ms"),
+            readTimeUs(event, "warmup_ms"));
       }
       case RUN_ENDED -> new RunEnded(timeUs);
     };
@@ -98,21 +140,38 @@ public final class HistoryReader {
   private static Played readPlayed(JsonField event, long timeUs) {
     Outcome outcome = event.getMember("outcome").getEnum(Outcome.class);
     boolean skipped = outcome == Outcome.SKIPPED;
-    return new Played(timeUs, readInt(event, "phone"), readName(event, "stream"), readInt(event, "segment"), outcome,
+    return new Played(
+        timeUs,
+        readInt(event, "phone"),
+        readName(event, "stream"),
+        readInt(event, "segment"),
+        outcome,
         skipped ? null : event.getMember("sha256").readOptional(HistoryReader::readHash),
         skipped ? 0 : readTimeUs(event, "verified_ms"));
   }
 
   private static ClipPublished readClipPublished(JsonField event, long timeUs) {
-    List<String> hashes = event.getMember("segment_sha256").getList(1, ClipEntry.MAX_SEGMENT_COUNT, HistoryReader::readHash);
-    List<Integer> byteCounts = event.getMember("segment_bytes").getList(hashes.size(), hashes.size(), count -> count.getInt(0, Integer.MAX_VALUE));
+    List<String> hashes =
+        event
+            .getMember("segment_sha256")
+            .getList(1, ClipEntry.MAX_SEGMENT_COUNT, HistoryReader::readHash);
+    List<Integer> byteCounts =
+        event
+            .getMember("segment_bytes")
+            .getList(hashes.size(), hashes.size(), count -> count.getInt(0, Integer.MAX_VALUE));
     return new ClipPublished(timeUs, readName(event, "clip"), hashes, byteCounts);
   }
 
   private static Fault readFault(JsonField event, long timeUs, boolean undo) {
     List<JsonField> nodes = event.getMember("nodes").getList(0, Integer.MAX_VALUE, node -> node);
-    return new Fault(timeUs, readName(event, "action"), undo,
-        nodes.stream().filter(node -> !node.node().isTextual()).map(node -> node.getInt(0, Integer.MAX_VALUE)).toList(),
+    return new Fault(
+        timeUs,
+        readName(event, "action"),
+        undo,
+        nodes.stream()
+            .filter(node -> !node.node().isTextual())
+            .map(node -> node.getInt(0, Integer.MAX_VALUE))
+            .toList(),
         nodes.stream().filter(node -> node.node().isTextual()).map(JsonField::getString).toList(),
         event.getMember("links", List.of()).getList(0, 4, JsonField::getString));
   }
@@ -165,7 +224,8 @@ public final class HistoryReader {
     public JsonToken nextToken() throws IOException {
       eventLength += delegate.getTextLength() + 1;
       if (eventLength > MAX_EVENT_LENGTH) {
-        throw new IllegalArgumentException("event is longer than the limit of " + MAX_EVENT_LENGTH + " characters");
+        throw new IllegalArgumentException(
+            "event is longer than the limit of " + MAX_EVENT_LENGTH + " characters");
       }
       return delegate.nextToken();
     }

@@ -93,7 +93,8 @@ public final class HistoryWriter implements Consumer<HistoryEvent>, Closeable {
       writeHash(fetched.sha256());
     } else if (event instanceof Fault fault) {
       generator.writeStringField("action", fault.action());
-      generator.writePOJOField("nodes", Stream.concat(fault.phones().stream(), fault.servers().stream()).toList());
+      generator.writePOJOField(
+          "nodes", Stream.concat(fault.phones().stream(), fault.servers().stream()).toList());
       if (!fault.links().isEmpty()) {
         generator.writePOJOField("links", fault.links());
       }

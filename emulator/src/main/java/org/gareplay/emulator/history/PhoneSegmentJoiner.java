@@ -32,7 +32,12 @@ public final class PhoneSegmentJoiner implements HistoryAnalyser {
    * @param published null if the segment was never published
    * @param played the phone's first outcome, or null if it gave none by the deadline
    */
-  public record PhoneSegment(int phone, int cluster, Captured captured, @Nullable Published published, @Nullable Played played) {}
+  public record PhoneSegment(
+      int phone,
+      int cluster,
+      Captured captured,
+      @Nullable Published published,
+      @Nullable Played played) {}
 
   private static final class Session {
     final Online start;
@@ -50,7 +55,8 @@ public final class PhoneSegmentJoiner implements HistoryAnalyser {
   private final Map<Viewer, Session> openSessions = new HashMap<>();
   private final Map<SegmentKey, Captured> pendingCaptures = new LinkedHashMap<>();
   private final Map<SegmentKey, Map<Integer, Played>> outcomes = new HashMap<>();
-  private final PriorityQueue<Published> deadlines = new PriorityQueue<>(Comparator.comparingLong(Published::deadlineUs));
+  private final PriorityQueue<Published> deadlines =
+      new PriorityQueue<>(Comparator.comparingLong(Published::deadlineUs));
   private long warmupUs;
   private long playoutDelayUs = 2_000_000;
 
@@ -62,9 +68,13 @@ public final class PhoneSegmentJoiner implements HistoryAnalyser {
   public void accept(HistoryEvent event) {
     joinPublishedSegments(event.timeUs() - DEADLINE_TOLERANCE_US);
     if (event instanceof Played played) {
-      outcomes.computeIfAbsent(SegmentKey.ofStream(played.stream(), played.segment()), key -> new HashMap<>()).putIfAbsent(played.phone(), played);
+      outcomes
+          .computeIfAbsent(
+              SegmentKey.ofStream(played.stream(), played.segment()), key -> new HashMap<>())
+          .putIfAbsent(played.phone(), played);
     } else if (event instanceof Captured captured) {
-      pendingCaptures.putIfAbsent(SegmentKey.ofStream(captured.stream(), captured.segment()), captured);
+      pendingCaptures.putIfAbsent(
+          SegmentKey.ofStream(captured.stream(), captured.segment()), captured);
     } else if (event instanceof Published published) {
       deadlines.add(published);
     } else if (event instanceof Online online) {
@@ -103,19 +113,24 @@ public final class PhoneSegmentJoiner implements HistoryAnalyser {
 
   private void joinSegment(SegmentKey key, @Nullable Published published) {
     Captured captured = pendingCaptures.remove(key);
-    Map<Integer, Played> outcomeByPhone = Objects.requireNonNullElse(outcomes.remove(key), Map.of());
+    Map<Integer, Played> outcomeByPhone =
+        Objects.requireNonNullElse(outcomes.remove(key), Map.of());
     if (captured == null || isInWarmup(captured)) {
       return;
     }
     long captureStartUs = captured.timeUs() - HistoryEvent.SEGMENT_US;
-    long deadlineUs = published == null ? captured.timeUs() + playoutDelayUs : published.deadlineUs();
+    long deadlineUs =
+        published == null ? captured.timeUs() + playoutDelayUs : published.deadlineUs();
     for (Session session : sessions) {
       Online start = session.start;
-      if (start.timeUs() <= captureStartUs && session.endUs > deadlineUs && start.stream().equals(captured.stream())) {
+      if (start.timeUs() <= captureStartUs
+          && session.endUs > deadlineUs
+          && start.stream().equals(captured.stream())) {
         Played played = outcomeByPhone.get(start.phone());
         // A phone that went offline within the tolerance did not have all its time to answer.
         if (played != null || session.endUs > deadlineUs + DEADLINE_TOLERANCE_US) {
-          sink.accept(new PhoneSegment(start.phone(), start.cluster(), captured, published, played));
+          sink.accept(
+              new PhoneSegment(start.phone(), start.cluster(), captured, published, played));
         }
       }
     }

@@ -12,7 +12,8 @@ public final class ReorderBuffer implements Consumer<HistoryEvent> {
   private record Entry(long timeUs, long sequence, HistoryEvent event) {}
 
   private final PriorityQueue<Entry> entries =
-      new PriorityQueue<>(Comparator.comparingLong(Entry::timeUs).thenComparingLong(Entry::sequence));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Entry::timeUs).thenComparingLong(Entry::sequence));
   private final Consumer<HistoryEvent> sink;
   private long nextSequence;
 

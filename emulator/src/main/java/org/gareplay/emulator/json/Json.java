@@ -20,14 +20,22 @@ public final class Json {
   private static final int MAX_STRING_LENGTH = 65_536;
 
   /** Rejects duplicate keys, deep nesting and long strings. */
-  public static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
-      .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-      .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).maxStringLength(MAX_STRING_LENGTH).build())
-      .build());
+  public static final ObjectMapper MAPPER =
+      new ObjectMapper(
+          JsonFactory.builder()
+              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNestingDepth(MAX_NESTING_DEPTH)
+                      .maxStringLength(MAX_STRING_LENGTH)
+                      .build())
+              .build());
 
   /** Matches the parts of Jackson's messages that refer to its Java API. */
-  private static final Pattern API_DETAIL = Pattern.compile(
-      " \\((start marker|for \\w+ starting) at .*| \\(not recognized as one.*|: enable `.*|, from `[^`]*`", Pattern.DOTALL);
+  private static final Pattern API_DETAIL =
+      Pattern.compile(
+          " \\((start marker|for \\w+ starting) at .*| \\(not recognized as one.*|: enable `.*|, from `[^`]*`",
+          Pattern.DOTALL);
 
   private Json() {}
 
@@ -43,7 +51,8 @@ public final class Json {
     try (InputStream input = Files.newInputStream(file)) {
       byte[] bytes = input.readNBytes(maxBytes + 1);
       if (bytes.length > maxBytes) {
-        throw new IllegalArgumentException("file is larger than the limit of " + maxBytes + " bytes");
+        throw new IllegalArgumentException(
+            "file is larger than the limit of " + maxBytes + " bytes");
       }
       return parseDocument(bytes);
     } catch (IllegalArgumentException e) {
@@ -59,7 +68,10 @@ public final class Json {
         throw new IllegalArgumentException("expected JSON, got empty input");
       }
       if (parser.nextToken() != null) {
-        throw new IllegalArgumentException("line " + parser.currentLocation().getLineNr() + ": unexpected content after the JSON value");
+        throw new IllegalArgumentException(
+            "line "
+                + parser.currentLocation().getLineNr()
+                + ": unexpected content after the JSON value");
       }
       return root;
     } catch (IOException e) {
@@ -73,7 +85,15 @@ public final class Json {
       return new IllegalArgumentException("invalid JSON: " + cause.getMessage(), cause);
     }
     JsonLocation location = error.getLocation();
-    String position = location == null ? "" : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
-    return new IllegalArgumentException("invalid JSON" + position + ": " + API_DETAIL.matcher(error.getOriginalMessage()).replaceAll(""), cause);
+    String position =
+        location == null
+            ? ""
+            : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
+    return new IllegalArgumentException(
+        "invalid JSON"
+            + position
+            + ": "
+            + API_DETAIL.matcher(error.getOriginalMessage()).replaceAll(""),
+        cause);
   }
 }

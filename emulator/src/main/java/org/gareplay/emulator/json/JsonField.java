@@ -31,7 +31,9 @@ public record JsonField(String path, JsonNode node) {
   /** Returns a member of this object, or {@code defaultValue} as JSON if it is absent. */
   public JsonField getMember(String key, Object defaultValue) {
     JsonField member = getMember(key);
-    return member.isPresent() ? member : new JsonField(member.path, Json.MAPPER.valueToTree(defaultValue));
+    return member.isPresent()
+        ? member
+        : new JsonField(member.path, Json.MAPPER.valueToTree(defaultValue));
   }
 
   /** Returns null if the value is absent or null, and otherwise the result of {@code reader}. */
@@ -44,7 +46,8 @@ public record JsonField(String path, JsonNode node) {
     List<String> keys = List.of(knownKeys.split(" ", -1));
     for (Map.Entry<String, JsonNode> member : node.properties()) {
       if (!keys.contains(member.getKey())) {
-        throw getMember(abbreviateText(member.getKey())).createError("unknown key, expected one of " + String.join(", ", keys));
+        throw getMember(abbreviateText(member.getKey()))
+            .createError("unknown key, expected one of " + String.join(", ", keys));
       }
     }
   }
@@ -57,7 +60,10 @@ public record JsonField(String path, JsonNode node) {
   }
 
   public long getLong(long min, long max) {
-    if (!node.canConvertToExactIntegral() || !node.canConvertToLong() || node.longValue() < min || node.longValue() > max) {
+    if (!node.canConvertToExactIntegral()
+        || !node.canConvertToLong()
+        || node.longValue() < min
+        || node.longValue() > max) {
       throw createTypeError("an integer from " + min + " to " + max);
     }
     return node.longValue();
@@ -93,15 +99,21 @@ public record JsonField(String path, JsonNode node) {
 
   /** Returns the constant whose lower-case name equals this string. */
   public <T extends Enum<T>> T getEnum(Class<T> type) {
-    return getChoice(List.of(type.getEnumConstants()), constant -> constant.name().toLowerCase(Locale.ROOT));
+    return getChoice(
+        List.of(type.getEnumConstants()), constant -> constant.name().toLowerCase(Locale.ROOT));
   }
 
   public <T> List<T> getList(int minSize, int maxSize, Function<JsonField, T> elementReader) {
     if (!node.isArray() || node.size() < minSize || node.size() > maxSize) {
-      String expected = "a list of " + (minSize == maxSize ? "" : minSize + " to ") + maxSize + " elements";
-      throw node.isArray() ? createError("expected " + expected + ", got " + node.size()) : createTypeError(expected);
+      String expected =
+          "a list of " + (minSize == maxSize ? "" : minSize + " to ") + maxSize + " elements";
+      throw node.isArray()
+          ? createError("expected " + expected + ", got " + node.size())
+          : createTypeError(expected);
     }
-    return IntStream.range(0, node.size()).mapToObj(index -> elementReader.apply(new JsonField(path + "." + index, node.get(index)))).toList();
+    return IntStream.range(0, node.size())
+        .mapToObj(index -> elementReader.apply(new JsonField(path + "." + index, node.get(index))))
+        .toList();
   }
 
   public IllegalArgumentException createError(String message) {
@@ -109,7 +121,10 @@ public record JsonField(String path, JsonNode node) {
   }
 
   public IllegalArgumentException createTypeError(String expected) {
-    return createError(isPresent() ? "expected " + expected + ", got " + abbreviateText(node.toString()) : "missing, expected " + expected);
+    return createError(
+        isPresent()
+            ? "expected " + expected + ", got " + abbreviateText(node.toString())
+            : "missing, expected " + expected);
   }
 
   /** Formats a finite number without an exponent or trailing zeros. */
@@ -118,7 +133,8 @@ public record JsonField(String path, JsonNode node) {
   }
 
   private static String abbreviateText(String text) {
-    String prefix = text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
+    String prefix =
+        text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
     return prefix.replaceAll("[\\p{C}\\p{Z}&&[^ ]]", "?");
   }
 }

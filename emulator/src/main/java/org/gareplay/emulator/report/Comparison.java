@@ -17,10 +17,19 @@ public record Comparison(Map<String, Report> reportsByLabel) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(Stream.concat(Stream.of(""), reportsByLabel.keySet().stream()).toList());
     for (String key : getKeys()) {
-      rows.add(Stream.concat(Stream.of(key), reportsByLabel.values().stream().map(report -> report.formatFigure(key))).toList());
+      rows.add(
+          Stream.concat(
+                  Stream.of(key),
+                  reportsByLabel.values().stream().map(report -> report.formatFigure(key)))
+              .toList());
     }
     StringBuilder text = new StringBuilder(TextTable.formatRows(rows));
-    reportsByLabel.forEach((label, report) -> report.json().path("warnings").forEach(warning -> text.append("\nwarning: " + label + ": " + warning.asText())));
+    reportsByLabel.forEach(
+        (label, report) ->
+            report
+                .json()
+                .path("warnings")
+                .forEach(warning -> text.append("\nwarning: " + label + ": " + warning.asText())));
     return text.toString();
   }
 
@@ -29,14 +38,18 @@ public record Comparison(Map<String, Report> reportsByLabel) {
     ObjectNode page = Json.MAPPER.createObjectNode();
     keys.forEach(page.putArray("keys")::add);
     ArrayNode runs = page.putArray("runs");
-    reportsByLabel.forEach((label, report) -> {
-      ObjectNode run = runs.addObject().put("label", label).set("report", report.json());
-      keys.stream().map(report::formatFigure).forEachOrdered(run.putArray("texts")::add);
-    });
+    reportsByLabel.forEach(
+        (label, report) -> {
+          ObjectNode run = runs.addObject().put("label", label).set("report", report.json());
+          keys.stream().map(report::formatFigure).forEachOrdered(run.putArray("texts")::add);
+        });
     HtmlPage.writePage(file, "compare.html", page);
   }
 
   private List<String> getKeys() {
-    return reportsByLabel.values().stream().flatMap(report -> report.getRelevantKeys().stream()).distinct().toList();
+    return reportsByLabel.values().stream()
+        .flatMap(report -> report.getRelevantKeys().stream())
+        .distinct()
+        .toList();
   }
 }

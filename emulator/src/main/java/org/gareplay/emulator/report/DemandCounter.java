@@ -4,12 +4,12 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Captured;
 import org.gareplay.emulator.history.HistoryEvent.ClipPublished;
 import org.gareplay.emulator.history.HistoryEvent.Offline;
 import org.gareplay.emulator.history.HistoryEvent.Online;
 import org.gareplay.emulator.history.HistoryEvent.Requested;
-import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.SegmentKey;
 import org.gareplay.emulator.scenario.ClipSettings;
 import org.gareplay.emulator.scenario.Scenario;
@@ -46,26 +46,34 @@ final class DemandCounter implements Consumer<HistoryEvent> {
     } else if (event instanceof Offline offline) {
       getViewerClusters(offline.stream()).remove(offline.phone());
     } else if (event instanceof Captured captured) {
-      SegmentDemand demand = getDemand(HistoryEvent.Source.ofStream(captured.stream()), captured.segment());
+      SegmentDemand demand =
+          getDemand(HistoryEvent.Source.ofStream(captured.stream()), captured.segment());
       demand.byteCount = captured.byteCount();
       getViewerClusters(captured.stream()).values().forEach(demand.clusters::set);
     } else if (event instanceof ClipPublished clip) {
       for (int index = 0; index < clip.byteCounts().size(); index++) {
-        getDemand(HistoryEvent.Source.ofClip(clip.clip()), index).byteCount = clip.byteCounts().get(index);
+        getDemand(HistoryEvent.Source.ofClip(clip.clip()), index).byteCount =
+            clip.byteCounts().get(index);
       }
     } else if (event instanceof Requested requested) {
-      getDemand(requested.source(), requested.segment()).clusters.set(venue.phones().get(requested.phone()).cluster());
+      getDemand(requested.source(), requested.segment())
+          .clusters
+          .set(venue.phones().get(requested.phone()).cluster());
     }
   }
 
   /** Returns the bytes that at least one cluster requested. */
   long getDistinctBytes() {
-    return demands.values().stream().mapToLong(demand -> demand.clusters.isEmpty() ? 0 : demand.byteCount).sum();
+    return demands.values().stream()
+        .mapToLong(demand -> demand.clusters.isEmpty() ? 0 : demand.byteCount)
+        .sum();
   }
 
   /** Returns the sum over clusters of the bytes that each one requested. */
   long getClusterBytes() {
-    return demands.values().stream().mapToLong(demand -> demand.byteCount * demand.clusters.cardinality()).sum();
+    return demands.values().stream()
+        .mapToLong(demand -> demand.byteCount * demand.clusters.cardinality())
+        .sum();
   }
 
   private Map<Integer, Integer> getViewerClusters(String stream) {
@@ -74,7 +82,10 @@ final class DemandCounter implements Consumer<HistoryEvent> {
 
   private SegmentDemand getDemand(HistoryEvent.Source source, int segment) {
     ClipSettings.Source cut = source.isClip() ? cutsByClip.get(source.name()) : null;
-    SegmentKey key = cut == null ? new SegmentKey(source, segment) : SegmentKey.ofStream(cut.stream(), cut.first() + segment);
+    SegmentKey key =
+        cut == null
+            ? new SegmentKey(source, segment)
+            : SegmentKey.ofStream(cut.stream(), cut.first() + segment);
     return demands.computeIfAbsent(key, unused -> new SegmentDemand());
   }
 }

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.gareplay.emulator.history.HistoryEvent.Fault;
 import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.history.HistoryEvent.Fault;
 
 /** Counts the nodes under each action over time, for the fault chart. */
 final class FaultTimeline implements Consumer<HistoryEvent> {
@@ -22,25 +22,31 @@ final class FaultTimeline implements Consumer<HistoryEvent> {
       if (!fault.phones().isEmpty() || fault.servers().isEmpty()) {
         addChange(fault, fault.action(), Math.max(1, fault.phones().size()));
       }
-      fault.servers().forEach(server -> addChange(fault, fault.action() + " " + server.replaceAll("-\\d+", ""), 1));
+      fault
+          .servers()
+          .forEach(
+              server -> addChange(fault, fault.action() + " " + server.replaceAll("-\\d+", ""), 1));
     }
   }
 
   /** Adds, for each label, rows of a time in seconds and the node count from then on. */
   void writeSeries(ObjectNode series) {
     ObjectNode faults = series.putObject("faults");
-    changesByLabel.forEach((label, changes) -> {
-      ArrayNode rows = faults.putArray(label);
-      int nodeCount = 0;
-      for (Map.Entry<Long, Integer> change : changes.entrySet()) {
-        nodeCount += change.getValue();
-        rows.addArray().add(change.getKey() / 1e6).add(nodeCount);
-      }
-    });
+    changesByLabel.forEach(
+        (label, changes) -> {
+          ArrayNode rows = faults.putArray(label);
+          int nodeCount = 0;
+          for (Map.Entry<Long, Integer> change : changes.entrySet()) {
+            nodeCount += change.getValue();
+            rows.addArray().add(change.getKey() / 1e6).add(nodeCount);
+          }
+        });
   }
 
   private void addChange(Fault fault, String label, int nodeCount) {
     long timeUs = fault.timeUs() - fault.timeUs() % RESOLUTION_US;
-    changesByLabel.computeIfAbsent(label, key -> new TreeMap<>()).merge(timeUs, fault.undo() ? -nodeCount : nodeCount, Integer::sum);
+    changesByLabel
+        .computeIfAbsent(label, key -> new TreeMap<>())
+        .merge(timeUs, fault.undo() ? -nodeCount : nodeCount, Integer::sum);
   }
 }

@@ -21,12 +21,19 @@ final class HtmlPage {
   static void writePage(Path file, String template, JsonNode data) throws IOException {
     // With every '<' escaped, no string in the data can close its script element.
     String json = data.toString().replace("<", "\\u003c");
-    Files.writeString(file, PLACEHOLDER.matcher(readResource(template))
-        .replaceAll(match -> Matcher.quoteReplacement(match.group(1).equals("data") ? json : readResource(match.group(1)))));
+    Files.writeString(
+        file,
+        PLACEHOLDER
+            .matcher(readResource(template))
+            .replaceAll(
+                match ->
+                    Matcher.quoteReplacement(
+                        match.group(1).equals("data") ? json : readResource(match.group(1)))));
   }
 
   private static String readResource(String name) {
-    try (InputStream input = Objects.requireNonNull(HtmlPage.class.getResourceAsStream(name), name)) {
+    try (InputStream input =
+        Objects.requireNonNull(HtmlPage.class.getResourceAsStream(name), name)) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

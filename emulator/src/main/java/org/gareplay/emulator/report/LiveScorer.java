@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Captured;
 import org.gareplay.emulator.history.HistoryEvent.Played;
-import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.PhoneSegmentJoiner;
 import org.gareplay.protocol.phone.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +48,13 @@ final class LiveScorer implements Scorer {
   /** Adds the data of the outcome timeline and of the wait distribution. */
   void writeSeries(ObjectNode series) {
     ArrayNode outcomes = series.putArray("outcomes");
-    countsByCaptureEndUs.forEach((timeUs, counts) -> counts.appendCounts(outcomes.addArray().add(timeUs / 1e6)));
+    countsByCaptureEndUs.forEach(
+        (timeUs, counts) -> counts.appendCounts(outcomes.addArray().add(timeUs / 1e6)));
     ArrayNode percentiles = series.putArray("wait_percentiles");
-    DoubleStream.concat(IntStream.rangeClosed(1, 99).asDoubleStream(), DoubleStream.of(99.5, 99.9, 100))
-        .forEachOrdered(percent -> percentiles.addArray().add(percent).add(waits.getPercentileMs(percent)));
+    DoubleStream.concat(
+            IntStream.rangeClosed(1, 99).asDoubleStream(), DoubleStream.of(99.5, 99.9, 100))
+        .forEachOrdered(
+            percent -> percentiles.addArray().add(percent).add(waits.getPercentileMs(percent)));
   }
 
   OutcomeCounts getPhoneCounts(int phone) {
@@ -61,12 +64,21 @@ final class LiveScorer implements Scorer {
   private void scoreSegment(PhoneSegmentJoiner.PhoneSegment scored) {
     Captured captured = scored.captured();
     Played played = scored.played();
-    Outcome outcome = played == null || scored.published() == null || hasWrongHash(played, captured) ? Outcome.SKIPPED : played.outcome();
+    Outcome outcome =
+        played == null || scored.published() == null || hasWrongHash(played, captured)
+            ? Outcome.SKIPPED
+            : played.outcome();
     total.addOutcome(outcome);
     getPhoneCounts(scored.phone()).addOutcome(outcome);
-    countsByCluster.computeIfAbsent(scored.cluster(), key -> new OutcomeCounts()).addOutcome(outcome);
-    countsByStream.computeIfAbsent(captured.stream(), key -> new OutcomeCounts()).addOutcome(outcome);
-    countsByCaptureEndUs.computeIfAbsent(captured.timeUs(), key -> new OutcomeCounts()).addOutcome(outcome);
+    countsByCluster
+        .computeIfAbsent(scored.cluster(), key -> new OutcomeCounts())
+        .addOutcome(outcome);
+    countsByStream
+        .computeIfAbsent(captured.stream(), key -> new OutcomeCounts())
+        .addOutcome(outcome);
+    countsByCaptureEndUs
+        .computeIfAbsent(captured.timeUs(), key -> new OutcomeCounts())
+        .addOutcome(outcome);
     if (played != null && outcome == Outcome.FULL) {
       waits.addDuration(played.verifiedUs() - captured.timeUs());
     } else {
@@ -80,6 +92,9 @@ final class LiveScorer implements Scorer {
   }
 
   private static @Nullable Double getLowestFullShare(Collection<OutcomeCounts> groups) {
-    return groups.stream().map(OutcomeCounts::getFullShare).min(Comparator.naturalOrder()).orElse(null);
+    return groups.stream()
+        .map(OutcomeCounts::getFullShare)
+        .min(Comparator.naturalOrder())
+        .orElse(null);
   }
 }

@@ -12,8 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param warnings sentences that qualify the results, such as a medium that lagged behind real time
  * @param extras further keys for report.json, such as phone counters; values that Jackson can write
  */
-public record Measurements(Run run, Radio radio, Tower tower, Phones phones, List<Sample> timeline,
-    List<String> warnings, Map<String, ?> extras) {
+public record Measurements(
+    Run run,
+    Radio radio,
+    Tower tower,
+    Phones phones,
+    List<Sample> timeline,
+    List<String> warnings,
+    Map<String, ?> extras) {
   /**
    * How the run was executed.
    *
@@ -42,7 +48,8 @@ public record Measurements(Run run, Radio radio, Tower tower, Phones phones, Lis
    * @param clockErrorP99Ms null if no two senders heard each other
    * @param batteryDrains by phone, the share of the capacity that it used in the whole run
    */
-  public record Phones(@Nullable Double clockErrorP99Ms, int falseTakeoverCount, List<Double> batteryDrains) {}
+  public record Phones(
+      @Nullable Double clockErrorP99Ms, int falseTakeoverCount, List<Double> batteryDrains) {}
 
   /**
    * One second of the run.
@@ -52,5 +59,9 @@ public record Measurements(Run run, Radio radio, Tower tower, Phones phones, Lis
    * @param towerDownlinkMbps the rate in the sector with the most downlink traffic in this second
    * @param towerUplinkMbps the rate in the sector with the most uplink traffic in this second
    */
-  public record Sample(double airtimeShare, double controlAirtimeShare, double towerDownlinkMbps, double towerUplinkMbps) {}
+  public record Sample(
+      double airtimeShare,
+      double controlAirtimeShare,
+      double towerDownlinkMbps,
+      double towerUplinkMbps) {}
 }

@@ -3,10 +3,10 @@ package org.gareplay.emulator.report;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.Map;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Captured;
 import org.gareplay.emulator.history.HistoryEvent.Published;
 import org.gareplay.emulator.history.HistoryEvent.RunStarted;
-import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.SegmentKey;
 
 /** Scores the delay between the capture of a segment and its publication. */
@@ -21,10 +21,13 @@ final class PublicationScorer implements Scorer {
   public void accept(HistoryEvent event) {
     if (event instanceof RunStarted run) {
       warmupUs = run.warmupUs();
-    } else if (event instanceof Captured captured && captured.timeUs() - HistoryEvent.SEGMENT_US >= warmupUs) {
-      pendingCaptureEndsUs.put(SegmentKey.ofStream(captured.stream(), captured.segment()), captured.timeUs());
+    } else if (event instanceof Captured captured
+        && captured.timeUs() - HistoryEvent.SEGMENT_US >= warmupUs) {
+      pendingCaptureEndsUs.put(
+          SegmentKey.ofStream(captured.stream(), captured.segment()), captured.timeUs());
     } else if (event instanceof Published published) {
-      Long captureEndUs = pendingCaptureEndsUs.remove(SegmentKey.ofStream(published.stream(), published.segment()));
+      Long captureEndUs =
+          pendingCaptureEndsUs.remove(SegmentKey.ofStream(published.stream(), published.segment()));
       if (captureEndUs != null) {
         lags.addDuration(published.timeUs() - captureEndUs);
       }
@@ -40,6 +43,8 @@ final class PublicationScorer implements Scorer {
     pendingCaptureEndsUs.forEach((key, captureEndUs) -> lags.addInfinite());
     report.put("publish_lag_p99_ms", lags.getPercentileMs(99));
     report.put("publish_lag_max_ms", lags.getPercentileMs(100));
-    report.put("publication_gap_max_ms", pendingCaptureEndsUs.isEmpty() ? Double.valueOf(maxGapUs / 1e3) : null);
+    report.put(
+        "publication_gap_max_ms",
+        pendingCaptureEndsUs.isEmpty() ? Double.valueOf(maxGapUs / 1e3) : null);
   }
 }

@@ -1,6 +1,5 @@
 package org.gareplay.emulator.report;
 
-import org.gareplay.emulator.scenario.Scenario;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.gareplay.emulator.json.Json;
+import org.gareplay.emulator.scenario.Scenario;
 
 /** The content of a {@code report.json}. */
 public record Report(JsonNode json) {
@@ -21,8 +21,16 @@ public record Report(JsonNode json) {
   private static final int MAX_SUMMARY_VIOLATION_COUNT = 5;
 
   /** A summary omits the keys with each prefix if the corresponding count is zero. */
-  private static final Map<String, String> COUNT_KEYS_BY_PREFIX = Map.of(
-      "clip_", "clip_request_count", "recover", "recovery_request_count", "switch_", "switch_count", "failover_", "failover_count");
+  private static final Map<String, String> COUNT_KEYS_BY_PREFIX =
+      Map.of(
+          "clip_",
+          "clip_request_count",
+          "recover",
+          "recovery_request_count",
+          "switch_",
+          "switch_count",
+          "failover_",
+          "failover_count");
 
   /** Reads a report file, or the report in a run's output directory. */
   public static Report readFile(Path path) throws IOException {
@@ -42,7 +50,8 @@ public record Report(JsonNode json) {
   /** Returns a figure. For null it returns NaN, which satisfies no bound. */
   public double getNumber(String key) {
     if (!isFigure(json.path(key))) {
-      throw new IllegalArgumentException("unknown report key \"" + key + "\", expected one of " + getFigureKeys());
+      throw new IllegalArgumentException(
+          "unknown report key \"" + key + "\", expected one of " + getFigureKeys());
     }
     return json.path(key).asDouble(Double.NaN);
   }
@@ -63,7 +72,13 @@ public record Report(JsonNode json) {
   /** Returns the keys of the figures, without those of features that the run did not exercise. */
   public List<String> getRelevantKeys() {
     return getFigureKeys().stream()
-        .filter(key -> COUNT_KEYS_BY_PREFIX.entrySet().stream().noneMatch(entry -> key.startsWith(entry.getKey()) && json.path(entry.getValue()).asLong() == 0))
+        .filter(
+            key ->
+                COUNT_KEYS_BY_PREFIX.entrySet().stream()
+                    .noneMatch(
+                        entry ->
+                            key.startsWith(entry.getKey())
+                                && json.path(entry.getValue()).asLong() == 0))
         .toList();
   }
 
@@ -74,28 +89,46 @@ public record Report(JsonNode json) {
       return isFigure(value) ? value.asText() : "-";
     }
     BigDecimal number = value.decimalValue();
-    return (key.endsWith("_share") ? number.setScale(5, RoundingMode.DOWN) : number.round(new MathContext(4))).stripTrailingZeros().toPlainString();
+    return (key.endsWith("_share")
+            ? number.setScale(5, RoundingMode.DOWN)
+            : number.round(new MathContext(4)))
+        .stripTrailingZeros()
+        .toPlainString();
   }
 
   /** Returns the listed violations, one line each. */
   public List<String> formatViolations() {
-    return json.path("violations").valueStream()
-        .map(violation -> violation.path("promise").asText() + " at " + violation.path("t_ms").asLong() + " ms: " + violation.path("message").asText())
+    return json.path("violations")
+        .valueStream()
+        .map(
+            violation ->
+                violation.path("promise").asText()
+                    + " at "
+                    + violation.path("t_ms").asLong()
+                    + " ms: "
+                    + violation.path("message").asText())
         .toList();
   }
 
   /** Returns the figures, warnings and first violations as lines for a terminal. */
   public String formatSummary() {
     List<String> lines = new ArrayList<>();
-    lines.add(TextTable.formatRows(getRelevantKeys().stream().map(key -> List.of(key, formatFigure(key))).toList()));
+    lines.add(
+        TextTable.formatRows(
+            getRelevantKeys().stream().map(key -> List.of(key, formatFigure(key))).toList()));
     json.path("warnings").forEach(warning -> lines.add("warning: " + warning.asText()));
-    formatViolations().stream().limit(MAX_SUMMARY_VIOLATION_COUNT).forEach(violation -> lines.add("violation: " + violation));
+    formatViolations().stream()
+        .limit(MAX_SUMMARY_VIOLATION_COUNT)
+        .forEach(violation -> lines.add("violation: " + violation));
     lines.add(getExitCode() == 0 ? "All four promises held." : "A promise was broken.");
     return String.join("\n", lines);
   }
 
   private List<String> getFigureKeys() {
-    return json.propertyStream().filter(entry -> isFigure(entry.getValue())).map(Map.Entry::getKey).toList();
+    return json.propertyStream()
+        .filter(entry -> isFigure(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static boolean isFigure(JsonNode value) {

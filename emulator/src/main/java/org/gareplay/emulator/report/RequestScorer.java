@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Fetched;
 import org.gareplay.emulator.history.HistoryEvent.Requested;
-import org.gareplay.emulator.history.HistoryEvent;
 
 /** Scores replays and the recovery of missed live segments. */
 final class RequestScorer implements Scorer {
@@ -18,16 +18,20 @@ final class RequestScorer implements Scorer {
   private record Requester(int phone, HistoryEvent.Source source) {}
 
   /** All that one phone requested from one source; fetch times are indexed by segment. */
-  private record Transfer(boolean isClip, long requestedUs, NavigableMap<Integer, Long> fetchTimesUs) {}
+  private record Transfer(
+      boolean isClip, long requestedUs, NavigableMap<Integer, Long> fetchTimesUs) {}
 
   private final Map<Requester, Transfer> transfers = new HashMap<>();
 
   @Override
   public void accept(HistoryEvent event) {
     if (event instanceof Requested requested) {
-      transfers.computeIfAbsent(new Requester(requested.phone(), requested.source()),
-          key -> new Transfer(key.source.isClip(), requested.timeUs(), new TreeMap<>()))
-          .fetchTimesUs.putIfAbsent(requested.segment(), NEVER_US);
+      transfers
+          .computeIfAbsent(
+              new Requester(requested.phone(), requested.source()),
+              key -> new Transfer(key.source.isClip(), requested.timeUs(), new TreeMap<>()))
+          .fetchTimesUs
+          .putIfAbsent(requested.segment(), NEVER_US);
     } else if (event instanceof Fetched fetched) {
       Transfer transfer = transfers.get(new Requester(fetched.phone(), fetched.source()));
       if (transfer != null) {
@@ -39,7 +43,8 @@ final class RequestScorer implements Scorer {
   @Override
   public void writeScores(long endUs, ObjectNode report) {
     List<Transfer> plays = transfers.values().stream().filter(Transfer::isClip).toList();
-    List<Transfer> recoveries = transfers.values().stream().filter(transfer -> !transfer.isClip).toList();
+    List<Transfer> recoveries =
+        transfers.values().stream().filter(transfer -> !transfer.isClip).toList();
     Durations startDelays = new Durations();
     int startedCount = 0;
     int stalledCount = 0;
@@ -64,7 +69,10 @@ final class RequestScorer implements Scorer {
 
   private static boolean hasStalled(Transfer play, long startUs, long endUs) {
     return play.fetchTimesUs.entrySet().stream()
-        .anyMatch(fetch -> Math.min(fetch.getValue(), endUs) > startUs + fetch.getKey() * HistoryEvent.SEGMENT_US);
+        .anyMatch(
+            fetch ->
+                Math.min(fetch.getValue(), endUs)
+                    > startUs + fetch.getKey() * HistoryEvent.SEGMENT_US);
   }
 
   private static double getServedShare(List<Transfer> transfers) {

@@ -14,9 +14,9 @@ import org.gareplay.emulator.check.HistoryChecker;
 import org.gareplay.emulator.check.Promise;
 import org.gareplay.emulator.check.Verdict;
 import org.gareplay.emulator.check.Violation;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.RunEnded;
 import org.gareplay.emulator.history.HistoryEvent.RunStarted;
-import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryWriter;
 import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.scenario.Scenario;
@@ -37,7 +37,13 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
   private final HistoryWriter writer;
   private final HistoryChecker checker = new HistoryChecker();
   private final LiveScorer liveScorer = new LiveScorer();
-  private final List<Scorer> scorers = List.of(liveScorer, new PublicationScorer(), new FailoverScorer(), new RequestScorer(), new SwitchScorer());
+  private final List<Scorer> scorers =
+      List.of(
+          liveScorer,
+          new PublicationScorer(),
+          new FailoverScorer(),
+          new RequestScorer(),
+          new SwitchScorer());
   private final FaultTimeline faults = new FaultTimeline();
   private final DemandCounter demand;
   private long lastEventUs;
@@ -57,9 +63,15 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
     }
     Files.deleteIfExists(outputDirectory.resolve(Report.FILE_NAME));
     Files.deleteIfExists(outputDirectory.resolve(PAGE_FILE_NAME));
-    HistoryWriter writer = new HistoryWriter(Files.newOutputStream(outputDirectory.resolve(HISTORY_FILE_NAME)));
+    HistoryWriter writer =
+        new HistoryWriter(Files.newOutputStream(outputDirectory.resolve(HISTORY_FILE_NAME)));
     RunRecorder recorder = new RunRecorder(scenario, outputDirectory, writer);
-    recorder.accept(new RunStarted(0, scenario.getPhoneCount(), scenario.playoutDelayMs(), Math.round(scenario.warmupS() * 1e6)));
+    recorder.accept(
+        new RunStarted(
+            0,
+            scenario.getPhoneCount(),
+            scenario.playoutDelayMs(),
+            Math.round(scenario.warmupS() * 1e6)));
     return recorder;
   }
 
@@ -67,7 +79,8 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
   @Override
   public void accept(HistoryEvent event) {
     if (event.timeUs() < lastEventUs) {
-      throw new IllegalStateException(event + " is earlier than the previous event at " + lastEventUs + " us");
+      throw new IllegalStateException(
+          event + " is earlier than the previous event at " + lastEventUs + " us");
     }
     lastEventUs = event.timeUs();
     writer.accept(event);
@@ -88,9 +101,11 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
     ObjectNode report = Json.MAPPER.createObjectNode();
     report.put("phone_count", scenario.getPhoneCount());
     scorers.forEach(scorer -> scorer.writeScores(endUs, report));
-    MeasurementScorer measurementScorer = new MeasurementScorer(scenario, venue, demand, measurements);
+    MeasurementScorer measurementScorer =
+        new MeasurementScorer(scenario, venue, demand, measurements);
     measurementScorer.writeScores(report);
-    new TreeMap<>(measurements.extras()).forEach((key, value) -> report.putIfAbsent(key, Json.MAPPER.valueToTree(value)));
+    new TreeMap<>(measurements.extras())
+        .forEach((key, value) -> report.putIfAbsent(key, Json.MAPPER.valueToTree(value)));
     writeVerdict(checker.finishCheck(), report);
     measurements.warnings().forEach(report.putArray("warnings")::add);
     writeRunDescription(measurements.run(), report.putObject("run"));
@@ -110,21 +125,33 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
   }
 
   private static void writeVerdict(Verdict verdict, ObjectNode report) {
-    report.put("violation_count", Stream.of(Promise.values()).mapToLong(verdict::getViolationCount).sum());
+    report.put(
+        "violation_count", Stream.of(Promise.values()).mapToLong(verdict::getViolationCount).sum());
     ObjectNode counts = report.putObject("violation_counts");
     for (Promise promise : Promise.values()) {
       counts.put(promise.getJsonName(), verdict.getViolationCount(promise));
     }
     ArrayNode violations = report.putArray("violations");
     for (Violation violation : verdict.getViolations()) {
-      violations.addObject().put("promise", violation.promise().getJsonName()).put("t_ms", violation.timeUs() / 1e3).put("message", violation.message());
+      violations
+          .addObject()
+          .put("promise", violation.promise().getJsonName())
+          .put("t_ms", violation.timeUs() / 1e3)
+          .put("message", violation.message());
     }
   }
 
-  private void writeRunDescription(Measurements.Run run, ObjectNode description) throws IOException {
-    description.put("report_version", REPORT_VERSION).put("driver", run.driver()).put("protocol", scenario.protocol().getJsonName())
-        .put("seed", scenario.seed()).put("duration_s", scenario.durationS()).put("warmup_s", scenario.warmupS())
-        .put("cluster_count", scenario.getClusterCount()).put("width_mhz", scenario.radio().widthMhz());
+  private void writeRunDescription(Measurements.Run run, ObjectNode description)
+      throws IOException {
+    description
+        .put("report_version", REPORT_VERSION)
+        .put("driver", run.driver())
+        .put("protocol", scenario.protocol().getJsonName())
+        .put("seed", scenario.seed())
+        .put("duration_s", scenario.durationS())
+        .put("warmup_s", scenario.warmupS())
+        .put("cluster_count", scenario.getClusterCount())
+        .put("width_mhz", scenario.radio().widthMhz());
     description.set("scenario", Json.MAPPER.readTree(scenario.json()));
   }
 
@@ -137,7 +164,12 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
     ArrayNode seats = page.putArray("seats");
     for (int phone = 0; phone < venue.phones().size(); phone++) {
       Venue.Seat seat = venue.phones().get(phone);
-      ArrayNode row = seats.addArray().add(Math.rint(seat.xM() * 100) / 100).add(Math.rint(seat.yM() * 100) / 100).add(seat.cluster());
+      ArrayNode row =
+          seats
+              .addArray()
+              .add(Math.rint(seat.xM() * 100) / 100)
+              .add(Math.rint(seat.yM() * 100) / 100)
+              .add(seat.cluster());
       liveScorer.getPhoneCounts(phone).appendCounts(row);
     }
     HtmlPage.writePage(outputDirectory.resolve(PAGE_FILE_NAME), PAGE_FILE_NAME, page);

@@ -3,10 +3,10 @@ package org.gareplay.emulator.report;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.Map;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Offline;
 import org.gareplay.emulator.history.HistoryEvent.Online;
 import org.gareplay.emulator.history.HistoryEvent.Played;
-import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.protocol.phone.Outcome;
 
 /** Scores the time from a switch of stream to the first verified picture of the new stream. */
@@ -22,7 +22,9 @@ final class SwitchScorer implements Scorer {
       pendingSwitches.remove(offline.phone());
     } else if (event instanceof Online online) {
       Offline offline = lastOfflineByPhone.remove(online.phone());
-      if (offline != null && offline.timeUs() == online.timeUs() && !offline.stream().equals(online.stream())) {
+      if (offline != null
+          && offline.timeUs() == online.timeUs()
+          && !offline.stream().equals(online.stream())) {
         pendingSwitches.put(online.phone(), online);
       }
     } else if (event instanceof Played played && played.outcome() != Outcome.SKIPPED) {

@@ -19,10 +19,20 @@ public sealed interface Action {
   }
 
   /** A link that {@link Cut} can disable. */
-  enum Link { RADIO_TX, RADIO_RX, TOWER, REPLICAS }
+  enum Link {
+    RADIO_TX,
+    RADIO_RX,
+    TOWER,
+    REPLICAS
+  }
 
   /** A kind of message that {@link Forge} falsifies. */
-  enum ForgeKind { FEEDBACK, HEAD_CLAIM, TIME, ADDRESS }
+  enum ForgeKind {
+    FEEDBACK,
+    HEAD_CLAIM,
+    TIME,
+    ADDRESS
+  }
 
   /** A silent stop that loses unsynced writes, or the whole disk if {@code wipe} is set. */
   record Crash(boolean wipe, boolean recover) implements Action {}

@@ -44,8 +44,14 @@ public sealed interface Area {
   }
 
   /** Rectangular cells of {@code widthM} by {@code heightM}, row by row from {@code corner}. */
-  record Grid(Point corner, int columnCount, int rowCount, double widthM, double heightM,
-      List<Integer> phoneCounts) implements Area {
+  record Grid(
+      Point corner,
+      int columnCount,
+      int rowCount,
+      double widthM,
+      double heightM,
+      List<Integer> phoneCounts)
+      implements Area {
     @Override
     public int getCellCount() {
       return columnCount * rowCount;
@@ -64,13 +70,20 @@ public sealed interface Area {
     private Point getPoint(int cell, double widthShare, double heightShare) {
       int column = cell % columnCount;
       int row = cell / columnCount;
-      return new Point(corner.xM() + (column + widthShare) * widthM, corner.yM() + (row + heightShare) * heightM);
+      return new Point(
+          corner.xM() + (column + widthShare) * widthM,
+          corner.yM() + (row + heightShare) * heightM);
     }
   }
 
   /** An annulus around the origin, numbered arc by arc with the inner ring first. */
-  record Bowl(double innerRadiusM, int ringCount, double ringDepthM, int arcCount,
-      List<Integer> phoneCounts) implements Area {
+  record Bowl(
+      double innerRadiusM,
+      int ringCount,
+      double ringDepthM,
+      int arcCount,
+      List<Integer> phoneCounts)
+      implements Area {
     @Override
     public int getCellCount() {
       return ringCount * arcCount;
@@ -79,7 +92,8 @@ public sealed interface Area {
     @Override
     public Point getCellCentre(int cell) {
       int arc = cell / ringCount;
-      return convertPolar(innerRadiusM + (cell % ringCount + 0.5) * ringDepthM, (arc + 0.5) / arcCount);
+      return convertPolar(
+          innerRadiusM + (cell % ringCount + 0.5) * ringDepthM, (arc + 0.5) / arcCount);
     }
 
     @Override

@@ -8,8 +8,13 @@ import org.jspecify.annotations.Nullable;
  * @param durationS the length of the clip, also if it is a cut
  * @param from the live segments that it is cut from, or null for an upload at {@link #MBPS}
  */
-public record ClipSettings(String name, double atS, double durationS, @Nullable Source from,
-    double audience, double medianDelayS) {
+public record ClipSettings(
+    String name,
+    double atS,
+    double durationS,
+    @Nullable Source from,
+    double audience,
+    double medianDelayS) {
   public static final double MBPS = 4;
 
   /** Segments {@code first} to {@code last} of a live stream, both inclusive. */

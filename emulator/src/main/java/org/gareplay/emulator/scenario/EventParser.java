@@ -19,14 +19,17 @@ import java.util.stream.Stream;
 import org.gareplay.emulator.channel.Interferer;
 import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.json.JsonField;
-import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.emulator.scenario.Target.Role;
+import org.gareplay.protocol.venue.VenueMap;
 
 /** Reads the section {@code events}. */
 final class EventParser {
   private static final String COMMON_KEYS = "at_s action target duration_s label";
-  private static final Pattern SETTABLE_PATH = Pattern.compile("(radio|tower|phones|streams\\.\\d+)\\..+|origin\\.fsync_ms");
-  private static final Pattern FIXED_PATH = Pattern.compile("tower\\.(sectors|edges_per_sector)|streams\\.\\d+\\.(name|audience|offset_s|file)");
+  private static final Pattern SETTABLE_PATH =
+      Pattern.compile("(radio|tower|phones|streams\\.\\d+)\\..+|origin\\.fsync_ms");
+  private static final Pattern FIXED_PATH =
+      Pattern.compile(
+          "tower\\.(sectors|edges_per_sector)|streams\\.\\d+\\.(name|audience|offset_s|file)");
 
   private enum Kind {
     CRASH("wipe recover"),
@@ -60,21 +63,29 @@ final class EventParser {
   }
 
   List<ScenarioEvent> readEvents() {
-    List<JsonField> fields = root.getMember("events", List.of()).getList(0, Limits.MAX_EVENT_COUNT, field -> field);
+    List<JsonField> fields =
+        root.getMember("events", List.of()).getList(0, Limits.MAX_EVENT_COUNT, field -> field);
     List<Kind> kinds = fields.stream().map(EventParser::readKind).toList();
-    List<Range> times = fields.stream().map(event -> readTimeRange(event.getMember("at_s"))).toList();
+    List<Range> times =
+        fields.stream().map(event -> readTimeRange(event.getMember("at_s"))).toList();
     ScenarioEvent[] events = new ScenarioEvent[fields.size()];
     // Reads in firing order, because a label must be saved before it is used.
-    IntStream.range(0, events.length).boxed()
+    IntStream.range(0, events.length)
+        .boxed()
         .sorted(Comparator.comparingDouble(index -> times.get(index).min()))
-        .forEachOrdered(index -> events[index] = readEvent(fields.get(index), kinds.get(index), times.get(index)));
+        .forEachOrdered(
+            index ->
+                events[index] = readEvent(fields.get(index), kinds.get(index), times.get(index)));
     return List.of(events);
   }
 
   private static Kind readKind(JsonField event) {
     if (!event.getMember("action").isPresent()) {
       // Names a misspelling of "action" rather than its absence.
-      event.rejectUnknownKeys(Stream.of(Kind.values()).map(kind -> kind.keys).collect(Collectors.joining(" ", COMMON_KEYS + " ", "")));
+      event.rejectUnknownKeys(
+          Stream.of(Kind.values())
+              .map(kind -> kind.keys)
+              .collect(Collectors.joining(" ", COMMON_KEYS + " ", "")));
     }
     Kind kind = event.getMember("action").getEnum(Kind.class);
     event.rejectUnknownKeys(COMMON_KEYS + " " + kind.keys);
@@ -87,14 +98,24 @@ final class EventParser {
 
   private ScenarioEvent readEvent(JsonField event, Kind kind, Range atS) {
     Target target = readTarget(event.getMember("target"));
-    if (!target.role().isPhone() && EnumSet.of(Kind.WALK, Kind.SUBSCRIBE, Kind.POLLUTE, Kind.FORGE).contains(kind)) {
-      throw event.getMember("target").getMember("role").createError("action " + event.getMember("action").getString() + " applies only to phones");
+    if (!target.role().isPhone()
+        && EnumSet.of(Kind.WALK, Kind.SUBSCRIBE, Kind.POLLUTE, Kind.FORGE).contains(kind)) {
+      throw event
+          .getMember("target")
+          .getMember("role")
+          .createError(
+              "action " + event.getMember("action").getString() + " applies only to phones");
     }
     String label = event.getMember("label").readOptional(JsonField::getString);
     if (label != null) {
       nodeKindByLabel.put(label, target.role().getNodeKind());
     }
-    return new ScenarioEvent(atS, readAction(event, kind, target.role()), target, event.getMember("duration_s").readOptional(EventParser::readTimeRange), label);
+    return new ScenarioEvent(
+        atS,
+        readAction(event, kind, target.role()),
+        target,
+        event.getMember("duration_s").readOptional(EventParser::readTimeRange),
+        label);
   }
 
   private Action readAction(JsonField event, Kind kind, Role role) {
@@ -103,11 +124,14 @@ final class EventParser {
       case CRASH -> new Action.Crash(event.getMember("wipe", false).getBoolean(), recover);
       case PAUSE -> new Action.Pause(recover);
       case CUT -> new Action.Cut(readLinks(event.getMember("links"), role), recover);
-      case WALK -> new Action.Walk(
-          event.getMember("path_m").getList(1, Limits.MAX_PATH_POINT_COUNT, Fields::readPoint),
-          Fields.readRange(event.getMember("speed_mps", 1.4), 0.01, 1000),
-          event.getMember("spread_m", 0).getDouble(0, Limits.MAX_DISTANCE_M));
-      case SUBSCRIBE -> new Action.Subscribe(event.getMember("stream").getChoice(streams, StreamSettings::name).name());
+      case WALK ->
+          new Action.Walk(
+              event.getMember("path_m").getList(1, Limits.MAX_PATH_POINT_COUNT, Fields::readPoint),
+              Fields.readRange(event.getMember("speed_mps", 1.4), 0.01, 1000),
+              event.getMember("spread_m", 0).getDouble(0, Limits.MAX_DISTANCE_M));
+      case SUBSCRIBE ->
+          new Action.Subscribe(
+              event.getMember("stream").getChoice(streams, StreamSettings::name).name());
       case INTERFERE -> new Action.Interfere(readInterferer(event));
       case POLLUTE -> new Action.Pollute(Fields.readShare(event.getMember("share", 1)));
       case FORGE -> new Action.Forge(readEnumSet(event.getMember("kinds"), Action.ForgeKind.class));
@@ -125,13 +149,24 @@ final class EventParser {
     String defaultRoleName = defaultRole.name().toLowerCase(Locale.ROOT);
     Role role = target.getMember("role", defaultRoleName).getEnum(Role.class);
     if (label != null && role.getNodeKind() != defaultRole) {
-      throw target.getMember("role").createTypeError("a role of the label's " + defaultRoleName + " nodes");
+      throw target
+          .getMember("role")
+          .createTypeError("a role of the label's " + defaultRoleName + " nodes");
     }
     if (target.getMember("count").isPresent() && target.getMember("share").isPresent()) {
       throw target.createError("expected at most one of count and share");
     }
-    return new Target(role, label,
-        target.getMember("clusters").readOptional(clusters -> clusters.getList(1, VenueMap.MAX_BLOCK_COUNT, cluster -> cluster.getInt(0, clusterCount - 1))),
+    return new Target(
+        role,
+        label,
+        target
+            .getMember("clusters")
+            .readOptional(
+                clusters ->
+                    clusters.getList(
+                        1,
+                        VenueMap.MAX_BLOCK_COUNT,
+                        cluster -> cluster.getInt(0, clusterCount - 1))),
         target.getMember("area_m").readOptional(EventParser::readRectangle),
         target.getMember("count").readOptional(count -> count.getInt(0, Limits.MAX_PHONE_COUNT)),
         target.getMember("share").readOptional(Fields::readShare));
@@ -147,25 +182,35 @@ final class EventParser {
 
   private static Set<Action.Link> readLinks(JsonField field, Role role) {
     Set<Action.Link> links = readEnumSet(field, Action.Link.class);
-    Set<Action.Link> targetLinks = role.isPhone()
-        ? EnumSet.complementOf(EnumSet.of(Action.Link.REPLICAS))
-        : EnumSet.of(role == Role.EDGE ? Action.Link.TOWER : Action.Link.REPLICAS);
+    Set<Action.Link> targetLinks =
+        role.isPhone()
+            ? EnumSet.complementOf(EnumSet.of(Action.Link.REPLICAS))
+            : EnumSet.of(role == Role.EDGE ? Action.Link.TOWER : Action.Link.REPLICAS);
     if (Collections.disjoint(links, targetLinks)) {
-      throw field.createTypeError("a link that the target has, one of " + targetLinks.toString().toLowerCase(Locale.ROOT));
+      throw field.createTypeError(
+          "a link that the target has, one of " + targetLinks.toString().toLowerCase(Locale.ROOT));
     }
     return links;
   }
 
   private static <T extends Enum<T>> Set<T> readEnumSet(JsonField field, Class<T> type) {
-    return Collections.unmodifiableSet(EnumSet.copyOf(field.<T>getList(1, type.getEnumConstants().length, element -> element.getEnum(type))));
+    return Collections.unmodifiableSet(
+        EnumSet.copyOf(
+            field.<T>getList(1, type.getEnumConstants().length, element -> element.getEnum(type))));
   }
 
   private static Interferer readInterferer(JsonField event) {
     Point position = Fields.readPosition(event);
-    double periodMs = event.getMember("period_ms", 100).getDouble(0.01, 1000.0 * Limits.MAX_DURATION_S);
+    double periodMs =
+        event.getMember("period_ms", 100).getDouble(0.01, 1000.0 * Limits.MAX_DURATION_S);
     double onMs = event.getMember("on_ms", periodMs).getDouble(0, periodMs);
-    return new Interferer(position.xM(), position.yM(), event.getMember("power_dbm").getDouble(-100, 100),
-        Math.round(1000 * onMs), Math.round(1000 * periodMs), event.getMember("carrier_sense", false).getBoolean());
+    return new Interferer(
+        position.xM(),
+        position.yM(),
+        event.getMember("power_dbm").getDouble(-100, 100),
+        Math.round(1000 * onMs),
+        Math.round(1000 * periodMs),
+        event.getMember("carrier_sense", false).getBoolean());
   }
 
   private Map<String, String> readValues(JsonField field, Role role) {
@@ -176,7 +221,10 @@ final class EventParser {
     for (Map.Entry<String, JsonNode> member : field.node().properties()) {
       String path = member.getKey();
       if (!SETTABLE_PATH.matcher(path).matches()) {
-        throw field.getMember(path).createError("expected a path in radio.*, tower.*, streams.INDEX.*, phones.* or origin.fsync_ms");
+        throw field
+            .getMember(path)
+            .createError(
+                "expected a path in radio.*, tower.*, streams.INDEX.*, phones.* or origin.fsync_ms");
       }
       if (FIXED_PATH.matcher(path).matches()) {
         throw field.getMember(path).createError("cannot change during a run");
@@ -196,7 +244,9 @@ final class EventParser {
 
   private void validateValues(Map<String, String> values) {
     ObjectNode sections = Json.MAPPER.createObjectNode().setAll((ObjectNode) root.node());
-    JsonField copy = new JsonField("", sections.retain("radio", "tower", "phones", "origin", "streams").deepCopy());
+    JsonField copy =
+        new JsonField(
+            "", sections.retain("radio", "tower", "phones", "origin", "streams").deepCopy());
     values.forEach((path, value) -> Overrides.setValue(copy.node(), path, value));
     SettingsParser.readRadio(copy.getMember("radio"));
     SettingsParser.readTower(copy.getMember("tower"));

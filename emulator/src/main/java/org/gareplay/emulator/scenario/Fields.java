@@ -49,13 +49,15 @@ final class Fields {
 
   /** Reads the members {@code x_m} and {@code y_m} of an object. */
   static Point readPosition(JsonField object) {
-    return new Point(readCoordinateM(object.getMember("x_m", 0)), readCoordinateM(object.getMember("y_m", 0)));
+    return new Point(
+        readCoordinateM(object.getMember("x_m", 0)), readCoordinateM(object.getMember("y_m", 0)));
   }
 
   static String readName(JsonField field) {
     String name = field.getString();
     if (name.length() > Directory.MAX_NAME_BYTES || !NAME.matcher(name).matches()) {
-      throw field.createTypeError("at most " + Directory.MAX_NAME_BYTES + " characters that match " + NAME);
+      throw field.createTypeError(
+          "at most " + Directory.MAX_NAME_BYTES + " characters that match " + NAME);
     }
     return name;
   }

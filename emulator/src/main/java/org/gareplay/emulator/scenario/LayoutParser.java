@@ -7,7 +7,11 @@ import org.gareplay.protocol.venue.VenueMap;
 
 /** Reads the sections {@code layout} and {@code walls}. */
 final class LayoutParser {
-  private enum Shape { DISC, GRID, BOWL }
+  private enum Shape {
+    DISC,
+    GRID,
+    BOWL
+  }
 
   private LayoutParser() {}
 
@@ -15,11 +19,16 @@ final class LayoutParser {
     List<Area> areas = layout.getList(1, VenueMap.MAX_BLOCK_COUNT, LayoutParser::readArea);
     long clusterCount = areas.stream().mapToLong(Area::getCellCount).sum();
     if (clusterCount > VenueMap.MAX_BLOCK_COUNT) {
-      throw layout.createError(clusterCount + " clusters exceed the limit of " + VenueMap.MAX_BLOCK_COUNT + " (columns x rows, rings x arcs)");
+      throw layout.createError(
+          clusterCount
+              + " clusters exceed the limit of "
+              + VenueMap.MAX_BLOCK_COUNT
+              + " (columns x rows, rings x arcs)");
     }
     int phoneCount = areas.stream().mapToInt(Area::getTotalPhoneCount).sum();
     if (phoneCount < 1 || phoneCount > Limits.MAX_PHONE_COUNT) {
-      throw layout.createError("expected 1 to " + Limits.MAX_PHONE_COUNT + " phones in total, got " + phoneCount);
+      throw layout.createError(
+          "expected 1 to " + Limits.MAX_PHONE_COUNT + " phones in total, got " + phoneCount);
     }
     return areas;
   }
@@ -28,28 +37,42 @@ final class LayoutParser {
     wall.rejectUnknownKeys("from_m to_m loss_db");
     Point from = Fields.readPoint(wall.getMember("from_m"));
     Point to = Fields.readPoint(wall.getMember("to_m"));
-    return new Wall(from.xM(), from.yM(), to.xM(), to.yM(), wall.getMember("loss_db").getDouble(0, 1000));
+    return new Wall(
+        from.xM(), from.yM(), to.xM(), to.yM(), wall.getMember("loss_db").getDouble(0, 1000));
   }
 
   private static Area readArea(JsonField area) {
     if (!area.getMember("shape").isPresent()) {
       // Names a misspelling of "shape" rather than its absence.
-      area.rejectUnknownKeys("shape phones x_m y_m radius_m columns rows width_m height_m inner_radius_m rings ring_depth_m arcs");
+      area.rejectUnknownKeys(
+          "shape phones x_m y_m radius_m columns rows width_m height_m inner_radius_m rings ring_depth_m arcs");
     }
     return switch (area.getMember("shape").getEnum(Shape.class)) {
       case DISC -> {
         area.rejectUnknownKeys("shape radius_m phones x_m y_m");
-        yield new Area.Disc(Fields.readPosition(area), Fields.readLengthM(area.getMember("radius_m")), readPhoneCounts(area));
+        yield new Area.Disc(
+            Fields.readPosition(area),
+            Fields.readLengthM(area.getMember("radius_m")),
+            readPhoneCounts(area));
       }
       case GRID -> {
         area.rejectUnknownKeys("shape columns rows width_m height_m phones x_m y_m");
-        yield new Area.Grid(Fields.readPosition(area), readCellCount(area, "columns"), readCellCount(area, "rows"),
-            Fields.readLengthM(area.getMember("width_m")), Fields.readLengthM(area.getMember("height_m")), readPhoneCounts(area));
+        yield new Area.Grid(
+            Fields.readPosition(area),
+            readCellCount(area, "columns"),
+            readCellCount(area, "rows"),
+            Fields.readLengthM(area.getMember("width_m")),
+            Fields.readLengthM(area.getMember("height_m")),
+            readPhoneCounts(area));
       }
       case BOWL -> {
         area.rejectUnknownKeys("shape inner_radius_m rings ring_depth_m arcs phones");
-        yield new Area.Bowl(area.getMember("inner_radius_m").getDouble(0, Limits.MAX_DISTANCE_M), readCellCount(area, "rings"),
-            Fields.readLengthM(area.getMember("ring_depth_m")), readCellCount(area, "arcs"), readPhoneCounts(area));
+        yield new Area.Bowl(
+            area.getMember("inner_radius_m").getDouble(0, Limits.MAX_DISTANCE_M),
+            readCellCount(area, "rings"),
+            Fields.readLengthM(area.getMember("ring_depth_m")),
+            readCellCount(area, "arcs"),
+            readPhoneCounts(area));
       }
     };
   }
@@ -61,7 +84,8 @@ final class LayoutParser {
   private static List<Integer> readPhoneCounts(JsonField area) {
     JsonField phones = area.getMember("phones");
     return phones.node().isArray()
-        ? phones.getList(1, VenueMap.MAX_BLOCK_COUNT, count -> count.getInt(0, Limits.MAX_CLUSTER_PHONE_COUNT))
+        ? phones.getList(
+            1, VenueMap.MAX_BLOCK_COUNT, count -> count.getInt(0, Limits.MAX_CLUSTER_PHONE_COUNT))
         : List.of(phones.getInt(1, Limits.MAX_CLUSTER_PHONE_COUNT));
   }
 }

@@ -39,9 +39,13 @@ public final class Overrides {
     JsonNode parent = root;
     for (int depth = 0; depth < keys.size() - 1; depth++) {
       String key = keys.get(depth);
-      JsonNode child = parent.isArray() ? parent.get(parseIndex(parent, key, path)) : parent.get(key);
+      JsonNode child =
+          parent.isArray() ? parent.get(parseIndex(parent, key, path)) : parent.get(key);
       if (child == null) {
-        child = INDEX.matcher(keys.get(depth + 1)).matches() ? Json.MAPPER.createArrayNode() : Json.MAPPER.createObjectNode();
+        child =
+            INDEX.matcher(keys.get(depth + 1)).matches()
+                ? Json.MAPPER.createArrayNode()
+                : Json.MAPPER.createObjectNode();
         setChild(parent, key, child, path);
       }
       parent = child;
@@ -51,9 +55,11 @@ public final class Overrides {
 
   /** Splits at dots, except within a key of a {@code set} event's {@code values}. */
   private static List<String> splitPath(String path) {
-    List<String> keys = List.of(path.split("\\.", path.matches("events\\.\\d+\\.values\\..*") ? 4 : -1));
+    List<String> keys =
+        List.of(path.split("\\.", path.matches("events\\.\\d+\\.values\\..*") ? 4 : -1));
     if (keys.contains("") || keys.size() > MAX_PATH_DEPTH) {
-      throw new IllegalArgumentException(path + ": expected 1 to " + MAX_PATH_DEPTH + " keys separated by single dots");
+      throw new IllegalArgumentException(
+          path + ": expected 1 to " + MAX_PATH_DEPTH + " keys separated by single dots");
     }
     return keys;
   }
@@ -66,13 +72,15 @@ public final class Overrides {
       array.remove(index);
       array.insert(index, child);
     } else {
-      throw new IllegalArgumentException(path + ": the parent of \"" + key + "\" is neither an object nor a list");
+      throw new IllegalArgumentException(
+          path + ": the parent of \"" + key + "\" is neither an object nor a list");
     }
   }
 
   private static int parseIndex(JsonNode array, String key, String path) {
     if (!INDEX.matcher(key).matches() || Integer.parseInt(key) > array.size()) {
-      throw new IllegalArgumentException(path + ": expected a list index from 0 to " + array.size() + ", got \"" + key + "\"");
+      throw new IllegalArgumentException(
+          path + ": expected a list index from 0 to " + array.size() + ", got \"" + key + "\"");
     }
     return Integer.parseInt(key);
   }

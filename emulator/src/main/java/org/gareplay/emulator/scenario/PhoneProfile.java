@@ -1,8 +1,15 @@
 package org.gareplay.emulator.scenario;
 
 /** The values that one phone drew from {@link PhoneSettings}. */
-public record PhoneProfile(double loss, double lossBurstMs, double downlinkMbps, double uplinkMbps,
-    double clockOffsetMs, double clockDriftPpm, double battery, double cacheMb) {
+public record PhoneProfile(
+    double loss,
+    double lossBurstMs,
+    double downlinkMbps,
+    double uplinkMbps,
+    double clockOffsetMs,
+    double clockDriftPpm,
+    double battery,
+    double cacheMb) {
   public long getCacheBytes() {
     return (long) (cacheMb * 1e6);
   }

@@ -1,5 +1,12 @@
 package org.gareplay.emulator.scenario;
 
 /** The {@code phones} section of a scenario. {@link Scenario#drawPhone} draws from it. */
-public record PhoneSettings(Range loss, Range lossBurstMs, Range downlinkMbps, Range uplinkMbps,
-    Range clockOffsetMs, Range clockDriftPpm, Range battery, Range cacheMb) {}
+public record PhoneSettings(
+    Range loss,
+    Range lossBurstMs,
+    Range downlinkMbps,
+    Range uplinkMbps,
+    Range clockOffsetMs,
+    Range clockDriftPpm,
+    Range battery,
+    Range cacheMb) {}

@@ -20,10 +20,23 @@ import org.gareplay.emulator.channel.Wall;
  * @param json the source document with all overrides applied
  * @param directory the directory against which relative file names in {@code json} are resolved
  */
-public record Scenario(long seed, double durationS, double warmupS, ProtocolKind protocol,
-    int playoutDelayMs, OriginSettings origin, List<Area> layout, List<Wall> walls,
-    List<StreamSettings> streams, List<ClipSettings> clips, ChannelSettings radio,
-    TowerSettings tower, PhoneSettings phones, List<ScenarioEvent> events, String json, Path directory) {
+public record Scenario(
+    long seed,
+    double durationS,
+    double warmupS,
+    ProtocolKind protocol,
+    int playoutDelayMs,
+    OriginSettings origin,
+    List<Area> layout,
+    List<Wall> walls,
+    List<StreamSettings> streams,
+    List<ClipSettings> clips,
+    ChannelSettings radio,
+    TowerSettings tower,
+    PhoneSettings phones,
+    List<ScenarioEvent> events,
+    String json,
+    Path directory) {
   public static final int SEGMENT_S = 2;
 
   /** Cameras stop this long before the end of the run. */
@@ -42,7 +55,8 @@ public record Scenario(long seed, double durationS, double warmupS, ProtocolKind
 
   /** Returns how many segments of {@code stream} are captured before the feeds stop. */
   public int getSegmentCount(StreamSettings stream) {
-    return (int) Math.max(0, (durationS - FEED_STOP_MARGIN_S - stream.offsetS() + 1e-9) / SEGMENT_S);
+    return (int)
+        Math.max(0, (durationS - FEED_STOP_MARGIN_S - stream.offsetS() + 1e-9) / SEGMENT_S);
   }
 
   /**
@@ -66,10 +80,15 @@ public record Scenario(long seed, double durationS, double warmupS, ProtocolKind
   /** Draws a phone's values. After {@link #withValues}, unchanged ranges give unchanged values. */
   public PhoneProfile drawPhone(int phone) {
     SplittableRandom random = createRandom("phone profile", phone);
-    return new PhoneProfile(phones.loss().drawValue(random), phones.lossBurstMs().drawValue(random),
-        phones.downlinkMbps().drawValue(random), phones.uplinkMbps().drawValue(random),
-        phones.clockOffsetMs().drawValue(random), phones.clockDriftPpm().drawValue(random),
-        phones.battery().drawValue(random), phones.cacheMb().drawValue(random));
+    return new PhoneProfile(
+        phones.loss().drawValue(random),
+        phones.lossBurstMs().drawValue(random),
+        phones.downlinkMbps().drawValue(random),
+        phones.uplinkMbps().drawValue(random),
+        phones.clockOffsetMs().drawValue(random),
+        phones.clockDriftPpm().drawValue(random),
+        phones.battery().drawValue(random),
+        phones.cacheMb().drawValue(random));
   }
 
   /** Returns, for each phone, the index of the stream that it starts on, or -1 if it is idle. */
@@ -95,8 +114,10 @@ public record Scenario(long seed, double durationS, double warmupS, ProtocolKind
     List<Integer> order = shufflePhones(random);
     List<ClipSettings.Request> requests = new ArrayList<>();
     for (int phone : order.subList(0, (int) Math.round(clip.audience() * order.size()))) {
-      double delayS = clip.medianDelayS() * StrictMath.exp(CLIP_DELAY_SIGMA * random.nextGaussian());
-      requests.add(new ClipSettings.Request(phone, clip.atS() + Math.min(delayS, MAX_CLIP_DELAY_S)));
+      double delayS =
+          clip.medianDelayS() * StrictMath.exp(CLIP_DELAY_SIGMA * random.nextGaussian());
+      requests.add(
+          new ClipSettings.Request(phone, clip.atS() + Math.min(delayS, MAX_CLIP_DELAY_S)));
     }
     requests.sort(Comparator.comparingDouble(ClipSettings.Request::atS));
     return List.copyOf(requests);

@@ -15,7 +15,8 @@ final class SettingsParser {
   private SettingsParser() {}
 
   static ChannelSettings readRadio(JsonField radio) {
-    radio.rejectUnknownKeys("width_mhz max_rate_mbps max_power_dbm path_loss_exponent shadowing_db rician_k_db coherence_ms busy_dbm capture_db corrupt_share duplicate_share late_share");
+    radio.rejectUnknownKeys(
+        "width_mhz max_rate_mbps max_power_dbm path_loss_exponent shadowing_db rician_k_db coherence_ms busy_dbm capture_db corrupt_share duplicate_share late_share");
     List<Integer> ratesMbps = Stream.of(Rate.values()).map(Rate::getMbps).toList();
     return new ChannelSettings(
         readIntChoice(radio.getMember("width_mhz", 20), List.of(20, 40, 80)),
@@ -42,14 +43,16 @@ final class SettingsParser {
   }
 
   static PhoneSettings readPhones(JsonField phones) {
-    phones.rejectUnknownKeys("loss loss_burst_ms downlink_mbps uplink_mbps clock_offset_ms clock_drift_ppm battery cache_mb");
+    phones.rejectUnknownKeys(
+        "loss loss_burst_ms downlink_mbps uplink_mbps clock_offset_ms clock_drift_ppm battery cache_mb");
     double maxOffsetMs = 1000.0 * Limits.MAX_DURATION_S;
     return new PhoneSettings(
         Fields.readRange(phones.getMember("loss", List.of(0.1, 0.3)), 0, 1),
         Fields.readRange(phones.getMember("loss_burst_ms", 10), 0, MAX_DELAY_MS),
         Fields.readRange(phones.getMember("downlink_mbps", 8), 0, MAX_LINK_MBPS),
         Fields.readRange(phones.getMember("uplink_mbps", 0.5), 0, MAX_LINK_MBPS),
-        Fields.readRange(phones.getMember("clock_offset_ms", List.of(-500, 500)), -maxOffsetMs, maxOffsetMs),
+        Fields.readRange(
+            phones.getMember("clock_offset_ms", List.of(-500, 500)), -maxOffsetMs, maxOffsetMs),
         Fields.readRange(phones.getMember("clock_drift_ppm", List.of(-50, 50)), -10_000, 10_000),
         Fields.readRange(phones.getMember("battery", List.of(0.3, 1)), 0, 1),
         Fields.readRange(phones.getMember("cache_mb", 200), 0, 1e6));
@@ -57,11 +60,15 @@ final class SettingsParser {
 
   static OriginSettings readOrigin(JsonField origin) {
     origin.rejectUnknownKeys("replicas fsync_ms");
-    return new OriginSettings(readIntChoice(origin.getMember("replicas", 3), List.of(1, 3)), origin.getMember("fsync_ms", 5).getDouble(0, MAX_DELAY_MS));
+    return new OriginSettings(
+        readIntChoice(origin.getMember("replicas", 3), List.of(1, 3)),
+        origin.getMember("fsync_ms", 5).getDouble(0, MAX_DELAY_MS));
   }
 
   private static int readIntChoice(JsonField field, List<Integer> choices) {
-    return choices.stream().filter(choice -> field.node().isNumber() && field.node().doubleValue() == choice)
-        .findFirst().orElseThrow(() -> field.createTypeError("one of " + choices));
+    return choices.stream()
+        .filter(choice -> field.node().isNumber() && field.node().doubleValue() == choice)
+        .findFirst()
+        .orElseThrow(() -> field.createTypeError("one of " + choices));
   }
 }

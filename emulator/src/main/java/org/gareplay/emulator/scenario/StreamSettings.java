@@ -11,8 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param audience the share of phones that start on this stream
  * @param file the absolute path of a video, or null for random bytes
  */
-public record StreamSettings(String name, double mbps, Range sizeFactor, Range keyShare,
-    Ingest ingest, double audience, double offsetS, @Nullable Path file) {
+public record StreamSettings(
+    String name,
+    double mbps,
+    Range sizeFactor,
+    Range keyShare,
+    Ingest ingest,
+    double audience,
+    double offsetS,
+    @Nullable Path file) {
   /** How a segment reaches the publisher. */
   public enum Ingest {
     /** Ten chunks, one per 200 ms. */

@@ -10,11 +10,21 @@ import org.jspecify.annotations.Nullable;
  * @param role if the file gives a {@code label} and no role, the kind of node that the label holds
  * @param clusters initial clusters
  */
-public record Target(Role role, @Nullable String label, @Nullable List<Integer> clusters,
-    @Nullable Rectangle area, @Nullable Integer count, @Nullable Double share) {
+public record Target(
+    Role role,
+    @Nullable String label,
+    @Nullable List<Integer> clusters,
+    @Nullable Rectangle area,
+    @Nullable Integer count,
+    @Nullable Double share) {
   /** The kind of node. {@link #PHONE} is the default. */
   public enum Role {
-    PHONE, HEAD, MEMBER, EDGE, ORIGIN, ORIGIN_LEADER;
+    PHONE,
+    HEAD,
+    MEMBER,
+    EDGE,
+    ORIGIN,
+    ORIGIN_LEADER;
 
     public boolean isPhone() {
       return this == PHONE || this == HEAD || this == MEMBER;
@@ -39,6 +49,8 @@ public record Target(Role role, @Nullable String label, @Nullable List<Integer> 
       return Math.min(count, candidateCount);
     }
     // Decimal arithmetic, because 0.29 * 100 is 28.999999999999996 in binary floating point.
-    return share == null ? candidateCount : BigDecimal.valueOf(share).multiply(BigDecimal.valueOf(candidateCount)).intValue();
+    return share == null
+        ? candidateCount
+        : BigDecimal.valueOf(share).multiply(BigDecimal.valueOf(candidateCount)).intValue();
   }
 }

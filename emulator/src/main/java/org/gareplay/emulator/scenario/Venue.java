@@ -42,6 +42,9 @@ public record Venue(List<Seat> phones, List<Cluster> clusters, VenueMap map) {
   }
 
   public int getSectorPhoneCount(int sector) {
-    return clusters.stream().filter(cluster -> cluster.sector == sector).mapToInt(Cluster::phoneCount).sum();
+    return clusters.stream()
+        .filter(cluster -> cluster.sector == sector)
+        .mapToInt(Cluster::phoneCount)
+        .sum();
   }
 }

@@ -1,7 +1,12 @@
 package org.gareplay.emulator.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.emulator.history.TestHistory.LIVE;
+import static org.gareplay.emulator.history.TestHistory.createHash;
+import static org.gareplay.emulator.history.TestHistory.createKeyHash;
+
 import java.util.List;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.ClipPublished;
 import org.gareplay.emulator.history.HistoryEvent.FailoverClock;
 import org.gareplay.emulator.history.HistoryEvent.HeadLost;
@@ -10,13 +15,9 @@ import org.gareplay.emulator.history.HistoryEvent.Played;
 import org.gareplay.emulator.history.HistoryEvent.Published;
 import org.gareplay.emulator.history.HistoryEvent.RunEnded;
 import org.gareplay.emulator.history.HistoryEvent.RunStarted;
-import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.TestHistory;
 import org.gareplay.protocol.phone.Outcome;
 import org.junit.jupiter.api.Test;
-import static org.gareplay.emulator.history.TestHistory.LIVE;
-import static org.gareplay.emulator.history.TestHistory.createHash;
-import static org.gareplay.emulator.history.TestHistory.createKeyHash;
 
 /** Each test changes a valid history, in which the deadline of segment 2 is 8,010 ms. */
 class HistoryCheckerTest {
@@ -65,13 +66,19 @@ class HistoryCheckerTest {
 
   @Test
   void publishingOtherBytesThanCapturedBreaksIntegrity() {
-    history.addCapture(3).addEvent(new Published(59_000_000, "live", 3, createHash(9), createKeyHash(3), 61_000_000));
+    history
+        .addCapture(3)
+        .addEvent(
+            new Published(59_000_000, "live", 3, createHash(9), createKeyHash(3), 61_000_000));
     assertBroken(Promise.INTEGRITY, "did not capture");
   }
 
   @Test
   void clipSegmentWithAnotherHashBreaksIntegrity() {
-    history.addEvent(new ClipPublished(0, "goal", List.of(createHash(0), createHash(9)), List.of(1, 1))).addFetch(1, 0, GOAL, 0);
+    history
+        .addEvent(
+            new ClipPublished(0, "goal", List.of(createHash(0), createHash(9)), List.of(1, 1)))
+        .addFetch(1, 0, GOAL, 0);
     assertHeld();
     history.addFetch(2, 0, GOAL, 1);
     assertBroken(Promise.INTEGRITY, "segment 1 of clip goal");
@@ -87,7 +94,10 @@ class HistoryCheckerTest {
 
   @Test
   void warmupExcusesAMissingOutcomeButNotADuplicate() {
-    history.removeEvents(RunStarted.class).addEvent(new RunStarted(0, 3, 2000, 2_000_000)).removePlayed(1, 0);
+    history
+        .removeEvents(RunStarted.class)
+        .addEvent(new RunStarted(0, 3, 2000, 2_000_000))
+        .removePlayed(1, 0);
     assertHeld();
     history.addPlayed(2200, 0, 0, Outcome.FULL);
     assertBroken(Promise.PLAYOUT, "second outcome");
@@ -109,7 +119,11 @@ class HistoryCheckerTest {
 
   @Test
   void resumedPhoneMaySkipButNotPlayAfterTheDeadline() {
-    history.addOffline(5000, 1).addOnline(9000, 1).removePlayed(1, 2).addPlayed(9000, 1, 2, Outcome.SKIPPED);
+    history
+        .addOffline(5000, 1)
+        .addOnline(9000, 1)
+        .removePlayed(1, 2)
+        .addPlayed(9000, 1, 2, Outcome.SKIPPED);
     assertHeld();
     history.removePlayed(1, 2).addPlayed(9000, 1, 2, Outcome.FULL);
     assertBroken(Promise.PLAYOUT, "990 ms after its deadline");
@@ -148,8 +162,11 @@ class HistoryCheckerTest {
 
   @Test
   void changingAPublishedHashBreaksDurability() {
-    history.addEvent(new Published(9_000_000, "live", 2, createHash(9), createKeyHash(9), 11_000_000));
-    assertThat(findViolations()).extracting(Violation::promise).containsExactly(Promise.INTEGRITY, Promise.DURABILITY);
+    history.addEvent(
+        new Published(9_000_000, "live", 2, createHash(9), createKeyHash(9), 11_000_000));
+    assertThat(findViolations())
+        .extracting(Violation::promise)
+        .containsExactly(Promise.INTEGRITY, Promise.DURABILITY);
   }
 
   @Test
@@ -164,7 +181,10 @@ class HistoryCheckerTest {
 
   @Test
   void failoverExcludesTheTimeInWhichTheClockIsStopped() {
-    history.addEvent(new HeadLost(3_000_000, 5, 0)).addEvent(new FailoverClock(3_600_000, 0, false)).addEvent(new HeadStarted(9_500_000, 0, 0));
+    history
+        .addEvent(new HeadLost(3_000_000, 5, 0))
+        .addEvent(new FailoverClock(3_600_000, 0, false))
+        .addEvent(new HeadStarted(9_500_000, 0, 0));
     assertHeld();
     history.addEvent(new FailoverClock(9_000_000, 0, true));
     assertBroken(Promise.FAILOVER, "replaced after 1100 ms");
@@ -172,14 +192,22 @@ class HistoryCheckerTest {
 
   @Test
   void historyWithOnlyTheRequiredEventsIsJudgedToo() {
-    history.removeEvents(RunStarted.class).removeEvents(RunEnded.class).addEvent(new HeadStarted(0, 5, 0)).addCrash(3000, 6);
+    history
+        .removeEvents(RunStarted.class)
+        .removeEvents(RunEnded.class)
+        .addEvent(new HeadStarted(0, 5, 0))
+        .addCrash(3000, 6);
     assertHeld();
     history.addCrash(3000, 5).addRequest(5000, 2, LIVE, 0).removePlayed(1, 2);
-    assertThat(findViolations()).extracting(Violation::promise).containsExactly(Promise.FAILOVER, Promise.DURABILITY, Promise.PLAYOUT);
+    assertThat(findViolations())
+        .extracting(Violation::promise)
+        .containsExactly(Promise.FAILOVER, Promise.DURABILITY, Promise.PLAYOUT);
   }
 
   private void replaceLastOutcome(Outcome outcome, String sha256, long verifiedUs) {
-    history.removePlayed(1, 2).addEvent(new Played(7_000_000, 1, "live", 2, outcome, sha256, verifiedUs));
+    history
+        .removePlayed(1, 2)
+        .addEvent(new Played(7_000_000, 1, "live", 2, outcome, sha256, verifiedUs));
   }
 
   private void assertHeld() {

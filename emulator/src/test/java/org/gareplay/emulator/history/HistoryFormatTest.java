@@ -1,8 +1,11 @@
 package org.gareplay.emulator.history;
 
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.code_intelligence.jazzer.mutation.annotation.NotNull;
+import com.code_intelligence.jazzer.mutation.annotation.WithLength;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -22,16 +25,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import com.code_intelligence.jazzer.mutation.annotation.NotNull;
-import com.code_intelligence.jazzer.mutation.annotation.WithLength;
 
 class HistoryFormatTest {
   private static List<HistoryEvent> createEvents() {
-    return TestHistory.createValid().addOffline(7000, 0).addPlayed(7000, 1, 3, Outcome.SKIPPED).addCrash(7000, 0)
-        .addRequest(8000, 1, TestHistory.LIVE, 0).addFetch(9000, 1, HistoryEvent.Source.ofClip("goal"), 0)
+    return TestHistory.createValid()
+        .addOffline(7000, 0)
+        .addPlayed(7000, 1, 3, Outcome.SKIPPED)
+        .addCrash(7000, 0)
+        .addRequest(8000, 1, TestHistory.LIVE, 0)
+        .addFetch(9000, 1, HistoryEvent.Source.ofClip("goal"), 0)
         .addEvent(new ClipPublished(1, "goal", List.of(TestHistory.createHash(0)), List.of(5)))
-        .addEvent(new Fault(1_234_567, "cut", true, List.of(1), List.of("edge-0"), List.of("tower")))
-        .addEvent(new HeadStarted(5, 1, 0)).addEvent(new HeadLost(6, 1, 0)).addEvent(new FailoverClock(7, 0, false))
+        .addEvent(
+            new Fault(1_234_567, "cut", true, List.of(1), List.of("edge-0"), List.of("tower")))
+        .addEvent(new HeadStarted(5, 1, 0))
+        .addEvent(new HeadLost(6, 1, 0))
+        .addEvent(new FailoverClock(7, 0, false))
         .getSortedEvents();
   }
 
@@ -49,16 +57,25 @@ class HistoryFormatTest {
 
   @Test
   void linesHaveTheDocumentedFields() throws IOException {
-    byte[] bytes = writeEvents(List.of(new Played(1500, 2, "live", 3, Outcome.KEY_ONLY, "ab", 1250), new Fault(2000, "crash", false, List.of(4), List.of("edge-1"), List.of())));
+    byte[] bytes =
+        writeEvents(
+            List.of(
+                new Played(1500, 2, "live", 3, Outcome.KEY_ONLY, "ab", 1250),
+                new Fault(2000, "crash", false, List.of(4), List.of("edge-1"), List.of())));
 
-    assertThat(new String(bytes, StandardCharsets.UTF_8)).isEqualTo("""
+    assertThat(new String(bytes, StandardCharsets.UTF_8))
+        .isEqualTo(
+            """
         {"t_ms":1.500,"event":"played","phone":2,"stream":"live","segment":3,"outcome":"key_only","sha256":"ab","verified_ms":1.250}
         {"t_ms":2.000,"event":"fault","action":"crash","nodes":[4,"edge-1"]}
         """);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       {"t_ms": 4, "event": "run_ended"}                  | line 2: t_ms: expected time order
       {"t_ms": 6, "event": "playd"}                      | line 2: event: expected one of
       {"t_ms": 6, "event": "online", "cluster": 0}       | line 2: phone: missing
@@ -67,21 +84,28 @@ class HistoryFormatTest {
       null                                               | line 2: expected an object
       """)
   void errorNamesTheLine(String line, String expectedMessage) {
-    byte[] bytes = ("{\"t_ms\": 5, \"event\": \"run_ended\"}\n" + line).getBytes(StandardCharsets.UTF_8);
+    byte[] bytes =
+        ("{\"t_ms\": 5, \"event\": \"run_ended\"}\n" + line).getBytes(StandardCharsets.UTF_8);
 
-    assertThatIllegalArgumentException().isThrownBy(() -> readEvents(bytes)).withMessageStartingWith(expectedMessage);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readEvents(bytes))
+        .withMessageStartingWith(expectedMessage);
   }
 
   @Test
   void oversizedEventIsRefused() {
-    byte[] bytes = ("{\"nodes\": [" + "1,".repeat(2_000_000) + "1]}").getBytes(StandardCharsets.UTF_8);
+    byte[] bytes =
+        ("{\"nodes\": [" + "1,".repeat(2_000_000) + "1]}").getBytes(StandardCharsets.UTF_8);
 
-    assertThatIllegalArgumentException().isThrownBy(() -> readEvents(bytes)).withMessageContaining("longer than the limit");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readEvents(bytes))
+        .withMessageContaining("longer than the limit");
   }
 
   @MethodSource("createSeeds")
   @FuzzTest(maxDuration = "90s")
-  void acceptedHistoryCanBeCheckedAndWrittenAgain(byte @NotNull @WithLength(max = 8192) [] bytes) throws IOException {
+  void acceptedHistoryCanBeCheckedAndWrittenAgain(byte @NotNull @WithLength(max = 8192) [] bytes)
+      throws IOException {
     List<HistoryEvent> events;
     try {
       events = readEvents(bytes);

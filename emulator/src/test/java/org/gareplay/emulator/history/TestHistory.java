@@ -30,11 +30,17 @@ public final class TestHistory {
 
   /** Returns a valid history of 60 s in which phones 0 and 1 play segments 0 to 2. */
   public static TestHistory createValid() {
-    TestHistory history = new TestHistory().addEvent(new RunStarted(0, 3, 2000, 0)).addEvent(new RunEnded(60_000_000));
+    TestHistory history =
+        new TestHistory()
+            .addEvent(new RunStarted(0, 3, 2000, 0))
+            .addEvent(new RunEnded(60_000_000));
     history.addOnline(0, 0).addOnline(0, 1);
     for (int segment = 0; segment < 3; segment++) {
       long timeMs = 2000L * segment + 2100;
-      history.addSegment(segment).addPlayed(timeMs, 0, segment, Outcome.FULL).addPlayed(timeMs, 1, segment, Outcome.FULL);
+      history
+          .addSegment(segment)
+          .addPlayed(timeMs, 0, segment, Outcome.FULL)
+          .addPlayed(timeMs, 1, segment, Outcome.FULL);
     }
     return history;
   }
@@ -45,13 +51,28 @@ public final class TestHistory {
   }
 
   public TestHistory addCapture(int segment) {
-    return addEvent(new Captured((segment + 1) * HistoryEvent.SEGMENT_US, "live", segment, createHash(segment), createKeyHash(segment), 1000));
+    return addEvent(
+        new Captured(
+            (segment + 1) * HistoryEvent.SEGMENT_US,
+            "live",
+            segment,
+            createHash(segment),
+            createKeyHash(segment),
+            1000));
   }
 
   /** Adds a segment of 1,000 bytes that is published 10 ms after its capture. */
   public TestHistory addSegment(int segment) {
     long timeUs = (segment + 1) * HistoryEvent.SEGMENT_US + 10_000;
-    return addCapture(segment).addEvent(new Published(timeUs, "live", segment, createHash(segment), createKeyHash(segment), timeUs + 2_000_000));
+    return addCapture(segment)
+        .addEvent(
+            new Published(
+                timeUs,
+                "live",
+                segment,
+                createHash(segment),
+                createKeyHash(segment),
+                timeUs + 2_000_000));
   }
 
   /** Each cluster has two phones. */
@@ -66,7 +87,15 @@ public final class TestHistory {
   public TestHistory addPlayed(long timeMs, int phone, int segment, Outcome outcome) {
     boolean skipped = outcome == Outcome.SKIPPED;
     String hash = outcome == Outcome.FULL ? createHash(segment) : createKeyHash(segment);
-    return addEvent(new Played(1000 * timeMs, phone, "live", segment, outcome, skipped ? null : hash, skipped ? 0 : 1000 * timeMs));
+    return addEvent(
+        new Played(
+            1000 * timeMs,
+            phone,
+            "live",
+            segment,
+            outcome,
+            skipped ? null : hash,
+            skipped ? 0 : 1000 * timeMs));
   }
 
   public TestHistory addRequest(long timeMs, int phone, HistoryEvent.Source source, int segment) {
@@ -82,7 +111,11 @@ public final class TestHistory {
   }
 
   public TestHistory removePlayed(int phone, int segment) {
-    events.removeIf(event -> event instanceof Played played && played.phone() == phone && played.segment() == segment);
+    events.removeIf(
+        event ->
+            event instanceof Played played
+                && played.phone() == phone
+                && played.segment() == segment);
     return this;
   }
 

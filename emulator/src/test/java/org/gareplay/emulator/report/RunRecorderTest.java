@@ -1,6 +1,9 @@
 package org.gareplay.emulator.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.emulator.history.TestHistory.LIVE;
+import static org.gareplay.emulator.history.TestHistory.createHash;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,23 +12,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.channel.ChannelTotals;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.HeadLost;
 import org.gareplay.emulator.history.HistoryEvent.HeadStarted;
 import org.gareplay.emulator.history.HistoryEvent.Offline;
 import org.gareplay.emulator.history.HistoryEvent.Published;
-import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.TestHistory;
 import org.gareplay.emulator.scenario.Overrides;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.protocol.phone.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.gareplay.emulator.history.TestHistory.LIVE;
-import static org.gareplay.emulator.history.TestHistory.createHash;
 
 /** The venue has phones 0 and 1 in cluster 0, and 2 and 3 in cluster 1. Segment 0 is warm-up. */
 class RunRecorderTest {
-  private static final String SCENARIO_JSON = """
+  private static final String SCENARIO_JSON =
+      """
       {"warmup_s": 2,
        "layout": [{"shape": "grid", "columns": 2, "rows": 1, "width_m": 5, "height_m": 5, "phones": 2}],
        "clips": [{"name": "goal", "at_s": 5, "audience": 1, "from": {"stream": "live", "first": 0, "last": 1}}]}
@@ -39,10 +41,22 @@ class RunRecorderTest {
 
   @Test
   void scoresOnlyPhonesThatAreOnlineFromCaptureStartToDeadline() throws IOException {
-    history.addSegment(0).addSegment(1).addOnline(0, 0).addOnline(2001, 1).addOnline(2000, 2).addOnline(0, 3).addOffline(6000, 3);
-    history.addPlayed(4100, 0, 1, Outcome.FULL).addPlayed(4100, 1, 1, Outcome.FULL).addPlayed(6000, 2, 1, Outcome.KEY_ONLY).addPlayed(4100, 3, 1, Outcome.FULL);
+    history
+        .addSegment(0)
+        .addSegment(1)
+        .addOnline(0, 0)
+        .addOnline(2001, 1)
+        .addOnline(2000, 2)
+        .addOnline(0, 3)
+        .addOffline(6000, 3);
+    history
+        .addPlayed(4100, 0, 1, Outcome.FULL)
+        .addPlayed(4100, 1, 1, Outcome.FULL)
+        .addPlayed(6000, 2, 1, Outcome.KEY_ONLY)
+        .addPlayed(4100, 3, 1, Outcome.FULL);
 
-    assertFigures("scored_count=2 full_share=0.5 key_share=1 worst_cluster_full_share=0 wait_p50_ms=100 wait_p99_ms=null publish_lag_p99_ms=10 violation_count=0");
+    assertFigures(
+        "scored_count=2 full_share=0.5 key_share=1 worst_cluster_full_share=0 wait_p50_ms=100 wait_p99_ms=null publish_lag_p99_ms=10 violation_count=0");
   }
 
   @Test
@@ -56,8 +70,13 @@ class RunRecorderTest {
 
   @Test
   void skipBeforeADelayedPublicationIsTheSegmentsOutcome() throws IOException {
-    history.addOnline(0, 0).addCapture(1).addPlayed(6000, 0, 1, Outcome.SKIPPED)
-        .addEvent(new Published(20_000_000, "live", 1, createHash(1), TestHistory.createKeyHash(1), 22_000_000));
+    history
+        .addOnline(0, 0)
+        .addCapture(1)
+        .addPlayed(6000, 0, 1, Outcome.SKIPPED)
+        .addEvent(
+            new Published(
+                20_000_000, "live", 1, createHash(1), TestHistory.createKeyHash(1), 22_000_000));
 
     assertFigures("scored_count=1 key_share=0 publish_lag_max_ms=16000 violation_count=0");
   }
@@ -75,7 +94,15 @@ class RunRecorderTest {
 
   @Test
   void segmentInAStreamAndAClipCountsOncePerCluster() throws IOException {
-    history.addOnline(0, 0).addOnline(0, 1).addSegment(0).addSegment(1).addSegment(2).addRequest(7000, 0, GOAL, 1).addRequest(7000, 2, GOAL, 1).addRequest(7000, 3, LIVE, 1);
+    history
+        .addOnline(0, 0)
+        .addOnline(0, 1)
+        .addSegment(0)
+        .addSegment(1)
+        .addSegment(2)
+        .addRequest(7000, 0, GOAL, 1)
+        .addRequest(7000, 2, GOAL, 1)
+        .addRequest(7000, 3, LIVE, 1);
 
     assertFigures("tower_copies=1.5 air_bytes_per_source_byte=3");
   }
@@ -85,29 +112,46 @@ class RunRecorderTest {
     for (int phone = 0; phone < 3; phone++) {
       history.addRequest(7000, phone, GOAL, 0).addRequest(7000, phone, GOAL, 1);
     }
-    history.addFetch(7100, 0, GOAL, 0).addFetch(9100, 0, GOAL, 1).addFetch(7300, 1, GOAL, 0).addFetch(9301, 1, GOAL, 1);
-    history.addRequest(7000, 3, LIVE, 0).addRequest(7000, 3, LIVE, 1).addFetch(8000, 3, LIVE, 1).addFetch(8000, 3, LIVE, 1);
+    history
+        .addFetch(7100, 0, GOAL, 0)
+        .addFetch(9100, 0, GOAL, 1)
+        .addFetch(7300, 1, GOAL, 0)
+        .addFetch(9301, 1, GOAL, 1);
+    history
+        .addRequest(7000, 3, LIVE, 0)
+        .addRequest(7000, 3, LIVE, 1)
+        .addFetch(8000, 3, LIVE, 1)
+        .addFetch(8000, 3, LIVE, 1);
 
-    assertFigures("clip_start_p50_ms=300 clip_start_p95_ms=null clip_stall_share=0.5 clip_complete_share=0.66666 recovered_share=0.5");
+    assertFigures(
+        "clip_start_p50_ms=300 clip_start_p95_ms=null clip_stall_share=0.5 clip_complete_share=0.66666 recovered_share=0.5");
   }
 
   @Test
   void failoverIsZeroWithoutFaultsAndNullWithoutAReplacement() throws IOException {
     assertFigures("failover_p50_ms=0 failover_max_ms=0");
-    history.addEvent(new HeadLost(3_000_000, 0, 0)).addEvent(new HeadStarted(3_250_000, 1, 0)).addEvent(new HeadLost(3_000_000, 2, 1));
+    history
+        .addEvent(new HeadLost(3_000_000, 0, 0))
+        .addEvent(new HeadStarted(3_250_000, 1, 0))
+        .addEvent(new HeadLost(3_000_000, 2, 1));
     assertFigures("failover_p50_ms=250 failover_max_ms=null");
   }
 
   @Test
   void switchEndsWithTheFirstVerifiedPicture() throws IOException {
-    history.addEvent(new Offline(3_000_000, 0, 0, "other")).addOnline(3000, 0).addPlayed(4000, 0, 0, Outcome.SKIPPED).addPlayed(4200, 0, 1, Outcome.KEY_ONLY);
+    history
+        .addEvent(new Offline(3_000_000, 0, 0, "other"))
+        .addOnline(3000, 0)
+        .addPlayed(4000, 0, 0, Outcome.SKIPPED)
+        .addPlayed(4200, 0, 1, Outcome.KEY_ONLY);
 
     assertFigures("switch_p95_ms=1200");
   }
 
   @Test
   void measurementsGivePeaksAndWorstCases() throws IOException {
-    assertFigures("collision_share=0.25 control_airtime_share=0.375 tower_peak_mbps=9 tower_uplink_peak_mbps=3 tower_uplink_peak_after_warmup_mbps=1 worst_battery_per_hour=0.6 median_battery_per_hour=0.12");
+    assertFigures(
+        "collision_share=0.25 control_airtime_share=0.375 tower_peak_mbps=9 tower_uplink_peak_mbps=3 tower_uplink_peak_after_warmup_mbps=1 worst_battery_per_hour=0.6 median_battery_per_hour=0.12");
   }
 
   @Test
@@ -115,25 +159,37 @@ class RunRecorderTest {
     warnings.add("</script><img src=x> $1 {{page.css}}");
     recordRun();
 
-    assertThat(Files.readString(directory.resolve("report.html"))).contains("\\u003c/script>\\u003cimg src=x> $1 {{page.css}}").doesNotContain("<img", "<link", "<script src");
+    assertThat(Files.readString(directory.resolve("report.html")))
+        .contains("\\u003c/script>\\u003cimg src=x> $1 {{page.css}}")
+        .doesNotContain("<img", "<link", "<script src");
   }
 
   private void assertFigures(String expectedFigures) throws IOException {
     recordRun();
     Report report = Report.readFile(directory);
-    Overrides.parseAssignments(List.of(expectedFigures.split(" ", -1))).forEach((key, expected) -> assertThat(report.formatFigure(key)).as(key).isEqualTo(expected));
+    Overrides.parseAssignments(List.of(expectedFigures.split(" ", -1)))
+        .forEach(
+            (key, expected) -> assertThat(report.formatFigure(key)).as(key).isEqualTo(expected));
   }
 
   private void recordRun() throws IOException {
-    try (RunRecorder recorder = RunRecorder.create(ScenarioParser.parseJson(SCENARIO_JSON, directory, List.of()), directory)) {
+    try (RunRecorder recorder =
+        RunRecorder.create(
+            ScenarioParser.parseJson(SCENARIO_JSON, directory, List.of()), directory)) {
       history.getSortedEvents().forEach(recorder);
-      recorder.finishRun(new Measurements(
-          new Measurements.Run("simulate", 4, 1),
-          new Measurements.Radio(new ChannelTotals(1, 1, 9000, 0, 0, 0, 8, 2), List.of(0.625, 0.0, 0.25, 0.5)),
-          new Measurements.Tower(6000, 0),
-          new Measurements.Phones(0.5, 0, List.of(0.001, 0.01, 0.002, 0.003)),
-          List.of(new Measurements.Sample(0, 0, 5, 3), new Measurements.Sample(0, 0, 9, 2), new Measurements.Sample(0, 0, 4, 1)),
-          warnings, Map.of()));
+      recorder.finishRun(
+          new Measurements(
+              new Measurements.Run("simulate", 4, 1),
+              new Measurements.Radio(
+                  new ChannelTotals(1, 1, 9000, 0, 0, 0, 8, 2), List.of(0.625, 0.0, 0.25, 0.5)),
+              new Measurements.Tower(6000, 0),
+              new Measurements.Phones(0.5, 0, List.of(0.001, 0.01, 0.002, 0.003)),
+              List.of(
+                  new Measurements.Sample(0, 0, 5, 3),
+                  new Measurements.Sample(0, 0, 9, 2),
+                  new Measurements.Sample(0, 0, 4, 1)),
+              warnings,
+              Map.of()));
     }
   }
 }

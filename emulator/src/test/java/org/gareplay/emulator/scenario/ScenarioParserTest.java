@@ -1,8 +1,10 @@
 package org.gareplay.emulator.scenario;
 
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.code_intelligence.jazzer.mutation.annotation.NotNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,16 +21,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.code_intelligence.jazzer.mutation.annotation.NotNull;
 
 class ScenarioParserTest {
-  static final String MINIMAL_JSON = "{\"layout\": [{\"shape\": \"disc\", \"radius_m\": 10, \"phones\": 100}]}";
+  static final String MINIMAL_JSON =
+      "{\"layout\": [{\"shape\": \"disc\", \"radius_m\": 10, \"phones\": 100}]}";
 
   @TempDir Path directory;
 
   /** In {@code assignments}, single quotes stand for double quotes. */
   static Scenario parseScenario(String... assignments) {
-    return ScenarioParser.parseJson(MINIMAL_JSON, Path.of(""), Stream.of(assignments).map(text -> text.replace('\'', '"')).toList());
+    return ScenarioParser.parseJson(
+        MINIMAL_JSON,
+        Path.of(""),
+        Stream.of(assignments).map(text -> text.replace('\'', '"')).toList());
   }
 
   static Stream<String> readBundledScenarios() throws IOException {
@@ -50,38 +55,81 @@ class ScenarioParserTest {
   void omittedKeysHaveTheDocumentedDefaults() {
     Scenario scenario = parseScenario();
 
-    assertThat(scenario).extracting(Scenario::seed, Scenario::durationS, Scenario::warmupS, Scenario::protocol, Scenario::playoutDelayMs)
+    assertThat(scenario)
+        .extracting(
+            Scenario::seed,
+            Scenario::durationS,
+            Scenario::warmupS,
+            Scenario::protocol,
+            Scenario::playoutDelayMs)
         .containsExactly(1L, 60.0, 6.0, ProtocolKind.GAREPLAY, 2000);
     assertThat(scenario.origin()).isEqualTo(new OriginSettings(3, 5));
-    assertThat(scenario.radio()).isEqualTo(new ChannelSettings(20, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0, 0, 0));
+    assertThat(scenario.radio())
+        .isEqualTo(new ChannelSettings(20, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0, 0, 0));
     assertThat(scenario.tower()).isEqualTo(new TowerSettings(1, 2, 100, new Range(20, 40)));
-    assertThat(scenario.phones()).isEqualTo(new PhoneSettings(new Range(0.1, 0.3), Range.of(10), Range.of(8), Range.of(0.5), new Range(-500, 500), new Range(-50, 50), new Range(0.3, 1), Range.of(200)));
-    assertThat(scenario.streams()).containsExactly(new StreamSettings("live", 4, new Range(0.9, 1.1), Range.of(0.15), StreamSettings.Ingest.PROGRESSIVE, 1, 0, null));
+    assertThat(scenario.phones())
+        .isEqualTo(
+            new PhoneSettings(
+                new Range(0.1, 0.3),
+                Range.of(10),
+                Range.of(8),
+                Range.of(0.5),
+                new Range(-500, 500),
+                new Range(-50, 50),
+                new Range(0.3, 1),
+                Range.of(200)));
+    assertThat(scenario.streams())
+        .containsExactly(
+            new StreamSettings(
+                "live",
+                4,
+                new Range(0.9, 1.1),
+                Range.of(0.15),
+                StreamSettings.Ingest.PROGRESSIVE,
+                1,
+                0,
+                null));
     assertThat(scenario.getSegmentCount(scenario.streams().get(0))).isEqualTo(28);
   }
 
   @Test
   void overridesCreateSectionsAppendToListsAndAcceptBareStrings() {
-    Scenario scenario = parseScenario("streams.0.mbps=2", "streams.0.mbps=8", "streams.1.name=goal", "streams.1.audience=0", "protocol=per-cluster", "radio.capture_db=null", "phones.loss=[0, 0.5]");
+    Scenario scenario =
+        parseScenario(
+            "streams.0.mbps=2",
+            "streams.0.mbps=8",
+            "streams.1.name=goal",
+            "streams.1.audience=0",
+            "protocol=per-cluster",
+            "radio.capture_db=null",
+            "phones.loss=[0, 0.5]");
 
     assertThat(scenario.streams()).extracting(StreamSettings::mbps).containsExactly(8.0, 4.0);
     assertThat(scenario.protocol()).isEqualTo(ProtocolKind.PER_CLUSTER);
     assertThat(scenario.radio().captureDb()).isNull();
     assertThat(scenario.phones().loss()).isEqualTo(new Range(0, 0.5));
-    assertThat(ScenarioParser.parseJson(scenario.json(), scenario.directory(), List.of())).isEqualTo(scenario);
+    assertThat(ScenarioParser.parseJson(scenario.json(), scenario.directory(), List.of()))
+        .isEqualTo(scenario);
   }
 
   @Test
   void labelKeepsTheKindOfNodeOfAnEarlierEvent() {
-    Scenario scenario = parseScenario("events.0={'at_s': 9, 'action': 'pause', 'target': {'label': 'old'}}",
-        "events.1={'at_s': 3, 'action': 'cut', 'links': ['replicas'], 'label': 'old', 'target': {'role': 'origin_leader'}}");
+    Scenario scenario =
+        parseScenario(
+            "events.0={'at_s': 9, 'action': 'pause', 'target': {'label': 'old'}}",
+            "events.1={'at_s': 3, 'action': 'cut', 'links': ['replicas'], 'label': 'old', 'target': {'role': 'origin_leader'}}");
 
     assertThat(scenario.events().get(0).target().role()).isEqualTo(Target.Role.ORIGIN);
-    assertThat(scenario.events().get(1).action()).isEqualTo(new Action.Cut(Set.of(Action.Link.REPLICAS), false));
+    assertThat(scenario.events().get(1).action())
+        .isEqualTo(new Action.Cut(Set.of(Action.Link.REPLICAS), false));
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
       durations_s=5                  | durations_s: unknown key
       radio.widht_mhz=40             | radio.widht_mhz: unknown key
       radio.width_mhz=30             | radio.width_mhz: expected one of [20, 40, 80], got 30
@@ -126,11 +174,16 @@ class ScenarioParserTest {
       events.0={'at_s': 1, 'action': 'set', 'values': {'phones.los': 1}} | events.0.values.phones.los: unknown key
       """)
   void errorNamesTheField(String assignment, String expectedMessage) {
-    assertThatIllegalArgumentException().isThrownBy(() -> parseScenario(assignment)).withMessageStartingWith(expectedMessage);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parseScenario(assignment))
+        .withMessageStartingWith(expectedMessage);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       {"seed": 1, "seed": 2}      | Duplicate field 'seed'
       {"seed": 1,}                | line 1, column 12
       {} {}                       | unexpected content after the JSON value
@@ -140,20 +193,28 @@ class ScenarioParserTest {
       [[[[[[[[[[[[[[[[[[[[        | nesting depth
       """)
   void malformedDocumentIsRefused(String json, String expectedMessage) {
-    assertThatIllegalArgumentException().isThrownBy(() -> ScenarioParser.parseJson(json, directory, List.of())).withMessageContaining(expectedMessage);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ScenarioParser.parseJson(json, directory, List.of()))
+        .withMessageContaining(expectedMessage);
   }
 
   @Test
   void oversizedFileIsRefused() throws IOException {
-    Path file = Files.writeString(directory.resolve("large.json"), MINIMAL_JSON + " ".repeat(Limits.MAX_FILE_BYTES));
+    Path file =
+        Files.writeString(
+            directory.resolve("large.json"), MINIMAL_JSON + " ".repeat(Limits.MAX_FILE_BYTES));
 
-    assertThatIllegalArgumentException().isThrownBy(() -> ScenarioParser.readFile(file, List.of())).withMessageContaining("larger than the limit");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ScenarioParser.readFile(file, List.of()))
+        .withMessageContaining("larger than the limit");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
   void fileWithByteOrderMarkIsRead(String charset) throws IOException {
-    Path file = Files.write(directory.resolve("bom.json"), ("\uFEFF" + MINIMAL_JSON + "\r\n").getBytes(charset));
+    Path file =
+        Files.write(
+            directory.resolve("bom.json"), ("\uFEFF" + MINIMAL_JSON + "\r\n").getBytes(charset));
 
     assertThat(ScenarioParser.readFile(file, List.of()).json()).isEqualTo(parseScenario().json());
   }

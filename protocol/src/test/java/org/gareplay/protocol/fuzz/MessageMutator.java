@@ -1,8 +1,8 @@
 package org.gareplay.protocol.fuzz;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 
 /**
@@ -25,7 +25,10 @@ final class MessageMutator implements TestNetwork.Interceptor {
   static byte[] appendChecksum(byte[] content) {
     CRC32 checksum = new CRC32();
     checksum.update(content);
-    return ByteBuffer.allocate(content.length + Integer.BYTES).put(content).putInt((int) checksum.getValue()).array();
+    return ByteBuffer.allocate(content.length + Integer.BYTES)
+        .put(content)
+        .putInt((int) checksum.getValue())
+        .array();
   }
 
   @Override
@@ -34,7 +37,10 @@ final class MessageMutator implements TestNetwork.Interceptor {
       return List.of(message);
     }
     skipCount = readUint8() % 8;
-    byte[] mutated = link == TestNetwork.Link.RADIO ? appendChecksum(mutateBytes(Arrays.copyOf(message, message.length - Integer.BYTES))) : mutateBytes(message.clone());
+    byte[] mutated =
+        link == TestNetwork.Link.RADIO
+            ? appendChecksum(mutateBytes(Arrays.copyOf(message, message.length - Integer.BYTES)))
+            : mutateBytes(message.clone());
     return List.of(mutated, message);
   }
 
@@ -46,10 +52,18 @@ final class MessageMutator implements TestNetwork.Interceptor {
       case 0 -> {
         return Arrays.copyOf(bytes, operand);
       }
-      case 1 -> instructions.get(bytes, offset, Math.min(operand % 16, Math.min(bytes.length - offset, instructions.remaining())));
+      case 1 ->
+          instructions.get(
+              bytes,
+              offset,
+              Math.min(operand % 16, Math.min(bytes.length - offset, instructions.remaining())));
       case 2, 3, 4 -> {
         // Writes 0, -1, the minimum or the maximum of an integer of 1, 2, 4 or 8 bytes.
-        Arrays.fill(bytes, offset, Math.min(bytes.length, offset + (1 << (operand & 3))), (byte) ((operand & 4) == 0 ? 0 : -1));
+        Arrays.fill(
+            bytes,
+            offset,
+            Math.min(bytes.length, offset + (1 << (operand & 3))),
+            (byte) ((operand & 4) == 0 ? 0 : -1));
         bytes[offset] ^= (byte) (operand & 0x80);
       }
       case 5 -> bytes[offset] += (byte) (operand % 9 - 4);

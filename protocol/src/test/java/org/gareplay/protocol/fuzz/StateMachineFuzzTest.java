@@ -1,15 +1,16 @@
 package org.gareplay.protocol.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.code_intelligence.jazzer.mutation.annotation.NotNull;
+import com.code_intelligence.jazzer.mutation.annotation.WithLength;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
-import com.code_intelligence.jazzer.mutation.annotation.NotNull;
-import com.code_intelligence.jazzer.mutation.annotation.WithLength;
 
 /**
  * Whatever messages they receive, phones and edges must not throw, loop on a timer, or play wrong
@@ -19,16 +20,19 @@ class StateMachineFuzzTest {
   private static final int MAX_INPUT_BYTES = 2048;
 
   static Stream<byte[]> createSeeds() {
-    return IntStream.range(0, 20).mapToObj(seed -> {
-      byte[] bytes = new byte[MAX_INPUT_BYTES];
-      new SplittableRandom(seed).nextBytes(bytes);
-      return bytes;
-    });
+    return IntStream.range(0, 20)
+        .mapToObj(
+            seed -> {
+              byte[] bytes = new byte[MAX_INPUT_BYTES];
+              new SplittableRandom(seed).nextBytes(bytes);
+              return bytes;
+            });
   }
 
   @Test
   void networkWithoutMutationsPlaysEverySegment() {
-    assertThat(new TestNetwork((link, message) -> List.of(message)).runMatch()).isEqualTo(TestNetwork.PHONE_COUNT * TestNetwork.SEGMENT_COUNT);
+    assertThat(new TestNetwork((link, message) -> List.of(message)).runMatch())
+        .isEqualTo(TestNetwork.PHONE_COUNT * TestNetwork.SEGMENT_COUNT);
   }
 
   @MethodSource("createSeeds")

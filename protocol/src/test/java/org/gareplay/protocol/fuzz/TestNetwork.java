@@ -1,6 +1,7 @@
 package org.gareplay.protocol.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -8,6 +9,9 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.bouncycastle.util.encoders.Hex;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.Layers;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.Edge;
 import org.gareplay.protocol.edge.EdgeConfig;
@@ -33,9 +37,6 @@ import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.venue.VenueMap;
-import org.bouncycastle.util.encoders.Hex;
-import org.gareplay.media.LayerChunk;
-import org.gareplay.media.Layers;
 
 /** One edge and a few phones in virtual time. Every message passes through an interceptor. */
 final class TestNetwork {
@@ -49,9 +50,14 @@ final class TestNetwork {
   private static final long SEGMENT_US = 2_000_000;
   private static final int MAX_TIMER_COUNT = 300_000;
   private static final RadioProfile RADIO = new RadioProfile(20, Rate.MBPS_54, 15);
-  private static final VenueMap VENUE = new VenueMap(List.of(new VenueMap.Block(0, 0, 0), new VenueMap.Block(10, 0, 0)), 1);
+  private static final VenueMap VENUE =
+      new VenueMap(List.of(new VenueMap.Block(0, 0, 0), new VenueMap.Block(10, 0, 0)), 1);
 
-  enum Link { RADIO, UPLINK, DOWNLINK }
+  enum Link {
+    RADIO,
+    UPLINK,
+    DOWNLINK
+  }
 
   interface Interceptor {
     /** Returns the messages to deliver instead of {@code message}. */
@@ -70,18 +76,33 @@ final class TestNetwork {
 
   TestNetwork(Interceptor interceptor) {
     this.interceptor = interceptor;
-    edge = new Edge(new EdgeConfig(0, VENUE, Hex.toHexString(TICKET_SECRET), new EdgeConfig.Capacity(RADIO, 100, 25), 1), new TestEdgeHost(), new RlncContentEngine());
+    edge =
+        new Edge(
+            new EdgeConfig(
+                0,
+                VENUE,
+                Hex.toHexString(TICKET_SECRET),
+                new EdgeConfig.Capacity(RADIO, 100, 25),
+                1),
+            new TestEdgeHost(),
+            new RlncContentEngine());
     String publicKeyHex = Hex.toHexString(SignedRecord.derivePublicKey(PRIVATE_KEY));
     for (int id = 0; id < PHONE_COUNT; id++) {
       TestDevice device = new TestDevice(id);
-      PhoneConfig config = new PhoneConfig(Ticket.issueTicket(TICKET_SECRET, id, 0), VENUE, publicKeyHex, 1 << 20, id);
-      phones.add(new Phone(config, device, device, new MemoryContentStore(), new RlncContentEngine()));
+      PhoneConfig config =
+          new PhoneConfig(
+              Ticket.issueTicket(TICKET_SECRET, id, 0), VENUE, publicKeyHex, 1 << 20, id);
+      phones.add(
+          new Phone(config, device, device, new MemoryContentStore(), new RlncContentEngine()));
     }
   }
 
   /** Plays a live stream and a clip, and returns the number of full live phone-segments. */
   int runMatch() {
-    edge.onRecord(nowUs, signRecord(new Directory(1, 1, 2000, List.of(new Directory.Entry(STREAM_ID, "live", false)))));
+    edge.onRecord(
+        nowUs,
+        signRecord(
+            new Directory(1, 1, 2000, List.of(new Directory.Entry(STREAM_ID, "live", false)))));
     for (PhoneNode phone : phones) {
       phone.start(nowUs);
       phone.subscribeStream(nowUs, "live");
@@ -123,14 +144,28 @@ final class TestNetwork {
     int number = chunks.size();
     Manifest manifest = storeSegment(new SegmentId(STREAM_ID, number), (nowUs + SEGMENT_US) / 1000);
     for (GenerationInfo generation : manifest.generations()) {
-      edge.onGeneration(nowUs, signRecord(new GenerationAnnouncement(generation)), getLayers(number).get(generation.index()));
+      edge.onGeneration(
+          nowUs,
+          signRecord(new GenerationAnnouncement(generation)),
+          getLayers(number).get(generation.index()));
     }
     edge.onRecord(nowUs, manifests.get(number));
   }
 
   private void publishClip() {
     Manifest manifest = storeSegment(new SegmentId(STREAM_ID + 1, 0), 0);
-    edge.onRecord(nowUs, signRecord(new ClipEntry(1, 1, "goal", "Goal", false, 2000, manifest.segment(), List.of(manifest.sha256()))));
+    edge.onRecord(
+        nowUs,
+        signRecord(
+            new ClipEntry(
+                1,
+                1,
+                "goal",
+                "Goal",
+                false,
+                2000,
+                manifest.segment(),
+                List.of(manifest.sha256()))));
     phones.forEach(phone -> phone.requestClip(nowUs, "goal"));
   }
 
@@ -138,9 +173,21 @@ final class TestNetwork {
     byte[] bytes = new byte[12_000];
     random.nextBytes(bytes);
     LayerChunk chunk = Layers.createChunk(bytes, 3000, 2000, true);
-    List<GenerationInfo> generations = List.of(GenerationInfo.describeContent(segment, 0, true, chunk.keyBytes()), GenerationInfo.describeContent(segment, 1, false, chunk.dependentBytes()));
+    List<GenerationInfo> generations =
+        List.of(
+            GenerationInfo.describeContent(segment, 0, true, chunk.keyBytes()),
+            GenerationInfo.describeContent(segment, 1, false, chunk.dependentBytes()));
     chunks.add(chunk);
-    Manifest manifest = new Manifest(segment, 2000, nowUs / 1000, deadlineMs, chunks.size() >= SEGMENT_COUNT, Sha256.hashBytes(bytes), Sha256.hashBytes(chunk.keyBytes()), generations);
+    Manifest manifest =
+        new Manifest(
+            segment,
+            2000,
+            nowUs / 1000,
+            deadlineMs,
+            chunks.size() >= SEGMENT_COUNT,
+            Sha256.hashBytes(bytes),
+            Sha256.hashBytes(chunk.keyBytes()),
+            generations);
     manifests.add(signRecord(manifest));
     return manifest;
   }
@@ -162,20 +209,29 @@ final class TestNetwork {
   }
 
   private void sendMessage(Link link, byte[] message, Consumer<byte[]> receiver) {
-    scheduleTask(link == Link.RADIO ? 500 : 25_000, () -> interceptor.interceptMessage(link, message).forEach(receiver));
+    scheduleTask(
+        link == Link.RADIO ? 500 : 25_000,
+        () -> interceptor.interceptMessage(link, message).forEach(receiver));
   }
 
   private final class TestEdgeHost implements EdgeHost {
     @Override
     public void sendToPhone(int connectionId, byte[] message) {
-      sendMessage(Link.DOWNLINK, message, bytes -> phones.get(connectionId).onTowerMessage(nowUs, 0, bytes));
+      sendMessage(
+          Link.DOWNLINK,
+          message,
+          bytes -> phones.get(connectionId).onTowerMessage(nowUs, 0, bytes));
     }
 
     @Override
     public void fetchSegment(SegmentId segment) {
       IntStream.range(0, manifests.size())
           .filter(index -> ((Manifest) manifests.get(index).getBody()).segment().equals(segment))
-          .forEach(index -> scheduleTask(1000, () -> edge.onStoredSegment(nowUs, manifests.get(index), getLayers(index))));
+          .forEach(
+              index ->
+                  scheduleTask(
+                      1000,
+                      () -> edge.onStoredSegment(nowUs, manifests.get(index), getLayers(index))));
     }
   }
 
@@ -197,13 +253,16 @@ final class TestNetwork {
     @Override
     public void sendFrame(byte[] frame, Rate rate, int powerDbm) {
       assertThat(frame.length).isLessThanOrEqualTo(RadioProfile.MAX_FRAME_BYTES);
-      sendMessage(Link.RADIO, frame, bytes -> {
-        for (int receiver = 0; receiver < PHONE_COUNT; receiver++) {
-          if (receiver != id && random.nextDouble() >= LOSS_SHARE) {
-            phones.get(receiver).onRadioFrame(nowUs, bytes, -60);
-          }
-        }
-      });
+      sendMessage(
+          Link.RADIO,
+          frame,
+          bytes -> {
+            for (int receiver = 0; receiver < PHONE_COUNT; receiver++) {
+              if (receiver != id && random.nextDouble() >= LOSS_SHARE) {
+                phones.get(receiver).onRadioFrame(nowUs, bytes, -60);
+              }
+            }
+          });
     }
 
     @Override
@@ -222,11 +281,14 @@ final class TestNetwork {
     }
 
     @Override
-    public void onSegmentPlayed(String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+    public void onSegmentPlayed(
+        String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
       assertThat(segment).isGreaterThan(lastSegment);
       lastSegment = segment;
       if (outcome != Outcome.SKIPPED) {
-        assertThat(bytes).isEqualTo(outcome == Outcome.FULL ? getSourceBytes(segment) : chunks.get(segment).keyBytes());
+        assertThat(bytes)
+            .isEqualTo(
+                outcome == Outcome.FULL ? getSourceBytes(segment) : chunks.get(segment).keyBytes());
       }
       fullCount += outcome == Outcome.FULL ? 1 : 0;
     }

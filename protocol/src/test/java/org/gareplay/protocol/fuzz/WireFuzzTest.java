@@ -1,7 +1,10 @@
 package org.gareplay.protocol.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.code_intelligence.jazzer.mutation.annotation.NotNull;
+import com.code_intelligence.jazzer.mutation.annotation.WithLength;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,8 +16,6 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.junit.jupiter.params.provider.MethodSource;
-import com.code_intelligence.jazzer.mutation.annotation.NotNull;
-import com.code_intelligence.jazzer.mutation.annotation.WithLength;
 
 /**
  * Each parser either throws {@link MalformedMessageException} or returns a message whose encoding
@@ -26,10 +27,12 @@ class WireFuzzTest {
   /** Returns one real message of each link and length. */
   static Stream<byte[]> captureSeeds() {
     Map<String, byte[]> seeds = new TreeMap<>();
-    new TestNetwork((link, message) -> {
-      seeds.putIfAbsent(link + " " + message.length, message);
-      return List.of(message);
-    }).runMatch();
+    new TestNetwork(
+            (link, message) -> {
+              seeds.putIfAbsent(link + " " + message.length, message);
+              return List.of(message);
+            })
+        .runMatch();
     return seeds.values().stream().filter(seed -> seed.length <= MAX_INPUT_BYTES);
   }
 
@@ -43,7 +46,8 @@ class WireFuzzTest {
     checkParser(bytes, SignedRecord::parseRecord, SignedRecord::getBytes);
   }
 
-  private static <T> void checkParser(byte[] bytes, Function<byte[], T> parser, Function<T, byte[]> encoder) {
+  private static <T> void checkParser(
+      byte[] bytes, Function<byte[], T> parser, Function<T, byte[]> encoder) {
     T message;
     try {
       message = parser.apply(bytes);
