@@ -48,9 +48,11 @@ function drawSeatMap(parent, rows) {
   const context = canvas.getContext("2d");
   for (const { members, color } of groups) {
     context.fillStyle = color;
+    // A rare outcome gets larger markers, so that it is visible among 40,000 phones.
+    const groupRadius = Math.max(radius, Math.min(7, 50 / Math.sqrt(members.length)));
     for (const seat of members) {
       context.beginPath();
-      context.arc(seat.x, seat.y, radius, 0, 2 * Math.PI);
+      context.arc(seat.x, seat.y, groupRadius, 0, 2 * Math.PI);
       context.fill();
     }
   }
