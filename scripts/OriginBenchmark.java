@@ -1,5 +1,9 @@
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,19 +23,16 @@ import org.gareplay.server.net.KeyGenerator;
 import org.gareplay.server.net.Role;
 import org.gareplay.server.net.VenueFile;
 import org.gareplay.server.runtime.PublisherClient;
-import java.net.ServerSocket;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 
 /**
  * Times the origin's endpoints, commands and recovery on three real processes.
  *
- * <p>Usage: {@code java -cp 'target/launcher/lib/*' scripts/OriginBenchmark.java SEGMENTS CLIPS}. It
- * needs 3 MB of temporary space per segment; a three-hour match has 5400.
+ * <p>Usage: {@code java -cp 'target/launcher/lib/*' scripts/OriginBenchmark.java SEGMENTS CLIPS}.
+ * It needs 3 MB of temporary space per segment; a three-hour match has 5400.
  */
 public final class OriginBenchmark {
-  private static final String LAUNCHER = Path.of("target/launcher/bin/gareplay").toAbsolutePath().toString();
+  private static final String LAUNCHER =
+      Path.of("target/launcher/bin/gareplay").toAbsolutePath().toString();
 
   private interface Action {
     void run(int index) throws Exception;
@@ -39,7 +40,8 @@ public final class OriginBenchmark {
 
   private final Path directory = Files.createTempDirectory("gareplay-benchmark");
   private final KeyDirectory keys = new KeyDirectory(directory.resolve("keys"));
-  private final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Process[] processes = new Process[3];
   private final Recording recording = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 4, 30);
   private final VenueFile venue;
@@ -47,11 +49,20 @@ public final class OriginBenchmark {
   private OriginBenchmark() throws IOException {
     List<VenueFile.Node> nodes = new ArrayList<>();
     for (int id = 0; id < 4; id++) {
-      try (ServerSocket messagePort = new ServerSocket(0); ServerSocket httpPort = new ServerSocket(0)) {
-        nodes.add(new VenueFile.Node("127.0.0.1", messagePort.getLocalPort(), httpPort.getLocalPort()));
+      try (ServerSocket messagePort = new ServerSocket(0);
+          ServerSocket httpPort = new ServerSocket(0)) {
+        nodes.add(
+            new VenueFile.Node("127.0.0.1", messagePort.getLocalPort(), httpPort.getLocalPort()));
       }
     }
-    venue = new VenueFile(1, new VenueFile.Radio(20, 54, 15), new VenueFile.Tower(1, 100, 25), nodes.subList(0, 3), nodes.subList(3, 4), List.of(new VenueFile.Block(0, 0, 0)));
+    venue =
+        new VenueFile(
+            1,
+            new VenueFile.Radio(20, 54, 15),
+            new VenueFile.Tower(1, 100, 25),
+            nodes.subList(0, 3),
+            nodes.subList(3, 4),
+            List.of(new VenueFile.Block(0, 0, 0)));
     venue.writeFile(directory.resolve("venue.json"));
     KeyGenerator.generateKeys(keys.path(), List.of());
   }
@@ -59,7 +70,8 @@ public final class OriginBenchmark {
   public static void main(String[] arguments) throws Exception {
     OriginBenchmark benchmark = new OriginBenchmark();
     try {
-      benchmark.measureAction("first start until healthy", 1, index -> benchmark.startReplicas(0, 1, 2));
+      benchmark.measureAction(
+          "first start until healthy", 1, index -> benchmark.startReplicas(0, 1, 2));
       benchmark.fillMatch(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
       benchmark.measurePublishLag();
       benchmark.measureEndpoints();
@@ -75,36 +87,76 @@ public final class OriginBenchmark {
   private void fillMatch(int segmentCount, int clipCount) throws Exception {
     List<LayerChunk> segments = recording.getWholeSegments();
     try (PublisherClient publisher = startPublisher("live")) {
-      measureAction("publish lag, whole segment, 4 Mbit/s", segmentCount, index -> publishChunk(publisher, segments.get(index % segments.size())));
+      measureAction(
+          "publish lag, whole segment, 4 Mbit/s",
+          segmentCount,
+          index -> publishChunk(publisher, segments.get(index % segments.size())));
     }
-    measureAction("POST clips", clipCount, index -> sendRequest(index, "POST clips", "{\"stream\":\"live\",\"name\":\"c%d\",\"first\":%d,\"last\":%d}"
-        .formatted(index, index % (segmentCount - 4), index % (segmentCount - 4) + 4).getBytes(StandardCharsets.UTF_8)));
+    measureAction(
+        "POST clips",
+        clipCount,
+        index ->
+            sendRequest(
+                index,
+                "POST clips",
+                "{\"stream\":\"live\",\"name\":\"c%d\",\"first\":%d,\"last\":%d}"
+                    .formatted(index, index % (segmentCount - 4), index % (segmentCount - 4) + 4)
+                    .getBytes(StandardCharsets.UTF_8)));
   }
 
   private void measurePublishLag() throws Exception {
-    LayerChunk segment = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 12, 1).getWholeSegments().get(0);
+    LayerChunk segment =
+        BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 12, 1).getWholeSegments().get(0);
     try (PublisherClient publisher = startPublisher("fast")) {
-      measureAction("publish lag, whole segment, 12 Mbit/s", 100, index -> publishChunk(publisher, segment));
+      measureAction(
+          "publish lag, whole segment, 12 Mbit/s", 100, index -> publishChunk(publisher, segment));
     }
   }
 
   private void measureEndpoints() throws Exception {
-    for (String route : List.of("GET /healthz", "GET /metrics", "GET status", "GET streams", "GET streams/live/segments?limit=500",
-        "GET streams/live/segments/%d", "GET clips", "GET clips?limit=500", "GET clips?state=pending", "GET clips/c%d",
-        "GET clips/c%d/thumbnail", "GET clips/c0/thumbnail", "GET clips/c%d/preview", "POST clips/c%d/withdraw",
-        "POST streams/fast/stop", "POST keys/rotate")) {
+    for (String route :
+        List.of(
+            "GET /healthz",
+            "GET /metrics",
+            "GET status",
+            "GET streams",
+            "GET streams/live/segments?limit=500",
+            "GET streams/live/segments/%d",
+            "GET clips",
+            "GET clips?limit=500",
+            "GET clips?state=pending",
+            "GET clips/c%d",
+            "GET clips/c%d/thumbnail",
+            "GET clips/c0/thumbnail",
+            "GET clips/c%d/preview",
+            "POST clips/c%d/withdraw",
+            "POST streams/fast/stop",
+            "POST keys/rotate")) {
       measureAction(route, 20, index -> sendRequest(index, route.formatted(index), new byte[0]));
     }
     for (int segmentCount : List.of(3, 30)) {
       byte[] file = new Recording(recording.segments().subList(0, segmentCount)).toMp4();
-      measureAction("POST uploads, " + 2 * segmentCount + " s", 3, index -> sendRequest(index, "POST uploads", file));
+      measureAction(
+          "POST uploads, " + 2 * segmentCount + " s",
+          3,
+          index -> sendRequest(index, "POST uploads", file));
     }
-    for (String command : List.of("clip cut", "clip list", "clip withdraw c0", "stream list", "rotate-key", "publish --built-in --segments 1")) {
-      measureAction(command, 3, index -> {
-        if (startCommand(command).waitFor() != 0) {
-          throw new IOException(command + " failed");
-        }
-      });
+    for (String command :
+        List.of(
+            "clip cut",
+            "clip list",
+            "clip withdraw c0",
+            "stream list",
+            "rotate-key",
+            "publish --built-in --segments 1")) {
+      measureAction(
+          command,
+          3,
+          index -> {
+            if (startCommand(command).waitFor() != 0) {
+              throw new IOException(command + " failed");
+            }
+          });
     }
   }
 
@@ -113,9 +165,16 @@ public final class OriginBenchmark {
       LayerChunk segment = recording.getWholeSegments().get(0);
       publishChunk(publisher, segment);
       for (int run = 0; run < 3; run++) {
-        int leaderId = Json.MAPPER.readTree(sendRequest(0, "GET status", new byte[0])).at("/replica/leader_id").asInt();
+        int leaderId =
+            Json.MAPPER
+                .readTree(sendRequest(0, "GET status", new byte[0]))
+                .at("/replica/leader_id")
+                .asInt();
         processes[leaderId].destroyForcibly();
-        measureAction("leader killed until the next publication", 1, index -> publishChunk(publisher, segment));
+        measureAction(
+            "leader killed until the next publication",
+            1,
+            index -> publishChunk(publisher, segment));
         measureAction("restart of one replica until healthy", 1, index -> startReplicas(leaderId));
       }
     }
@@ -126,7 +185,8 @@ public final class OriginBenchmark {
   }
 
   private PublisherClient startPublisher(String stream) throws IOException {
-    return PublisherClient.start(venue, keys, stream, directory.resolve("spool-" + stream), manifest -> {});
+    return PublisherClient.start(
+        venue, keys, stream, directory.resolve("spool-" + stream), manifest -> {});
   }
 
   private static void publishChunk(PublisherClient publisher, LayerChunk chunk) throws IOException {
@@ -163,14 +223,28 @@ public final class OriginBenchmark {
     builder.command().addAll(List.of(command.split(" ")));
     builder.environment().putIfAbsent("GAREPLAY_JAVA_OPTS", "-Xmx192m");
     builder.environment().putIfAbsent("GAREPLAY_LOG_LEVEL", "error");
-    return builder.redirectOutput(ProcessBuilder.Redirect.DISCARD).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    return builder
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
   }
 
-  private byte[] sendRequest(int index, String route, byte[] body) throws IOException, InterruptedException {
+  private byte[] sendRequest(int index, String route, byte[] body)
+      throws IOException, InterruptedException {
     String[] parts = route.split(" ");
-    URI uri = venue.origins().get(index % 3).getHttpAddress().toHttpUri().resolve("/api/v1/").resolve(parts[1]);
-    HttpRequest request = HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + keys.readToken(Role.ADMIN))
-        .method(parts[0], HttpRequest.BodyPublishers.ofByteArray(body)).build();
+    URI uri =
+        venue
+            .origins()
+            .get(index % 3)
+            .getHttpAddress()
+            .toHttpUri()
+            .resolve("/api/v1/")
+            .resolve(parts[1]);
+    HttpRequest request =
+        HttpRequest.newBuilder(uri)
+            .header("Authorization", "Bearer " + keys.readToken(Role.ADMIN))
+            .method(parts[0], HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
     HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
     if (response.statusCode() >= 300) {
       throw new IOException(route + ": " + new String(response.body(), StandardCharsets.UTF_8));
@@ -194,7 +268,13 @@ public final class OriginBenchmark {
       durationsMs[index] = (System.nanoTime() - startNs) / 1e6;
     }
     Arrays.sort(durationsMs);
-    System.out.printf(Locale.ROOT, "%-42s n=%-5d p50 %8.1f  p99 %8.1f  max %8.1f ms%n", name, count,
-        durationsMs[count / 2], durationsMs[(int) Math.ceil(count * 0.99) - 1], durationsMs[count - 1]);
+    System.out.printf(
+        Locale.ROOT,
+        "%-42s n=%-5d p50 %8.1f  p99 %8.1f  max %8.1f ms%n",
+        name,
+        count,
+        durationsMs[count / 2],
+        durationsMs[(int) Math.ceil(count * 0.99) - 1],
+        durationsMs[count - 1]);
   }
 }

@@ -120,7 +120,7 @@ final class LogStore implements RaftStore {
             "data directory belongs to replica %d of %d, not to replica %d of %d"
                 .formatted(replicaId, replicaCount, config.replicaId(), config.replicaCount()));
       }
-      term = RaftCodec.readTerm(record);
+      term = WireReader.checkRange("term", RaftCodec.readTerm(record), term, Integer.MAX_VALUE);
       votedReplicaId = record.readInt8();
       dataSetId = record.readInt64();
       trusted = record.readBoolean();
@@ -152,6 +152,8 @@ final class LogStore implements RaftStore {
   /** Adds {@code entry}, replacing the entry with the same index and all later ones. */
   private void addEntry(LogEntry entry, long frameOffset, int frameBytes) {
     WireReader.checkRange("log index", (int) entry.getIndex(), 1, entries.size() + 1);
+    WireReader.checkRange(
+        "entry term", entry.getTerm(), getPosition(entry.getIndex() - 1).term(), term);
     truncateLogEntriesFrom(entry.getIndex());
     entries.add(entry);
     Operation operation = Operation.fromEntry(entry);

@@ -1,0 +1,35 @@
+# Speed of the origin's commands and endpoints
+
+`scripts/OriginBenchmark.java` ran three replicas with a heap of 192 MB each, on one disk of a
+32-core host. Other work kept the load average between 20 and 38, and was heavier during the small
+run, whose JVMs were also cold. So the small run is slower throughout; the comparison shows only
+that nothing grows badly with the match. Medians in ms, before the fixes below:
+
+| Operation | 1 minute, 20 clips | 3 hours, 5,000 clips |
+|---|---|---|
+| `GET status`, `streams`, `clips`, `clips/NAME` | 6 to 9 | 2 |
+| `GET clips?limit=500` | 10 | 3 |
+| `GET streams/NAME/segments?limit=500` | 16 | 9 |
+| `GET` one segment | 25 | 8 |
+| Thumbnail, first and cached | 179, 8 | 152, 2 |
+| Preview of 10 s | 70 | 35 |
+| `POST clips`, p50 and p99 | 35, 151 | 4.6, **114** |
+| Withdraw, stop, rotate | 15 to 16 | 4 to 5 |
+| Upload of 6 s and of 60 s, with transcoding | 2,004, 13,753 | 1,243, 8,821 |
+| `clip cut` | 1,783 | **1,364** |
+| `clip list` | 1,950 | 1,761 |
+| Restart of one replica until healthy | 2,736 | 2,125 |
+| Rebuild of an empty replica (one run; about 0.5 and 5.9 GB) | 3,420 | 11,264 |
+
+Two gaps stood out. Old and new were then timed alternately, three times each.
+
+| Gap | Change | Before | After |
+|---|---|---|---|
+| `clip cut` took 300 times as long as its request | `HttpURLConnection` in place of `HttpClient`, and TLS set-up only for TLS | 1.63, 1.76, 1.70 s | 1.04, 0.98, 1.01 s |
+| The p99 of `POST clips` was one heartbeat | The leader announces the commit when its own fsync finishes last | 108, 112, 115 ms | 12, 11, 15 ms |
+
+`gareplay --version` took 0.50 s in the same run, so half of what remains is JVM and picocli start-up.
+
+After a goal, many fans press "last 10 seconds". A cut without a name is named after its range, and
+a repeat writes nothing to the log. 5,000 such requests from 300 threads in 6.3 s made 4 clips; 51
+were refused with 503 by the limit on concurrent requests.
