@@ -221,7 +221,7 @@ final class Adversary {
         radio,
         claimsLoss ? List.of(0, 0, 255) : status.outcomeCounts(),
         claimsHead
-            ? new UplinkMessage.HeadClaim(protocolTimeUs, List.of(status.streamId()))
+            ? new UplinkMessage.HeadClaim(protocolTimeUs, 0xffff)
             : status.claim());
   }
 

@@ -22,9 +22,6 @@ import org.gareplay.protocol.tower.UplinkMessage;
 
 /** Everything that an edge does for one seat block: heads, their turns, and what they transmit. */
 final class Cluster {
-  /** The streams named by an adopted head count as watched until the members have enrolled. */
-  private static final long CLAIM_LIFETIME_US = 15_000_000;
-
   /** Replays get one generation in this time even if live video fills the channel. */
   private static final long GUARANTEED_REPLAY_INTERVAL_US = 2_000_000;
 
@@ -38,16 +35,20 @@ final class Cluster {
   private final Striper striper;
   private final RedundancyController controller;
   private final ReplayQueue replays;
-  private final Map<Integer, Long> claimExpiryByStreamId = new HashMap<>();
+  private final StreamDemand demand = new StreamDemand();
   private final Map<SegmentId, Boolean> admissions = new LinkedHashMap<>();
   private final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
 
   /** Per stream, the arrival sequence number of the newest live generation that was handled. */
   private final Map<Integer, Long> stripedSequences = new HashMap<>();
 
-  private List<Integer> streamIds = Collections.emptyList();
+  
   private boolean demandChanged;
+  private BlockPlan venuePlan;
+
+  /** The venue plan, corrected for the clusters that are really on the air. */
   private BlockPlan plan;
+
   private LinkAdapter link;
 
   /** When the heads will have transmitted everything sent so far, if all their turns are full. */
@@ -64,6 +65,7 @@ final class Cluster {
   Cluster(long nowUs, int block, EdgeContext context, BlockPlan plan, LinkAdapter link) {
     this.block = block;
     this.context = context;
+    venuePlan = plan;
     this.plan = plan;
     this.link = link;
     pool = new CandidatePool(context);
@@ -91,6 +93,7 @@ final class Cluster {
   }
 
   void setPlan(BlockPlan plan, LinkAdapter link) {
+    venuePlan = plan;
     this.plan = plan;
     this.link = link;
   }
@@ -125,7 +128,7 @@ final class Cluster {
         && selector.getHeads().size() < DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT && context.downloaders.canAdmit(session.phoneId, 0)) {
       selector.addHead(nowUs, session);
       handedOverAtUs = Math.min(nowUs, claim.stripedAtUs()) - 50_000;
-      claim.streamIds().forEach(streamId -> claimExpiryByStreamId.put(streamId, nowUs + CLAIM_LIFETIME_US));
+      demand.addClaim(nowUs, claim.watchedMask());
       demandChanged = true;
     } else if (head == null) {
       context.sendMessage(session.connectionId, new DownlinkMessage.MemberAssignment(session.standbySinceUs != Session.NEVER_US));
@@ -139,7 +142,7 @@ final class Cluster {
     }
     head.recordHeartbeat(nowUs, heartbeat);
     session.headDutyUs += UplinkMessage.Heartbeat.INTERVAL_US;
-    controller.recordDeficits(heartbeat.sourceSymbolCount(), heartbeat.deficitSymbolCount());
+    controller.recordDeficits(heartbeat.sourceSymbolCount(), heartbeat.deficitSymbolCount(), plan.getTurn().cycleUs());
     for (UplinkMessage.PeerReport report : heartbeat.peers()) {
       long heardAtUs = nowUs - 1000L * report.ageMs();
       
@@ -150,6 +153,19 @@ final class Cluster {
     }
   }
 
+  void onNeighbourhood(Session session, UplinkMessage.Neighbourhood neighbourhood) {
+    Head reporter = selector.findHead(session.phoneId);
+    if (reporter == null) {
+      return;
+    }
+    reporter.neighbourhood = neighbourhood;
+    demandChanged = true;
+    int[] counts = selector.getHeads().stream().mapToInt(head -> head.neighbourhood.usedSlotCount()).filter(count -> count > 0).sorted().toArray();
+    if (counts.length > 0) {
+      plan = venuePlan.withUsedSlotCount(counts[counts.length / 2]);
+    }
+  }
+
   void onWitness(long nowUs, UplinkMessage.Witness witness) {
     Head head = selector.findHead(witness.headId());
     if (head != null) {
@@ -157,8 +173,8 @@ final class Cluster {
     }
   }
 
-  void onStripeRequest(UplinkMessage.StripeRequest request) {
-    replays.addRequest(request);
+  void onStripeRequest(long nowUs, Session session, UplinkMessage.StripeRequest request) {
+    replays.addRequest(nowUs, session.phoneId, request);
   }
 
   /** Discards evidence against heads after the edge itself did not run. */
@@ -167,7 +183,7 @@ final class Cluster {
   }
 
   void broadcastRecord(SignedRecord record) {
-    if (!(record.getBody() instanceof Manifest manifest) || streamIds.contains(manifest.segment().streamId())) {
+    if (!(record.getBody() instanceof Manifest manifest) || demand.getStreamIds().contains(manifest.segment().streamId())) {
       striper.broadcastRecord(record, plan);
     }
   }
@@ -175,7 +191,8 @@ final class Cluster {
   /** Maintains the heads and their assignments. {@code towerMbps} is this cluster's allowance. */
   void updateHeads(long nowUs, int headCount, double towerMbps) {
     if (demandChanged) {
-      updateDemand(nowUs);
+      demandChanged = false;
+      demand.updateDemand(nowUs, context.catalogue.getDirectory(), getSessions(), selector.getHeads());
     }
     if (nowUs >= readyAtUs) {
       selector.updateHeads(nowUs, headCount, plan.getTurn().cycleUs(), striper::onHeadFailed);
@@ -186,7 +203,7 @@ final class Cluster {
     for (int index = 0; index < heads.size(); index++) {
       Head head = heads.get(index);
       DownlinkMessage.HeadAssignment assignment = new DownlinkMessage.HeadAssignment(
-          plan.getTurn().getPart(index, heads.size()), link.getRate(), link.getPowerDbm(), headIds, streamIds);
+          plan.getTurn().getPart(index, heads.size()), plan.slot(), plan.slotCount(), plan.spatialReuse(), link.getRate(), link.getPowerDbm(), headIds, demand.getWatchedMask());
       if (!assignment.equals(head.assignment)) {
         context.sendMessage(head.session.connectionId, assignment);
         if (head.assignment == null) {
@@ -197,20 +214,6 @@ final class Cluster {
     }
   }
 
-  private void updateDemand(long nowUs) {
-    demandChanged = false;
-    claimExpiryByStreamId.values().removeIf(expiryUs -> expiryUs < nowUs);
-    Set<Integer> watched = new HashSet<>(claimExpiryByStreamId.keySet());
-    getSessions().forEach(session -> watched.add(session.status.streamId()));
-    List<Integer> ranked = new ArrayList<>();
-    for (Directory.Entry stream : context.catalogue.getDirectory().streams()) {
-      if (!stream.stopped() && watched.contains(stream.streamId())) {
-        ranked.add(stream.streamId());
-      }
-    }
-    streamIds = ranked;
-  }
-
   /** Stripes the watched generations of {@code window} that this cluster has not handled yet. */
   void stripeLiveGenerations(long nowUs, Collection<LiveGeneration> window) {
     if (nowUs < readyAtUs || selector.getHeads().isEmpty() || selector.getHeads().stream().anyMatch(head -> head.assignment == null)) {
@@ -219,10 +222,10 @@ final class Cluster {
     for (LiveGeneration generation : window) {
       GenerationInfo info = generation.entry().info;
       int streamId = info.segment().streamId();
-      if (streamIds.contains(streamId) && generation.sequence() > stripedSequences.getOrDefault(streamId, -1L)) {
+      if (demand.getStreamIds().contains(streamId) && generation.sequence() > stripedSequences.getOrDefault(streamId, -1L)) {
         stripedSequences.put(streamId, generation.sequence());
         if (generation.receivedAtUs() > handedOverAtUs && (info.keyLayer() || isAdmitted(info.segment()))) {
-          addAirtime(nowUs, striper.stripeGeneration(nowUs, generation.entry(), plan, controller.getRedundancy(info, streamIds), true, false));
+          addAirtime(nowUs, striper.stripeGeneration(nowUs, generation.entry(), plan, controller.getRedundancy(info, demand.getStreamIds(), nowUs - replaySentAtUs < 2 * GUARANTEED_REPLAY_INTERVAL_US), true, Collections.emptyList()));
         }
       }
     }
@@ -231,7 +234,7 @@ final class Cluster {
   private boolean isAdmitted(SegmentId segment) {
     Boolean admitted = admissions.get(segment);
     if (admitted == null) {
-      admitted = controller.admitsDependentLayer(segment, streamIds);
+      admitted = controller.admitsDependentLayer(segment, demand.getStreamIds());
       context.counters.add("dependent_layers_shed", admitted ? 0 : 1);
       admissions.put(segment, admitted);
       if (admissions.size() > 2 * Directory.MAX_STREAM_COUNT) {
@@ -250,8 +253,11 @@ final class Cluster {
         return;
       }
       replaySentAtUs = nowUs;
-      context.counters.increment(item.cached() ? "replay_generations_cached" : "replay_generations_supplied");
-      addAirtime(nowUs, striper.stripeGeneration(nowUs, item.entry(), plan, controller.getRedundancy(), false, item.cached()));
+      List<Head> holders = new ArrayList<>(selector.getHeads());
+      holders.removeIf(head -> !item.holderIds().contains(head.session.phoneId));
+      context.counters.increment(!holders.isEmpty() ? "replay_generations_cached" : "replay_generations_supplied");
+      int frameCount = striper.stripeGeneration(nowUs, item.entry(), plan, controller.getLeanRedundancy(), false, holders);
+      addAirtime(nowUs, holders.isEmpty() ? frameCount : frameCount * selector.getHeads().size() / holders.size());
     }
   }
 
@@ -262,7 +268,7 @@ final class Cluster {
   }
 
   private double getFrameRate() {
-    return context.capacity.radio().getFramesPerSecond(link.getRate()) / plan.slotCount();
+    return context.capacity.radio().getFramesPerSecond(link.getRate()) * plan.airtimeShare();
   }
 
   private List<Integer> listHeadIds() {
@@ -283,6 +289,6 @@ final class Cluster {
 
   EdgeStatus.Cluster getStatus() {
     return new EdgeStatus.Cluster(block, getSessions().size(), listHeadIds(), link.getRate().getMbps(),
-        controller.getRedundancy(), controller.getAirtimeDemand(streamIds), new EnumMap<>(outcomeCounts));
+        controller.getRedundancy(), controller.getAirtimeDemand(demand.getStreamIds()), new EnumMap<>(outcomeCounts));
   }
 }

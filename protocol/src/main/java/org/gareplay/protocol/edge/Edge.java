@@ -126,9 +126,11 @@ public final class Edge implements EdgeNode {
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
       directDownloads.serveRequest(nowUs, session, cluster.isHead(session), request);
     } else if (message instanceof UplinkMessage.StripeRequest request && cluster.isHead(session)) {
-      cluster.onStripeRequest(request);
+      cluster.onStripeRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.Witness witness) {
       cluster.onWitness(nowUs, witness);
+    } else if (message instanceof UplinkMessage.Neighbourhood neighbourhood) {
+      cluster.onNeighbourhood(session, neighbourhood);
     } else if (message instanceof UplinkMessage.Leave leave) {
       boolean wholeCluster = leave.failback() && cluster.isHead(session);
       for (Session leaving : wholeCluster ? new ArrayList<>(cluster.getSessions()) : Collections.singletonList(session)) {

@@ -25,6 +25,7 @@ final class Head {
   long heardPeerAtUs;
 
   int accusedPhoneId = -1;
+  UplinkMessage.Neighbourhood neighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
   DownlinkMessage.@Nullable HeadAssignment assignment;
   private long heartbeatAtUs;
 

@@ -55,8 +55,15 @@ final class RedundancyController {
     return redundancy;
   }
 
-  void recordDeficits(int sourceSymbolCount, int deficitSymbolCount) {
-    double error = GAIN_PER_SYMBOL * (deficitSymbolCount - TARGET_DEFICIT_SHARE * sourceSymbolCount);
+  /** Returns the redundancy that spends the least airtime, at the cost of more repair rounds. */
+  double getLeanRedundancy() {
+    return Math.min(redundancy, INITIAL_REDUNDANCY + (redundancy - INITIAL_REDUNDANCY) / 4);
+  }
+
+  void recordDeficits(int sourceSymbolCount, int deficitSymbolCount, int cycleUs) {
+    // A repair round takes about a cycle, so a long cycle calls for fewer of them.
+    double targetShare = TARGET_DEFICIT_SHARE * Math.min(1, 50_000.0 / cycleUs);
+    double error = GAIN_PER_SYMBOL * (deficitSymbolCount - targetShare * sourceSymbolCount);
     scaleRedundancy(1 + Math.max(-0.02, Math.min(0.02, error)));
   }
 
@@ -75,7 +82,8 @@ final class RedundancyController {
   }
 
   /** Returns the redundancy for a live generation; {@code streamIds} is in rank order. */
-  double getRedundancy(GenerationInfo generation, List<Integer> streamIds) {
+  double getRedundancy(GenerationInfo generation, List<Integer> streamIds, boolean replaysWaiting) {
+    double redundancy = replaysWaiting ? getLeanRedundancy() : this.redundancy;
     double affordable = Math.max(SHEDDING_REDUNDANCY, getAffordableRedundancy(generation.segment().streamId(), streamIds));
     return generation.keyLayer()
         ? KEY_LAYER_FACTOR * Math.min(redundancy, Math.max(INITIAL_REDUNDANCY, affordable))

@@ -1,5 +1,7 @@
 package org.gareplay.protocol.edge;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,15 +21,19 @@ final class ReplayQueue {
   /** A generation is not sent again within this time; phones repair small deficits by feedback. */
   private static final long HOLDOFF_US = (long) Tuning.get("holdoff", 2_000_000);
 
+  /** The other heads report their caches within this time of the first. */
+  private static final long MERGE_DELAY_US = 25_000;
+
   /** A request is dropped if the origin does not supply its segment within this time. */
   private static final long LOAD_TIMEOUT_US = 1_000_000;
 
-  /** A generation that is due, and whether the heads hold it. */
-  record Item(ContentCatalogue.Entry entry, boolean cached) {}
+  /** A generation that is due, and the heads that hold it. */
+  record Item(ContentCatalogue.Entry entry, Set<Integer> holderIds) {}
 
   private static final class Request {
     long generationMask;
-    long uncachedMask;
+    final Map<Integer, Long> cachedMaskByPhoneId = new HashMap<>();
+    long readyAtUs = Long.MAX_VALUE;
     long blockedSinceUs = Long.MAX_VALUE;
   }
 
@@ -39,11 +45,12 @@ final class ReplayQueue {
     this.catalogue = catalogue;
   }
 
-  void addRequest(UplinkMessage.StripeRequest message) {
+  void addRequest(long nowUs, int phoneId, UplinkMessage.StripeRequest message) {
     if (requests.size() < MAX_REQUEST_COUNT || requests.containsKey(message.segment())) {
       Request request = requests.computeIfAbsent(message.segment(), unused -> new Request());
       request.generationMask |= message.generationMask();
-      request.uncachedMask |= ~message.cachedMask();
+      request.cachedMaskByPhoneId.put(phoneId, message.cachedMask());
+      request.readyAtUs = Math.min(request.readyAtUs, nowUs + MERGE_DELAY_US);
     }
   }
 
@@ -66,7 +73,7 @@ final class ReplayQueue {
 
   private @Nullable Item takeItem(long nowUs, SegmentId segment, Request request) {
     SignedRecord record = catalogue.loadManifest(nowUs, segment);
-    if (record == null) {
+    if (record == null || nowUs < request.readyAtUs) {
       return null;
     }
     sentAtUsByGenerationId.values().removeIf(sentAtUs -> nowUs - sentAtUs > HOLDOFF_US);
@@ -79,7 +86,9 @@ final class ReplayQueue {
         }
         request.generationMask &= ~bit;
         sentAtUsByGenerationId.put(generation.id(), nowUs);
-        return new Item(entry, (request.uncachedMask & bit) == 0);
+        Set<Integer> holderIds = new HashSet<>(request.cachedMaskByPhoneId.keySet());
+        holderIds.removeIf(phoneId -> (request.cachedMaskByPhoneId.getOrDefault(phoneId, 0L) & bit) == 0);
+        return new Item(entry, holderIds);
       }
       request.generationMask &= ~bit;
     }

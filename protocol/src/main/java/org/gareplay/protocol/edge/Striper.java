@@ -56,9 +56,11 @@ final class Striper {
   /**
    * Sends one generation to the heads and returns the number of frames that they will transmit.
    *
-   * @param cached whether the heads hold the generation and need no symbols
+   * @param holders heads that send it from their caches; if empty, all heads get tower symbols
    */
-  int stripeGeneration(long nowUs, ContentCatalogue.Entry entry, BlockPlan plan, double redundancy, boolean live, boolean cached) {
+  int stripeGeneration(long nowUs, ContentCatalogue.Entry entry, BlockPlan plan, double redundancy, boolean live, List<Head> holders) {
+    boolean cached = !holders.isEmpty();
+    List<Head> senders = cached ? holders : heads;
     latestEntry = live ? entry : latestEntry;
     if (heads.isEmpty()) {
       return 0;
@@ -78,18 +80,18 @@ final class Striper {
     int broadcastCount = drawBroadcastCount(live ? ANNOUNCEMENT_COPY_COUNT : ANNOUNCEMENT_COPY_COUNT / 2, plan);
     // Whole aggregates keep each head's transmissions full.
     int unit = context.capacity.radio().getAggregation();
-    for (int position = 0; position < heads.size(); position++) {
-      List<Integer> headSymbolIds = new ArrayList<>();
+    for (int position = 0; position < senders.size(); position++) {
+ List<Integer> headSymbolIds = new ArrayList<>();
       int headQuota = 0;
       for (int index = 0; index < quota; index++) {
-        if ((rotation + index) / unit % heads.size() == position) {
+        if ((rotation + index) / unit % senders.size() == position) {
           headQuota++;
           if (index < supply) {
             headSymbolIds.add(symbolIds.get(index));
           }
         }
       }
-      sendShare(nowUs, heads.get(position), new Share(nowUs, entry, live, headQuota, headSymbolIds, divideCount(broadcastCount, position)));
+      sendShare(nowUs, senders.get(position), new Share(nowUs, entry, live, headQuota, headSymbolIds, divideCount(broadcastCount, position)));
     }
     rotation = (rotation + quota) % (unit * heads.size());
     return quota;

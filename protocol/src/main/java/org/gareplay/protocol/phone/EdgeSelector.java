@@ -11,7 +11,7 @@ import org.gareplay.protocol.tower.UplinkMessage;
 final class EdgeSelector {
   private static final long MIN_TIMEOUT_US = 200_000;
   private static final long PREFERENCE_GRACE_US = 80_000;
-  private static final long MAX_PING_INTERVAL_US = 1_000_000;
+  private static final long MAX_PING_INTERVAL_US = 600_000;
 
   private final PhoneContext context;
   private final Runnable selectionListener;

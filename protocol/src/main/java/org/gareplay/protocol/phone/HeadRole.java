@@ -40,10 +40,12 @@ final class HeadRole {
   private final SymbolReceiver receiver;
   private final SendQueue symbols;
   private final RecordQueue recordQueue = new RecordQueue();
+  private final NeighbourClusters neighbours;
   private final TurnScheduler scheduler;
   private final HeadTransmitter transmitter;
   private final Map<Integer, Long> peerHeardAtUs = new TreeMap<>();
   private DownlinkMessage.@Nullable HeadAssignment assignment;
+  private UplinkMessage.Neighbourhood reportedNeighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
   private boolean active;
   private long headHeardAtUs = PhoneContext.NEVER_US;
   private long drainUntilUs;
@@ -60,6 +62,7 @@ final class HeadRole {
     this.records = records;
     this.receiver = receiver;
     symbols = new SendQueue(context, cache, receiver, true);
+    neighbours = new NeighbourClusters(context);
     scheduler = new TurnScheduler(context);
     transmitter = new HeadTransmitter(context, records, symbols, recordQueue, scheduler);
   }
@@ -69,10 +72,29 @@ final class HeadRole {
   }
 
   UplinkMessage.@Nullable HeadClaim createClaim() {
-    return active && assignment != null ? new UplinkMessage.HeadClaim(receivedUpToUs, assignment.streamIds()) : null;
+    return active && assignment != null ? new UplinkMessage.HeadClaim(receivedUpToUs, assignment.watchedMask() | neighbours.createReport().watchedMask()) : null;
+  }
+
+  void onNotice(FrameBody.ClusterNotice notice) {
+    if (active) {
+      neighbours.onNotice(notice);
+    }
+  }
+
+  /** Tells the edge what changed among the clusters in range, and reclaims unused slots. */
+  private void updateNeighbourhood(DownlinkMessage.HeadAssignment current) {
+    UplinkMessage.Neighbourhood report = neighbours.createReport();
+    if (!report.equals(reportedNeighbourhood)) {
+      reportedNeighbourhood = report;
+      edge.sendMessage(report);
+    }
+    scheduler.setTurn(current.turn(), current.slotCount(), current.spatialReuse() ? new int[] {0} : neighbours.listUsableSlotOffsets());
   }
 
   void onAssignment(DownlinkMessage.HeadAssignment update) {
+    if (!active || assignment == null || assignment.slot() != update.slot() || assignment.slotCount() != update.slotCount()) {
+      neighbours.reset(update.slot() % update.slotCount(), update.slotCount());
+    }
     if (!active) {
       active = true;
       heartbeatDueUs = context.nowUs;
@@ -80,7 +102,8 @@ final class HeadRole {
     }
     assignment = update;
     peerHeardAtUs.keySet().retainAll(update.headIds());
-    scheduler.setTurn(update.turn(), update.headIds().size());
+    reportedNeighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
+    updateNeighbourhood(update);
   }
 
   void onDismissed() {
@@ -121,9 +144,7 @@ final class HeadRole {
 
   void onHeadFrame(Frame frame, long receivedAtUs) {
     headHeardAtUs = receivedAtUs;
-    if (frame.block() != context.getBlock()) {
-      scheduler.onForeignHeadFrame(receivedAtUs);
-    } else if (assignment != null && assignment.headIds().contains(frame.senderId())) {
+    if (assignment != null && assignment.headIds().contains(frame.senderId())) {
       peerHeardAtUs.put(frame.senderId(), receivedAtUs);
     }
   }
@@ -188,6 +209,7 @@ final class HeadRole {
     transmitter.transmitFrames(assignment, active);
     if (active && context.isDue(heartbeatDueUs)) {
       sendHeartbeat();
+      updateNeighbourhood(assignment);
       requestMissingSymbols(assignment.headIds().indexOf(context.phoneId));
     }
   }

@@ -11,7 +11,8 @@ final class HeadTransmitter {
   /** A head that has sent nothing for this long sends a beacon, so that its peers can vouch for it. */
   private static final long IDLE_BEACON_INTERVAL_US = 110_000;
 
-  private static final long BEACON_INTERVAL_US = 2_000_000;
+  /** Busy heads send beacons at this interval times the number of blocks in range. */
+  private static final long BEACON_INTERVAL_US = 500_000;
 
   private final PhoneContext context;
   private final RecordStore records;
@@ -21,6 +22,8 @@ final class HeadTransmitter {
   private long idleBeaconDueUs = PhoneContext.NEVER_US;
   private long beaconSentAtUs = PhoneContext.NEVER_US;
   private long recordsSentAtUs = PhoneContext.NEVER_US;
+  private long noticeDueUs = PhoneContext.NEVER_US;
+  private int announcedMask;
   private boolean firstFramePending;
 
   HeadTransmitter(PhoneContext context, RecordStore records, SendQueue symbols, RecordQueue recordQueue, TurnScheduler scheduler) {
@@ -52,7 +55,13 @@ final class HeadTransmitter {
         context.scheduleTimer(recordsSentAtUs + assignment.turn().cycleUs() / 2);
       }
     }
-    long beaconDueUs = Math.min(beaconSentAtUs + BEACON_INTERVAL_US, symbols.hasWork() ? PhoneContext.FOREVER_US : idleBeaconDueUs);
+    boolean noticeChanged = assignment.watchedMask() != announcedMask;
+    if (beaconsEnabled && assignment.slotCount() > 1 && (noticeChanged || context.isDue(noticeDueUs)) && scheduler.requestAirtime(0)) {
+      announcedMask = assignment.watchedMask();
+      noticeDueUs = context.nowUs + NeighbourClusters.NOTICE_INTERVAL_US * assignment.headIds().size() / DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
+      sendControlFrame(assignment, new FrameBody.ClusterNotice(assignment.slot(), announcedMask));
+    }
+    long beaconDueUs = Math.min(beaconSentAtUs + BEACON_INTERVAL_US * context.getNearbyBlockCount(), symbols.hasWork() ? PhoneContext.FOREVER_US : idleBeaconDueUs);
     if (beaconsEnabled && context.isDue(beaconDueUs) && scheduler.requestAirtime(0)) {
       beaconSentAtUs = context.nowUs;
       idleBeaconDueUs = context.nowUs + Math.min(IDLE_BEACON_INTERVAL_US, 3L * assignment.turn().cycleUs() - assignment.turn().lengthUs());

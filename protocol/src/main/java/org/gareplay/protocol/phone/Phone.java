@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class Phone implements PhoneNode {
   private static final long MAX_TIMER_INTERVAL_US = 500_000;
 
+  private static final int DENSE_SAMPLING_INTERVAL = 7;
+
   private final PhoneContext context;
   private final SegmentCache cache;
   private final RecordRequests requests;
@@ -32,6 +34,7 @@ public final class Phone implements PhoneNode {
   private final FeedbackSender feedback;
   private final StatusReporter reporter;
   private boolean ticketRejected;
+  private int controlFrameCount;
 
   public Phone(PhoneConfig config, PhoneHost host, PhoneListener listener, ContentStore store, ContentEngine engine) {
     context = new PhoneContext(config, host, listener, engine);
@@ -91,8 +94,12 @@ public final class Phone implements PhoneNode {
       context.counters.increment(e instanceof UnknownTypeException ? "frames_unknown" : "frames_malformed");
       return;
     }
-    boolean isData = frame.body() instanceof FrameBody.Data;
-    if (frame.fromHead() && (head.isActive() || !isData)) {
+    // A dense venue has far more control frames than the estimates need.
+    boolean sampled = !(frame.body() instanceof FrameBody.Data) && (!context.isDense() || controlFrameCount++ % DENSE_SAMPLING_INTERVAL == 0);
+    if (sampled) {
+      survey.onControlFrame(frame, rssiDbm);
+    }
+    if (frame.fromHead() && (head.isActive() || sampled)) {
       context.clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
     }
     if (frame.fromHead() && head.isActive()) {
@@ -119,7 +126,6 @@ public final class Phone implements PhoneNode {
 
   private void onControlFrame(Frame frame, float rssiDbm) {
     FrameBody body = frame.body();
-    survey.onControlFrame(frame, rssiDbm);
     if (frame.fromHead()) {
       heads.onControlFrame(body);
     }
@@ -140,6 +146,8 @@ public final class Phone implements PhoneNode {
       }
     } else if (body instanceof FrameBody.Beacon beacon) {
       records.onBeacon(beacon);
+    } else if (body instanceof FrameBody.ClusterNotice notice) {
+      head.onNotice(notice);
     } else if (body instanceof FrameBody.ReplayRequest request) {
       context.backoff.onRequestOverheard(context.nowUs, frame.senderId());
       fetcher.onReplayRequest(request);
@@ -240,7 +248,7 @@ public final class Phone implements PhoneNode {
     for (GenerationState generation : cache.getActiveGenerations()) {
       if (!generation.assessed && context.nowUs - generation.progressAtUs > 200_000 + 5 * context.getSymbolGapUs()) {
         generation.assessed = true;
-        if (generation.info.keyLayer() && generation.segment.id.streamId() == live.getStreamId()) {
+        if (generation.getUrgency(context) == Urgency.LIVE_KEY && generation.segment.id.streamId() == live.getStreamId()) {
           heads.recordCoverage(generation);
         }
         if (generation.striped) {

@@ -96,7 +96,7 @@ final class RadioSurvey {
     double lowestLossDb = own == null ? NEARBY_LOSS_DB : own.value - BLOCK_HYSTERESIS_DB;
     if (own == null || own.value > NEARBY_LOSS_DB) {
       for (Map.Entry<Integer, Mean> entry : lossDbByBlock.entrySet()) {
-        if (entry.getValue().count >= 4 && entry.getValue().value < lowestLossDb) {
+        if (entry.getValue().count >= 3 && entry.getValue().value < lowestLossDb) {
           lowestLossDb = entry.getValue().value;
           block = entry.getKey();
         }

@@ -42,7 +42,7 @@ final class StatusReporter {
   }
 
   void start() {
-    dueUs = context.nowUs + context.drawDelayUs(START_JITTER_US);
+    dueUs = context.nowUs + context.drawDelayUs(context.isDense() ? START_JITTER_US : START_JITTER_US / 3);
     beaconDueUs = context.nowUs + context.drawDelayUs(START_JITTER_US);
   }
 

@@ -4,13 +4,10 @@ import org.gareplay.protocol.wire.Tuning;
 import java.util.Arrays;
 import org.gareplay.protocol.schedule.Turn;
 
-/** Tells a head when it may transmit: in its own turn, and in unused slots that follow its cluster's. */
+/** Tells a head when it may transmit: in its own turn, and in its share of unused slots. */
 final class TurnScheduler {
   /** A timer that fires this late still gets its whole turn; CSMA resolves the overlap. */
   private static final long LATE_TIMER_TOLERANCE_US = 1500;
-
-  /** Heads send beacons far more often than this, so a slot that is silent this long is unused. */
-  private static final long IDLE_SLOT_TIMEOUT_US = 1_000_000;
 
   /** Frames are queued this far ahead; a queued frame cannot be withdrawn when the turn ends. */
   private static final long LOOKAHEAD_US = (long) Tuning.get("lookahead", 700);
@@ -23,7 +20,7 @@ final class TurnScheduler {
   private final PhoneContext context;
   private Turn turn = new Turn(1000, 0, 1000);
   private int slotUs = 1000;
-  private long[] slotHeardAtUs = new long[0];
+  private int[] slotOffsets = {0};
 
   /** The start of the turn for which a timer is set; all of these times are local. */
   private long awaitedStartUs = PhoneContext.NEVER_US;
@@ -41,22 +38,11 @@ final class TurnScheduler {
     this.context = context;
   }
 
-  void setTurn(Turn turn, int headCount) {
-    int slotCount = Math.max(1, Math.round((float) turn.cycleUs() / turn.lengthUs() / Math.max(1, headCount)));
+  /** Sets the head's turn, which it may also use shifted by each of {@code slotOffsets} slots. */
+  void setTurn(Turn turn, int slotCount, int[] slotOffsets) {
     this.turn = turn;
+    this.slotOffsets = slotOffsets;
     slotUs = turn.cycleUs() / slotCount;
-    if (slotHeardAtUs.length != slotCount || context.nowUs - turnEndUs > IDLE_SLOT_TIMEOUT_US) {
-      slotHeardAtUs = new long[slotCount];
-      Arrays.fill(slotHeardAtUs, context.nowUs);
-    }
-  }
-
-  /** Marks the slot in which another cluster's head sent a frame, unless it may have overrun. */
-  void onForeignHeadFrame(long receivedAtUs) {
-    int phaseUs = (int) Math.floorMod(context.clock.getTimeUs(receivedAtUs), (long) turn.cycleUs());
-    if (phaseUs % slotUs > slotUs / 2 && phaseUs / slotUs < slotHeardAtUs.length) {
-      slotHeardAtUs[phaseUs / slotUs] = receivedAtUs;
-    }
   }
 
   /** Returns whether a transmission of {@code durationUs} may be queued now; if not, sets a timer. */
@@ -99,13 +85,8 @@ final class TurnScheduler {
   private long getNextStartUs(long localUs) {
     long timeUs = context.clock.getTimeUs(localUs);
     long startUs = turn.getStartUs(timeUs);
-    // In a dense venue a silent slot is in use out of range, and transmitting would disturb it.
-    for (int distance = 1; !context.isDense() && distance < slotHeardAtUs.length; distance++) {
-      int slot = (turn.offsetUs() / slotUs + distance) % slotHeardAtUs.length;
-      if (context.nowUs - slotHeardAtUs[slot] < IDLE_SLOT_TIMEOUT_US) {
-        break;
-      }
-      long shiftUs = (long) distance * slotUs;
+    for (int slotOffset : slotOffsets) {
+      long shiftUs = (long) slotOffset * slotUs;
       startUs = Math.min(startUs, turn.getStartUs(timeUs - shiftUs) + shiftUs);
     }
     return localUs + startUs - timeUs;

@@ -23,6 +23,7 @@ public sealed interface FrameBody {
           reader.readList(Feedback.MAX_ENTRY_COUNT, Deficit::readFrom),
           reader.readList(Feedback.MAX_ENTRY_COUNT, RecordKey::readFrom));
       case Beacon.TYPE_CODE -> new Beacon(reader.readBoolean(), reader.readInt64(), reader.readInt32());
+      case ClusterNotice.TYPE_CODE -> new ClusterNotice(reader.readUint16(), reader.readUint16());
       case ReplayRequest.TYPE_CODE -> new ReplayRequest(SegmentId.readFrom(reader), reader.readInt64());
       default -> throw new UnknownTypeException("frame", typeCode);
     };
@@ -94,6 +95,21 @@ public sealed interface FrameBody {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeBoolean(idle).writeInt64(directoryVersion).writeInt32(clipSequence);
+    }
+  }
+
+  /** A head names its cluster's slot and watched streams; bit {@code i} is rank {@code i}. */
+  record ClusterNotice(int slot, int watchedMask) implements FrameBody {
+    static final int TYPE_CODE = 6;
+
+    @Override
+    public int getTypeCode() {
+      return TYPE_CODE;
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt16(slot).writeInt16(watchedMask);
     }
   }
 

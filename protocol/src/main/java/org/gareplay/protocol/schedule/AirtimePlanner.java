@@ -23,6 +23,10 @@ public final class AirtimePlanner {
   private static final int MAX_SLOT_COUNT = 160;
   private static final int MIN_SLOT_US = (int) Tuning.get("slot", 5000);
   private static final int MIN_CYCLE_US = 20_000;
+  
+  /** The share of a transmission that one deferral wastes. */
+  private static final double DEFERRAL_COST = 0.5;
+
   private static final int MAX_SAMPLE_COUNT = 400;
   private static final Rate[] PLANNED_RATES = {Rate.MBPS_18, Rate.MBPS_24};
 
@@ -53,7 +57,7 @@ public final class AirtimePlanner {
           : MIN_SLOT_US;
       for (int index = 0; index < zone.size(); index++) {
         plans[zone.get(index)] = new BlockPlan(first, best.slots.get(index), best.slotCount,
-            Math.max(slotUs, MIN_CYCLE_US / best.slotCount), spatialReuse, best.rate, best.powerDbm, best.coverage);
+            Math.max(slotUs, MIN_CYCLE_US / best.slotCount), spatialReuse, best.rate, best.powerDbm, best.coverage, 1.0 / best.slotCount);
       }
     }
     return Arrays.asList(plans);
@@ -138,7 +142,7 @@ public final class AirtimePlanner {
     Arrays.sort(coverages);
     double coverage = coverages[coverages.length / 20];
     // A sender that senses another sender of its slot defers, and overruns the next turn.
-    double framesPerSecond = radio.getFramesPerSecond(rate) * (1 - deferralShare) * coverage / slotCount;
+    double framesPerSecond = radio.getFramesPerSecond(rate) * (1 - DEFERRAL_COST * deferralShare) * coverage / slotCount;
     return new Candidate(slotCount, slots, rate, powerDbm, coverage, framesPerSecond);
   }
 }

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.tower;
 
+import org.gareplay.protocol.venue.VenueMap;
 import java.util.List;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.Directory;
@@ -70,22 +71,28 @@ public sealed interface DownlinkMessage {
     }
   }
 
-  /** Makes the phone a head, or updates its parameters. */
-  record HeadAssignment(Turn turn, Rate rate, int powerDbm, List<Integer> headIds, List<Integer> streamIds) implements DownlinkMessage {
+  /**
+   * Makes the phone a head, or updates its parameters.
+   *
+   * @param spatialReuse whether clusters out of range share slots, so that a silent slot is not free
+   * @param watchedMask the streams that the cluster watches; bit {@code i} is rank {@code i}
+   */
+  record HeadAssignment(Turn turn, int slot, int slotCount, boolean spatialReuse, Rate rate, int powerDbm, List<Integer> headIds, int watchedMask) implements DownlinkMessage {
     public static final int MAX_HEAD_COUNT = 5;
     static final int TYPE_CODE = 4;
 
     static HeadAssignment readFrom(WireReader reader) {
-      return new HeadAssignment(Turn.readFrom(reader), Rate.findAtMost(reader.readUint8()), reader.readInt8(),
-          reader.readList(MAX_HEAD_COUNT, WireReader::readInt32), reader.readList(Directory.MAX_STREAM_COUNT, WireReader::readInt32));
+      return new HeadAssignment(Turn.readFrom(reader), reader.readUint16(), reader.readInt32("slot count", 1, VenueMap.MAX_BLOCK_COUNT), reader.readBoolean(), Rate.findAtMost(reader.readUint8()), reader.readInt8(),
+          reader.readList(MAX_HEAD_COUNT, WireReader::readInt32), reader.readUint16());
     }
 
     @Override
     public byte[] toBytes() {
       WireWriter writer = new WireWriter().writeInt8(TYPE_CODE);
       turn.writeTo(writer);
+      writer.writeInt16(slot).writeInt32(slotCount).writeBoolean(spatialReuse);
       return writer.writeInt8(rate.getMbps()).writeInt8(powerDbm).writeList(headIds, WireWriter::writeInt32)
-          .writeList(streamIds, WireWriter::writeInt32).toByteArray();
+          .writeInt16(watchedMask).toByteArray();
     }
   }
 

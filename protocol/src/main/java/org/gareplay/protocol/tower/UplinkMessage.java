@@ -29,6 +29,7 @@ public sealed interface UplinkMessage {
           reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom));
       case StripeRequest.TYPE_CODE -> new StripeRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readInt64());
       case Witness.TYPE_CODE -> new Witness(reader.readInt32());
+      case Neighbourhood.TYPE_CODE -> new Neighbourhood(reader.readUint16(), reader.readUint16());
       case Leave.TYPE_CODE -> new Leave(reader.readBoolean());
       default -> throw new UnknownTypeException("uplink message", typeCode);
     };
@@ -61,7 +62,7 @@ public sealed interface UplinkMessage {
    *
    * @param stripedAtUs edge time of the newest message that the head received
    */
-  record HeadClaim(long stripedAtUs, List<Integer> streamIds) {}
+  record HeadClaim(long stripedAtUs, int watchedMask) {}
 
   /**
    * Enrols a phone or refreshes its soft state.
@@ -81,7 +82,7 @@ public sealed interface UplinkMessage {
           new RecordVersions(reader.readUint8(), reader.readInt64(), reader.readInt32(), reader.readInt32()),
           new RadioReport(reader.readUint16() / 100.0, reader.readInt8(), reader.readList(8, WireReader::readUint8)),
           reader.readList(3, WireReader::readUint8),
-          reader.readBoolean() ? new HeadClaim(reader.readInt64(), reader.readList(Directory.MAX_STREAM_COUNT, WireReader::readInt32)) : null);
+          reader.readBoolean() ? new HeadClaim(reader.readInt64(), reader.readUint16()) : null);
     }
 
     @Override
@@ -95,7 +96,7 @@ public sealed interface UplinkMessage {
       writer.writeList(radio.successPercents, WireWriter::writeInt8);
       writer.writeList(outcomeCounts, WireWriter::writeInt8).writeBoolean(claim != null);
       if (claim != null) {
-        writer.writeInt64(claim.stripedAtUs).writeList(claim.streamIds, WireWriter::writeInt32);
+        writer.writeInt64(claim.stripedAtUs).writeInt16(claim.watchedMask);
       }
       return writer.toByteArray();
     }
@@ -139,6 +140,21 @@ public sealed interface UplinkMessage {
     @Override
     public byte[] toBytes() {
       return new WireWriter().writeInt8(TYPE_CODE).writeInt32(headId).toByteArray();
+    }
+  }
+
+  /**
+   * What a head has learned from cluster notices; sent when it changes.
+   *
+   * @param usedSlotCount slots in use within radio range, the own included, or 0 if not known yet
+   */
+  record Neighbourhood(int usedSlotCount, int watchedMask) implements UplinkMessage {
+    public static final Neighbourhood UNKNOWN = new Neighbourhood(0, 0);
+    static final int TYPE_CODE = 9;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter().writeInt8(TYPE_CODE).writeInt16(usedSlotCount).writeInt16(watchedMask).toByteArray();
     }
   }
 

@@ -1,5 +1,7 @@
 package org.gareplay.protocol.wire;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,7 +85,11 @@ public final class WireReader {
 
   /** Reads UTF-8 text with a uint8 length prefix. */
   public String readString() {
-    return new String(readBytes(readUint8()), StandardCharsets.UTF_8);
+    try {
+      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(readBytes(readUint8()))).toString();
+    } catch (CharacterCodingException e) {
+      throw new MalformedMessageException("string is not valid UTF-8: " + e.getMessage());
+    }
   }
 
   /** Reads a list with a uint16 count prefix of at most {@code maxCount}. */

@@ -89,7 +89,7 @@ class EdgeServerTest {
   }
 
   private static byte[] createStatus(byte[] ticketSecret) {
-    return new UplinkMessage.Status(0, true, Ticket.issueTicket(ticketSecret, 1, 0), 0, 0, 100, true,
+    return new UplinkMessage.Status(0, 0, Ticket.issueTicket(ticketSecret, 1, 0), 0, 0, 100, true,
         new UplinkMessage.RecordVersions(0, 0, 0, 0), new UplinkMessage.RadioReport(0, 0, List.of()), List.of(), null).toBytes();
   }
 
