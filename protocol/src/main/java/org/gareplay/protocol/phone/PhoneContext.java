@@ -135,7 +135,7 @@ final class PhoneContext {
   void sendFrame(FrameBody body, boolean asHead, Rate rate, int powerDbm, long delayUs) {
     RadioProfile radio = host.getRadioProfile();
     int limitedPowerDbm = Math.min(powerDbm, radio.maxPowerDbm());
-    byte[] bytes = new Frame(phoneId, block, asHead, limitedPowerDbm, (int) clock.getTowerTimeUs(nowUs + delayUs), body).toBytes();
+    byte[] bytes = new Frame(phoneId, block, asHead, limitedPowerDbm, (int) clock.getStampUs(nowUs + delayUs), body).toBytes();
     host.sendFrame(bytes, radio.limitRate(rate), limitedPowerDbm);
     
   }

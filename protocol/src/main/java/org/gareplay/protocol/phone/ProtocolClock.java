@@ -62,7 +62,18 @@ final class ProtocolClock {
     updatedAtUs = nowUs;
   }
 
+  /** 0: fixed turns on synchronised clocks; 1: paced CSMA; 2: turns passed on by overhearing. */
+  static final int DESIGN = (int) Tuning.get("design", 0);
+
+  private long passedOffsetUs = NO_MEDIAN;
+
+  /** Returns the position in the cycle that a frame announces. */
+  long getStampUs(long nowUs) {
+    return DESIGN == 2 && passedOffsetUs != NO_MEDIAN ? nowUs + passedOffsetUs : getTowerTimeUs(nowUs);
+  }
+
   void addOverheardClock(long receivedAtUs, int senderId, int clockUs) {
+    passedOffsetUs = getTowerOffsetUs() + (clockUs - (int) getTowerTimeUs(receivedAtUs)) + SEND_LATENCY_US + 34;
     if (receivedAtUs - epochStartUs > EPOCH_US) {
       closeEpoch(receivedAtUs);
     }
@@ -97,6 +108,9 @@ final class ProtocolClock {
 
   /** Returns the time on which turns are scheduled. */
   long getTimeUs(long nowUs) {
+    if (DESIGN == 2) {
+      return getStampUs(nowUs);
+    }
     long towerOffsetUs = getTowerOffsetUs();
     if (medianOffsetUs == NO_MEDIAN || nowUs - epochStartUs > 4 * EPOCH_US) {
       return nowUs + towerOffsetUs;

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import java.util.SplittableRandom;
 import org.gareplay.protocol.wire.Tuning;
 import java.util.Arrays;
 import org.gareplay.protocol.schedule.Turn;
@@ -84,6 +85,14 @@ final class TurnScheduler {
   /** Returns the local start of the usable turn that contains {@code localUs}, or of the next one. */
   private long getNextStartUs(long localUs) {
     long timeUs = context.clock.getTimeUs(localUs);
+    if (ProtocolClock.DESIGN == 1) {
+      for (long cycle = timeUs / turn.cycleUs(); ; cycle++) {
+        long randomStartUs = cycle * turn.cycleUs() + new SplittableRandom(cycle * 100_003 + context.phoneId).nextInt(turn.cycleUs());
+        if (randomStartUs + turn.lengthUs() > timeUs) {
+          return localUs + randomStartUs - timeUs;
+        }
+      }
+    }
     long startUs = turn.getStartUs(timeUs);
     for (int slotOffset : slotOffsets) {
       long shiftUs = (long) slotOffset * slotUs;
