@@ -35,9 +35,12 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     appender.start();
 
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
-    root.setLevel(Level.WARN);
+    Level level = Level.toLevel(System.getenv("GAREPLAY_LOG_LEVEL"), Level.INFO);
+    root.setLevel(level.isGreaterOrEqual(Level.WARN) ? level : Level.WARN);
     root.addAppender(appender);
-    loggerContext.getLogger("org.gareplay").setLevel(Level.toLevel(System.getenv("GAREPLAY_LOG_LEVEL"), Level.INFO));
+    loggerContext.getLogger("org.gareplay").setLevel(level);
+    // MicroRaft warns about every election and retry; the origin logs its own state changes.
+    loggerContext.getLogger("io.microraft").setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.ERROR : Level.INFO);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 

@@ -1,5 +1,6 @@
 package org.gareplay.cli;
 
+import org.gareplay.cli.demo.DemoCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -15,6 +16,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       CampaignCommand.class,
       CheckCommand.class,
       CompareCommand.class,

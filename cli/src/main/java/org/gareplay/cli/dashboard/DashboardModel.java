@@ -46,11 +46,7 @@ final class DashboardModel {
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }
-    List<String> problems = new ArrayList<>(status.listProblems());
-    if (emulation != null && emulation.warning() != null) {
-      problems.add(emulation.warning());
-    }
-    return new State(problems, status.origins(), edges, blocks, List.copyOf(samples), emulation);
+    return new State(status.listProblems(), status.origins(), edges, blocks, List.copyOf(samples), emulation);
   }
 
   private static OutcomeCounts countOutcomes(List<EmulatedVenue.Seat> seats) {

@@ -26,11 +26,10 @@ public interface EmulatedVenue {
   /**
    * The emulator's view of the last few seconds.
    *
-   * @param busyShare mean share of time during which a phone hears or sends a transmission
+   * @param busyShare mean share of time during which a phone hears a transmission
    * @param collisionShare share of nearby receptions that were lost to overlapping transmissions
-   * @param warning why the emulation is not accurate now, or null
    */
-  record Snapshot(boolean flooding, List<Seat> seats, double busyShare, double collisionShare, @Nullable String warning) {}
+  record Snapshot(boolean flooding, List<Seat> seats, double busyShare, double collisionShare) {}
 
   /** Called once per second, from one thread. */
   Snapshot takeSnapshot();
