@@ -1,0 +1,41 @@
+package org.gareplay.benchmarks.edge;
+
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** What all heads received since the previous summary. Thread-safe. */
+final class DeliveryStatistics {
+  private final Recorder delaysUs = new Recorder(3);
+  private final LongAdder byteCount = new LongAdder();
+  private final LongAdder disconnectionCount = new LongAdder();
+  private final Set<Integer> headIds = ConcurrentHashMap.newKeySet();
+
+  void recordStripe(int phoneId, int sizeBytes, long delayUs) {
+    delaysUs.recordValue(delayUs);
+    byteCount.add(sizeBytes);
+    headIds.add(phoneId);
+  }
+
+  void recordDisconnection() {
+    disconnectionCount.increment();
+  }
+
+  String takeSummary(double elapsedS) {
+    Histogram delays = delaysUs.getIntervalHistogram();
+    int headCount = headIds.size();
+    headIds.clear();
+    return String.format(
+        Locale.ROOT,
+        "%d heads, %.2f Gbit/s, delay p50 %.1f ms, p99 %.1f ms, max %.1f ms, %d disconnections",
+        headCount,
+        8e-9 * byteCount.sumThenReset() / elapsedS,
+        delays.getValueAtPercentile(50) / 1e3,
+        delays.getValueAtPercentile(99) / 1e3,
+        delays.getMaxValue() / 1e3,
+        disconnectionCount.sumThenReset());
+  }
+}

@@ -1,0 +1,171 @@
+package org.gareplay.benchmarks.edge;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.net.Address;
+import org.gareplay.server.net.EventLoops;
+import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.net.KeyGenerator;
+import org.gareplay.server.net.MessageClient;
+import org.gareplay.server.net.MessageServer;
+import org.gareplay.server.net.Role;
+import org.gareplay.server.net.VenueFile;
+
+/**
+ * Loads one {@code gareplay edge} process with 2,000 heads over loopback TCP. The delay of a stripe
+ * runs from the origin's write to the head's read. {@code benchmarks/run edge} starts it.
+ *
+ * <p>The 400 blocks are out of each other's radio range, so each needs a whole copy of the stream.
+ */
+public final class EdgeBenchmark {
+  private static final int BLOCK_COUNT = 400;
+  private static final int HEADS_PER_BLOCK = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
+  private static final int INTERVAL_S = 10;
+  private static final int INTERVAL_COUNT = 3;
+
+  private final Path directory;
+  private final KeyDirectory keys;
+  private final double streamMbps;
+  private final VenueFile.Node edgeNode;
+  private final SyntheticOrigin origin;
+  private final DeliveryStatistics statistics = new DeliveryStatistics();
+
+  private EdgeBenchmark(Path directory, boolean tls, double totalGbps) throws IOException {
+    this.directory = directory;
+    keys = new KeyDirectory(directory.resolve("keys"));
+    KeyGenerator.generateKeys(keys.path(), List.of("localhost"));
+    streamMbps = 1000 * totalGbps / BLOCK_COUNT;
+    origin = new SyntheticOrigin(keys.readSigningKey());
+    try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      edgeNode =
+          new VenueFile.Node(
+              tls ? "localhost" : Address.LOOPBACK_HOST, reservation.getLocalPort(), 0);
+    }
+  }
+
+  /** Arguments: work directory, tls or plain, Gbit/s, generation bytes, and the edge's command. */
+  public static void main(String[] arguments) throws IOException {
+    new EdgeBenchmark(
+            Path.of(arguments[0]), arguments[1].equals("tls"), Double.parseDouble(arguments[2]))
+        .runBenchmark(
+            Integer.parseInt(arguments[3]), List.of(arguments).subList(4, arguments.length));
+  }
+
+  private void runBenchmark(int generationBytes, List<String> edgeCommand) throws IOException {
+    EventLoopGroup headLoops =
+        EventLoops.createGroup("heads", Math.min(8, Runtime.getRuntime().availableProcessors()));
+    MessageServer originServer =
+        MessageServer.listenForPeers(
+            EventLoops.createEventLoop("origin"),
+            new Address(Address.LOOPBACK_HOST, 0),
+            keys,
+            Set.of(Role.EDGE),
+            origin);
+    ProcessBuilder builder = new ProcessBuilder(edgeCommand).inheritIO();
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "GAREPLAY_VENUE",
+                writeVenue(originServer.getPort()).toString(),
+                "GAREPLAY_KEYS",
+                keys.path().toString(),
+                "GAREPLAY_LOG_LEVEL",
+                "error"));
+    Process edge = builder.start();
+    try {
+      origin.awaitEdge();
+      connectHeads(headLoops);
+      for (int interval = -1; interval <= INTERVAL_COUNT; interval++) {
+        System.out.println(
+            (interval < 1 ? "warm-up:    " : "interval " + interval + ": ")
+                + measureInterval(edge, generationBytes));
+      }
+    } finally {
+      EventLoops.stopEventLoop(headLoops);
+      edge.destroy();
+    }
+  }
+
+  private Path writeVenue(int originPort) throws IOException {
+    List<VenueFile.Block> blocks =
+        IntStream.range(0, BLOCK_COUNT)
+            .mapToObj(
+                block -> new VenueFile.Block(1000.0 * (block % 20), 50.0 * (block - block % 20), 0))
+            .toList();
+    Path file = directory.resolve("venue.json");
+    new VenueFile(
+            VenueFile.VERSION,
+            new VenueFile.Radio(40, 54, 15),
+            new VenueFile.Tower(1, 10_000, 8000),
+            List.of(new VenueFile.Node(Address.LOOPBACK_HOST, originPort, 0)),
+            List.of(edgeNode),
+            blocks)
+        .writeFile(file);
+    return file;
+  }
+
+  private void connectHeads(EventLoopGroup loops) throws IOException {
+    byte[] ticketSecret = keys.readTicketSecret();
+    SSLContext tlsContext = keys.createClientTlsContext();
+    Address address = edgeNode.getMessageAddress();
+    for (int phoneId = 0; phoneId < BLOCK_COUNT * HEADS_PER_BLOCK; phoneId++) {
+      Ticket ticket = Ticket.issueTicket(ticketSecret, phoneId, phoneId / HEADS_PER_BLOCK);
+      new Bootstrap()
+          .group(loops)
+          .channel(NioSocketChannel.class)
+          .handler(
+              new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel channel) {
+                  if (address.usesTls()) {
+                    channel.pipeline().addLast(MessageClient.createTlsHandler(tlsContext, address));
+                  }
+                  channel
+                      .pipeline()
+                      .addLast(
+                          new LengthFieldBasedFrameDecoder(1 << 20, 0, 4, 0, 4),
+                          new SyntheticHead(ticket, origin, statistics));
+                }
+              })
+          .connect(address.host(), address.port())
+          .syncUninterruptibly();
+    }
+  }
+
+  /** Sends generations on a fixed schedule, so that a slow edge does not lower the load. */
+  private String measureInterval(Process edge, int generationBytes) {
+    long startNs = System.nanoTime();
+    Duration startCpu = edge.info().totalCpuDuration().orElseThrow();
+    long periodNs = (long) (8e3 * generationBytes / streamMbps);
+    for (long dueNs = periodNs; dueNs < TimeUnit.SECONDS.toNanos(INTERVAL_S); dueNs += periodNs) {
+      origin.sendGeneration(generationBytes);
+      while (System.nanoTime() - startNs < dueNs) {
+        LockSupport.parkNanos(startNs + dueNs - System.nanoTime());
+      }
+    }
+    double elapsedS = (System.nanoTime() - startNs) / 1e9;
+    double coreCount =
+        edge.info().totalCpuDuration().orElseThrow().minus(startCpu).toMillis() / 1e3 / elapsedS;
+    return statistics.takeSummary(elapsedS) + String.format(Locale.ROOT, ", %.2f cores", coreCount);
+  }
+}

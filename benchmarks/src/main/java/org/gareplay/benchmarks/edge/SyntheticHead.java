@@ -1,0 +1,92 @@
+package org.gareplay.benchmarks.edge;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.net.ServerClock;
+
+/** The tower side of a healthy head: it enrols, sends heartbeats and reports each live stripe. */
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // A failed write closes the channel, which is counted.
+final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
+  // Offsets in an encoded DownlinkMessage.Stripe. Parsing would copy every symbol, and that time
+  // would count as the edge's delay.
+  private static final int GENERATION_ID_OFFSET = 1;
+  private static final int LIVE_FLAG_OFFSET = 17;
+  private static final byte STRIPE_TYPE_CODE =
+      new DownlinkMessage.Stripe(0, 0, false, 0, List.of()).toBytes()[0];
+  private static final byte ASSIGNMENT_TYPE_CODE = 4;
+
+  private final Ticket ticket;
+  private final SyntheticOrigin origin;
+  private final DeliveryStatistics statistics;
+  private List<UplinkMessage.PeerReport> peers = List.of();
+
+  SyntheticHead(Ticket ticket, SyntheticOrigin origin, DeliveryStatistics statistics) {
+    this.ticket = ticket;
+    this.origin = origin;
+    this.statistics = statistics;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    long intervalUs = UplinkMessage.Heartbeat.INTERVAL_US;
+    context
+        .executor()
+        .scheduleAtFixedRate(
+            () -> sendReport(context),
+            ThreadLocalRandom.current().nextLong(intervalUs),
+            intervalUs,
+            TimeUnit.MICROSECONDS);
+  }
+
+  private void sendReport(ChannelHandlerContext context) {
+    long nowUs = ServerClock.getNowUs();
+    UplinkMessage message =
+        peers.isEmpty()
+            ? new UplinkMessage.Status(
+                nowUs,
+                nowUs,
+                ticket,
+                ticket.block(),
+                SyntheticOrigin.STREAM_ID,
+                100,
+                true,
+                new UplinkMessage.RecordVersions(0, 1, 0, 0),
+                new UplinkMessage.RadioReport(0, 0, List.of()),
+                List.of(),
+                null)
+            : new UplinkMessage.Heartbeat(nowUs, nowUs, 0, 0, 0, -1, 0, peers);
+    byte[] bytes = message.toBytes();
+    context.writeAndFlush(context.alloc().buffer().writeInt(bytes.length).writeBytes(bytes));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
+    if (message.getByte(0) == STRIPE_TYPE_CODE && message.getBoolean(LIVE_FLAG_OFFSET)) {
+      long delayUs =
+          ServerClock.getNowUs() - origin.getSentAtUs(message.getLong(GENERATION_ID_OFFSET));
+      statistics.recordStripe(ticket.phoneId(), message.readableBytes(), delayUs);
+    } else if (message.getByte(0) == ASSIGNMENT_TYPE_CODE) {
+      DownlinkMessage.HeadAssignment assignment =
+          (DownlinkMessage.HeadAssignment)
+              DownlinkMessage.parseMessage(ByteBufUtil.getBytes(message));
+      peers =
+          assignment.headIds().stream()
+              .map(phoneId -> new UplinkMessage.PeerReport(phoneId, 0))
+              .toList();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    statistics.recordDisconnection();
+  }
+}
