@@ -8,10 +8,18 @@ import picocli.CommandLine.Option;
 
 /** The options that locate a deployment's venue file and key directory. */
 public final class DeploymentOptions {
-  @Option(names = "--venue", paramLabel = "FILE", defaultValue = "${env:GAREPLAY_VENUE:-venue.json}", description = "Venue file (default: GAREPLAY_VENUE, or venue.json).")
+  @Option(
+      names = "--venue",
+      paramLabel = "FILE",
+      defaultValue = "${env:GAREPLAY_VENUE:-venue.json}",
+      description = "Venue file (default: GAREPLAY_VENUE, or venue.json).")
   private Path venueFile;
 
-  @Option(names = "--keys", paramLabel = "DIR", defaultValue = "${env:GAREPLAY_KEYS:-keys}", description = "Key directory (default: GAREPLAY_KEYS, or keys).")
+  @Option(
+      names = "--keys",
+      paramLabel = "DIR",
+      defaultValue = "${env:GAREPLAY_KEYS:-keys}",
+      description = "Key directory (default: GAREPLAY_KEYS, or keys).")
   private Path keyDirectory;
 
   public VenueFile readVenue() throws IOException {

@@ -13,13 +13,24 @@ import picocli.CommandLine.Option;
 final class EdgeCommand implements Callable<Integer> {
   @Mixin private DeploymentOptions deployment;
 
-  @Option(names = "--id", required = true, paramLabel = "N", description = "Index of this edge in the venue file's edges.")
+  @Option(
+      names = "--id",
+      required = true,
+      paramLabel = "N",
+      description = "Index of this edge in the venue file's edges.")
   private int edgeId;
 
   @Override
   public Integer call() throws IOException {
-    EdgeServer server = EdgeServer.start(new EdgeServer.Options(deployment.readVenue(), deployment.getKeys(), edgeId));
-    LoggerFactory.getLogger(EdgeCommand.class).atInfo().addKeyValue("edge_id", edgeId).addKeyValue("port", server.getPort()).addKeyValue("http_port", server.getHttpPort()).log("edge started");
+    EdgeServer server =
+        EdgeServer.start(
+            new EdgeServer.Options(deployment.readVenue(), deployment.getKeys(), edgeId));
+    LoggerFactory.getLogger(EdgeCommand.class)
+        .atInfo()
+        .addKeyValue("edge_id", edgeId)
+        .addKeyValue("port", server.getPort())
+        .addKeyValue("http_port", server.getHttpPort())
+        .log("edge started");
     Shutdown.runUntilSignal(server);
     return 0;
   }

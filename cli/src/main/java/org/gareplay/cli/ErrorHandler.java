@@ -2,7 +2,6 @@ package org.gareplay.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -46,7 +45,8 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
   }
 
   @Override
-  public int handleExecutionException(Exception exception, CommandLine command, ParseResult parseResult) {
+  public int handleExecutionException(
+      Exception exception, CommandLine command, ParseResult parseResult) {
     if (exception instanceof IllegalArgumentException
         || exception instanceof IOException
         || exception instanceof UncheckedIOException) {
@@ -65,7 +65,10 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
       return describeException(cause);
     }
     if (exception instanceof FileSystemException fileError && fileError.getReason() == null) {
-      return fileError.getMessage() + ": " + FILE_ERROR_REASONS.getOrDefault(exception.getClass(), exception.getClass().getSimpleName());
+      return fileError.getMessage()
+          + ": "
+          + FILE_ERROR_REASONS.getOrDefault(
+              exception.getClass(), exception.getClass().getSimpleName());
     }
     return Objects.requireNonNullElse(exception.getMessage(), exception.toString());
   }

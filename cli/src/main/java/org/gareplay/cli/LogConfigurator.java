@@ -24,7 +24,9 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
     Encoder<ILoggingEvent> encoder =
-        "json".equalsIgnoreCase(System.getenv("GAREPLAY_LOG_FORMAT")) ? createJsonEncoder() : createTextEncoder();
+        "json".equalsIgnoreCase(System.getenv("GAREPLAY_LOG_FORMAT"))
+            ? createJsonEncoder()
+            : createTextEncoder();
     encoder.setContext(loggerContext);
     encoder.start();
 
@@ -40,7 +42,9 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     root.addAppender(appender);
     loggerContext.getLogger("org.gareplay").setLevel(level);
     // MicroRaft warns about every election and retry; the origin logs its own state changes.
-    loggerContext.getLogger("io.microraft").setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.ERROR : Level.INFO);
+    loggerContext
+        .getLogger("io.microraft")
+        .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.ERROR : Level.INFO);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 

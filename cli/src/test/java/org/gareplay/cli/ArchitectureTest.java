@@ -1,41 +1,47 @@
 package org.gareplay.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.IOException;
-import java.net.Socket;
-import java.util.List;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.lang.ArchRule;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
   private static final JavaClasses MAIN_CLASSES =
-      new ClassFileImporter().withImportOption(location -> !location.contains("/test-classes/")).importPackages("org.gareplay");
+      new ClassFileImporter()
+          .withImportOption(location -> !location.contains("/test-classes/"))
+          .importPackages("org.gareplay");
 
   /** Sockets, files, threads, the system clock, unseeded randomness and process-wide settings. */
-  private static final Pattern NONDETERMINISTIC_MEMBER = Pattern.compile(String.join("|",
-      "java\\.(net|nio\\.channels|nio\\.file|io\\.File|io\\.RandomAccessFile)",
-      "javax\\.net\\.",
-      "io\\.netty\\.",
-      "java\\.lang\\.Thread\\.",
-      "java\\.util\\.Timer",
-      "java\\.util\\.concurrent\\.\\w*(Executor|ForkJoin)",
-      "java\\.util\\.[\\w.]*\\.parallel",
-      "java\\.lang\\.System\\.(currentTimeMillis|nanoTime|getProperty|getenv)",
-      "java\\.time\\.(Clock|\\w+\\.now)",
-      "java\\.lang\\.(Strict)?Math\\.random",
-      "java\\.util\\.(Random|SplittableRandom|Date)\\.<init>\\(\\)",
-      "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
-      "java\\.util\\.UUID\\.randomUUID",
-      "java\\.util\\.concurrent\\.ThreadLocalRandom",
-      "java\\.security\\.SecureRandom"));
+  private static final Pattern NONDETERMINISTIC_MEMBER =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.(net|nio\\.channels|nio\\.file|io\\.File|io\\.RandomAccessFile)",
+              "javax\\.net\\.",
+              "io\\.netty\\.",
+              "java\\.lang\\.Thread\\.",
+              "java\\.util\\.Timer",
+              "java\\.util\\.concurrent\\.\\w*(Executor|ForkJoin)",
+              "java\\.util\\.[\\w.]*\\.parallel",
+              "java\\.lang\\.System\\.(currentTimeMillis|nanoTime|getProperty|getenv)",
+              "java\\.time\\.(Clock|\\w+\\.now)",
+              "java\\.lang\\.(Strict)?Math\\.random",
+              "java\\.util\\.(Random|SplittableRandom|Date)\\.<init>\\(\\)",
+              "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
+              "java\\.util\\.UUID\\.randomUUID",
+              "java\\.util\\.concurrent\\.ThreadLocalRandom",
+              "java\\.security\\.SecureRandom"));
 
   @Test
   void protocolCoreIsDeterministic() {
@@ -46,29 +52,45 @@ class ArchitectureTest {
   void determinismRuleReportsViolations() {
     JavaClasses offender = new ClassFileImporter().importClasses(NondeterministicNode.class);
     assertThatThrownBy(() -> createDeterminismRule("org.gareplay.cli").check(offender))
-        .hasMessageContainingAll("nanoTime", "SplittableRandom.<init>", "Thread.start", "Socket.<init>");
+        .hasMessageContainingAll(
+            "nanoTime", "SplittableRandom.<init>", "Thread.start", "Socket.<init>");
   }
 
   @Test
   void modulesDependOnlyOnLowerModules() {
     var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module : List.of("codec", "media", "protocol", "client", "server", "emulator", "cli")) {
+    for (String module :
+        List.of("codec", "media", "protocol", "client", "server", "emulator", "cli")) {
       architecture = architecture.layer(module).definedBy("org.gareplay." + module + "..");
     }
     architecture
-        .whereLayer("codec").mayNotAccessAnyLayer()
-        .whereLayer("media").mayNotAccessAnyLayer()
-        .whereLayer("protocol").mayOnlyAccessLayers("codec", "media")
-        .whereLayer("client").mayOnlyAccessLayers("codec", "media", "protocol")
-        .whereLayer("server").mayOnlyAccessLayers("codec", "media", "protocol")
-        .whereLayer("emulator").mayOnlyBeAccessedByLayers("cli")
-        .whereLayer("cli").mayNotBeAccessedByAnyLayer()
+        .whereLayer("codec")
+        .mayNotAccessAnyLayer()
+        .whereLayer("media")
+        .mayNotAccessAnyLayer()
+        .whereLayer("protocol")
+        .mayOnlyAccessLayers("codec", "media")
+        .whereLayer("client")
+        .mayOnlyAccessLayers("codec", "media", "protocol")
+        .whereLayer("server")
+        .mayOnlyAccessLayers("codec", "media", "protocol")
+        .whereLayer("emulator")
+        .mayOnlyBeAccessedByLayers("cli")
+        .whereLayer("cli")
+        .mayNotBeAccessedByAnyLayer()
         .check(MAIN_CLASSES);
   }
 
   private static ArchRule createDeterminismRule(String... packages) {
-    return noClasses().that().resideInAnyPackage(packages).should()
-        .accessTargetWhere(describe("the target is nondeterministic", (JavaAccess<?> access) -> NONDETERMINISTIC_MEMBER.matcher(access.getTarget().getFullName()).lookingAt()));
+    return noClasses()
+        .that()
+        .resideInAnyPackage(packages)
+        .should()
+        .accessTargetWhere(
+            describe(
+                "the target is nondeterministic",
+                (JavaAccess<?> access) ->
+                    NONDETERMINISTIC_MEMBER.matcher(access.getTarget().getFullName()).lookingAt()));
   }
 
   static final class NondeterministicNode {

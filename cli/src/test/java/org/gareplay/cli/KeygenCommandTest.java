@@ -1,6 +1,7 @@
 package org.gareplay.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -31,7 +32,9 @@ class KeygenCommandTest {
     assertThat(files).containsKey(directory.resolve("keys/tls/dashboard.example.key"));
     for (Path file : files.keySet()) {
       if (!file.toString().matches(".*\\.(crt|pub)")) {
-        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).as("%s", file).isEqualTo("rw-------");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .as("%s", file)
+            .isEqualTo("rw-------");
       }
     }
   }
@@ -49,7 +52,9 @@ class KeygenCommandTest {
     runKeygen();
     Files.delete(directory.resolve("keys/signing.key"));
     assertThat(runKeygen()).isEqualTo(2);
-    assertThat(errors.toString()).contains("signing.pub exists without signing.key").hasLineCount(1);
+    assertThat(errors.toString())
+        .contains("signing.pub exists without signing.key")
+        .hasLineCount(1);
     assertThat(directory.resolve("keys/signing.key")).doesNotExist();
   }
 
@@ -58,11 +63,17 @@ class KeygenCommandTest {
     Path ticketFile = directory.resolve("tickets.csv");
     assertThat(runKeygen("--tickets", ticketFile.toString(), "--tickets-per-block", "3")).isZero();
     assertThat(runKeygen("--tickets", ticketFile.toString())).isEqualTo(2);
-    assertThat(errors.toString().strip()).isEqualTo("gareplay keygen: " + ticketFile + ": already exists");
+    assertThat(errors.toString().strip())
+        .isEqualTo("gareplay keygen: " + ticketFile + ": already exists");
 
     byte[] secret = new KeyDirectory(directory.resolve("keys")).readTicketSecret();
-    assertThat(Files.readAllLines(ticketFile).stream().skip(1).map(line -> Ticket.parseToken(line.split(",", -1)[2])))
-        .hasSize(3).doesNotHaveDuplicates().allMatch(ticket -> ticket.isAuthentic(secret));
+    assertThat(
+            Files.readAllLines(ticketFile).stream()
+                .skip(1)
+                .map(line -> Ticket.parseToken(line.split(",", -1)[2])))
+        .hasSize(3)
+        .doesNotHaveDuplicates()
+        .allMatch(ticket -> ticket.isAuthentic(secret));
   }
 
   @ParameterizedTest
@@ -74,9 +85,17 @@ class KeygenCommandTest {
   }
 
   private int runKeygen(String... options) {
-    List<String> arguments = new ArrayList<>(List.of("keygen", "--venue=" + directory.resolve("venue.json"), "--keys=" + directory.resolve("keys")));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "keygen",
+                "--venue=" + directory.resolve("venue.json"),
+                "--keys=" + directory.resolve("keys")));
     arguments.addAll(List.of(options));
-    return Main.createCommandLine().setOut(new PrintWriter(new StringWriter())).setErr(new PrintWriter(errors)).execute(arguments.toArray(String[]::new));
+    return Main.createCommandLine()
+        .setOut(new PrintWriter(new StringWriter()))
+        .setErr(new PrintWriter(errors))
+        .execute(arguments.toArray(String[]::new));
   }
 
   private Map<Path, String> readKeyFiles() throws IOException {

@@ -1,8 +1,10 @@
 package org.gareplay.cli.dashboard;
 
 import io.javalin.Javalin;
+import io.javalin.http.BadGatewayResponse;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
+import io.javalin.http.ServiceUnavailableResponse;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -26,15 +28,14 @@ import org.gareplay.server.net.VenueFile;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.javalin.http.BadGatewayResponse;
-import io.javalin.http.ServiceUnavailableResponse;
 
 /** The operator dashboard: the page, its state, and a proxy to the origin's API. */
 public final class DashboardServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(DashboardServer.class);
   private static final String ORIGIN_PREFIX = "/api/origin/";
   private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'self'; img-src 'self' blob:; media-src blob:; base-uri 'none';" + " form-action 'none'; frame-ancestors 'none'";
+      "default-src 'self'; img-src 'self' blob:; media-src blob:; base-uri 'none';"
+          + " form-action 'none'; frame-ancestors 'none'";
 
   private final StatusClient statusClient;
   private final HttpClient originClient;
@@ -45,17 +46,27 @@ public final class DashboardServer implements AutoCloseable {
   private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor();
   private volatile DashboardModel.@Nullable State state;
 
-  private DashboardServer(Address address, VenueFile venue, KeyDirectory keys, @Nullable EmulatedVenue emulatedVenue) throws IOException {
+  private DashboardServer(
+      Address address, VenueFile venue, KeyDirectory keys, @Nullable EmulatedVenue emulatedVenue)
+      throws IOException {
     this.emulatedVenue = emulatedVenue;
     statusClient = new StatusClient(venue, keys);
     originClient = keys.createHttpClient();
     adminToken = keys.readToken(Role.ADMIN);
-    http = new HttpService(address, keys, config -> {
-      config.staticFiles.add("/dashboard");
-      config.staticFiles.enableWebjars();
-    });
+    http =
+        new HttpService(
+            address,
+            keys,
+            config -> {
+              config.staticFiles.add("/dashboard");
+              config.staticFiles.enableWebjars();
+            });
     Javalin app = http.getApp();
-    app.before(context -> context.header("Content-Security-Policy", CONTENT_SECURITY_POLICY).header("Cache-Control", "no-store"));
+    app.before(
+        context ->
+            context
+                .header("Content-Security-Policy", CONTENT_SECURITY_POLICY)
+                .header("Cache-Control", "no-store"));
     app.before("/api/*", context -> HttpService.requireToken(context, Role.ADMIN, adminToken));
     app.get("/api/venue", context -> context.json(venue));
     app.get("/api/state", context -> context.json(getState()));
@@ -64,17 +75,21 @@ public final class DashboardServer implements AutoCloseable {
     app.put(ORIGIN_PREFIX + "*", this::forwardRequest);
     if (emulatedVenue != null) {
       for (EmulatedVenue.Action action : EmulatedVenue.Action.values()) {
-        app.post("/api/emulation/" + action.name().toLowerCase(Locale.ROOT), context -> {
-          emulatedVenue.runAction(action);
-          context.json(Map.of());
-        });
+        app.post(
+            "/api/emulation/" + action.name().toLowerCase(Locale.ROOT),
+            context -> {
+              emulatedVenue.runAction(action);
+              context.json(Map.of());
+            });
       }
     }
   }
 
   /** Starts serving and polling. {@code emulatedVenue} is null in a real deployment. */
   @SuppressWarnings("FutureReturnValueIgnored") // pollStatus logs its own failures.
-  public static DashboardServer start(Address address, VenueFile venue, KeyDirectory keys, @Nullable EmulatedVenue emulatedVenue) throws IOException {
+  public static DashboardServer start(
+      Address address, VenueFile venue, KeyDirectory keys, @Nullable EmulatedVenue emulatedVenue)
+      throws IOException {
     DashboardServer server = new DashboardServer(address, venue, keys, emulatedVenue);
     server.http.start();
     server.poller.scheduleWithFixedDelay(server::pollStatus, 0, 1, TimeUnit.SECONDS);
@@ -94,7 +109,11 @@ public final class DashboardServer implements AutoCloseable {
   private void pollStatus() {
     try {
       DeploymentStatus status = statusClient.fetchStatus();
-      state = model.updateState(System.currentTimeMillis(), status, emulatedVenue == null ? null : emulatedVenue.takeSnapshot());
+      state =
+          model.updateState(
+              System.currentTimeMillis(),
+              status,
+              emulatedVenue == null ? null : emulatedVenue.takeSnapshot());
     } catch (RuntimeException e) {
       state = null;
       if (!poller.isShutdown()) {
@@ -115,7 +134,9 @@ public final class DashboardServer implements AutoCloseable {
   private URI selectReplica() {
     return getState().origins().stream()
         .filter(origin -> origin.report() != null)
-        .min(Comparator.comparing(origin -> Objects.requireNonNull(origin.report()).problem() != null))
+        .min(
+            Comparator.comparing(
+                origin -> Objects.requireNonNull(origin.report()).problem() != null))
         .orElseThrow(() -> new BadGatewayResponse("no origin replica is reachable"))
         .url();
   }
@@ -123,14 +144,23 @@ public final class DashboardServer implements AutoCloseable {
   private void forwardRequest(Context context) throws InterruptedException {
     String query = context.queryString() == null ? "" : "?" + context.queryString();
     try {
-      URI target = new URI(selectReplica() + "/api/v1/" + context.path().substring(ORIGIN_PREFIX.length()) + query);
-      HttpRequest request = HttpRequest.newBuilder(target)
-          .timeout(Duration.ofSeconds(30))
-          .header("Authorization", "Bearer " + adminToken)
-          .header("Content-Type", "application/json")
-          .method(context.method().name(), HttpRequest.BodyPublishers.ofByteArray(context.bodyAsBytes()))
-          .build();
-      HttpResponse<byte[]> response = originClient.send(request, HttpResponse.BodyHandlers.ofByteArray());
+      URI target =
+          new URI(
+              selectReplica()
+                  + "/api/v1/"
+                  + context.path().substring(ORIGIN_PREFIX.length())
+                  + query);
+      HttpRequest request =
+          HttpRequest.newBuilder(target)
+              .timeout(Duration.ofSeconds(30))
+              .header("Authorization", "Bearer " + adminToken)
+              .header("Content-Type", "application/json")
+              .method(
+                  context.method().name(),
+                  HttpRequest.BodyPublishers.ofByteArray(context.bodyAsBytes()))
+              .build();
+      HttpResponse<byte[]> response =
+          originClient.send(request, HttpResponse.BodyHandlers.ofByteArray());
       response.headers().firstValue("Content-Type").ifPresent(context::contentType);
       context.status(response.statusCode()).result(response.body());
     } catch (URISyntaxException e) {

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Locale;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.server.edge.EdgeReport;
-import org.jspecify.annotations.Nullable;
 import org.gareplay.server.origin.OriginStatus;
+import org.jspecify.annotations.Nullable;
 
 /** The answers of all origin replicas and edges to one round of status requests. */
 public record DeploymentStatus(List<Node<OriginStatus>> origins, List<Node<EdgeReport>> edges) {
@@ -34,12 +34,19 @@ public record DeploymentStatus(List<Node<OriginStatus>> origins, List<Node<EdgeR
       if (!report.originConnected()) {
         problems.add("edge " + edge.id() + ": no connection to the origin's leader");
       }
-      report.status().clusters().stream().map(EdgeStatus.Cluster::airtimeDemand).filter(demand -> demand > 1).forEach(excessiveDemands::add);
+      report.status().clusters().stream()
+          .map(EdgeStatus.Cluster::airtimeDemand)
+          .filter(demand -> demand > 1)
+          .forEach(excessiveDemands::add);
     }
     if (!excessiveDemands.isEmpty()) {
-      problems.add(0, String.format(Locale.ROOT,
-          "demand exceeds the channel in %d block(s), at up to %.0f %% of the airtime: the lowest-ranked streams play key frames only",
-          excessiveDemands.size(), 100 * Collections.max(excessiveDemands)));
+      problems.add(
+          0,
+          String.format(
+              Locale.ROOT,
+              "demand exceeds the channel in %d block(s), at up to %.0f %% of the airtime: the lowest-ranked streams play key frames only",
+              excessiveDemands.size(),
+              100 * Collections.max(excessiveDemands)));
     }
     return problems;
   }

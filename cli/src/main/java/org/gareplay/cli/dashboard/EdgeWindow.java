@@ -20,13 +20,20 @@ final class EdgeWindow {
    *
    * @param outcomeCounts the outcomes that its phones reported within the window
    */
-  record BlockView(int block, int phoneCount, int headCount, int rateMbps, double airtimeDemand, OutcomeCounts outcomeCounts) {}
+  record BlockView(
+      int block,
+      int phoneCount,
+      int headCount,
+      int rateMbps,
+      double airtimeDemand,
+      OutcomeCounts outcomeCounts) {}
 
   private final List<EdgeReport> reports = new ArrayList<>();
 
   /** Adds this second's report. A missing report or a restart of the edge empties the window. */
   void addReport(@Nullable EdgeReport report) {
-    if (report == null || (!reports.isEmpty() && getDownlinkBytes(report) < getDownlinkBytes(getReport(0)))) {
+    if (report == null
+        || (!reports.isEmpty() && getDownlinkBytes(report) < getDownlinkBytes(getReport(0)))) {
       reports.clear();
     }
     if (report != null) {
@@ -43,7 +50,9 @@ final class EdgeWindow {
     }
     EdgeReport start = getReport(RATE_REPORT_COUNT);
     EdgeReport end = getReport(0);
-    return 8e-3 * (getDownlinkBytes(end) - getDownlinkBytes(start)) / Math.max(1, end.timeMs() - start.timeMs());
+    return 8e-3
+        * (getDownlinkBytes(end) - getDownlinkBytes(start))
+        / Math.max(1, end.timeMs() - start.timeMs());
   }
 
   double getUnicastMbps() {
@@ -55,10 +64,23 @@ final class EdgeWindow {
       return List.of();
     }
     Map<Integer, OutcomeCounts> startCounts = new HashMap<>();
-    getReport(OUTCOME_REPORT_COUNT).status().clusters().forEach(cluster -> startCounts.put(cluster.block(), OutcomeCounts.fromMap(cluster.outcomeCounts())));
+    getReport(OUTCOME_REPORT_COUNT)
+        .status()
+        .clusters()
+        .forEach(
+            cluster ->
+                startCounts.put(cluster.block(), OutcomeCounts.fromMap(cluster.outcomeCounts())));
     return getReport(0).status().clusters().stream()
-        .map(cluster -> new BlockView(cluster.block(), cluster.phoneCount(), cluster.headPhoneIds().size(), cluster.rateMbps(), cluster.airtimeDemand(),
-            OutcomeCounts.fromMap(cluster.outcomeCounts()).countSince(startCounts.getOrDefault(cluster.block(), OutcomeCounts.ZERO))))
+        .map(
+            cluster ->
+                new BlockView(
+                    cluster.block(),
+                    cluster.phoneCount(),
+                    cluster.headPhoneIds().size(),
+                    cluster.rateMbps(),
+                    cluster.airtimeDemand(),
+                    OutcomeCounts.fromMap(cluster.outcomeCounts())
+                        .countSince(startCounts.getOrDefault(cluster.block(), OutcomeCounts.ZERO))))
         .toList();
   }
 

@@ -8,7 +8,10 @@ record OutcomeCounts(long full, long keyOnly, long skipped) {
   static final OutcomeCounts ZERO = new OutcomeCounts(0, 0, 0);
 
   static OutcomeCounts fromMap(Map<Outcome, Long> counts) {
-    return new OutcomeCounts(counts.getOrDefault(Outcome.FULL, 0L), counts.getOrDefault(Outcome.KEY_ONLY, 0L), counts.getOrDefault(Outcome.SKIPPED, 0L));
+    return new OutcomeCounts(
+        counts.getOrDefault(Outcome.FULL, 0L),
+        counts.getOrDefault(Outcome.KEY_ONLY, 0L),
+        counts.getOrDefault(Outcome.SKIPPED, 0L));
   }
 
   OutcomeCounts addCounts(OutcomeCounts other) {
@@ -18,6 +21,8 @@ record OutcomeCounts(long full, long keyOnly, long skipped) {
   /** Returns the increase of cumulative counts; a decrease means that they restarted at zero. */
   OutcomeCounts countSince(OutcomeCounts start) {
     boolean restarted = full < start.full || keyOnly < start.keyOnly || skipped < start.skipped;
-    return restarted ? this : new OutcomeCounts(full - start.full, keyOnly - start.keyOnly, skipped - start.skipped);
+    return restarted
+        ? this
+        : new OutcomeCounts(full - start.full, keyOnly - start.keyOnly, skipped - start.skipped);
   }
 }

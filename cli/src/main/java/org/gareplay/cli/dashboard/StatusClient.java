@@ -1,6 +1,7 @@
 package org.gareplay.cli.dashboard;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -19,7 +20,6 @@ import org.gareplay.server.net.Json;
 import org.gareplay.server.net.KeyDirectory;
 import org.gareplay.server.net.Role;
 import org.gareplay.server.net.VenueFile;
-import com.fasterxml.jackson.databind.ObjectReader;
 import org.gareplay.server.origin.OriginStatus;
 
 /** Reads the status of every server in a venue file, in parallel. */
@@ -27,7 +27,8 @@ public final class StatusClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Ignores unknown fields, so that servers can be upgraded first. */
-  private static final ObjectReader READER = Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  private static final ObjectReader READER =
+      Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private final VenueFile venue;
   private final HttpClient client;
@@ -44,24 +45,52 @@ public final class StatusClient {
   public DeploymentStatus fetchStatus() {
     var origins = requestReports(venue.origins(), "/api/v1/status", adminToken, OriginStatus.class);
     var edges = requestReports(venue.edges(), "/status", monitorToken, EdgeReport.class);
-    return new DeploymentStatus(origins.stream().map(CompletableFuture::join).toList(), edges.stream().map(CompletableFuture::join).toList());
+    return new DeploymentStatus(
+        origins.stream().map(CompletableFuture::join).toList(),
+        edges.stream().map(CompletableFuture::join).toList());
   }
 
-  private <T> List<CompletableFuture<DeploymentStatus.Node<T>>> requestReports(List<VenueFile.Node> nodes, String path, String token, Class<T> reportType) {
-    return IntStream.range(0, nodes.size()).mapToObj(id -> {
-      URI url = nodes.get(id).getHttpAddress().toHttpUri();
-      HttpRequest request = HttpRequest.newBuilder(url.resolve(path)).timeout(TIMEOUT).header("Authorization", "Bearer " + token).build();
-      return client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-          .orTimeout(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS) // The request's own timeout ends with the headers.
-          .thenApply(response -> new DeploymentStatus.Node<>(id, url, parseReport(response, reportType), null))
-          .exceptionally(failure -> new DeploymentStatus.Node<>(id, url, null, failure.getCause() instanceof ConnectException ? "unreachable" : Failures.describeFailure(failure)));
-    }).toList();
+  private <T> List<CompletableFuture<DeploymentStatus.Node<T>>> requestReports(
+      List<VenueFile.Node> nodes, String path, String token, Class<T> reportType) {
+    return IntStream.range(0, nodes.size())
+        .mapToObj(
+            id -> {
+              URI url = nodes.get(id).getHttpAddress().toHttpUri();
+              HttpRequest request =
+                  HttpRequest.newBuilder(url.resolve(path))
+                      .timeout(TIMEOUT)
+                      .header("Authorization", "Bearer " + token)
+                      .build();
+              return client
+                  .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+                  .orTimeout(
+                      2 * TIMEOUT.toSeconds(),
+                      TimeUnit.SECONDS) // The request's own timeout ends with the headers.
+                  .thenApply(
+                      response ->
+                          new DeploymentStatus.Node<>(
+                              id, url, parseReport(response, reportType), null))
+                  .exceptionally(
+                      failure ->
+                          new DeploymentStatus.Node<>(
+                              id,
+                              url,
+                              null,
+                              failure.getCause() instanceof ConnectException
+                                  ? "unreachable"
+                                  : Failures.describeFailure(failure)));
+            })
+        .toList();
   }
 
   private static <T> T parseReport(HttpResponse<byte[]> response, Class<T> reportType) {
     try {
       if (response.statusCode() != 200) {
-        throw new IOException("HTTP " + response.statusCode() + ": " + READER.readTree(response.body()).path("error").asText());
+        throw new IOException(
+            "HTTP "
+                + response.statusCode()
+                + ": "
+                + READER.readTree(response.body()).path("error").asText());
       }
       return READER.readValue(response.body(), reportType);
     } catch (IOException e) {

@@ -22,16 +22,29 @@ final class DemoCamera implements AutoCloseable {
   private final CountDownLatch firstSegmentSaved = new CountDownLatch(1);
   private final CompletableFuture<Boolean> captureEnded = new CompletableFuture<>();
 
-  DemoCamera(Emulation emulation, StreamSettings stream, BuiltInCamera.View view, Path spoolDirectory) throws IOException {
+  DemoCamera(
+      Emulation emulation, StreamSettings stream, BuiltInCamera.View view, Path spoolDirectory)
+      throws IOException {
     streamName = stream.name();
     camera = new BuiltInCamera(view, stream.mbps());
-    publisher = PublisherClient.start(emulation.getVenue(), emulation.getKeys(), streamName, spoolDirectory, manifest -> firstSegmentSaved.countDown());
+    publisher =
+        PublisherClient.start(
+            emulation.getVenue(),
+            emulation.getKeys(),
+            streamName,
+            spoolDirectory,
+            manifest -> firstSegmentSaved.countDown());
     new Thread(this::publishChunks, "camera-" + streamName).start();
   }
 
   void awaitFirstSegment() throws IOException, InterruptedException {
     if (!firstSegmentSaved.await(PUBLICATION_TIMEOUT_S, TimeUnit.SECONDS)) {
-      throw new IOException("the origin saved no segment of stream " + streamName + " within " + PUBLICATION_TIMEOUT_S + " s");
+      throw new IOException(
+          "the origin saved no segment of stream "
+              + streamName
+              + " within "
+              + PUBLICATION_TIMEOUT_S
+              + " s");
     }
   }
 

@@ -12,14 +12,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.gareplay.cli.dashboard.DashboardServer;
 import org.gareplay.cli.fan.FanServer;
-import org.gareplay.protocol.phone.DutyLimits;
-import org.gareplay.protocol.venue.Ticket;
-import org.gareplay.server.net.Address;
-import org.gareplay.server.net.Role;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.realtime.EmulationOptions;
@@ -27,14 +19,26 @@ import org.gareplay.emulator.realtime.ResourceStack;
 import org.gareplay.emulator.realtime.node.Directories;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
+import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.capture.BuiltInCamera;
+import org.gareplay.server.net.Address;
+import org.gareplay.server.net.Role;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The {@code demo} command. */
-@Command(name = "demo", description = {
-  "Run a whole venue on this machine, with built-in video.",
-  "Starts three origin replicas, two edges, the radio medium and the phones, and prints the URLs of the fan page and the dashboard."})
+@Command(
+    name = "demo",
+    description = {
+      "Run a whole venue on this machine, with built-in video.",
+      "Starts three origin replicas, two edges, the radio medium and the phones, and prints the URLs of the fan page and the dashboard."
+    })
 public final class DemoCommand implements Callable<Integer> {
-  private static final String SCENARIO = """
+  private static final String SCENARIO =
+      """
       {"duration_s": 1800,
        "layout": [{"shape": "disc", "radius_m": 12.5, "phones": 100}],
        "streams": [{"name": "main", "mbps": 4, "audience": 0.8},
@@ -46,13 +50,24 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
-  @Option(names = "--fan-port", paramLabel = "PORT", defaultValue = "8080", description = "Port of the fan page; 0 picks a free one (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--fan-port",
+      paramLabel = "PORT",
+      defaultValue = "8080",
+      description = "Port of the fan page; 0 picks a free one (default: ${DEFAULT-VALUE}).")
   private int fanPort;
 
-  @Option(names = "--dashboard-port", paramLabel = "PORT", defaultValue = "8090", description = "Port of the dashboard; 0 picks a free one (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--dashboard-port",
+      paramLabel = "PORT",
+      defaultValue = "8090",
+      description = "Port of the dashboard; 0 picks a free one (default: ${DEFAULT-VALUE}).")
   private int dashboardPort;
 
-  @Option(names = "--set", paramLabel = "PATH=VALUE", description = "Change the demo's scenario, such as layout.0.phones=60 or duration_s=3600.")
+  @Option(
+      names = "--set",
+      paramLabel = "PATH=VALUE",
+      description = "Change the demo's scenario, such as layout.0.phones=60 or duration_s=3600.")
   private List<String> assignments = new ArrayList<>();
 
   @Override
@@ -63,23 +78,54 @@ public final class DemoCommand implements Callable<Integer> {
     checkPortIsFree("--fan-port", fanAddress);
     checkPortIsFree("--dashboard-port", dashboardAddress);
     PrintWriter output = spec.commandLine().getOut();
-    output.printf("Starting the origin, the edges, the radio medium and %d phones...%n", scenario.getPhoneCount());
+    output.printf(
+        "Starting the origin, the edges, the radio medium and %d phones...%n",
+        scenario.getPhoneCount());
     try (ResourceStack resources = new ResourceStack()) {
       Path directory = Files.createTempDirectory("gareplay-demo-");
       resources.addResource(() -> Directories.deleteRecursively(directory));
-      Emulation emulation = resources.addResource(Emulation.start(scenario,
-          new EmulationOptions(directory, EmulationOptions.DEFAULT_PHONES_PER_PROCESS, /* warmUp= */ false, /* interactive= */ true, null)));
+      Emulation emulation =
+          resources.addResource(
+              Emulation.start(
+                  scenario,
+                  new EmulationOptions(
+                      directory,
+                      EmulationOptions.DEFAULT_PHONES_PER_PROCESS,
+                      /* warmUp= */ false,
+                      /* interactive= */ true,
+                      null)));
       BuiltInCamera.View[] views = BuiltInCamera.View.values();
       for (int index = 0; index < scenario.streams().size(); index++) {
         // Streams are ranked in the order of their first segments.
-        resources.addResource(new DemoCamera(emulation, scenario.streams().get(index), views[index % views.length], directory.resolve("spool-" + index))).awaitFirstSegment();
+        resources
+            .addResource(
+                new DemoCamera(
+                    emulation,
+                    scenario.streams().get(index),
+                    views[index % views.length],
+                    directory.resolve("spool-" + index)))
+            .awaitFirstSegment();
       }
       FanServer fanServer = resources.addResource(startFanServer(emulation, scenario, fanAddress));
-      DashboardServer dashboard = resources.addResource(DashboardServer.start(dashboardAddress, emulation.getVenue(), emulation.getKeys(), new DemoVenue(emulation)));
-      output.printf("%nFan page:  %s/%n", new Address(Address.LOOPBACK_HOST, fanServer.getPort()).toHttpUri());
-      output.printf("Dashboard: %s/#token=%s%n", new Address(Address.LOOPBACK_HOST, dashboard.getPort()).toHttpUri(), emulation.getKeys().readToken(Role.ADMIN));
-      output.printf("%nThe demo stops on Ctrl-C or after %.0f s, and deletes %s.%n", scenario.durationS(), directory);
-      Thread.sleep((long) Math.max(0, 1000 * (scenario.durationS() - emulation.getSnapshot().timeS())));
+      DashboardServer dashboard =
+          resources.addResource(
+              DashboardServer.start(
+                  dashboardAddress,
+                  emulation.getVenue(),
+                  emulation.getKeys(),
+                  new DemoVenue(emulation)));
+      output.printf(
+          "%nFan page:  %s/%n",
+          new Address(Address.LOOPBACK_HOST, fanServer.getPort()).toHttpUri());
+      output.printf(
+          "Dashboard: %s/#token=%s%n",
+          new Address(Address.LOOPBACK_HOST, dashboard.getPort()).toHttpUri(),
+          emulation.getKeys().readToken(Role.ADMIN));
+      output.printf(
+          "%nThe demo stops on Ctrl-C or after %.0f s, and deletes %s.%n",
+          scenario.durationS(), directory);
+      Thread.sleep(
+          (long) Math.max(0, 1000 * (scenario.durationS() - emulation.getSnapshot().timeS())));
     }
     return 0;
   }
@@ -97,20 +143,33 @@ public final class DemoCommand implements Callable<Integer> {
     try {
       new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress()).close();
     } catch (IOException e) {
-      throw new IOException("cannot listen on " + address + ": " + e.getMessage() + "; choose another " + option, e);
+      throw new IOException(
+          "cannot listen on " + address + ": " + e.getMessage() + "; choose another " + option, e);
     }
   }
 
   /** The fan's phone declines head duty, so the page shows what a member decoded from the radio. */
-  private static FanServer startFanServer(Emulation emulation, Scenario scenario, Address address) throws IOException {
+  private static FanServer startFanServer(Emulation emulation, Scenario scenario, Address address)
+      throws IOException {
     int phoneId = scenario.getPhoneCount() - 1;
-    Ticket ticket = Ticket.issueTicket(emulation.getKeys().readTicketSecret(), phoneId, emulation.getSnapshot().seats().get(phoneId).cluster());
+    Ticket ticket =
+        Ticket.issueTicket(
+            emulation.getKeys().readTicketSecret(),
+            phoneId,
+            emulation.getSnapshot().seats().get(phoneId).cluster());
     String stream = scenario.streams().isEmpty() ? null : scenario.streams().get(0).name();
-    DutyLimits limits = new DutyLimits(/* headDutyAllowed= */ false, DutyLimits.DEFAULT.minBatteryLevel(), DutyLimits.DEFAULT.maxMobileBytes());
+    DutyLimits limits =
+        new DutyLimits(
+            /* headDutyAllowed= */ false,
+            DutyLimits.DEFAULT.minBatteryLevel(),
+            DutyLimits.DEFAULT.maxMobileBytes());
     GaReplayClient client = emulation.getLocalClient();
     client.setDutyLimits(limits);
     client.subscribeStream(stream);
     URI originApi = emulation.getVenue().origins().get(0).getHttpAddress().toHttpUri();
-    return FanServer.start(client, new FanServer.Options(address.host(), address.port(), originApi, ticket.toToken(), stream, limits));
+    return FanServer.start(
+        client,
+        new FanServer.Options(
+            address.host(), address.port(), originApi, ticket.toToken(), stream, limits));
   }
 }

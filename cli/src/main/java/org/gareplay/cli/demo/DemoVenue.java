@@ -5,11 +5,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import org.gareplay.cli.dashboard.EmulatedVenue;
-import org.gareplay.server.net.Json;
 import org.gareplay.emulator.channel.ChannelTotals;
 import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.report.Measurements;
 import org.gareplay.emulator.scenario.ProtocolKind;
+import org.gareplay.server.net.Json;
 
 /** Connects the dashboard's seat map and fault buttons to a running emulation. */
 final class DemoVenue implements EmulatedVenue {
@@ -28,12 +28,22 @@ final class DemoVenue implements EmulatedVenue {
     var state = emulation.getSnapshot();
     ChannelTotals end = state.channel();
     recentTotals.addLast(end);
-    ChannelTotals start = recentTotals.size() > WINDOW_S ? recentTotals.removeFirst() : recentTotals.getFirst();
+    ChannelTotals start =
+        recentTotals.size() > WINDOW_S ? recentTotals.removeFirst() : recentTotals.getFirst();
     return new Snapshot(
         state.protocol() == ProtocolKind.FLOOD,
-        state.seats().stream().map(seat -> new Seat(seat.xM(), seat.yM(), !seat.crashed(), seat.head(), seat.outcome())).toList(),
-        state.timeline().stream().skip(Math.max(0, state.timeline().size() - WINDOW_S)).mapToDouble(Measurements.Sample::airtimeShare).average().orElse(0),
-        (double) (end.collisionCount() - start.collisionCount()) / Math.max(1, end.nearReceptionCount() - start.nearReceptionCount()));
+        state.seats().stream()
+            .map(
+                seat ->
+                    new Seat(seat.xM(), seat.yM(), !seat.crashed(), seat.head(), seat.outcome()))
+            .toList(),
+        state.timeline().stream()
+            .skip(Math.max(0, state.timeline().size() - WINDOW_S))
+            .mapToDouble(Measurements.Sample::airtimeShare)
+            .average()
+            .orElse(0),
+        (double) (end.collisionCount() - start.collisionCount())
+            / Math.max(1, end.nearReceptionCount() - start.nearReceptionCount()));
   }
 
   @Override
@@ -42,7 +52,23 @@ final class DemoVenue implements EmulatedVenue {
       case KILL_HEADS -> crashNodes(Map.of("role", "head", "count", 3));
       case KILL_EDGE -> crashNodes(Map.of("role", "edge", "count", 1));
       case KILL_ORIGIN_LEADER -> crashNodes(Map.of("role", "origin_leader"));
-      case ADD_INTERFERENCE -> injectFault(Map.of("action", "interfere", "x_m", 12, "y_m", 4, "power_dbm", 0, "on_ms", 7, "period_ms", 10, "carrier_sense", false));
+      case ADD_INTERFERENCE ->
+          injectFault(
+              Map.of(
+                  "action",
+                  "interfere",
+                  "x_m",
+                  12,
+                  "y_m",
+                  4,
+                  "power_dbm",
+                  0,
+                  "on_ms",
+                  7,
+                  "period_ms",
+                  10,
+                  "carrier_sense",
+                  false));
       case USE_FLOODING -> emulation.setProtocol(ProtocolKind.FLOOD);
       case USE_GAREPLAY -> emulation.setProtocol(ProtocolKind.GAREPLAY);
     }

@@ -1,5 +1,10 @@
 package org.gareplay.cli.dashboard;
 
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Dialog;
+import com.microsoft.playwright.Page;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -14,6 +19,9 @@ import org.gareplay.cli.Main;
 import org.gareplay.cli.fan.TestBrowser;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.capture.BuiltInCamera;
+import org.gareplay.server.capture.Recording;
 import org.gareplay.server.edge.EdgeReport;
 import org.gareplay.server.net.Address;
 import org.gareplay.server.net.HttpService;
@@ -21,6 +29,11 @@ import org.gareplay.server.net.KeyDirectory;
 import org.gareplay.server.net.KeyGenerator;
 import org.gareplay.server.net.Role;
 import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.origin.Clip;
+import org.gareplay.server.origin.Upload;
+import org.gareplay.server.replication.StartMode;
+import org.gareplay.server.runtime.OriginOptions;
+import org.gareplay.server.runtime.PublisherClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,24 +42,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
-import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.microsoft.playwright.Dialog;
-import com.microsoft.playwright.Page;
-import org.gareplay.server.api.OriginServer;
-import org.gareplay.server.capture.BuiltInCamera;
-import org.gareplay.server.capture.Recording;
-import org.gareplay.server.origin.Clip;
-import org.gareplay.server.origin.Upload;
-import org.gareplay.server.replication.StartMode;
-import org.gareplay.server.runtime.OriginOptions;
-import org.gareplay.server.runtime.PublisherClient;
 
 /** Drives the page in Chromium against a real origin and an edge with a scripted report. */
 @Timeout(120)
 class DashboardPageTest {
   private static final int BLOCK_COUNT = 400;
-  private static final Recording RECORDING = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1);
+  private static final Recording RECORDING =
+      BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1);
   private static TestBrowser browser;
 
   @TempDir Path directory;
@@ -80,7 +82,16 @@ class DashboardPageTest {
     edge.start();
     venue = createVenue();
     venue.writeFile(directory.resolve("venue.json"));
-    origin = OriginServer.start(new OriginOptions(venue, keys, 0, directory.resolve("origin"), 2000, StartMode.NORMAL, OriginOptions.Hooks.NONE));
+    origin =
+        OriginServer.start(
+            new OriginOptions(
+                venue,
+                keys,
+                0,
+                directory.resolve("origin"),
+                2000,
+                StartMode.NORMAL,
+                OriginOptions.Hooks.NONE));
     dashboard = DashboardServer.start(ephemeral, venue, keys, null);
     page = browser.openPage();
     page.setViewportSize(1440, 1000);
@@ -116,14 +127,16 @@ class DashboardPageTest {
   void showsLoadAndWarnsOfOverloadAndOfALostEdge() throws IOException {
     overloadedBlockCount = 24;
     page.navigate(getUrl() + "#token=" + keys.readToken(Role.ADMIN));
-    assertThat(page.locator("#problems")).containsText("demand exceeds the channel in 24 block(s), at up to 130 %");
+    assertThat(page.locator("#problems"))
+        .containsText("demand exceeds the channel in 24 block(s), at up to 130 %");
     assertThat(page.locator("#tower-load")).hasText("320 Mbit/s");
     assertThat(page.locator("#unicast-load")).containsText("160.0 Gbit/s");
     assertThat(page.locator("#full-share")).hasText("94 %");
     assertThat(page.locator("#seat-map .key_only")).hasCount(24);
     assertThat(page.locator("#seat-map .head-mark")).hasCount(5 * BLOCK_COUNT);
     assertThat(page.url()).doesNotContain("token");
-    page.screenshot(new Page.ScreenshotOptions().setPath(Path.of("target/screenshots/dashboard-arena.png")));
+    page.screenshot(
+        new Page.ScreenshotOptions().setPath(Path.of("target/screenshots/dashboard-arena.png")));
 
     edge.close();
     assertThat(page.locator("#problems")).containsText("edge 0: unreachable");
@@ -134,7 +147,8 @@ class DashboardPageTest {
   void ranksAndStopsStreamsAndRotatesTheKey() throws IOException {
     openHealthyDashboard();
     for (String stream : List.of("main", "goal")) {
-      try (PublisherClient publisher = PublisherClient.start(venue, keys, stream, directory.resolve(stream), manifest -> {})) {
+      try (PublisherClient publisher =
+          PublisherClient.start(venue, keys, stream, directory.resolve(stream), manifest -> {})) {
         publisher.addChunk(RECORDING.getWholeSegments().get(0), true);
         assertThat(publisher.awaitDrained(Duration.ofSeconds(30))).isTrue();
       }
@@ -142,7 +156,8 @@ class DashboardPageTest {
     page.getByLabel("Rank goal higher").click();
     assertThat(page.locator("#streams b")).hasText(new String[] {"goal", "main"});
     page.click("#streams li:has-text('main') button:text-is('Stop')");
-    assertThat(page.locator("#streams small")).hasText(new String[] {"Rank 1 · enabled", "Rank 2 · stopped"});
+    assertThat(page.locator("#streams small"))
+        .hasText(new String[] {"Rank 1 · enabled", "Rank 2 · stopped"});
 
     page.onDialog(Dialog::accept);
     page.click("#rotate-key");
@@ -153,10 +168,18 @@ class DashboardPageTest {
   void previewsApprovesAndWithdrawsAClipWhoseTitleStaysText() throws IOException {
     openHealthyDashboard();
     String title = "<i>Goal</i> & \"cheers\"";
-    assertThat(origin.getReplica().uploadClip(new Upload("fan-1", title, 7, Clip.State.PENDING, RECORDING.getWholeSegments())).join().isOk()).isTrue();
+    assertThat(
+            origin
+                .getReplica()
+                .uploadClip(
+                    new Upload("fan-1", title, 7, Clip.State.PENDING, RECORDING.getWholeSegments()))
+                .join()
+                .isOk())
+        .isTrue();
     assertThat(page.locator("#pending-clips b")).hasText(title);
     page.getByLabel("Preview").click();
-    page.waitForCondition(() -> (boolean) page.locator("video").evaluate("video => video.currentTime > 0"));
+    page.waitForCondition(
+        () -> (boolean) page.locator("video").evaluate("video => video.currentTime > 0"));
     page.click("#close-preview");
 
     page.click("button:text-is('Approve')");
@@ -170,7 +193,9 @@ class DashboardPageTest {
     openHealthyDashboard();
     StringWriter output = new StringWriter();
     CommandLine command = Main.createCommandLine().setOut(new PrintWriter(output));
-    String[] arguments = {"status", "--venue=" + directory.resolve("venue.json"), "--keys=" + keys.path()};
+    String[] arguments = {
+      "status", "--venue=" + directory.resolve("venue.json"), "--keys=" + keys.path()
+    };
     assertThat(command.execute(arguments)).isZero();
     assertThat(output.toString()).contains("leader", "400 blocks, 40000 phones, 2000 heads");
 
@@ -193,12 +218,20 @@ class DashboardPageTest {
     List<VenueFile.Block> blocks = new ArrayList<>();
     for (int arc = 0; arc < 100; arc++) {
       for (int radiusM = 90; radiusM < 118; radiusM += 7) {
-        blocks.add(new VenueFile.Block(radiusM * Math.cos(arc * Math.PI / 50), radiusM * Math.sin(arc * Math.PI / 50), 0));
+        blocks.add(
+            new VenueFile.Block(
+                radiusM * Math.cos(arc * Math.PI / 50), radiusM * Math.sin(arc * Math.PI / 50), 0));
       }
     }
-    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress()); ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new VenueFile(1, new VenueFile.Radio(40, 54, 15), new VenueFile.Tower(1, 4000, 8000),
-          List.of(new VenueFile.Node("127.0.0.1", first.getLocalPort(), second.getLocalPort())), List.of(new VenueFile.Node("127.0.0.1", 0, edge.getPort())), blocks);
+    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new VenueFile(
+          1,
+          new VenueFile.Radio(40, 54, 15),
+          new VenueFile.Tower(1, 4000, 8000),
+          List.of(new VenueFile.Node("127.0.0.1", first.getLocalPort(), second.getLocalPort())),
+          List.of(new VenueFile.Node("127.0.0.1", 0, edge.getPort())),
+          blocks);
     }
   }
 
@@ -207,8 +240,19 @@ class DashboardPageTest {
     List<EdgeStatus.Cluster> clusters = new ArrayList<>();
     for (int block = 0; block < BLOCK_COUNT; block++) {
       boolean overloaded = block < overloadedBlockCount;
-      clusters.add(new EdgeStatus.Cluster(block, 100, List.of(1, 2, 3, 4, 5), 18, 1.6, overloaded ? 1.3 : 0.7, Map.of(overloaded ? Outcome.KEY_ONLY : Outcome.FULL, elapsedMs)));
+      clusters.add(
+          new EdgeStatus.Cluster(
+              block,
+              100,
+              List.of(1, 2, 3, 4, 5),
+              18,
+              1.6,
+              overloaded ? 1.3 : 0.7,
+              Map.of(overloaded ? Outcome.KEY_ONLY : Outcome.FULL, elapsedMs)));
     }
-    return new EdgeReport(elapsedMs, true, new EdgeStatus(0, 160_000, clusters, Map.of("downlink_bytes", 40_000 * elapsedMs)));
+    return new EdgeReport(
+        elapsedMs,
+        true,
+        new EdgeStatus(0, 160_000, clusters, Map.of("downlink_bytes", 40_000 * elapsedMs)));
   }
 }

@@ -1,5 +1,9 @@
 package org.gareplay.cli.demo;
 
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Page;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -14,9 +18,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.microsoft.playwright.Page;
 
 class DemoTest {
   @TempDir Path directory;
@@ -27,12 +28,23 @@ class DemoTest {
     Process demo = startDemo();
     List<ProcessHandle> children;
     try (TestBrowser browser = new TestBrowser()) {
-      List<String> urls = demo.inputReader().lines().filter(line -> line.contains("http://")).limit(2).map(line -> line.substring(line.indexOf("http://"))).toList();
+      List<String> urls =
+          demo.inputReader()
+              .lines()
+              .filter(line -> line.contains("http://"))
+              .limit(2)
+              .map(line -> line.substring(line.indexOf("http://")))
+              .toList();
       assertThat(urls).hasSize(2);
       try (Page fanPage = browser.openPage()) {
         fanPage.navigate(urls.get(0));
         fanPage.waitForCondition(
-            () -> (boolean) fanPage.locator("video").first().evaluate("video => video.getVideoPlaybackQuality().totalVideoFrames > 30"),
+            () ->
+                (boolean)
+                    fanPage
+                        .locator("video")
+                        .first()
+                        .evaluate("video => video.getVideoPlaybackQuality().totalVideoFrames > 30"),
             new Page.WaitForConditionOptions().setTimeout(90_000));
       }
       Page dashboard = browser.openPage();
@@ -59,15 +71,30 @@ class DemoTest {
   void busyPortErrorNamesTheOption(String option, String otherOption) throws IOException {
     StringWriter errors = new StringWriter();
     try (ServerSocket busy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      assertThat(Main.createCommandLine().setErr(new PrintWriter(errors)).execute("demo", option + "=" + busy.getLocalPort(), otherOption + "=0")).isEqualTo(2);
-      assertThat(errors.toString()).contains("cannot listen on 127.0.0.1:" + busy.getLocalPort(), option).hasLineCount(1);
+      assertThat(
+              Main.createCommandLine()
+                  .setErr(new PrintWriter(errors))
+                  .execute("demo", option + "=" + busy.getLocalPort(), otherOption + "=0"))
+          .isEqualTo(2);
+      assertThat(errors.toString())
+          .contains("cannot listen on 127.0.0.1:" + busy.getLocalPort(), option)
+          .hasLineCount(1);
     }
   }
 
   private Process startDemo() throws IOException {
-    return new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx1g", "-Djava.io.tmpdir=" + directory,
-        "-cp", System.getProperty("java.class.path"), Main.class.getName(),
-        "demo", "--fan-port=0", "--dashboard-port=0", "--set=layout.0.phones=20")
-        .redirectError(Path.of("target", "demo-test.log").toFile()).start();
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx1g",
+            "-Djava.io.tmpdir=" + directory,
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "demo",
+            "--fan-port=0",
+            "--dashboard-port=0",
+            "--set=layout.0.phones=20")
+        .redirectError(Path.of("target", "demo-test.log").toFile())
+        .start();
   }
 }

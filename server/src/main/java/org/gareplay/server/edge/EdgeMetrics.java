@@ -7,16 +7,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.phone.Outcome;
-import java.util.function.ToDoubleFunction;
 
 /** Exposes the latest {@link EdgeReport} as meters. */
 final class EdgeMetrics {
   private static final String PREFIX = "gareplay.edge.";
 
   private final MeterRegistry registry;
-  private volatile EdgeReport report = new EdgeReport(0, false, new EdgeStatus(0, 0, List.of(), Map.of()));
+  private volatile EdgeReport report =
+      new EdgeReport(0, false, new EdgeStatus(0, 0, List.of(), Map.of()));
 
   EdgeMetrics(MeterRegistry registry) {
     this.registry = registry;
@@ -24,17 +25,32 @@ final class EdgeMetrics {
     registerGauge("unicast.mbps", () -> report.status().unicastMbps());
     registerGauge("phones", () -> sumClusters(EdgeStatus.Cluster::phoneCount));
     registerGauge("heads", () -> sumClusters(cluster -> cluster.headPhoneIds().size()));
-    registerGauge("airtime.demand.max", () -> report.status().clusters().stream().mapToDouble(EdgeStatus.Cluster::airtimeDemand).max().orElse(0));
+    registerGauge(
+        "airtime.demand.max",
+        () ->
+            report.status().clusters().stream()
+                .mapToDouble(EdgeStatus.Cluster::airtimeDemand)
+                .max()
+                .orElse(0));
     for (Outcome outcome : Outcome.values()) {
-      FunctionCounter.builder(PREFIX + "segments.played", this, metrics -> metrics.sumClusters(cluster -> cluster.outcomeCounts().getOrDefault(outcome, 0L)))
-          .tag("outcome", outcome.name().toLowerCase(Locale.ROOT)).register(registry);
+      FunctionCounter.builder(
+              PREFIX + "segments.played",
+              this,
+              metrics ->
+                  metrics.sumClusters(cluster -> cluster.outcomeCounts().getOrDefault(outcome, 0L)))
+          .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
+          .register(registry);
     }
   }
 
   void updateMeters(EdgeReport latestReport) {
     report = latestReport;
     for (String name : latestReport.status().counters().keySet()) {
-      FunctionCounter.builder(PREFIX + name, this, metrics -> metrics.report.status().counters().getOrDefault(name, 0L)).register(registry);
+      FunctionCounter.builder(
+              PREFIX + name,
+              this,
+              metrics -> metrics.report.status().counters().getOrDefault(name, 0L))
+          .register(registry);
     }
   }
 

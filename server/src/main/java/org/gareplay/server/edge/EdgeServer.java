@@ -42,16 +42,27 @@ public final class EdgeServer implements AutoCloseable {
    * @param clockUs the venue's server time
    * @param nodeFactory creates the state machine
    */
-  public record Options(VenueFile venue, KeyDirectory keys, int edgeId, LongSupplier clockUs, BiFunction<EdgeConfig, EdgeHost, EdgeNode> nodeFactory) {
+  public record Options(
+      VenueFile venue,
+      KeyDirectory keys,
+      int edgeId,
+      LongSupplier clockUs,
+      BiFunction<EdgeConfig, EdgeHost, EdgeNode> nodeFactory) {
     public Options {
       if (edgeId < 0 || edgeId >= venue.edges().size()) {
-        throw new IllegalArgumentException("edge id must be in [0, " + (venue.edges().size() - 1) + "], got " + edgeId);
+        throw new IllegalArgumentException(
+            "edge id must be in [0, " + (venue.edges().size() - 1) + "], got " + edgeId);
       }
     }
 
     /** Selects the GaReplay protocol and the system clock. */
     public Options(VenueFile venue, KeyDirectory keys, int edgeId) {
-      this(venue, keys, edgeId, ServerClock::getNowUs, (config, host) -> new Edge(config, host, new RlncContentEngine()));
+      this(
+          venue,
+          keys,
+          edgeId,
+          ServerClock::getNowUs,
+          (config, host) -> new Edge(config, host, new RlncContentEngine()));
     }
   }
 
@@ -70,10 +81,18 @@ public final class EdgeServer implements AutoCloseable {
     VenueFile venue = options.venue();
     clockUs = options.clockUs();
     String ticketSecretHex = HexFormat.of().formatHex(options.keys().readTicketSecret());
-    EdgeConfig config = new EdgeConfig(options.edgeId(), venue.toVenueMap(), ticketSecretHex, venue.toCapacity(), new SecureRandom().nextLong());
+    EdgeConfig config =
+        new EdgeConfig(
+            options.edgeId(),
+            venue.toVenueMap(),
+            ticketSecretHex,
+            venue.toCapacity(),
+            new SecureRandom().nextLong());
     node = options.nodeFactory().apply(config, new SocketHost());
     feed = new OriginFeed(venue.origins().size(), this::sendToOrigin, node);
-    http = new HttpService(venue.edges().get(options.edgeId()).getHttpAddress(), options.keys(), javalin -> {});
+    http =
+        new HttpService(
+            venue.edges().get(options.edgeId()).getHttpAddress(), options.keys(), javalin -> {});
     loop = EventLoops.createEventLoop("edge-" + options.edgeId());
     nodeTimer = new NodeTimer(loop, clockUs, node::getNextTimerUs, node::onTimer);
   }
@@ -102,18 +121,23 @@ public final class EdgeServer implements AutoCloseable {
   }
 
   public void setCapacity(EdgeConfig.Capacity capacity) {
-    loop.execute(() -> {
-      node.setCapacity(clockUs.getAsLong(), capacity);
-      nodeTimer.reschedule();
-    });
+    loop.execute(
+        () -> {
+          node.setCapacity(clockUs.getAsLong(), capacity);
+          nodeTimer.reschedule();
+        });
   }
 
   /** Takes a snapshot on the event loop and waits for it. */
   public EdgeReport getReport() {
-    return CompletableFuture.supplyAsync(() -> {
-      long nowUs = clockUs.getAsLong();
-      return new EdgeReport(nowUs / 1000, feed.isConnected(), node.getStatus(nowUs));
-    }, loop).orTimeout(5, TimeUnit.SECONDS).join();
+    return CompletableFuture.supplyAsync(
+            () -> {
+              long nowUs = clockUs.getAsLong();
+              return new EdgeReport(nowUs / 1000, feed.isConnected(), node.getStatus(nowUs));
+            },
+            loop)
+        .orTimeout(5, TimeUnit.SECONDS)
+        .join();
   }
 
   /** Closes the phones' connections first, so that heads move to another edge at once. */
@@ -131,10 +155,13 @@ public final class EdgeServer implements AutoCloseable {
   private void startHttp(String monitorToken) throws IOException {
     EdgeMetrics metrics = new EdgeMetrics(http.getRegistry());
     http.getApp().before("/metrics", context -> metrics.updateMeters(getReport()));
-    http.getApp().get("/status", context -> {
-      HttpService.requireToken(context, Role.MONITOR, monitorToken);
-      context.json(getReport());
-    });
+    http.getApp()
+        .get(
+            "/status",
+            context -> {
+              HttpService.requireToken(context, Role.MONITOR, monitorToken);
+              context.json(getReport());
+            });
     http.setHealthCheck(() -> getReport().originConnected());
     http.start();
   }
@@ -142,19 +169,33 @@ public final class EdgeServer implements AutoCloseable {
   private void listenForPhones(Options options) throws IOException {
     byte[] ticketSecret = options.keys().readTicketSecret();
     Address address = options.venue().edges().get(options.edgeId()).getMessageAddress();
-    phones = new PhoneServer(loop,
-        new PhoneServer.Options(address, options.keys(), PhoneServer.Limits.DEFAULT, message -> authenticatePhone(message, ticketSecret)),
-        http.getRegistry(), new PhoneEvents());
+    phones =
+        new PhoneServer(
+            loop,
+            new PhoneServer.Options(
+                address,
+                options.keys(),
+                PhoneServer.Limits.DEFAULT,
+                message -> authenticatePhone(message, ticketSecret)),
+            http.getRegistry(),
+            new PhoneEvents());
   }
 
   private void connectToOrigins(Options options) throws IOException {
     for (int index = 0; index < options.venue().origins().size(); index++) {
       int replicaId = index;
       Address address = options.venue().origins().get(replicaId).getMessageAddress();
-      origins.put(replicaId, MessageClient.connect(loop, address, options.keys(), Role.EDGE, message -> {
-        feed.onMessage(clockUs.getAsLong(), replicaId, message);
-        nodeTimer.reschedule();
-      }));
+      origins.put(
+          replicaId,
+          MessageClient.connect(
+              loop,
+              address,
+              options.keys(),
+              Role.EDGE,
+              message -> {
+                feed.onMessage(clockUs.getAsLong(), replicaId, message);
+                nodeTimer.reschedule();
+              }));
     }
     loop.execute(nodeTimer::reschedule);
     loop.execute(new NodeTimer(loop, clockUs, feed::getNextTimerUs, feed::onTimer)::reschedule);
@@ -169,8 +210,10 @@ public final class EdgeServer implements AutoCloseable {
 
   private static int authenticatePhone(byte[] message, byte[] ticketSecret) {
     try {
-      return UplinkMessage.parseMessage(message) instanceof UplinkMessage.Status status && status.ticket().isAuthentic(ticketSecret)
-          ? status.ticket().phoneId() : PhoneServer.NOT_ENROLLED;
+      return UplinkMessage.parseMessage(message) instanceof UplinkMessage.Status status
+              && status.ticket().isAuthentic(ticketSecret)
+          ? status.ticket().phoneId()
+          : PhoneServer.NOT_ENROLLED;
     } catch (MalformedMessageException e) {
       return PhoneServer.NOT_ENROLLED;
     }

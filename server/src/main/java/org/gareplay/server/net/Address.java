@@ -9,16 +9,21 @@ public record Address(String host, int port) {
 
   public Address {
     if (!isIpLiteral(host) && !host.matches("[A-Za-z0-9][A-Za-z0-9.-]{0,252}")) {
-      throw new IllegalArgumentException("host must be an IP address or a DNS name, got \"" + host + "\"");
+      throw new IllegalArgumentException(
+          "host must be an IP address or a DNS name, got \"" + host + "\"");
     }
     if (port < 0 || port > 65535) {
       throw new IllegalArgumentException("port must be in [0, 65535], got " + port);
     }
   }
 
-  /** Returns true unless {@link #host} is a loopback IP address. Names always use TLS, so that both ends agree whatever their resolvers return. */
+  /**
+   * Returns true unless {@link #host} is a loopback IP address. Names always use TLS, so that both
+   * ends agree whatever their resolvers return.
+   */
   public boolean usesTls() {
-    return !isIpLiteral(host) || !NetUtil.createInetAddressFromIpAddressString(host).isLoopbackAddress();
+    return !isIpLiteral(host)
+        || !NetUtil.createInetAddressFromIpAddressString(host).isLoopbackAddress();
   }
 
   /** Returns the base URI, without a trailing slash. */

@@ -43,7 +43,8 @@ record CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) 
     return generator.generateKeyPair();
   }
 
-  static X509CertificateHolder createRootCertificate(KeyPair pair) throws IOException, GeneralSecurityException {
+  static X509CertificateHolder createRootCertificate(KeyPair pair)
+      throws IOException, GeneralSecurityException {
     X500Name name = new X500Name("CN=GaReplay venue CA");
     return signCertificate(
         createBuilder(name, name, pair.getPublic(), ROOT_VALIDITY)
@@ -52,24 +53,50 @@ record CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) 
         pair.getPrivate());
   }
 
-  X509CertificateHolder issueCertificate(String host, PublicKey publicKey) throws IOException, GeneralSecurityException {
-    GeneralName hostName = new GeneralName(Address.isIpLiteral(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+  X509CertificateHolder issueCertificate(String host, PublicKey publicKey)
+      throws IOException, GeneralSecurityException {
+    GeneralName hostName =
+        new GeneralName(
+            Address.isIpLiteral(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
     return signCertificate(
-        createBuilder(JcaX500NameUtil.getSubject(certificate), new X500Name("CN=GaReplay server"), publicKey, HOST_VALIDITY)
-            .addExtension(Extension.authorityKeyIdentifier, false, new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()))
+        createBuilder(
+                JcaX500NameUtil.getSubject(certificate),
+                new X500Name("CN=GaReplay server"),
+                publicKey,
+                HOST_VALIDITY)
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                new JcaX509ExtensionUtils()
+                    .createAuthorityKeyIdentifier(certificate.getPublicKey()))
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hostName))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth)),
+            .addExtension(
+                Extension.extendedKeyUsage,
+                false,
+                new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth)),
         privateKey);
   }
 
-  private static X509v3CertificateBuilder createBuilder(X500Name issuer, X500Name subject, PublicKey publicKey, Duration validity) throws IOException, GeneralSecurityException {
+  private static X509v3CertificateBuilder createBuilder(
+      X500Name issuer, X500Name subject, PublicKey publicKey, Duration validity)
+      throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
-    return new JcaX509v3CertificateBuilder(issuer, new BigInteger(127, new SecureRandom()), Date.from(now.minus(CLOCK_TOLERANCE)), Date.from(now.plus(validity)), subject, publicKey)
-        .addExtension(Extension.subjectKeyIdentifier, false, new JcaX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(127, new SecureRandom()),
+            Date.from(now.minus(CLOCK_TOLERANCE)),
+            Date.from(now.plus(validity)),
+            subject,
+            publicKey)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
   }
 
-  private static X509CertificateHolder signCertificate(X509v3CertificateBuilder builder, PrivateKey key) throws GeneralSecurityException {
+  private static X509CertificateHolder signCertificate(
+      X509v3CertificateBuilder builder, PrivateKey key) throws GeneralSecurityException {
     try {
       return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
     } catch (OperatorCreationException e) {

@@ -7,7 +7,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection that carries messages. Its public methods are thread-safe. */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is reported.
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // A failed write closes the channel, which is reported.
 public final class Connection {
   private final int id;
   private final Channel channel;
@@ -29,7 +30,8 @@ public final class Connection {
   }
 
   /**
-   * Queues a message without copying it. If the write queue is full, closes the connection instead: a receiver then sees a disconnection, never a gap.
+   * Queues a message without copying it. If the write queue is full, closes the connection instead:
+   * a receiver then sees a disconnection, never a gap.
    */
   public void sendMessage(byte[] message) {
     if (channel.isWritable()) {

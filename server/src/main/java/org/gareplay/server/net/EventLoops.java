@@ -16,7 +16,8 @@ public final class EventLoops {
   }
 
   public static EventLoopGroup createGroup(String name, int threadCount) {
-    return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
   }
 
   /** Runs the queued tasks, closes all sockets and waits. Must be called from another thread. */

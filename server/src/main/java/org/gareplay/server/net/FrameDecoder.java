@@ -3,8 +3,8 @@ package org.gareplay.server.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import java.util.List;
 import io.netty.handler.codec.TooLongFrameException;
+import java.util.List;
 
 /** Splits a TCP stream into messages, each prefixed by its big-endian int32 length. */
 final class FrameDecoder extends ByteToMessageDecoder {
@@ -26,7 +26,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
     long length = input.getUnsignedInt(input.readerIndex());
     if (length > maxMessageBytes) {
       input.skipBytes(input.readableBytes());
-      throw new TooLongFrameException("message has " + length + " bytes, limit is " + maxMessageBytes);
+      throw new TooLongFrameException(
+          "message has " + length + " bytes, limit is " + maxMessageBytes);
     }
     if (input.readableBytes() >= Integer.BYTES + length) {
       byte[] message = new byte[(int) length];

@@ -27,7 +27,8 @@ import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 
 /**
- * Reads the files that {@link KeyGenerator} writes. Each is read on demand, so a host needs only those of its own role.
+ * Reads the files that {@link KeyGenerator} writes. Each is read on demand, so a host needs only
+ * those of its own role.
  */
 public record KeyDirectory(Path path) {
   static final int SECRET_BYTES = 32;
@@ -57,7 +58,8 @@ public record KeyDirectory(Path path) {
 
   /** Compares tokens in a time that does not depend on the content of {@code expected}. */
   public static boolean matchesToken(String presented, String expected) {
-    return MessageDigest.isEqual(presented.getBytes(StandardCharsets.UTF_8), expected.getBytes(StandardCharsets.UTF_8));
+    return MessageDigest.isEqual(
+        presented.getBytes(StandardCharsets.UTF_8), expected.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns a context that trusts only the certificates in {@code ca.crt}. */
@@ -80,21 +82,30 @@ public record KeyDirectory(Path path) {
 
   /** Returns a client for the HTTP endpoints of this deployment. */
   public HttpClient createHttpClient() throws IOException {
-    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(createClientTlsContext()).connectTimeout(Duration.ofSeconds(2)).build();
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .sslContext(createClientTlsContext())
+        .connectTimeout(Duration.ofSeconds(2))
+        .build();
   }
 
   SSLContext createServerTlsContext(String host) throws IOException {
     try {
       char[] password = new char[0];
       KeyStore store = createKeyStore();
-      store.setKeyEntry("server", readPrivateKey(getHostFile(host, "key")), password, readCertificates(getHostFile(host, "crt")));
+      store.setKeyEntry(
+          "server",
+          readPrivateKey(getHostFile(host, "key")),
+          password,
+          readCertificates(getHostFile(host, "crt")));
       KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
       factory.init(store, password);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(factory.getKeyManagers(), null, null);
       return context;
     } catch (GeneralSecurityException e) {
-      throw new IOException(getHostFile(host, "crt") + ": invalid certificate: " + e.getMessage(), e);
+      throw new IOException(
+          getHostFile(host, "crt") + ": invalid certificate: " + e.getMessage(), e);
     }
   }
 
@@ -104,7 +115,8 @@ public record KeyDirectory(Path path) {
 
   static Certificate[] readCertificates(Path file) throws IOException, GeneralSecurityException {
     byte[] pem = readText(file).getBytes(StandardCharsets.UTF_8);
-    Collection<? extends Certificate> certificates = CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem));
+    Collection<? extends Certificate> certificates =
+        CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem));
     if (certificates.isEmpty()) {
       throw new IOException(file + ": expected a PEM certificate");
     }
@@ -134,7 +146,8 @@ public record KeyDirectory(Path path) {
   private String readHex(String fileName) throws IOException {
     String text = readText(path.resolve(fileName));
     if (text.length() != 2 * SECRET_BYTES || !text.chars().allMatch(HexFormat::isHexDigit)) {
-      throw new IOException(path.resolve(fileName) + ": expected " + 2 * SECRET_BYTES + " hexadecimal digits");
+      throw new IOException(
+          path.resolve(fileName) + ": expected " + 2 * SECRET_BYTES + " hexadecimal digits");
     }
     return text.toLowerCase(Locale.ROOT);
   }
@@ -142,7 +155,9 @@ public record KeyDirectory(Path path) {
   /** Returns the text without the byte order mark and white space that an editor may add. */
   private static String readText(Path file) throws IOException {
     try {
-      return new String(Files.readAllBytes(file), StandardCharsets.UTF_8).replace("\uFEFF", "").strip();
+      return new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+          .replace("\uFEFF", "")
+          .strip();
     } catch (NoSuchFileException e) {
       throw new IOException(file + ": no such file; create it with 'gareplay keygen'", e);
     }

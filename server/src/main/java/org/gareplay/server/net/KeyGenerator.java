@@ -14,9 +14,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
-import org.gareplay.protocol.record.SignedRecord;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.gareplay.protocol.record.SignedRecord;
 
 /** Creates the key material of a deployment. It never overwrites a file. */
 public final class KeyGenerator {
@@ -35,11 +35,16 @@ public final class KeyGenerator {
    *
    * @return the files that were created
    */
-  public static List<Path> generateKeys(Path directory, Collection<String> hosts) throws IOException {
+  public static List<Path> generateKeys(Path directory, Collection<String> hosts)
+      throws IOException {
     KeyGenerator generator = new KeyGenerator(new KeyDirectory(directory));
-    checkPrivateKey(directory.resolve(KeyDirectory.SIGNING_KEY), directory.resolve(KeyDirectory.PUBLIC_KEY));
-    checkPrivateKey(directory.resolve(KeyDirectory.CA_KEY), directory.resolve(KeyDirectory.CA_CERTIFICATE));
-    Files.createDirectories(directory.resolve("tls"), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    checkPrivateKey(
+        directory.resolve(KeyDirectory.SIGNING_KEY), directory.resolve(KeyDirectory.PUBLIC_KEY));
+    checkPrivateKey(
+        directory.resolve(KeyDirectory.CA_KEY), directory.resolve(KeyDirectory.CA_CERTIFICATE));
+    Files.createDirectories(
+        directory.resolve("tls"),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     generator.generateSecrets(directory);
     try {
       CertificateAuthority authority = generator.openAuthority(directory);
@@ -60,12 +65,17 @@ public final class KeyGenerator {
   /** A new private key would not match the public half that other hosts already trust. */
   private static void checkPrivateKey(Path privateFile, Path publicFile) throws IOException {
     if (Files.exists(publicFile) && !Files.exists(privateFile)) {
-      throw new IOException(publicFile + " exists without " + privateFile.getFileName() + "; run keygen in the complete key directory");
+      throw new IOException(
+          publicFile
+              + " exists without "
+              + privateFile.getFileName()
+              + "; run keygen in the complete key directory");
     }
   }
 
   private void generateSecrets(Path directory) throws IOException {
-    List<String> fileNames = new ArrayList<>(List.of(KeyDirectory.SIGNING_KEY, KeyDirectory.TICKET_SECRET));
+    List<String> fileNames =
+        new ArrayList<>(List.of(KeyDirectory.SIGNING_KEY, KeyDirectory.TICKET_SECRET));
     for (Role role : Role.values()) {
       fileNames.add(role.getTokenFileName());
     }
@@ -75,29 +85,48 @@ public final class KeyGenerator {
       random.nextBytes(secret);
       writeIfAbsent(directory.resolve(fileName), formatHexLine(secret), SECRET_MODE);
     }
-    writeIfAbsent(directory.resolve(KeyDirectory.PUBLIC_KEY), formatHexLine(SignedRecord.derivePublicKey(keys.readSigningKey())), PUBLIC_MODE);
+    writeIfAbsent(
+        directory.resolve(KeyDirectory.PUBLIC_KEY),
+        formatHexLine(SignedRecord.derivePublicKey(keys.readSigningKey())),
+        PUBLIC_MODE);
   }
 
-  private CertificateAuthority openAuthority(Path directory) throws IOException, GeneralSecurityException {
+  private CertificateAuthority openAuthority(Path directory)
+      throws IOException, GeneralSecurityException {
     Path keyFile = directory.resolve(KeyDirectory.CA_KEY);
     Path certificateFile = directory.resolve(KeyDirectory.CA_CERTIFICATE);
     if (!Files.exists(keyFile)) {
       KeyPair pair = CertificateAuthority.generateKeyPair();
-      writeIfAbsent(keyFile, formatPem(new JcaPKCS8Generator(pair.getPrivate(), null)), SECRET_MODE);
-      writeIfAbsent(certificateFile, formatPem(CertificateAuthority.createRootCertificate(pair)), PUBLIC_MODE);
+      writeIfAbsent(
+          keyFile, formatPem(new JcaPKCS8Generator(pair.getPrivate(), null)), SECRET_MODE);
+      writeIfAbsent(
+          certificateFile,
+          formatPem(CertificateAuthority.createRootCertificate(pair)),
+          PUBLIC_MODE);
     }
-    return new CertificateAuthority((X509Certificate) KeyDirectory.readCertificates(certificateFile)[0], KeyDirectory.readPrivateKey(keyFile));
+    return new CertificateAuthority(
+        (X509Certificate) KeyDirectory.readCertificates(certificateFile)[0],
+        KeyDirectory.readPrivateKey(keyFile));
   }
 
-  private void generateCertificate(CertificateAuthority authority, String host) throws IOException, GeneralSecurityException {
+  private void generateCertificate(CertificateAuthority authority, String host)
+      throws IOException, GeneralSecurityException {
     Path keyFile = keys.getHostFile(host, "key");
     Path certificateFile = keys.getHostFile(host, "crt");
     if (Files.exists(keyFile) != Files.exists(certificateFile)) {
-      throw new IOException("only one of " + keyFile + " and " + certificateFile + " exists; remove both to renew the certificate");
+      throw new IOException(
+          "only one of "
+              + keyFile
+              + " and "
+              + certificateFile
+              + " exists; remove both to renew the certificate");
     }
     KeyPair pair = CertificateAuthority.generateKeyPair();
     writeIfAbsent(keyFile, formatPem(new JcaPKCS8Generator(pair.getPrivate(), null)), SECRET_MODE);
-    writeIfAbsent(certificateFile, formatPem(authority.issueCertificate(host, pair.getPublic())), PUBLIC_MODE);
+    writeIfAbsent(
+        certificateFile,
+        formatPem(authority.issueCertificate(host, pair.getPublic())),
+        PUBLIC_MODE);
   }
 
   private void writeIfAbsent(Path file, String content, String mode) throws IOException {
@@ -109,7 +138,8 @@ public final class KeyGenerator {
 
   /** Sets the mode at creation, so that a secret is never readable by others. */
   private static void writeNewFile(Path file, String content, String mode) throws IOException {
-    Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
     Files.writeString(file, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
   }
 

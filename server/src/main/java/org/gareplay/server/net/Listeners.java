@@ -18,25 +18,36 @@ import javax.net.ssl.SSLEngine;
 final class Listeners {
   private Listeners() {}
 
-  /** Binds {@code address} on {@code loop}, and runs each accepted channel on one of {@code workers}. */
-  static Channel bindListener(EventLoop loop, EventLoopGroup workers, Address address, KeyDirectory keys, Consumer<Channel> initializer) throws IOException {
+  /**
+   * Binds {@code address} on {@code loop}, and runs each accepted channel on one of {@code
+   * workers}.
+   */
+  static Channel bindListener(
+      EventLoop loop,
+      EventLoopGroup workers,
+      Address address,
+      KeyDirectory keys,
+      Consumer<Channel> initializer)
+      throws IOException {
     SSLContext tlsContext = address.usesTls() ? keys.createServerTlsContext(address.host()) : null;
-    ChannelFuture binding = new ServerBootstrap()
-        .group(loop, workers)
-        .channel(NioServerSocketChannel.class)
-        .childHandler(new ChannelInitializer<>() {
-          @Override
-          protected void initChannel(Channel channel) {
-            if (tlsContext != null) {
-              SSLEngine engine = tlsContext.createSSLEngine();
-              engine.setUseClientMode(false);
-              channel.pipeline().addLast(new SslHandler(engine));
-            }
-            initializer.accept(channel);
-          }
-        })
-        .bind(address.getBindHost(), address.port())
-        .awaitUninterruptibly();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loop, workers)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (tlsContext != null) {
+                      SSLEngine engine = tlsContext.createSSLEngine();
+                      engine.setUseClientMode(false);
+                      channel.pipeline().addLast(new SslHandler(engine));
+                    }
+                    initializer.accept(channel);
+                  }
+                })
+            .bind(address.getBindHost(), address.port())
+            .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw createBindError(address, binding.cause());
     }
@@ -44,7 +55,8 @@ final class Listeners {
   }
 
   static IOException createBindError(Address address, Throwable cause) {
-    return new IOException("cannot listen on " + address + ": " + Failures.describeFailure(cause), cause);
+    return new IOException(
+        "cannot listen on " + address + ": " + Failures.describeFailure(cause), cause);
   }
 
   static int getPort(Channel listener) {

@@ -32,7 +32,8 @@ public final class MessageClient implements AutoCloseable {
   private static final int MAX_BACKOFF_MS = 500;
 
   /** Name resolution blocks, so it must not run on an event loop. */
-  private static final Executor RESOLVER = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
   private final EventLoop loop;
   private final Address address;
@@ -45,7 +46,9 @@ public final class MessageClient implements AutoCloseable {
   private volatile boolean closed;
   private int backoffMs = MIN_BACKOFF_MS;
 
-  private MessageClient(EventLoop loop, Address address, KeyDirectory keys, Role role, Consumer<byte[]> receiver) throws IOException {
+  private MessageClient(
+      EventLoop loop, Address address, KeyDirectory keys, Role role, Consumer<byte[]> receiver)
+      throws IOException {
     this.loop = loop;
     this.address = address;
     this.role = role;
@@ -59,7 +62,9 @@ public final class MessageClient implements AutoCloseable {
    *
    * @throws IOException if the token or the CA certificate cannot be read
    */
-  public static MessageClient connect(EventLoop loop, Address address, KeyDirectory keys, Role role, Consumer<byte[]> receiver) throws IOException {
+  public static MessageClient connect(
+      EventLoop loop, Address address, KeyDirectory keys, Role role, Consumer<byte[]> receiver)
+      throws IOException {
     MessageClient client = new MessageClient(loop, address, keys, role, receiver);
     RESOLVER.execute(client::openChannel);
     return client;
@@ -102,21 +107,26 @@ public final class MessageClient implements AutoCloseable {
         .channel(NioSocketChannel.class)
         .disableResolver()
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-        .handler(new ChannelInitializer<>() {
-          @Override
-          protected void initChannel(Channel channel) {
-            if (tlsContext != null) {
-              channel.pipeline().addLast(createTlsHandler(tlsContext, address));
-            }
-            new ConnectingPeer().attachTo(channel);
-          }
-        })
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                if (tlsContext != null) {
+                  channel.pipeline().addLast(createTlsHandler(tlsContext, address));
+                }
+                new ConnectingPeer().attachTo(channel);
+              }
+            })
         .connect(resolved)
-        .addListener(result -> {
-          if (!result.isSuccess()) {
-            scheduleRetry(resolved.isUnresolved() ? "unknown host" : Failures.describeFailure(result.cause()));
-          }
-        });
+        .addListener(
+            result -> {
+              if (!result.isSuccess()) {
+                scheduleRetry(
+                    resolved.isUnresolved()
+                        ? "unknown host"
+                        : Failures.describeFailure(result.cause()));
+              }
+            });
   }
 
   /** Returns a client-side handler that verifies the host name of {@code address}. */
@@ -134,7 +144,11 @@ public final class MessageClient implements AutoCloseable {
       return;
     }
     if (!reason.equals(lastError)) {
-      logger.atWarn().addKeyValue("peer", address).addKeyValue("reason", reason).log("not connected; retrying");
+      logger
+          .atWarn()
+          .addKeyValue("peer", address)
+          .addKeyValue("reason", reason)
+          .log("not connected; retrying");
     }
     lastError = reason;
     int delayMs = ThreadLocalRandom.current().nextInt(backoffMs / 2, backoffMs);

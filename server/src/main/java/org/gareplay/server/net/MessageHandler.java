@@ -1,6 +1,5 @@
 package org.gareplay.server.net;
 
-
 /** Receives the messages of a {@link MessageServer}, in order, on the server's event loop. */
 public interface MessageHandler {
   void onMessage(Connection connection, byte[] message);

@@ -23,16 +23,22 @@ public final class MessageServer implements AutoCloseable {
   private int lastConnectionId;
   private volatile boolean closed;
 
-  private MessageServer(EventLoop loop, Address address, KeyDirectory keys, Set<Role> roles, MessageHandler handler) throws IOException {
+  private MessageServer(
+      EventLoop loop, Address address, KeyDirectory keys, Set<Role> roles, MessageHandler handler)
+      throws IOException {
     for (Role role : roles) {
       tokens.put(role, keys.readToken(role));
     }
     this.handler = handler;
-    listener = Listeners.bindListener(loop, loop, address, keys, channel -> new AcceptedPeer().attachTo(channel));
+    listener =
+        Listeners.bindListener(
+            loop, loop, address, keys, channel -> new AcceptedPeer().attachTo(channel));
   }
 
   /** Starts listening; {@code handler} runs on {@code loop}. Must be called from another thread. */
-  public static MessageServer listenForPeers(EventLoop loop, Address address, KeyDirectory keys, Set<Role> roles, MessageHandler handler) throws IOException {
+  public static MessageServer listenForPeers(
+      EventLoop loop, Address address, KeyDirectory keys, Set<Role> roles, MessageHandler handler)
+      throws IOException {
     return new MessageServer(loop, address, keys, roles, handler);
   }
 
@@ -71,7 +77,8 @@ public final class MessageServer implements AutoCloseable {
         return refusePeer(channel, "expected protocol " + PROTOCOL_VERSION);
       }
       for (Map.Entry<Role, String> token : tokens.entrySet()) {
-        if (token.getKey().name().equals(fields[1]) && KeyDirectory.matchesToken(fields[2], token.getValue())) {
+        if (token.getKey().name().equals(fields[1])
+            && KeyDirectory.matchesToken(fields[2], token.getValue())) {
           Connection connection = new Connection(++lastConnectionId, channel, token.getKey());
           sendText(channel, ACCEPTED);
           connections.put(connection.getId(), connection);
@@ -82,7 +89,11 @@ public final class MessageServer implements AutoCloseable {
     }
 
     private @Nullable Connection refusePeer(Channel channel, String reason) {
-      logger.atWarn().addKeyValue("peer", channel.remoteAddress()).addKeyValue("reason", reason).log("connection refused");
+      logger
+          .atWarn()
+          .addKeyValue("peer", channel.remoteAddress())
+          .addKeyValue("reason", reason)
+          .log("connection refused");
       sendText(channel, reason);
       closeChannel(channel, reason);
       return null;

@@ -25,7 +25,8 @@ public final class NodeTimer {
     this(loop, ServerClock::getNowUs, nextTimerUs, onTimer);
   }
 
-  public NodeTimer(EventLoop loop, LongSupplier clockUs, LongSupplier nextTimerUs, LongConsumer onTimer) {
+  public NodeTimer(
+      EventLoop loop, LongSupplier clockUs, LongSupplier nextTimerUs, LongConsumer onTimer) {
     this.loop = loop;
     this.clockUs = clockUs;
     this.nextTimerUs = nextTimerUs;
@@ -46,7 +47,8 @@ public final class NodeTimer {
     }
     scheduledUs = deadlineUs;
     long nowUs = clockUs.getAsLong();
-    task = loop.schedule(this::fireTimer, Math.max(deadlineUs, nowUs) - nowUs, TimeUnit.MICROSECONDS);
+    task =
+        loop.schedule(this::fireTimer, Math.max(deadlineUs, nowUs) - nowUs, TimeUnit.MICROSECONDS);
   }
 
   private void fireTimer() {

@@ -15,9 +15,12 @@ import org.slf4j.LoggerFactory;
 /**
  * One end of an authenticated link between servers.
  *
- * <p>The client's first message is the text {@code gareplay/1 ROLE TOKEN}. The server answers {@code ok}, or a reason before it closes. After that, empty messages are heartbeats, so that both ends detect a silent failure.
+ * <p>The client's first message is the text {@code gareplay/1 ROLE TOKEN}. The server answers
+ * {@code ok}, or a reason before it closes. After that, empty messages are heartbeats, so that both
+ * ends detect a silent failure.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is reported.
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // A failed write closes the channel, which is reported.
 abstract class PeerHandler extends SimpleChannelInboundHandler<byte[]> {
   static final String PROTOCOL_VERSION = "gareplay/1";
   static final String ACCEPTED = "ok";
@@ -44,13 +47,22 @@ abstract class PeerHandler extends SimpleChannelInboundHandler<byte[]> {
   abstract void onClosed(@Nullable Connection connection, String reason);
 
   final void attachTo(Channel channel) {
-    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
-    channel.pipeline().addLast(new IdleStateHandler(READ_TIMEOUT_S, HEARTBEAT_INTERVAL_S, 0), decoder, this);
-    channel.eventLoop().schedule(() -> {
-      if (connection == null) {
-        closeChannel(channel, "handshake timed out");
-      }
-    }, READ_TIMEOUT_S, TimeUnit.SECONDS);
+    channel
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
+    channel
+        .pipeline()
+        .addLast(new IdleStateHandler(READ_TIMEOUT_S, HEARTBEAT_INTERVAL_S, 0), decoder, this);
+    channel
+        .eventLoop()
+        .schedule(
+            () -> {
+              if (connection == null) {
+                closeChannel(channel, "handshake timed out");
+              }
+            },
+            READ_TIMEOUT_S,
+            TimeUnit.SECONDS);
   }
 
   static void sendText(Channel channel, String text) {

@@ -13,19 +13,22 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.HashMap;
 import java.util.function.ToIntFunction;
 
 /**
- * Accepts the connections of phones, which are untrusted. Sockets and TLS run on worker threads, so that the event loop runs only the state machine.
+ * Accepts the connections of phones, which are untrusted. Sockets and TLS run on worker threads, so
+ * that the event loop runs only the state machine.
  *
- * <p>A connection is enrolled once it sends an authentic ticket. Each ticket keeps only its newest connection, and the oldest unenrolled connection gives way to a new one, so the number of connections is bounded and idle sockets cannot lock fans out.
+ * <p>A connection is enrolled once it sends an authentic ticket. Each ticket keeps only its newest
+ * connection, and the oldest unenrolled connection gives way to a new one, so the number of
+ * connections is bounded and idle sockets cannot lock fans out.
  */
 public final class PhoneServer implements AutoCloseable {
   public static final int NOT_ENROLLED = -1;
@@ -36,16 +39,25 @@ public final class PhoneServer implements AutoCloseable {
    * @param messagesPerSecond rate above which messages are dropped
    * @param queuedBytes unsent bytes above which the connection is closed
    */
-  public record Limits(int unenrolledCount, int messageBytes, int unenrolledMessagesPerSecond, int messagesPerSecond, int queuedBytes, Duration idleTimeout) {
-    public static final Limits DEFAULT = new Limits(8192, 4096, 50, 500, 4 << 20, Duration.ofSeconds(60));
+  public record Limits(
+      int unenrolledCount,
+      int messageBytes,
+      int unenrolledMessagesPerSecond,
+      int messagesPerSecond,
+      int queuedBytes,
+      Duration idleTimeout) {
+    public static final Limits DEFAULT =
+        new Limits(8192, 4096, 50, 500, 4 << 20, Duration.ofSeconds(60));
   }
 
   /**
    * Where and how to listen.
    *
-   * @param authenticator returns the phone whose authentic ticket a message carries, or {@link #NOT_ENROLLED}; must be thread-safe
+   * @param authenticator returns the phone whose authentic ticket a message carries, or {@link
+   *     #NOT_ENROLLED}; must be thread-safe
    */
-  public record Options(Address address, KeyDirectory keys, Limits limits, ToIntFunction<byte[]> authenticator) {}
+  public record Options(
+      Address address, KeyDirectory keys, Limits limits, ToIntFunction<byte[]> authenticator) {}
 
   private final EventLoop loop;
   private final Options options;
@@ -60,16 +72,26 @@ public final class PhoneServer implements AutoCloseable {
   private final Set<Connection> unenrolled = Collections.synchronizedSet(new LinkedHashSet<>());
 
   /** Starts listening; {@code handler} runs on {@code loop}. Must be called from another thread. */
-  public PhoneServer(EventLoop loop, Options options, MeterRegistry registry, MessageHandler handler) throws IOException {
+  public PhoneServer(
+      EventLoop loop, Options options, MeterRegistry registry, MessageHandler handler)
+      throws IOException {
     this.loop = loop;
     this.options = options;
     this.registry = registry;
     this.handler = handler;
-    Gauge.builder("gareplay.edge.connections", connectionsByPhone, Map::size).tag("state", "enrolled").register(registry);
-    Gauge.builder("gareplay.edge.connections", unenrolled, Set::size).tag("state", "unenrolled").register(registry);
-    workers = EventLoops.createGroup("phone-io", Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1)));
+    Gauge.builder("gareplay.edge.connections", connectionsByPhone, Map::size)
+        .tag("state", "enrolled")
+        .register(registry);
+    Gauge.builder("gareplay.edge.connections", unenrolled, Set::size)
+        .tag("state", "unenrolled")
+        .register(registry);
+    workers =
+        EventLoops.createGroup(
+            "phone-io", Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1)));
     try {
-      listener = Listeners.bindListener(workers.next(), workers, options.address(), options.keys(), this::acceptChannel);
+      listener =
+          Listeners.bindListener(
+              workers.next(), workers, options.address(), options.keys(), this::acceptChannel);
     } catch (IOException e) {
       close();
       throw e;
@@ -84,7 +106,9 @@ public final class PhoneServer implements AutoCloseable {
   public void sendMessage(int connectionId, byte[] message) {
     Channel channel = channelsById.get(connectionId);
     if (channel != null) {
-      batches.computeIfAbsent(channel.eventLoop(), worker -> new WriteBatch(loop, worker)).addMessage(channel, message);
+      batches
+          .computeIfAbsent(channel.eventLoop(), worker -> new WriteBatch(loop, worker))
+          .addMessage(channel, message);
     }
   }
 
@@ -97,11 +121,16 @@ public final class PhoneServer implements AutoCloseable {
     Limits limits = options.limits();
     Connection connection = new Connection(lastConnectionId.incrementAndGet(), channel, null);
     channelsById.put(connection.getId(), channel);
-    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limits.queuedBytes(), limits.queuedBytes()));
-    channel.pipeline().addLast(
-        new IdleStateHandler(limits.idleTimeout().toMillis(), 0, 0, TimeUnit.MILLISECONDS),
-        new FrameDecoder(limits.messageBytes()),
-        new PhoneHandler(connection));
+    channel
+        .config()
+        .setWriteBufferWaterMark(
+            new WriteBufferWaterMark(limits.queuedBytes(), limits.queuedBytes()));
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(limits.idleTimeout().toMillis(), 0, 0, TimeUnit.MILLISECONDS),
+            new FrameDecoder(limits.messageBytes()),
+            new PhoneHandler(connection));
     Connection oldest;
     synchronized (unenrolled) {
       unenrolled.add(connection);
@@ -140,10 +169,11 @@ public final class PhoneServer implements AutoCloseable {
         enrolConnection(message);
       }
       pendingMessageCount.incrementAndGet();
-      loop.execute(() -> {
-        pendingMessageCount.decrementAndGet();
-        handler.onMessage(connection, message);
-      });
+      loop.execute(
+          () -> {
+            pendingMessageCount.decrementAndGet();
+            handler.onMessage(connection, message);
+          });
     }
 
     /** Bounds both the message rate and this connection's backlog on the event loop. */
@@ -153,7 +183,10 @@ public final class PhoneServer implements AutoCloseable {
         windowStartNs = nowNs;
         windowMessageCount = 0;
       }
-      int limit = phoneId == NOT_ENROLLED ? options.limits().unenrolledMessagesPerSecond() : options.limits().messagesPerSecond();
+      int limit =
+          phoneId == NOT_ENROLLED
+              ? options.limits().unenrolledMessagesPerSecond()
+              : options.limits().messagesPerSecond();
       return ++windowMessageCount <= limit && pendingMessageCount.get() < limit;
     }
 

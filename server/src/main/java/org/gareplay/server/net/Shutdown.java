@@ -10,13 +10,19 @@ public final class Shutdown {
 
   private Shutdown() {}
 
-  /** Blocks until SIGINT or SIGTERM, and closes {@code service} before the JVM exits. An interrupt closes it too. */
+  /**
+   * Blocks until SIGINT or SIGTERM, and closes {@code service} before the JVM exits. An interrupt
+   * closes it too.
+   */
   public static void runUntilSignal(AutoCloseable service) {
     CountDownLatch closed = new CountDownLatch(1);
-    Thread hook = new Thread(() -> {
-      closeService(service);
-      closed.countDown();
-    }, "shutdown");
+    Thread hook =
+        new Thread(
+            () -> {
+              closeService(service);
+              closed.countDown();
+            },
+            "shutdown");
     Runtime.getRuntime().addShutdownHook(hook);
     try {
       closed.await();

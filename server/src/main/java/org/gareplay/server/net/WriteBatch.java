@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Hands messages from the state machine's thread to one I/O thread in batches, which saves a wake-up per message and lets consecutive messages of a connection share a buffer and a system call. See journal/edge-threads.md.
+ * Hands messages from the state machine's thread to one I/O thread in batches, which saves a
+ * wake-up per message and lets consecutive messages of a connection share a buffer and a system
+ * call. See journal/edge-threads.md.
  */
 final class WriteBatch {
   /** Small enough that the I/O thread starts writing while the rest is still being encoded. */
@@ -54,7 +56,9 @@ final class WriteBatch {
       }
       if (channel.isActive()) {
         ByteBuf buffer = channel.alloc().ioBuffer(sizeBytes);
-        writes.subList(start, end).forEach(write -> buffer.writeInt(write.message().length).writeBytes(write.message()));
+        writes
+            .subList(start, end)
+            .forEach(write -> buffer.writeInt(write.message().length).writeBytes(write.message()));
         channel.writeAndFlush(buffer, channel.voidPromise());
       }
     }

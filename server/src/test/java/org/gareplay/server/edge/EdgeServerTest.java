@@ -2,6 +2,7 @@ package org.gareplay.server.edge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.Socket;
@@ -40,9 +41,21 @@ class EdgeServerTest {
   void startEdgeWithASilentOrigin() throws IOException {
     KeyGenerator.generateKeys(directory, List.of());
     keys = new KeyDirectory(directory);
-    MessageServer origin = MessageServer.listenForPeers(originLoop, new Address("127.0.0.1", 0), keys, Set.of(Role.EDGE), (connection, message) -> {});
-    venue = new VenueFile(1, new VenueFile.Radio(20, 54, 15), new VenueFile.Tower(1, 100, 25),
-        List.of(new VenueFile.Node("127.0.0.1", origin.getPort(), 0)), List.of(new VenueFile.Node("127.0.0.1", 0, 0)), List.of(new VenueFile.Block(0, 0, 0)));
+    MessageServer origin =
+        MessageServer.listenForPeers(
+            originLoop,
+            new Address("127.0.0.1", 0),
+            keys,
+            Set.of(Role.EDGE),
+            (connection, message) -> {});
+    venue =
+        new VenueFile(
+            1,
+            new VenueFile.Radio(20, 54, 15),
+            new VenueFile.Tower(1, 100, 25),
+            List.of(new VenueFile.Node("127.0.0.1", origin.getPort(), 0)),
+            List.of(new VenueFile.Node("127.0.0.1", 0, 0)),
+            List.of(new VenueFile.Block(0, 0, 0)));
     edge = EdgeServer.start(new EdgeServer.Options(venue, keys, 0));
   }
 
@@ -59,8 +72,13 @@ class EdgeServerTest {
       do {
         Thread.sleep(20);
         TestSockets.writeMessages(socket, createStatus(keys.readTicketSecret()));
-      } while (!(DownlinkMessage.parseMessage(TestSockets.readMessage(socket)) instanceof DownlinkMessage.HeadAssignment));
-      assertThat(sendRequest("/metrics", "none").body()).contains("gareplay_edge_phones 1.0", "gareplay_edge_connections{state=\"enrolled\"} 1.0", "gareplay_edge_downlink_bytes_total");
+      } while (!(DownlinkMessage.parseMessage(TestSockets.readMessage(socket))
+          instanceof DownlinkMessage.HeadAssignment));
+      assertThat(sendRequest("/metrics", "none").body())
+          .contains(
+              "gareplay_edge_phones 1.0",
+              "gareplay_edge_connections{state=\"enrolled\"} 1.0",
+              "gareplay_edge_downlink_bytes_total");
     }
     while (!edge.getReport().status().clusters().isEmpty()) {
       Thread.sleep(5);
@@ -71,30 +89,50 @@ class EdgeServerTest {
   void rejectsAnotherVenuesTicketAndCountsAMalformedMessage() throws Exception {
     try (Socket socket = TestSockets.openSocket(edge.getPort())) {
       TestSockets.writeMessages(socket, new byte[0], createStatus(new byte[32]));
-      assertThat(DownlinkMessage.parseMessage(TestSockets.readMessage(socket))).isInstanceOf(DownlinkMessage.TicketRejected.class);
-      assertThat(sendRequest("/metrics", "none").body()).contains("gareplay_edge_connections{state=\"enrolled\"} 0.0", "gareplay_edge_messages_malformed_total 1.0");
+      assertThat(DownlinkMessage.parseMessage(TestSockets.readMessage(socket)))
+          .isInstanceOf(DownlinkMessage.TicketRejected.class);
+      assertThat(sendRequest("/metrics", "none").body())
+          .contains(
+              "gareplay_edge_connections{state=\"enrolled\"} 0.0",
+              "gareplay_edge_messages_malformed_total 1.0");
     }
   }
 
   @Test
   void statusNeedsTheMonitorTokenAndHealthNeedsTheOrigin() throws Exception {
     assertThat(sendRequest("/status", keys.readToken(Role.EDGE)).statusCode()).isEqualTo(401);
-    assertThat(sendRequest("/status", keys.readToken(Role.MONITOR)).body()).contains("\"origin_connected\":false");
+    assertThat(sendRequest("/status", keys.readToken(Role.MONITOR)).body())
+        .contains("\"origin_connected\":false");
     assertThat(sendRequest("/healthz", "none").statusCode()).isEqualTo(503);
   }
 
   @Test
   void refusesAnEdgeIdOutsideTheVenue() {
-    assertThatThrownBy(() -> new EdgeServer.Options(venue, keys, 1)).hasMessage("edge id must be in [0, 0], got 1");
+    assertThatThrownBy(() -> new EdgeServer.Options(venue, keys, 1))
+        .hasMessage("edge id must be in [0, 0], got 1");
   }
 
   private static byte[] createStatus(byte[] ticketSecret) {
-    return new UplinkMessage.Status(0, 0, Ticket.issueTicket(ticketSecret, 1, 0), 0, 0, 100, true,
-        new UplinkMessage.RecordVersions(0, 0, 0, 0), new UplinkMessage.RadioReport(0, 0, List.of()), List.of(), null).toBytes();
+    return new UplinkMessage.Status(
+            0,
+            0,
+            Ticket.issueTicket(ticketSecret, 1, 0),
+            0,
+            0,
+            100,
+            true,
+            new UplinkMessage.RecordVersions(0, 0, 0, 0),
+            new UplinkMessage.RadioReport(0, 0, List.of()),
+            List.of(),
+            null)
+        .toBytes();
   }
 
   private HttpResponse<String> sendRequest(String path, String token) throws Exception {
-    HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + edge.getHttpPort() + path)).header("Authorization", "Bearer " + token).build();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + edge.getHttpPort() + path))
+            .header("Authorization", "Bearer " + token)
+            .build();
     return keys.createHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
   }
 }

@@ -2,6 +2,7 @@ package org.gareplay.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.Socket;
@@ -66,14 +67,20 @@ class MessageTransportTest {
   @Test
   void refusesAnotherVenuesTokenAndARoleThatIsNotAllowed() throws Exception {
     MessageServer server = startEchoServer("127.0.0.1", 0);
-    assertThat(waitForError(connectClient("127.0.0.1", server, createKeys("other"), Role.EDGE))).isEqualTo("refused: invalid token");
-    assertThat(waitForError(connectClient("127.0.0.1", server, keys, Role.PUBLISHER))).isEqualTo("refused: invalid token");
+    assertThat(waitForError(connectClient("127.0.0.1", server, createKeys("other"), Role.EDGE)))
+        .isEqualTo("refused: invalid token");
+    assertThat(waitForError(connectClient("127.0.0.1", server, keys, Role.PUBLISHER)))
+        .isEqualTo("refused: invalid token");
   }
 
   @Test
   void ignoresMessagesThatFollowARefusedHandshake() throws Exception {
     try (Socket socket = TestSockets.openSocket(startEchoServer("127.0.0.1", 0).getPort())) {
-      TestSockets.writeMessages(socket, "gareplay/1 EDGE wrong".getBytes(StandardCharsets.UTF_8), createHandshake(), new byte[] {1});
+      TestSockets.writeMessages(
+          socket,
+          "gareplay/1 EDGE wrong".getBytes(StandardCharsets.UTF_8),
+          createHandshake(),
+          new byte[] {1});
       assertThat(TestSockets.readMessage(socket)).asString().isEqualTo("invalid token");
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
@@ -83,17 +90,22 @@ class MessageTransportTest {
 
   @Test
   void refusesACertificateOfAnotherAuthority() throws Exception {
-    MessageClient client = connectClient("localhost", startEchoServer("localhost", 0), createKeys("other"), Role.EDGE);
-    assertThat(waitForError(client)).containsAnyOf("certification path", "trust anchors", "Signature");
+    MessageClient client =
+        connectClient("localhost", startEchoServer("localhost", 0), createKeys("other"), Role.EDGE);
+    assertThat(waitForError(client))
+        .containsAnyOf("certification path", "trust anchors", "Signature");
   }
 
   @Test
   void refusesACertificateOfAnotherHost() throws Exception {
     KeyGenerator.generateKeys(keys.path(), List.of("edge.example"));
     for (String extension : List.of("key", "crt")) {
-      Files.write(keys.getHostFile("localhost", extension), Files.readAllBytes(keys.getHostFile("edge.example", extension)));
+      Files.write(
+          keys.getHostFile("localhost", extension),
+          Files.readAllBytes(keys.getHostFile("edge.example", extension)));
     }
-    MessageClient client = connectClient("localhost", startEchoServer("localhost", 0), keys, Role.EDGE);
+    MessageClient client =
+        connectClient("localhost", startEchoServer("localhost", 0), keys, Role.EDGE);
     assertThat(waitForError(client)).contains("matching localhost");
   }
 
@@ -138,7 +150,9 @@ class MessageTransportTest {
   void busyPortErrorNamesTheAddress() throws Exception {
     int port = startEchoServer("127.0.0.1", 0).getPort();
     String expected = "cannot listen on 127.0.0.1:" + port + ": Address already in use";
-    assertThatThrownBy(() -> startEchoServer("127.0.0.1", port)).isInstanceOf(IOException.class).hasMessage(expected);
+    assertThatThrownBy(() -> startEchoServer("127.0.0.1", port))
+        .isInstanceOf(IOException.class)
+        .hasMessage(expected);
     try (HttpService http = new HttpService(new Address("127.0.0.1", port), keys, config -> {})) {
       assertThatThrownBy(http::start).isInstanceOf(IOException.class).hasMessage(expected);
     }
@@ -148,11 +162,15 @@ class MessageTransportTest {
   void servesHealthOverHttps() throws Exception {
     try (HttpService http = new HttpService(new Address("localhost", 0), keys, config -> {})) {
       http.start();
-      HttpRequest request = HttpRequest.newBuilder(URI.create("https://localhost:" + http.getPort() + "/healthz")).build();
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("https://localhost:" + http.getPort() + "/healthz"))
+              .build();
       HttpClient client = keys.createHttpClient();
-      assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+      assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+          .isEqualTo(200);
       http.setHealthCheck(() -> false);
-      assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode()).isEqualTo(503);
+      assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+          .isEqualTo(503);
     }
   }
 
@@ -166,22 +184,29 @@ class MessageTransportTest {
   }
 
   private MessageServer startEchoServer(String host, int port) throws IOException {
-    return MessageServer.listenForPeers(loop, new Address(host, port), keys, Set.of(Role.EDGE), new MessageHandler() {
-      @Override
-      public void onMessage(Connection connection, byte[] message) {
-        senders.add(connection);
-        connection.sendMessage(message);
-      }
+    return MessageServer.listenForPeers(
+        loop,
+        new Address(host, port),
+        keys,
+        Set.of(Role.EDGE),
+        new MessageHandler() {
+          @Override
+          public void onMessage(Connection connection, byte[] message) {
+            senders.add(connection);
+            connection.sendMessage(message);
+          }
 
-      @Override
-      public void onClosed(Connection connection) {
-        closedConnections.add(connection);
-      }
-    });
+          @Override
+          public void onClosed(Connection connection) {
+            closedConnections.add(connection);
+          }
+        });
   }
 
-  private MessageClient connectClient(String host, MessageServer server, KeyDirectory clientKeys, Role role) throws IOException {
-    return MessageClient.connect(loop, new Address(host, server.getPort()), clientKeys, role, replies::add);
+  private MessageClient connectClient(
+      String host, MessageServer server, KeyDirectory clientKeys, Role role) throws IOException {
+    return MessageClient.connect(
+        loop, new Address(host, server.getPort()), clientKeys, role, replies::add);
   }
 
   private static String waitForError(MessageClient client) throws InterruptedException {

@@ -1,7 +1,9 @@
 package org.gareplay.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,7 +18,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 
 @Timeout(60)
 class PhoneServerTest {
@@ -79,7 +80,8 @@ class PhoneServerTest {
   void dropsAndCountsMessagesAboveTheRateLimit() throws Exception {
     startServer(Duration.ofMinutes(1));
     Socket socket = connectPhone(NO_TICKET);
-    TestSockets.writeMessages(socket, Collections.nCopies(999, new byte[] {NO_TICKET}).toArray(byte[][]::new));
+    TestSockets.writeMessages(
+        socket, Collections.nCopies(999, new byte[] {NO_TICKET}).toArray(byte[][]::new));
     while (senders.size() + registry.counter("gareplay.edge.uplink.dropped").count() < 1000) {
       Thread.sleep(5);
     }
@@ -95,21 +97,34 @@ class PhoneServerTest {
     for (int index = 0; index < 1000; index++) {
       loop.execute(() -> server.sendMessage(connection.getId(), message));
     }
-    while (registry.counter("gareplay.edge.connections.closed", "reason", "write_queue_full").count() == 0) {
+    while (registry
+            .counter("gareplay.edge.connections.closed", "reason", "write_queue_full")
+            .count()
+        == 0) {
       Thread.sleep(5);
     }
     connectPhone((byte) 6);
-    assertThat(stalled.getInputStream().transferTo(OutputStream.nullOutputStream())).isLessThan(50_000_000);
+    assertThat(stalled.getInputStream().transferTo(OutputStream.nullOutputStream()))
+        .isLessThan(50_000_000);
   }
 
   /** Starts an echo server for which a message's first byte is an authentic phone identifier. */
   private void startServer(Duration idleTimeout) throws IOException {
-    PhoneServer.Options options = new PhoneServer.Options(new Address("127.0.0.1", 0), new KeyDirectory(Path.of("unused")),
-        new PhoneServer.Limits(2, 100, 10, 500, 1 << 20, idleTimeout), message -> message[0]);
-    server = new PhoneServer(loop, options, registry, (connection, message) -> {
-      senders.add(connection);
-      server.sendMessage(connection.getId(), message);
-    });
+    PhoneServer.Options options =
+        new PhoneServer.Options(
+            new Address("127.0.0.1", 0),
+            new KeyDirectory(Path.of("unused")),
+            new PhoneServer.Limits(2, 100, 10, 500, 1 << 20, idleTimeout),
+            message -> message[0]);
+    server =
+        new PhoneServer(
+            loop,
+            options,
+            registry,
+            (connection, message) -> {
+              senders.add(connection);
+              server.sendMessage(connection.getId(), message);
+            });
   }
 
   private Socket connectPhone(byte phoneId) throws IOException {

@@ -1,11 +1,11 @@
 package org.gareplay.server.net;
 
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.io.ByteArrayOutputStream;
 
 /** Blocking sockets on loopback that carry length-prefixed messages. */
 public final class TestSockets {
