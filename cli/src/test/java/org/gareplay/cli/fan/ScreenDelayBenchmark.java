@@ -4,20 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import org.gareplay.emulator.realtime.Emulation;
+import org.gareplay.emulator.realtime.EmulationOptions;
+import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.server.capture.Camera;
 import org.gareplay.server.capture.CameraInput;
 import org.gareplay.server.capture.FfmpegCamera;
 import org.gareplay.server.capture.VideoFormat;
+import org.gareplay.server.runtime.PublisherClient;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Measures camera-to-screen delay by reading the capture time from the pixels of every third
@@ -29,6 +37,11 @@ class ScreenDelayBenchmark {
   private static final int FULL_SEGMENT_WAIT_MS = 150;
   private static final int WARM_UP_MS = 10_000;
   private static final int DURATION_MS = 30_000;
+
+  private static final String SCENARIO =
+      """
+      {"duration_s": 300, "layout": [{"shape": "disc", "radius_m": 12.5, "phones": 100}]}
+      """;
 
   private static final String MEASURE_DELAY =
       """
@@ -75,6 +88,48 @@ class ScreenDelayBenchmark {
       new Thread(new FutureTask<>(() -> relaySegments(camera, client))).start();
       printDelay("hand-off", "http://127.0.0.1:" + server.getPort());
     }
+  }
+
+  /**
+   * Runs the publisher, three origin replicas, two edges and 100 phones on the emulated channel.
+   */
+  @Test
+  void measureWholeSystem(@TempDir Path directory) throws Exception {
+    Scenario scenario =
+        ScenarioParser.parseJson(
+            SCENARIO, directory, List.of("playout_delay_ms=" + PLAYOUT_DELAY_MS));
+    EmulationOptions options =
+        new EmulationOptions(
+            directory,
+            EmulationOptions.DEFAULT_PHONES_PER_PROCESS,
+            /* warmUp= */ false,
+            /* interactive= */ true,
+            null);
+    try (Emulation emulation = Emulation.start(scenario, options);
+        PublisherClient publisher =
+            PublisherClient.start(
+                emulation.getVenue(),
+                emulation.getKeys(),
+                "live",
+                directory.resolve("spool"),
+                manifest -> {});
+        FanServer server =
+            FanServer.start(
+                emulation.getLocalClient(),
+                new FanServer.Options("127.0.0.1", 0, null, "", "live", DutyLimits.DEFAULT));
+        ClockCamera source = new ClockCamera();
+        Camera camera =
+            FfmpegCamera.open(new CameraInput(source.getUrl(), null, false), VideoFormat.DEFAULT)) {
+      new Thread(new FutureTask<>(() -> publishChunks(camera, publisher))).start();
+      printDelay("whole system", "http://127.0.0.1:" + server.getPort());
+    }
+  }
+
+  private static Void publishChunks(Camera camera, PublisherClient publisher) throws IOException {
+    for (LayerChunk chunk = camera.readChunk(); chunk != null; chunk = camera.readChunk()) {
+      publisher.addChunk(chunk, /* endOfFeed= */ false);
+    }
+    return null;
   }
 
   private static int relaySegments(Camera camera, ScriptedClient client) throws IOException {
