@@ -21,11 +21,11 @@ class SimulateCommandTest {
 
   @Test
   void validScenario_writesResultsAndDiagnostics() throws IOException {
-    assertThat(runCommand("--phone-csv", "--trace=3,4")).isZero();
+    assertThat(runCommand("--phone-csv", "--trace=2,4")).isZero();
     assertThat(output.toString()).contains("full_share");
     assertThat(List.of("report.json", "report.html", "history.jsonl")).allSatisfy(name -> assertThat(outputDirectory.resolve(name)).isNotEmptyFile());
     assertThat(Files.readAllLines(outputDirectory.resolve("phones.csv"))).hasSize(11);
-    assertThat(Files.readAllLines(outputDirectory.resolve("transmissions.csv"))).anyMatch(line -> line.matches("3\\d{6},\\d,Data,1,.*,[1-9]"));
+    assertThat(Files.readAllLines(outputDirectory.resolve("transmissions.csv"))).anyMatch(line -> line.matches("[23]\\d{6},\\d,Data,1,.*,[1-9]"));
   }
 
   @Test

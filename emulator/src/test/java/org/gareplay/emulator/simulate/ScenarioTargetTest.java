@@ -27,12 +27,12 @@ class ScenarioTargetTest extends SimulationFixture {
   @ParameterizedTest
   @ValueSource(strings = {"wide-cluster", "shadowed-members"})
   void membersBeyondTheHeadsRange(String name) throws IOException {
-    assertAtLeast(runScenario(readScenario(name)), "full_share", 0.99);
+    assertAtLeast(runSampledScenario(readScenario(name)), "full_share", 0.99);
   }
 
   @Test
   void headChurn() throws IOException {
-    Report report = runScenario(readScenario("head-churn"));
+    Report report = runSampledScenario(readScenario("head-churn"));
     assertAtLeast(report, "full_share", 0.999);
     assertAtLeast(report, "failover_count", 13);
     assertAtMost(report, "failover_max_ms", 1000);
@@ -42,7 +42,7 @@ class ScenarioTargetTest extends SimulationFixture {
 
   @Test
   void rejoin() throws IOException {
-    Report report = runScenario(readScenario("rejoin"));
+    Report report = runSampledScenario(readScenario("rejoin"));
     assertAtLeast(report, "recovery_request_count", 5 * 29 + 30 * 9);
     assertAtLeast(report, "recovered_share", 1);
     assertAtLeast(report, "full_share", 0.99);
@@ -51,7 +51,7 @@ class ScenarioTargetTest extends SimulationFixture {
 
   @Test
   void radioOverload() throws IOException {
-    assertAtLeast(runScenario(readScenario("radio-overload")), "key_share", 0.999);
+    assertAtLeast(runSampledScenario(readScenario("radio-overload")), "key_share", 0.999);
   }
 
   @Test

@@ -52,7 +52,18 @@ abstract class SimulationFixture {
     return report;
   }
 
-  <T extends HistoryEvent> List<T> readEvents(Class<T> type) throws IOException {
+  /**
+   * Like {@link #runScenario}, but four times faster: one phone per cluster decodes real bytes.
+   * {@link DeterminismTest} shows that only the other phones' hashes are missing from the history.
+   */
+  Report runSampledScenario(Scenario scenario) throws IOException {
+    Report report = Simulation.runSimulation(scenario, new SimulationOptions(outputDirectory, 1, SimulationOptions.PayloadMode.SAMPLE, false, null, timeS -> {}));
+    assertThat(report.formatViolations()).singleElement().asString().contains("without sha256");
+    assertThat(report.getNumber("tower_collapses")).isZero();
+    return report;
+  }
+
+<T extends HistoryEvent> List<T> readEvents(Class<T> type) throws IOException {
     return Histories.readEvents(outputDirectory, type);
   }
 
