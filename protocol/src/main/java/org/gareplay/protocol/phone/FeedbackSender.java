@@ -117,7 +117,7 @@ final class FeedbackSender {
 
   private boolean isReportable(GenerationState generation, Round round) {
     long gapUs = context.getSymbolGapUs();
-    long retryUs = Math.min(MAX_RETRY_US, (3 * gapUs / 2) << Math.min(8, round.stallCount / 2));
+    long retryUs = Math.min(heads.isCovering() || !relays.hasRelay() ? MAX_RETRY_US : MAX_RETRY_US / 6, (3 * gapUs / 2) << Math.min(8, round.stallCount / 2));
     if (!context.isDue(Math.max(generation.progressAtUs + gapUs, round.reportedAtUs + retryUs))) {
       return false;
     }

@@ -178,7 +178,9 @@ final class HeadRole {
   /** Counts a striped generation whose first feedback round is over towards the next heartbeat. */
   void assessGeneration(GenerationState generation) {
     sourceSymbolCount += generation.symbolCount;
-    deficitSymbolCount += (int) Math.min(generation.largestReportedDeficit, MAX_DEFICIT_SHARE * generation.symbolCount);
+    // Members that relay whole generations need the airtime more than the heads' listeners do.
+    double weight = 2 * generation.memberFrameCount > generation.symbolCount ? Tuning.get("lean", 0.25) : 1;
+    deficitSymbolCount += (int) (weight * Math.min(generation.largestReportedDeficit, MAX_DEFICIT_SHARE * generation.symbolCount));
   }
 
   /** Forwards a replay request to the edge, which merges it and divides the work among the heads. */

@@ -31,6 +31,7 @@ final class LivePlayout {
   private static final long FEED_TIMEOUT_MS = 10_000;
 
   private static final int MAX_INFERRED_SKIP_COUNT = 64;
+  private static final long CLOCK_WAIT_US = 1_800_000;
   private static final long DIRECT_RETRY_US = 250_000;
   private static final long DIRECT_ROUND_TRIP_US = 70_000;
   private static final long REQUEST_LIFETIME_US = 4_000_000;
@@ -50,6 +51,7 @@ final class LivePlayout {
   private @Nullable String streamName;
   private int streamId;
   private long subscribedAtUs;
+  private long firstSubscribedAtUs = PhoneContext.FOREVER_US;
 
   /** The next segment to play, or -1 until the phone has learned where the stream is. */
   private int nextNumber = -1;
@@ -100,6 +102,7 @@ final class LivePlayout {
   void subscribeStream(@Nullable String name) {
     streamName = name;
     subscribedAtUs = context.nowUs;
+    firstSubscribedAtUs = Math.min(firstSubscribedAtUs, subscribedAtUs);
     resolveStream();
   }
 
@@ -175,7 +178,9 @@ final class LivePlayout {
   }
 
   void onTimer() {
-    while (!awaitingFeed && playNextSegment()) {
+    // Until a round trip bounds the clock, an old record cannot be told from a fresh one.
+    boolean clockKnown = context.clock.hasRoundTrip() || context.isDue(firstSubscribedAtUs + CLOCK_WAIT_US);
+    while (clockKnown && !awaitingFeed && playNextSegment()) {
       directRequestDueUs = PhoneContext.NEVER_US;
       nextNumber++;
     }

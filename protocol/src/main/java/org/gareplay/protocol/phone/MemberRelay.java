@@ -31,6 +31,9 @@ final class MemberRelay {
   /** A member that was named within this time advertises the generations that it completes. */
   private static final long SERVICE_TIMEOUT_US = 1_500_000;
 
+  /** A member heard this well, within about 10 m, reaches the same phones as this one. */
+  private static final double SAME_AUDIENCE_SNR_DB = Tuning.get("same", 32);
+
   private static final double FADE_MARGIN_DB = Tuning.get("fade", 5);
 
   private final PhoneContext context;
@@ -87,8 +90,8 @@ final class MemberRelay {
     List<SignedRecord> answers = records.findRecords(feedback.records());
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = findServable(deficit);
-      if (generation != null) {
-        answers.add(generation.record);
+      if (generation != null && generation.complete) {
+ answers.add(generation.record);
       }
     }
     if (answers.isEmpty() || recordQueue.getSize() > 0 || context.nowUs - offerRequestedAtUs < OFFER_WINDOW_US) {
@@ -108,11 +111,18 @@ final class MemberRelay {
 
   private @Nullable GenerationState findServable(Deficit deficit) {
     GenerationState generation = cache.findGeneration(deficit.generationId());
-    return generation != null && generation.complete && !records.getDirectory().isStopped(generation.segment.id.streamId()) ? generation : null;
+    return generation != null && !records.getDirectory().isStopped(generation.segment.id.streamId()) ? generation : null;
   }
 
   /** Notes video from a head, or from a member that this one yields to. */
-  void onDataFrame(Frame frame) {
+  void onDataFrame(Frame frame, @Nullable GenerationState generation, float rssiDbm) {
+    if (!isServing()) {
+      return;
+    }
+    boolean sameAudience = rssiDbm - context.host.getRadioProfile().getNoiseDbm() > SAME_AUDIENCE_SNR_DB;
+    if (!frame.fromHead() && frame.senderId() < context.phoneId && sameAudience && generation != null) {
+      symbols.cancelRepair(generation);
+    }
     if (frame.fromHead() || frame.senderId() < context.phoneId || context.nowUs > burstDueUs) {
       channelBusyAtUs = context.nowUs;
     }

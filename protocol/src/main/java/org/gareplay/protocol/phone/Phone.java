@@ -115,8 +115,8 @@ public final class Phone implements PhoneNode {
   }
 
   private void onDataFrame(Frame frame, FrameBody.Data data, float rssiDbm) {
-    relay.onDataFrame(frame);
     GenerationState generation = receiver.onDataFrame(frame, data);
+    relay.onDataFrame(frame, generation, rssiDbm);
     if (generation != null && frame.fromHead()) {
       heads.onDataFrame(generation.getUrgency(context));
     } else if (generation != null && generation.progressAtUs == context.nowUs) {

@@ -101,6 +101,10 @@ final class ProtocolClock {
     return (long) (Double.isInfinite(upperOffsetUs) ? lowerOffsetUs : (lowerOffsetUs + upperOffsetUs) / 2);
   }
 
+  boolean hasRoundTrip() {
+    return !Double.isInfinite(upperOffsetUs);
+  }
+
   /** Returns the estimate that uses no unauthenticated input. */
   long getTowerTimeUs(long nowUs) {
     return nowUs + getTowerOffsetUs();

@@ -13,9 +13,13 @@ final class RelaySelector {
   /** A member that already relays is preferred by this much, so that neighbours share relays. */
   private static final float ACTIVE_RELAY_BONUS_DB = 12;
 
+  /** A stronger link than this carries no faster rate. */
+  private static final float SUFFICIENT_SNR_DB = (float) Tuning.get("suff", 28);
+
   private final PhoneContext context;
   private int relayId = FrameBody.Feedback.ANY_MEMBER;
   private float relayScoreDb;
+  private long usefulAtUs = PhoneContext.NEVER_US;
   private long heardAtUs = PhoneContext.NEVER_US;
   private long unansweredSinceUs = PhoneContext.FOREVER_US;
 
@@ -25,8 +29,8 @@ final class RelaySelector {
 
   /** Considers a member that offered a record, or that sent a useful symbol. */
   void onMemberHeard(int senderId, float rssiDbm, boolean usefulSymbol) {
-    float scoreDb = rssiDbm + (usefulSymbol ? ACTIVE_RELAY_BONUS_DB : 0);
-    if (!hasRelay() || (senderId != relayId && scoreDb > relayScoreDb + 3)) {
+    float scoreDb = Math.min(rssiDbm - (float) context.host.getRadioProfile().getNoiseDbm(), SUFFICIENT_SNR_DB) + (usefulSymbol ? ACTIVE_RELAY_BONUS_DB : 0);
+    if (!hasRelay() || (senderId != relayId && scoreDb > relayScoreDb + (context.nowUs - usefulAtUs > RELAY_TIMEOUT_US / 4 ? -3 : 3))) {
       relayId = senderId;
       relayScoreDb = scoreDb;
       unansweredSinceUs = PhoneContext.FOREVER_US;
@@ -34,13 +38,14 @@ final class RelaySelector {
     if (senderId == relayId) {
       heardAtUs = context.nowUs;
       if (usefulSymbol) {
+        usefulAtUs = context.nowUs;
         relayScoreDb += 0.1f * (scoreDb - relayScoreDb);
         unansweredSinceUs = PhoneContext.FOREVER_US;
       }
     }
   }
 
-  private boolean hasRelay() {
+  boolean hasRelay() {
     return context.nowUs - heardAtUs < OFFER_TIMEOUT_US && context.nowUs - unansweredSinceUs < RELAY_TIMEOUT_US;
   }
 

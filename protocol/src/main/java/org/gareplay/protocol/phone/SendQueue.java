@@ -151,7 +151,7 @@ final class SendQueue {
   }
 
   private boolean isRepairing(Entry entry) {
-    return getFrameCount(entry.generation) < entry.targetFrameCount && context.nowUs < entry.repairExpiresAtUs
+    return (asHead || entry.generation.complete) && getFrameCount(entry.generation) < entry.targetFrameCount && context.nowUs < entry.repairExpiresAtUs
         && entry.repairCount < Math.min(entry.repairLimit, 4 * entry.generation.symbolCount + 16);
   }
 
