@@ -3,6 +3,7 @@ package org.gareplay.emulator.history;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -46,6 +47,7 @@ public final class FailoverTimer implements HistoryAnalyser {
   private final Consumer<Failover> sink;
   private final Map<Integer, ClusterState> clusters = new TreeMap<>();
   private final Map<Integer, Integer> clusterByHead = new HashMap<>();
+  private final Set<Integer> lostHeads = new HashSet<>();
   private boolean hasExplicitLosses;
 
   public FailoverTimer(Consumer<Failover> sink) {
@@ -60,6 +62,7 @@ public final class FailoverTimer implements HistoryAnalyser {
       addLoss(loss);
     } else if (event instanceof HeadStarted head) {
       clusterByHead.put(head.phone(), head.cluster());
+      lostHeads.remove(head.phone());
       completeOldestLoss(getCluster(head.cluster()), head.timeUs(), true);
     } else if (event instanceof FailoverClock clock) {
       ClusterState cluster = getCluster(clock.cluster());
@@ -70,7 +73,7 @@ public final class FailoverTimer implements HistoryAnalyser {
         && !fault.undo()
         && DISABLING_ACTIONS.contains(fault.action())) {
       for (int phone : fault.phones()) {
-        Integer cluster = clusterByHead.remove(phone);
+        Integer cluster = clusterByHead.get(phone);
         if (cluster != null) {
           addLoss(new HeadLost(fault.timeUs(), phone, cluster));
         }
@@ -87,9 +90,19 @@ public final class FailoverTimer implements HistoryAnalyser {
     }
   }
 
+  /**
+   * A head that has not started leaves no second vacancy if it was already lost, or if an earlier
+   * loss, which it was appointed to replace, is still pending.
+   */
   private void addLoss(HeadLost loss) {
     ClusterState cluster = getCluster(loss.cluster());
-    cluster.losses.add(new PendingLoss(loss, cluster.advanceClock(loss.timeUs())));
+    boolean hadStarted = clusterByHead.remove(loss.phone()) != null;
+    boolean wasAlreadyLost = !lostHeads.add(loss.phone());
+    boolean wasReplacement =
+        !cluster.losses.isEmpty() && cluster.losses.element().loss.timeUs() < loss.timeUs();
+    if (hadStarted || !(wasAlreadyLost || wasReplacement)) {
+      cluster.losses.add(new PendingLoss(loss, cluster.advanceClock(loss.timeUs())));
+    }
   }
 
   private void completeOldestLoss(ClusterState cluster, long nowUs, boolean replaced) {

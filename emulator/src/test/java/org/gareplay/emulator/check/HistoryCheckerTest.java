@@ -180,6 +180,26 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void headThatIsLostTwiceNeedsASecondReplacementOnlyIfItStartedInBetween() {
+    history
+        .addEvent(new HeadLost(3_000_000, 5, 0))
+        .addEvent(new HeadStarted(3_200_000, 0, 0))
+        .addEvent(new HeadLost(3_400_000, 5, 0));
+    assertHeld();
+    history.addEvent(new HeadStarted(3_300_000, 5, 0));
+    assertBroken(Promise.FAILOVER, "never replaced");
+  }
+
+  @Test
+  void losingAReplacementBeforeItStartsDoesNotRestartTheClock() {
+    history
+        .addEvent(new HeadLost(3_000_000, 5, 0))
+        .addEvent(new HeadLost(3_500_000, 6, 0))
+        .addEvent(new HeadStarted(4_200_000, 0, 0));
+    assertBroken(Promise.FAILOVER, "replaced after 1200 ms");
+  }
+
+  @Test
   void failoverExcludesTheTimeInWhichTheClockIsStopped() {
     history
         .addEvent(new HeadLost(3_000_000, 5, 0))
