@@ -220,9 +220,7 @@ final class Adversary {
         status.versions(),
         radio,
         claimsLoss ? List.of(0, 0, 255) : status.outcomeCounts(),
-        claimsHead
-            ? new UplinkMessage.HeadClaim(protocolTimeUs, 0xffff)
-            : status.claim());
+        claimsHead ? new UplinkMessage.HeadClaim(protocolTimeUs, 0xffff) : status.claim());
   }
 
   /** Reports total loss, and accuses the other heads of silence and of pollution. */

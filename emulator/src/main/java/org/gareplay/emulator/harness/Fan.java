@@ -1,8 +1,8 @@
 package org.gareplay.emulator.harness;
 
-import java.util.EnumMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

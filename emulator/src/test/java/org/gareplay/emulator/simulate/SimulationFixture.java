@@ -57,13 +57,22 @@ abstract class SimulationFixture {
    * {@link DeterminismTest} shows that only the other phones' hashes are missing from the history.
    */
   Report runSampledScenario(Scenario scenario) throws IOException {
-    Report report = Simulation.runSimulation(scenario, new SimulationOptions(outputDirectory, 1, SimulationOptions.PayloadMode.SAMPLE, false, null, timeS -> {}));
+    Report report =
+        Simulation.runSimulation(
+            scenario,
+            new SimulationOptions(
+                outputDirectory,
+                1,
+                SimulationOptions.PayloadMode.SAMPLE,
+                false,
+                null,
+                timeS -> {}));
     assertThat(report.formatViolations()).singleElement().asString().contains("without sha256");
     assertThat(report.getNumber("tower_collapses")).isZero();
     return report;
   }
 
-<T extends HistoryEvent> List<T> readEvents(Class<T> type) throws IOException {
+  <T extends HistoryEvent> List<T> readEvents(Class<T> type) throws IOException {
     return Histories.readEvents(outputDirectory, type);
   }
 
