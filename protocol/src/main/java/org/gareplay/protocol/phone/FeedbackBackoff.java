@@ -13,7 +13,7 @@ public final class FeedbackBackoff {
   private static final double LOG_MAX_WEIGHT = 11;
 
   /** The rate of heard requests above which the window keeps widening. */
-  private static final double REQUESTS_PER_SECOND = Tuning.get("nackRate", 70);
+  private static final double REQUESTS_PER_SECOND = Tuning.get("nackRate", 130);
 
   private static final double LOG_SCALE_PER_REQUEST = 0.03;
   private static final double MAX_LOG_SCALE = 4;

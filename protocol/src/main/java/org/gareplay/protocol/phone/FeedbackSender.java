@@ -27,7 +27,7 @@ final class FeedbackSender {
   /** A large deficit while heads are busy means a queue; it is reported this much later. */
   private static final long QUEUEING_ALLOWANCE_US = (long) Tuning.get("queueing", 300_000);
 
-  /** Rounds without progress after which a phone asks members, or changes its relay. */
+  /** Rounds without progress after which a phone asks members. */
   private static final int MAX_STALL_COUNT = 3;
 
   /** The feedback state of one generation. */
@@ -54,23 +54,22 @@ final class FeedbackSender {
   private final SegmentCache cache;
   private final RecordRequests requests;
   private final HeadActivity heads;
-  private final RelaySelector relays;
+  
   private final Function<SegmentId, Need> needs;
   private long sentAtUs = PhoneContext.NEVER_US;
 
-  FeedbackSender(PhoneContext context, SegmentCache cache, RecordRequests requests, HeadActivity heads, RelaySelector relays, Function<SegmentId, Need> needs) {
+  FeedbackSender(PhoneContext context, SegmentCache cache, RecordRequests requests, HeadActivity heads, Function<SegmentId, Need> needs) {
     this.context = context;
     this.cache = cache;
     this.requests = requests;
     this.heads = heads;
-    this.relays = relays;
+    
     this.needs = needs;
   }
 
   /** Suppresses this phone's reports that {@code feedback} covers. */
   void onFeedback(FrameBody.Feedback feedback) {
-    boolean reachesRelay = relays.isAddressedBy(feedback);
-    if (reachesRelay || heads.isCovering()) {
+    if (feedback.relayId() != FrameBody.Feedback.HEADS_ONLY || heads.isCovering()) {
       feedback.records().forEach(requests::onRequestBroadcast);
     }
     for (Deficit reported : feedback.deficits()) {
@@ -81,9 +80,23 @@ final class FeedbackSender {
       Round round = getRound(generation);
       // Reports that bring nothing may be forged, too weak to reach a head: some phones ignore them.
       boolean distrusted = round.stallCount >= 2 && context.random.nextInt(16) == 0;
-      if (!distrusted && context.nowUs - round.reportedAtUs > context.getSymbolGapUs() && (reachesRelay || !needsMembers(generation))
+      if (!distrusted && context.nowUs - round.reportedAtUs > context.getSymbolGapUs() && isAddressedAlike(feedback.relayId(), getRelayId(generation))
           && 5 * reported.symbolCount() >= 4 * generation.getDeficit()) {
         startRound(generation);
+      }
+    }
+  }
+
+  /** Notes who holds each offered generation, and lets a report that lacked a relay go out now. */
+  void onOffer(int senderId, FrameBody.Offer offer, float snrDb) {
+    for (long generationId : offer.generationIds()) {
+      GenerationState generation = cache.findGeneration(generationId);
+      if (generation != null && generation.active && !generation.complete) {
+        if (getRelayId(generation) == FrameBody.Feedback.ANY_MEMBER) {
+          getRound(generation).reportedAtUs = PhoneContext.NEVER_US;
+          context.scheduleTimer(context.nowUs);
+        }
+        generation.relay.onHolderHeard(context.nowUs, senderId, snrDb, false);
       }
     }
   }
@@ -94,7 +107,7 @@ final class FeedbackSender {
       return null;
     }
     List<RecordKey> keys = requests.listDueKeys();
-    boolean due = !keys.isEmpty();
+    GenerationState due = null;
     List<GenerationState> reportable = new ArrayList<>();
     for (GenerationState generation : cache.getActiveGenerations()) {
       if (generation.complete) {
@@ -110,14 +123,20 @@ final class FeedbackSender {
         double weight = Math.min(generation.getDeficit(), 40);
         round.dueUs = context.nowUs + context.backoff.drawDelayUs(context.nowUs, context.getSymbolGapUs(), weight * Math.sqrt(weight));
       }
-      due |= context.isDue(round.dueUs);
+      due = context.isDue(round.dueUs) && due == null ? generation : due;
     }
-    return due ? sendFeedback(reportable, keys) : null;
+    if (due == null && keys.isEmpty()) {
+      return null;
+    }
+    int recordRelayId = heads.isCovering() ? FrameBody.Feedback.HEADS_ONLY : FrameBody.Feedback.ANY_MEMBER;
+    int relayId = due == null ? recordRelayId : getRelayId(due);
+    reportable.removeIf(generation -> getRelayId(generation) != relayId);
+    return sendFeedback(relayId, reportable, keys);
   }
 
   private boolean isReportable(GenerationState generation, Round round) {
     long gapUs = context.getSymbolGapUs();
-    long retryUs = Math.min(heads.isCovering() || !relays.hasRelay() ? MAX_RETRY_US : MAX_RETRY_US / 6, (3 * gapUs / 2) << Math.min(8, round.stallCount / 2));
+    long retryUs = Math.min(heads.isCovering() || generation.relay.getRelayId(context.nowUs) < 0 ? MAX_RETRY_US : MAX_RETRY_US / 6, (3 * gapUs / 2) << Math.min(8, round.stallCount / 2));
     if (!context.isDue(Math.max(generation.progressAtUs + gapUs, round.reportedAtUs + retryUs))) {
       return false;
     }
@@ -144,23 +163,31 @@ final class FeedbackSender {
     return true;
   }
 
-  private FrameBody.Feedback sendFeedback(List<GenerationState> generations, List<RecordKey> keys) {
-    boolean membersNeeded = !keys.isEmpty() && !heads.isCovering();
+  private FrameBody.Feedback sendFeedback(int relayId, List<GenerationState> generations, List<RecordKey> keys) {
     keys.forEach(requests::onRequestBroadcast);
     List<Deficit> deficits = new ArrayList<>();
     for (GenerationState generation : generations) {
       startRound(generation);
-      membersNeeded |= needsMembers(generation);
-      if (DEBUG) System.err.println("F " + context.clock.getTimeUs(context.nowUs) / 1000 % 100000 + " p" + context.phoneId + " g" + generation.segment.id.number() + "." + generation.info.index() + " k" + generation.symbolCount + " d" + generation.getDeficit() + " h" + generation.headFrameCount + " m" + generation.memberFrameCount + " s" + getRound(generation).stallCount + (membersNeeded ? " r" + relays.selectRelay() : ""));
+      
+      if (DEBUG) System.err.println("F " + context.clock.getTimeUs(context.nowUs) / 1000 % 100000 + " p" + context.phoneId + " g" + generation.segment.id.number() + "." + generation.info.index() + " k" + generation.symbolCount + " d" + generation.getDeficit() + " h" + generation.headFrameCount + " m" + generation.memberFrameCount + " s" + getRound(generation).stallCount + " r" + relayId);
       deficits.add(new Deficit(generation.info.id(), generation.getDeficit()));
     }
-    FrameBody.Feedback feedback = new FrameBody.Feedback(membersNeeded ? relays.selectRelay() : FrameBody.Feedback.HEADS_ONLY, deficits, keys);
+    FrameBody.Feedback feedback = new FrameBody.Feedback(relayId, deficits, keys);
     context.sendControlFrame(feedback, context.getLocalPowerDbm());
     context.backoff.countRequest(context.nowUs);
     context.counters.increment("feedback_frames_sent");
     sentAtUs = context.nowUs;
     context.scheduleTimer(sentAtUs + MIN_FRAME_INTERVAL_US);
     return feedback;
+  }
+
+  private int getRelayId(GenerationState generation) {
+    return needsMembers(generation) ? generation.relay.getRelayId(context.nowUs) : FrameBody.Feedback.HEADS_ONLY;
+  }
+
+  /** Heads also answer a request for offers. */
+  private static boolean isAddressedAlike(int heardRelayId, int ownRelayId) {
+    return heardRelayId == ownRelayId || (ownRelayId == FrameBody.Feedback.HEADS_ONLY && heardRelayId < 0);
   }
 
   /** Members are asked if heads do not reach this phone, or are idle and still do not help. */
@@ -183,6 +210,9 @@ final class FeedbackSender {
     int deficit = generation.getDeficit();
     round.stallCount = deficit > 0.7 * round.reportedDeficit ? round.stallCount + 1 : 0;
     round.reportedDeficit = deficit;
+    if (needsMembers(generation)) {
+      generation.relay.onRelayAsked(context.nowUs);
+    }
     round.reportedAtUs = context.nowUs;
     round.dueUs = PhoneContext.FOREVER_US;
   }

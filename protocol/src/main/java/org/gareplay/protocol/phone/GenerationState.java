@@ -13,6 +13,7 @@ final class GenerationState {
   final GenerationInfo info;
   final SegmentState segment;
   final int symbolCount;
+  final RelaySelector relay = new RelaySelector();
 
   /** The announcement or manifest that authenticates {@link #info}. */
   SignedRecord record;

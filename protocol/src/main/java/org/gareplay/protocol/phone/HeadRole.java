@@ -144,7 +144,7 @@ final class HeadRole {
 
   void onHeadFrame(Frame frame, long receivedAtUs) {
     headHeardAtUs = receivedAtUs;
-    if (assignment != null && assignment.headIds().contains(frame.senderId())) {
+    if (assignment != null && frame.block() == context.getBlock() && assignment.headIds().contains(frame.senderId())) {
       peerHeardAtUs.put(frame.senderId(), receivedAtUs);
     }
   }

@@ -1,5 +1,7 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.record.GenerationAnnouncement;
+import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
@@ -10,8 +12,7 @@ import org.gareplay.protocol.wire.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a member supply phones that heads do not reach. Asked as any member, it only offers, by
- * broadcasting the generation's record. It sends symbols, of verified generations alone, when a
+ * Lets a member supply phones that heads do not reach. Asked as any member, it only says what it holds. It sends symbols, of verified generations alone, when a
  * request names it, so the number of members that transmit cannot grow with loss.
  */
 final class MemberRelay {
@@ -41,6 +42,7 @@ final class MemberRelay {
   private final RecordStore records;
   private final SendQueue symbols;
   private final RecordQueue recordQueue = new RecordQueue();
+  private List<Long> offeredIds = new ArrayList<>();
   private double offerChance;
   private long offerRequestedAtUs = PhoneContext.NEVER_US;
   private long recordsDueUs;
@@ -63,11 +65,11 @@ final class MemberRelay {
     return context.nowUs - namedAtUs < SERVICE_TIMEOUT_US;
   }
 
-  void onFeedback(FrameBody.Feedback feedback, float rssiDbm) {
+  void onFeedback(FrameBody.Feedback feedback, float snrDb) {
     if (feedback.relayId() == context.phoneId && context.hasSpareBattery()) {
-      serveRequest(feedback, rssiDbm - context.host.getRadioProfile().getNoiseDbm());
+      serveRequest(feedback, snrDb);
     } else if (feedback.relayId() == FrameBody.Feedback.ANY_MEMBER && context.hasSpareBattery()) {
-      offerService(feedback, rssiDbm - context.host.getRadioProfile().getNoiseDbm());
+      offerService(feedback, snrDb);
     }
   }
 
@@ -88,13 +90,14 @@ final class MemberRelay {
 
   private void offerService(FrameBody.Feedback feedback, double snrDb) {
     List<SignedRecord> answers = records.findRecords(feedback.records());
+    List<Long> heldIds = new ArrayList<>();
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = findServable(deficit);
       if (generation != null && generation.complete) {
- answers.add(generation.record);
+        heldIds.add(deficit.generationId());
       }
     }
-    if (answers.isEmpty() || recordQueue.getSize() > 0 || context.nowUs - offerRequestedAtUs < OFFER_WINDOW_US) {
+    if ((answers.isEmpty() && heldIds.isEmpty()) || context.nowUs - offerRequestedAtUs < OFFER_WINDOW_US) {
       return;
     }
     double minChance = MIN_OFFER_CHANCE / Math.min(10, context.getNearbyBlockCount());
@@ -102,7 +105,8 @@ final class MemberRelay {
     offerRequestedAtUs = context.nowUs;
     if (isServing() || context.random.nextDouble() < offerChance) {
       offerChance = 0;
-      recordQueue.addAnswer(answers.get(0));
+      answers.forEach(recordQueue::addAnswer);
+      offeredIds = heldIds;
       double weight = StrictMath.exp(Math.max(0, Math.min(5, (snrDb - 15) / 3))) * (isServing() ? 100 : 1);
       recordsDueUs = context.nowUs + context.backoff.drawDelayUs(context.nowUs, OFFER_WINDOW_US, weight);
       context.scheduleTimer(recordsDueUs);
@@ -115,11 +119,11 @@ final class MemberRelay {
   }
 
   /** Notes video from a head, or from a member that this one yields to. */
-  void onDataFrame(Frame frame, @Nullable GenerationState generation, float rssiDbm) {
+  void onDataFrame(Frame frame, @Nullable GenerationState generation, float snrDb) {
     if (!isServing()) {
       return;
     }
-    boolean sameAudience = rssiDbm - context.host.getRadioProfile().getNoiseDbm() > SAME_AUDIENCE_SNR_DB;
+    boolean sameAudience = snrDb > SAME_AUDIENCE_SNR_DB;
     if (!frame.fromHead() && frame.senderId() < context.phoneId && sameAudience && generation != null) {
       symbols.cancelRepair(generation);
     }
@@ -136,18 +140,38 @@ final class MemberRelay {
     }
   }
 
-  /** Tells the phones that depend on this member of a generation or manifest that it now holds. */
+  void onOfferOverheard(FrameBody.Offer offer, float snrDb) {
+    if (snrDb > SAME_AUDIENCE_SNR_DB || !isServing()) {
+      offerChance /= OFFER_CHANCE_GROWTH;
+      offeredIds.removeAll(offer.generationIds());
+    }
+  }
+
+  void onGenerationCompleted(GenerationState generation) {
+    if (isServing() && offeredIds.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
+      offeredIds.add(generation.info.id());
+      advertiseRecord(generation.record);
+    }
+  }
+
+  /** Passes a new record on to the phones that depend on this member. */
   void advertiseRecord(SignedRecord record) {
     if (isServing()) {
-      recordQueue.addBroadcasts(record, 2);
+      recordQueue.addBroadcasts(record, record.getBody() instanceof GenerationAnnouncement ? 1 : 2);
       recordsDueUs = context.nowUs;
       context.scheduleTimer(recordsDueUs);
     }
   }
 
   void onTimer() {
-    if (recordQueue.getSize() > 0 && context.isDue(recordsDueUs)) {
-      context.sendControlFrame(recordQueue.removeFrame(), context.getLocalPowerDbm());
+    if ((recordQueue.getSize() > 0 || !offeredIds.isEmpty()) && context.isDue(recordsDueUs)) {
+      if (recordQueue.getSize() > 0) {
+        context.sendControlFrame(recordQueue.removeFrame(), context.getLocalPowerDbm());
+      }
+      if (!offeredIds.isEmpty()) {
+        context.sendControlFrame(new FrameBody.Offer(offeredIds), context.getLocalPowerDbm());
+        offeredIds.clear();
+      }
       recordsDueUs = context.nowUs + OFFER_WINDOW_US / 2;
       context.scheduleTimer(recordsDueUs);
     }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Phone implements PhoneNode {
   private static final long MAX_TIMER_INTERVAL_US = 500_000;
 
+  private static final long MAX_FRAME_AGE_US = 400_000;
   private static final int DENSE_SAMPLING_INTERVAL = 7;
 
   private final PhoneContext context;
@@ -24,7 +25,7 @@ public final class Phone implements PhoneNode {
   private final RecordStore records;
   private final RadioSurvey survey;
   private final HeadActivity heads;
-  private final RelaySelector relays;
+  
   private final EdgeSelector edge;
   private final HeadRole head;
   private final MemberRelay relay;
@@ -44,14 +45,14 @@ public final class Phone implements PhoneNode {
     records = new RecordStore(context, cache, requests, receiver);
     survey = new RadioSurvey(context);
     heads = new HeadActivity(context);
-    relays = new RelaySelector(context);
+    
     edge = new EdgeSelector(context, this::onEdgeSelected);
     head = new HeadRole(context, edge, cache, records, receiver);
     relay = new MemberRelay(context, cache, records, receiver);
     live = new LivePlayout(context, cache, records, requests, edge);
     fetcher = new SegmentFetcher(context, cache, requests, edge, heads, head::onReplayRequest);
     replays = new ReplayPlayout(context, cache, records, requests, fetcher);
-    feedback = new FeedbackSender(context, cache, requests, heads, relays, this::getNeed);
+    feedback = new FeedbackSender(context, cache, requests, heads, this::getNeed);
     reporter = new StatusReporter(context, edge, records, survey, heads, live, head);
   }
 
@@ -68,7 +69,7 @@ public final class Phone implements PhoneNode {
   }
 
   private void onGenerationCompleted(GenerationState generation) {
-    relay.advertiseRecord(generation.record);
+    relay.onGenerationCompleted(generation);
     replays.onProgress();
     context.scheduleTimer(context.nowUs);
   }
@@ -94,37 +95,42 @@ public final class Phone implements PhoneNode {
       context.counters.increment(e instanceof UnknownTypeException ? "frames_unknown" : "frames_malformed");
       return;
     }
+    float snrDb = rssiDbm - context.getNoiseDbm();
     // A dense venue has far more control frames than the estimates need.
     boolean sampled = !(frame.body() instanceof FrameBody.Data) && (!context.isDense() || controlFrameCount++ % DENSE_SAMPLING_INTERVAL == 0);
     if (sampled) {
-      survey.onControlFrame(frame, rssiDbm);
+      survey.onControlFrame(frame, snrDb);
     }
-    if (frame.fromHead() && (head.isActive() || sampled)) {
-      context.clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
-    }
-    if (frame.fromHead() && head.isActive()) {
-      head.onHeadFrame(frame, receivedAtUs);
-    } else if (frame.fromHead()) {
-      reporter.onHeadFrame(frame);
+    if (frame.fromHead() && (sampled || head.isActive() || reporter.isStandby())) {
+      onHeadFrame(frame, receivedAtUs);
     }
     if (frame.body() instanceof FrameBody.Data data) {
-      onDataFrame(frame, data, rssiDbm);
+      onDataFrame(frame, data, snrDb);
     } else {
-      onControlFrame(frame, rssiDbm);
+      onControlFrame(frame, snrDb);
     }
   }
 
-  private void onDataFrame(Frame frame, FrameBody.Data data, float rssiDbm) {
+  private void onHeadFrame(Frame frame, long receivedAtUs) {
+    // A delayed or replayed copy says nothing about its sender's clock or health.
+    if (Math.abs((long) (frame.clockUs() - (int) context.clock.getTowerTimeUs(receivedAtUs))) < MAX_FRAME_AGE_US) {
+      context.clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
+      head.onHeadFrame(frame, receivedAtUs);
+      reporter.onHeadFrame(frame);
+    }
+  }
+
+  private void onDataFrame(Frame frame, FrameBody.Data data, float snrDb) {
     GenerationState generation = receiver.onDataFrame(frame, data);
-    relay.onDataFrame(frame, generation, rssiDbm);
+    relay.onDataFrame(frame, generation, snrDb);
     if (generation != null && frame.fromHead()) {
       heads.onDataFrame(generation.getUrgency(context));
     } else if (generation != null && generation.progressAtUs == context.nowUs) {
-      relays.onMemberHeard(frame.senderId(), rssiDbm, true);
+      generation.relay.onHolderHeard(context.nowUs, frame.senderId(), snrDb, true);
     }
   }
 
-  private void onControlFrame(Frame frame, float rssiDbm) {
+  private void onControlFrame(Frame frame, float snrDb) {
     FrameBody body = frame.body();
     if (frame.fromHead()) {
       heads.onControlFrame(body);
@@ -132,9 +138,6 @@ public final class Phone implements PhoneNode {
     if (body instanceof FrameBody.RecordCopy copy) {
       head.onRecordOverheard(copy.record());
       relay.onRecordOverheard(copy.record(), frame.fromHead());
-      if (!frame.fromHead() && !receiver.isExcluded(frame)) {
-        relays.onMemberHeard(frame.senderId(), rssiDbm, false);
-      }
       onRecord(copy.record(), false);
     } else if (body instanceof FrameBody.Feedback report) {
       context.backoff.onRequestOverheard(context.nowUs, frame.senderId());
@@ -142,12 +145,15 @@ public final class Phone implements PhoneNode {
       if (head.isActive()) {
         head.onFeedback(report);
       } else {
-        relay.onFeedback(report, rssiDbm);
+        relay.onFeedback(report, snrDb);
       }
     } else if (body instanceof FrameBody.Beacon beacon) {
       records.onBeacon(beacon);
     } else if (body instanceof FrameBody.ClusterNotice notice) {
       head.onNotice(notice);
+    } else if (body instanceof FrameBody.Offer offer && !receiver.isExcluded(frame)) {
+      feedback.onOffer(frame.senderId(), offer, snrDb);
+      relay.onOfferOverheard(offer, snrDb);
     } else if (body instanceof FrameBody.ReplayRequest request) {
       context.backoff.onRequestOverheard(context.nowUs, frame.senderId());
       fetcher.onReplayRequest(request);
@@ -159,9 +165,7 @@ public final class Phone implements PhoneNode {
     if (records.acceptRecord(record, fromEdge)) {
       live.onRecord(record);
       replays.onProgress();
-      if (!(record.getBody() instanceof GenerationAnnouncement)) {
-        relay.advertiseRecord(record);
-      }
+      relay.advertiseRecord(record);
       context.scheduleTimer(context.nowUs);
     }
   }

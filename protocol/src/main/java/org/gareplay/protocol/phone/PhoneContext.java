@@ -111,6 +111,10 @@ final class PhoneContext {
     return (long) (random.nextDouble() * maximumUs);
   }
 
+  float getNoiseDbm() {
+    return (float) host.getRadioProfile().getNoiseDbm();
+  }
+
   boolean hasSpareBattery() {
     return host.getBatteryLevel() >= limits.minBatteryLevel();
   }

@@ -49,8 +49,8 @@ final class RadioSurvey {
   }
 
   /** Samples a control frame. Data frames would bias the sample: weak ones do not decode. */
-  void onControlFrame(Frame frame, float rssiDbm) {
-    double lossDb = Math.max(30, Math.min(120, frame.powerDbm() - rssiDbm));
+  void onControlFrame(Frame frame, float snrDb) {
+    double lossDb = Math.max(30, Math.min(120, frame.powerDbm() - snrDb - context.getNoiseDbm()));
     if (!frame.fromHead()) {
       if (frame.body() instanceof FrameBody.Beacon) {
         squaredDistance.addSample(StrictMath.pow(10, lossDb / 15), MAX_SPREAD_SAMPLE_COUNT);
@@ -58,7 +58,7 @@ final class RadioSurvey {
       return;
     }
     
-    double snrDb = rssiDbm - context.host.getRadioProfile().getNoiseDbm();
+    
     rateSampleCount = Math.min(rateSampleCount + 1, MAX_RATE_SAMPLE_COUNT);
     for (int index = 0; index < RATES.length; index++) {
       successShares[index] += ((snrDb >= RATES[index].getRequiredSnrDb() ? 1 : 0) - successShares[index]) / rateSampleCount;

@@ -33,7 +33,7 @@ final class RecordQueue {
   }
 
   void addBroadcasts(SignedRecord record, int count) {
-    if (count > 0 && entries.size() < MAX_ENTRY_COUNT) {
+    if (count > 0 && entries.size() < MAX_ENTRY_COUNT && entries.stream().noneMatch(entry -> entry.record == record)) {
       entries.addLast(new Entry(record, false, count));
     }
   }

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Indexes every authenticated segment and generation, and bounds the content kept for them. */
 final class SegmentCache {
   private static final int MAX_SEGMENT_COUNT = 256;
+  private static final int RECENT_LOOKUP_COUNT = 4;
 
   /** Partial symbols are dropped, and content may be evicted, this long after the last progress. */
   private static final long ACTIVE_TIMEOUT_US = 6_000_000;
@@ -28,6 +30,9 @@ final class SegmentCache {
   private final Map<Long, GenerationState> generations = new HashMap<>();
   private final List<GenerationState> activeGenerations = new ArrayList<>();
   private final Map<Long, Integer> contentSizes;
+  private final long[] recentIds = new long[RECENT_LOOKUP_COUNT];
+  private final @Nullable GenerationState[] recentGenerations = new GenerationState[RECENT_LOOKUP_COUNT];
+  private int recentIndex;
   private long contentBytes;
 
   /** Creates a cache that never evicts a segment for which {@code isNeeded} holds. */
@@ -44,7 +49,19 @@ final class SegmentCache {
   }
 
   @Nullable GenerationState findGeneration(long generationId) {
-    return generations.get(generationId);
+    // Consecutive frames mostly belong to the same few generations.
+    for (int index = 0; index < RECENT_LOOKUP_COUNT; index++) {
+      if (recentIds[index] == generationId && recentGenerations[index] != null) {
+        return recentGenerations[index];
+      }
+    }
+    GenerationState generation = generations.get(generationId);
+    if (generation != null) {
+      recentIndex = (recentIndex + 1) % RECENT_LOOKUP_COUNT;
+      recentIds[recentIndex] = generationId;
+      recentGenerations[recentIndex] = generation;
+    }
+    return generation;
   }
 
   /** Returns the generations with recent activity, oldest first. */
@@ -100,6 +117,7 @@ final class SegmentCache {
     generation.buffer = null;
     generations.remove(generation.info.id());
     activeGenerations.remove(generation);
+    Arrays.fill(recentGenerations, null);
   }
 
   void activateGeneration(GenerationState generation) {

@@ -60,6 +60,10 @@ final class StatusReporter {
     }
   }
 
+  boolean isStandby() {
+    return standby;
+  }
+
   void setStandby(boolean standby) {
     this.standby = standby;
   }

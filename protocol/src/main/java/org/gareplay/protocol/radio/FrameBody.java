@@ -24,6 +24,7 @@ public sealed interface FrameBody {
           reader.readList(Feedback.MAX_ENTRY_COUNT, RecordKey::readFrom));
       case Beacon.TYPE_CODE -> new Beacon(reader.readBoolean(), reader.readInt64(), reader.readInt32());
       case ClusterNotice.TYPE_CODE -> new ClusterNotice(reader.readUint16(), reader.readUint16());
+      case Offer.TYPE_CODE -> new Offer(reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readInt64));
       case ReplayRequest.TYPE_CODE -> new ReplayRequest(SegmentId.readFrom(reader), reader.readInt64());
       default -> throw new UnknownTypeException("frame", typeCode);
     };
@@ -110,6 +111,21 @@ public sealed interface FrameBody {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt16(slot).writeInt16(watchedMask);
+    }
+  }
+
+  /** A member holds these generations, and sends their symbols if feedback names it. */
+  record Offer(List<Long> generationIds) implements FrameBody {
+    static final int TYPE_CODE = 7;
+
+    @Override
+    public int getTypeCode() {
+      return TYPE_CODE;
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeList(generationIds, WireWriter::writeInt64);
     }
   }
 

@@ -32,7 +32,7 @@ public record RadioProfile(int widthMhz, Rate maxRate, int maxPowerDbm) {
 
   /** Returns the data-sheet noise floor of a receiver at this channel width. */
   public double getNoiseDbm() {
-    return -94 + 10 * Math.log10(getAggregation());
+    return -94 + 3.01 * Integer.numberOfTrailingZeros(getAggregation());
   }
 
   /** Returns {@code rate}, lowered to {@link #maxRate} if necessary. */

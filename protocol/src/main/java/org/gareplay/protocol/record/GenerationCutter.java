@@ -15,11 +15,15 @@ public final class GenerationCutter {
   @SuppressWarnings("ArrayRecordComponent") // Passed without copying and never compared.
   public record Generation(boolean keyLayer, byte[] content) {}
 
+  /** A slow stream closes a generation after this much video, so that little is left at the end. */
+  private static final int MAX_DURATION_MS = 600;
+
   private final int targetBytes;
   private final ByteArrayOutputStream keyBuffer = new ByteArrayOutputStream();
   private final ByteArrayOutputStream dependentBuffer = new ByteArrayOutputStream();
   private int generationCount;
   private int closedBytes;
+  private int dependentDurationMs;
 
   public GenerationCutter(int targetBytes) {
     this.targetBytes = targetBytes;
@@ -39,20 +43,23 @@ public final class GenerationCutter {
     keyBuffer.write(chunk.keyBytes(), 0, chunk.keyBytes().length);
     dependentBuffer.write(chunk.dependentBytes(), 0, chunk.dependentBytes().length);
     List<Generation> generations = new ArrayList<>();
-    if (chunk.endOfSegment() || generationCount == 0 || shouldCloseEarly(keyBuffer)) {
+    if (chunk.endOfSegment() || generationCount == 0 || (keyBuffer.size() >= targetBytes && hasSpareIndex())) {
       closeGenerations(true, keyBuffer, generations);
     }
-    if (chunk.endOfSegment() || shouldCloseEarly(dependentBuffer)) {
+    dependentDurationMs += chunk.durationMs();
+    boolean full = dependentBuffer.size() >= targetBytes || dependentDurationMs >= MAX_DURATION_MS;
+    if (chunk.endOfSegment() || (full && hasSpareIndex())) {
+      dependentDurationMs = 0;
       closeGenerations(false, dependentBuffer, generations);
     }
     return generations;
   }
 
   /** Reserves enough generation indexes for the largest segment that may still arrive. */
-  private boolean shouldCloseEarly(ByteArrayOutputStream buffer) {
+  private boolean hasSpareIndex() {
     // This cut and the final cut of each layer may each leave one generation partly filled.
     int reservedCount = (MAX_SEGMENT_BYTES - closedBytes) / GenerationInfo.MAX_LENGTH + 3;
-    return buffer.size() >= targetBytes && generationCount + reservedCount <= Manifest.MAX_GENERATION_COUNT;
+    return generationCount + reservedCount <= Manifest.MAX_GENERATION_COUNT;
   }
 
   private void closeGenerations(boolean keyLayer, ByteArrayOutputStream buffer, List<Generation> generations) {
