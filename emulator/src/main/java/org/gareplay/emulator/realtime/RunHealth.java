@@ -79,7 +79,7 @@ final class RunHealth {
     if (droppedInputCount > 0) {
       warnings.add(
           droppedInputCount
-              + " datagrams or frames were lost between processes, in addition to the channel model's losses.");
+              + " datagrams or frames were lost between processes, through overload or a partition, in addition to the channel model's losses.");
     }
     figures.put("kept_up", warnings.size() == earlierWarningCount);
     figures.put("dropped_input_count", droppedInputCount);

@@ -43,14 +43,17 @@ final class RunMonitor {
           NodeId.Kind.EDGE, new Action.Cut(EnumSet.of(Action.Link.TOWER), false),
           NodeId.Kind.ORIGIN, new Action.Cut(EnumSet.of(Action.Link.REPLICAS), false));
 
-  private final Harness harness;
+  private static final Action OUTSIDE_CRASH = new Action.Crash(false, true);
+
+private final Harness harness;
   private final ProcessRegistry registry;
   private final RealTimeDriver driver;
   private final RunHealth health;
   private final PriorityQueue<NodeEvent.Published> publications =
       new PriorityQueue<>(Comparator.comparingLong(NodeEvent::timeUs));
   private final Map<Integer, Outcome> latestOutcomes = new HashMap<>();
-  private long flushedUntilUs;
+  private final List<List<NodeId>> restartingNodes = new ArrayList<>();
+private long flushedUntilUs;
 
   RunMonitor(Harness harness, ProcessRegistry registry, RealTimeDriver driver, RunHealth health) {
     this.harness = harness;
@@ -70,24 +73,29 @@ final class RunMonitor {
       onEvent(status.events().get((int) (process.eventCount - status.firstEventIndex())));
     }
     driver.updateNodes(process, status);
-    health.addStatus(process.placement.id().kind(), status);
+    
     process.reportedUntilUs = status.timeUs();
     process.missedCheckCount = 0;
     process.finished |= status.finished();
+ if (process.isReachable() && !restartingNodes.isEmpty() && restartingNodes.remove(process.placement.listNodes())) {
+   harness.undoAction(process.placement.listNodes(), OUTSIDE_CRASH);
+ }
     restoreProcess(process);
-    registry.sendMessage(process, new Message.Acknowledge(process.eventCount));
+    health.addStatus(process.placement.id().kind(), status);
+registry.sendMessage(process, new Message.Acknowledge(process.eventCount));
   }
 
   /** Records a crash and restarts the nodes, after a host was started again from outside. */
   void onProcessReplaced(RemoteProcess process) {
-    Action crash = new Action.Crash(false, true);
+    
     health.addWarning(
         "Process " + process.placement.id() + " was restarted from outside the scenario.");
     harness.applyAction(
-        process.placement.listNodes(), crash, Math.max(flushedUntilUs, process.reportedUntilUs));
+        process.placement.listNodes(), OUTSIDE_CRASH, Math.max(flushedUntilUs, process.reportedUntilUs));
     registry.setState(process, Message.ProcessState.KILLED);
     restoreProcess(process);
-    harness.undoAction(process.placement.listNodes(), crash);
+ restartingNodes.add(process.placement.listNodes());
+ registry.ensureLaunched(process.placement.listNodes().get(0), false, process.reportedUntilUs);
   }
 
   /**
@@ -141,6 +149,7 @@ final class RunMonitor {
   private void restoreProcess(RemoteProcess process) {
     if (process.lost) {
       process.lost = false;
+
       harness.undoAction(process.placement.listNodes(), getLossAction(process));
     }
   }

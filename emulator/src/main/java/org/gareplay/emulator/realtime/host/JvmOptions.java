@@ -6,7 +6,7 @@ import java.util.List;
 /** The JVM options of node processes. journal/real-time-emulation.md has the measurements. */
 final class JvmOptions {
   private static final int BASE_HEAP_MB = 512;
-  private static final int HEAP_MB_PER_PHONE = 7;
+  private static final int HEAP_MB_PER_PHONE = 6;
 
   private JvmOptions() {}
 
@@ -40,7 +40,7 @@ final class JvmOptions {
       int heapMb = BASE_HEAP_MB + HEAP_MB_PER_PHONE * phoneCount;
       options.addAll(
           List.of(
-              "-XX:+UseZGC", "-Xms" + heapMb + "m", "-Xmx" + heapMb + "m", "-XX:+AlwaysPreTouch"));
+              "-XX:+UseParallelGC", "-XX:NewRatio=1", "-XX:+UseTransparentHugePages", "-Xms" + heapMb + "m", "-Xmx" + heapMb + "m", "-XX:+AlwaysPreTouch"));
     }
     return options;
   }

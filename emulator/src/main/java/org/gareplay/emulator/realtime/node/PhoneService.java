@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * on disk; several keep theirs on the heap, where they share the bytes that each has verified.
  */
 final class PhoneService implements NodeService {
-  private static final int PHONES_PER_LOOP = 34;
-  private static final int PHONES_PER_SENDER_LOOP = 300;
-  private static final int MAX_LOOP_COUNT = 6;
+  private static final int PHONES_PER_RECEIVER_THREAD = 34;
+  private static final int PHONES_PER_SENDER_THREAD = 400;
+  private static final int MAX_RECEIVER_THREAD_COUNT = 12;
   private static final long CLOCK_SAMPLE_RESOLUTION_US = 10;
 
   /** One phone, across its restarts. */
@@ -60,12 +60,9 @@ final class PhoneService implements NodeService {
     this.context = context;
     this.embeddedPhone = embeddedPhone;
     phoneCount = context.configuration.session().phoneCount();
-    int loopLimit =
-        Math.max(1, Math.min(MAX_LOOP_COUNT, Runtime.getRuntime().availableProcessors() - 1));
-    loops =
-        new EventLoopGroup(
-            Math.min(loopLimit, 1 + phoneCount / PHONES_PER_LOOP),
-            phoneCount == 1 ? 0 : 1 + phoneCount / PHONES_PER_SENDER_LOOP);
+    int threadLimit = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
+int receiverThreadCount = phoneCount == 1 ? 0 : Math.min(threadLimit, Math.min(MAX_RECEIVER_THREAD_COUNT, 1 + phoneCount / PHONES_PER_RECEIVER_THREAD));
+loops = new EventLoopGroup(1 + phoneCount / PHONES_PER_SENDER_THREAD, receiverThreadCount);
   }
 
   @Override

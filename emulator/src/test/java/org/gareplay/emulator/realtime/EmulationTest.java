@@ -1,0 +1,127 @@
+package org.gareplay.emulator.realtime;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.gareplay.client.GaReplayClient;
+import org.gareplay.emulator.realtime.radio.LagCounter;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.scenario.ScenarioParser;
+import org.gareplay.media.Layers;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.server.runtime.PublisherClient;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+/** Runs real processes. No assertion depends on a deadline being met. */
+@Timeout(300)
+class EmulationTest {
+  private static final String SCENARIO = """
+      {"duration_s": 10, "warmup_s": 0, "playout_delay_ms": 60000,
+       "origin": {"replicas": 1}, "tower": {"edges_per_sector": 1},
+       "layout": [{"shape": "disc", "radius_m": 5, "phones": 8}],
+       "streams": [{"name": "live", "mbps": 0.2}]}
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void runWritesAReportAndLeavesNoProcessOrData() throws IOException {
+    List<ProcessHandle> processes;
+    Report report;
+    try (Emulation emulation = Emulation.start(parseScenario(), new EmulationOptions(directory, 7, false, false, null))) {
+      processes = listProcesses("NodeProcess");
+      report = emulation.awaitReport(timeS -> {});
+    }
+
+    assertThat(processes).hasSize(4).noneMatch(ProcessHandle::isAlive);
+    assertThat(report.formatViolations()).isEmpty();
+    assertThat(report.getNumber("payload_phone_count")).isEqualTo(8);
+    assertThat(report.json().at("/real_time/medium_windows/count").asLong()).isPositive();
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("history.jsonl", "report.json", "report.html", "logs");
+  }
+
+  @Test
+  void localClientReceivesASavedSegmentAfterTheServersWereKilled() throws Exception {
+    byte[] source = new byte[50_000];
+    new Random(1).nextBytes(source);
+    CompletableFuture<Manifest> saved = new CompletableFuture<>();
+    try (Emulation emulation = Emulation.start(parseScenario("duration_s=600"), new EmulationOptions(directory, 7, false, true, null));
+        PublisherClient publisher = PublisherClient.start(emulation.getVenue(), emulation.getKeys(), "live", directory.resolve("spool"), saved::complete)) {
+      publisher.addChunk(Layers.createChunk(source, 5000, 2000, true), true);
+      saved.get();
+      List<ProcessHandle> servers = listProcesses("ORIGIN|EDGE");
+      for (String target : List.of("{\"role\": \"origin\"}", "{\"role\": \"edge\"}", "{}")) {
+        emulation.injectEvent("{\"at_s\": 0, \"action\": \"crash\", \"duration_s\": 0.5, \"wipe\": %b, \"target\": %s}".formatted(target.equals("{}"), target));
+      }
+      for (ProcessHandle server : servers) {
+        server.onExit().get();
+      }
+      double restartTimeS = emulation.getSnapshot().timeS() + 1;
+      while (emulation.getSnapshot().timeS() < restartTimeS) {
+        Thread.sleep(50);
+      }
+
+      assertThat(servers).hasSize(2);
+      assertThat(fetchFirstSegment(emulation.getLocalClient()).get()).isEqualTo(source);
+    }
+  }
+
+  @Test
+  void tooManyProcessesAreRefusedBeforeAnyStarts() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Emulation.start(parseScenario("layout.0.phones=300"), new EmulationOptions(directory, 1, false, false, null)))
+        .withMessageContaining("--phones-per-process is 1");
+  }
+
+  @Test
+  void lagIsReportedAsLag() {
+    RunHealth health = new RunHealth(parseScenario());
+    health.addWindow(0, 30_000, LagCounter.Totals.ZERO, 0);
+
+    assertThat(health.finishFigures(1)).containsEntry("kept_up", false);
+    assertThat(health.getWarnings()).singleElement().asString().contains("The medium could not keep up");
+  }
+
+  private Scenario parseScenario(String... assignments) {
+    return ScenarioParser.parseJson(SCENARIO, directory, List.of(assignments));
+  }
+
+  private static List<ProcessHandle> listProcesses(String pattern) throws IOException {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (ProcessHandle child : ProcessHandle.current().children().toList()) {
+      // ProcessHandle.info() truncates a command line with a long class path.
+      if (Pattern.compile(pattern).matcher(Files.readString(Path.of("/proc/" + child.pid() + "/cmdline"))).find()) {
+        processes.add(child);
+      }
+    }
+    return processes;
+  }
+
+  private static CompletableFuture<byte[]> fetchFirstSegment(GaReplayClient client) {
+    CompletableFuture<byte[]> fetched = new CompletableFuture<>();
+    client.addListener(new PhoneListener() {
+      @Override
+      public void onSegmentPlayed(String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {}
+
+      @Override
+      public void onSegmentFetched(String stream, int segment, byte[] bytes) {
+        fetched.complete(bytes);
+      }
+    });
+    client.requestSegments("live", 0, 0);
+    return fetched;
+  }
+}
