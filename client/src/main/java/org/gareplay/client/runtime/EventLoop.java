@@ -1,5 +1,14 @@
 package org.gareplay.client.runtime;
 
+import java.util.Arrays;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Runs tasks and due timers in one FIFO order, so that neither starves the other. It waits with
  * {@link LockSupport#parkNanos}, because a selector's 1 ms resolution is as long as a radio turn.

@@ -1,5 +1,8 @@
 package org.gareplay.emulator.realtime;
 
+import java.util.ArrayList;
+import java.util.List;
+
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;

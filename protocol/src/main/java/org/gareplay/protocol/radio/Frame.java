@@ -44,7 +44,7 @@ public record Frame(
 
   /** Returns whether an encoded frame carries video, without parsing it. */
   public static boolean isData(byte[] bytes) {
-    return (bytes[1] & (HEAD_FLAG - 1)) == FrameBody.Data.TYPE_CODE;
+    return bytes.length > 1 && (bytes[1] & (HEAD_FLAG - 1)) == FrameBody.Data.TYPE_CODE;
   }
 
   /** Returns {@link #fromHead} of an encoded frame, without parsing it. */

@@ -17,9 +17,7 @@ final class JvmOptions {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
                 "-XX:ThreadPriorityPolicy=1",
-                "-XX:JavaPriority1_To_OSPriority=10",
-                "-XX:VMThreadPriority=0",
-                "-XX:CompilerThreadPriority=5"));
+                "-XX:JavaPriority1_To_OSPriority=10", "-XX:VMThreadPriority=0", "-XX:CompilerThreadPriority=0", "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     String override = System.getenv(phoneCount == 0 ? "X_SERVER" : "X_PHONE");
     if (override != null) {
       options.addAll(List.of(override.split(" ")));

@@ -13,12 +13,12 @@ import org.gareplay.emulator.simulate.Simulation;
 /** Loads and compiles the protocol and the models before time 0, by running a small simulation. */
 public final class WarmUp {
   private static final int CODEC_ITERATION_COUNT = 6000;
-  private static final int MIN_PHONE_COUNT = 6;
-  private static final int MAX_PHONE_COUNT = 60;
+  
   private static final String SCENARIO =
       """
       {"duration_s": %d, "warmup_s": 0, "origin": {"replicas": 1},
-       "layout": [{"shape": "disc", "radius_m": 12.5, "phones": %d}]}
+       "layout": [{"shape": "grid", "columns": %d, "rows": 1,
+                   "width_m": 7.5, "height_m": 15, "phones": %d}]}
       """;
 
   private WarmUp() {}
@@ -32,8 +32,8 @@ public final class WarmUp {
           String.format(
               Locale.ROOT,
               SCENARIO,
-              phoneCount == 1 ? 8 : 20,
-              Math.max(MIN_PHONE_COUNT, Math.min(MAX_PHONE_COUNT, phoneCount)));
+              phoneCount > 1 ? 20 : 8,
+              phoneCount > 1 ? 6 : 1, phoneCount > 1 ? 12 : 6);
       Simulation.runSimulation(ScenarioParser.parseJson(json, directory, List.of()), directory, 1);
     } finally {
       Directories.deleteRecursively(directory);
