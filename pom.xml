@@ -89,6 +89,10 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
+          <!-- One JVM per test class, because Jazzer instruments whatever runs after a fuzz test. -->
+          <reuseForks>false</reuseForks>
+          <forkCount>0.25C</forkCount>
+          <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>jqwik.database = target/jqwik-database</configurationParameters>
@@ -99,7 +103,7 @@
   </build>
 
   <profiles>
-    <!-- scripts/lint activates this profile. It triples the compile time, so builds omit it. -->
+    <!-- scripts/test activates this profile. Ordinary builds omit it, because it is slow. -->
     <profile>
       <id>lint</id>
       <build>

@@ -39,6 +39,10 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
   @Override
   public int handleParseException(ParameterException exception, String[] arguments) {
     CommandLine command = exception.getCommandLine();
+    if (arguments.length == 0) {
+      command.usage(command.getErr());
+      return EXIT_BAD_INPUT;
+    }
     printError(command, exception.getMessage() + " (see --help)");
     UnmatchedArgumentException.printSuggestions(exception, command.getErr());
     return EXIT_BAD_INPUT;

@@ -136,6 +136,7 @@ public record VenueFile(
    * @throws IllegalArgumentException if it is invalid; the message names the field
    */
   public static VenueFile readFile(Path path) throws IOException {
+    checkField(!Files.isDirectory(path), path + ": must be a JSON file", "a directory");
     checkField(
         Files.size(path) <= MAX_FILE_BYTES,
         path + ": size must be at most " + MAX_FILE_BYTES + " bytes",

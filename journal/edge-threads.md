@@ -1,0 +1,47 @@
+# Threads and writes in the edge
+
+## Problem
+
+One edge on 4 cores should serve 2,000 heads at 2 Gbit/s and add at most 20 ms at p99. The state machine is
+single-threaded.
+
+## Roofline
+
+Traffic is not smooth: every block needs each generation at the same moment. With 60 kB generations and 400
+blocks, 2 Gbit/s is a burst of 24 MB in 2,000 socket writes every 96 ms. Finishing it in 20 ms takes
+9.6 Gbit/s. With the 220 kB generations of a large venue, it would take 35 Gbit/s. Between bursts, 2,000 heads
+send 40,000 heartbeats per second, and each gets a time reply: twice as many writes as the video needs.
+
+The benchmark puts the blocks out of each other's range, so each needs a whole copy. A real bowl shares
+packets between blocks and has two edges per sector, so its edges carry far less.
+
+## Measurements
+
+`benchmarks/run edge plain`, three intervals of 10 s per run, always 2,000 heads and 2.02 Gbit/s. **The 32-core
+machine had a load average of 17 to 40 from other work, which also ran on the edge's cores.** CPU time was
+repeatable; the delays show the machine as much as the edge. Only the first row has three runs.
+
+| Design | Cores | p50, ms | p99, ms |
+|---|---|---|---|
+| One `writeAndFlush` per message from the state machine's thread, Netty's flush consolidation, G1 | 2.44 to 2.62 | 13 to 18 | 37 to 53 |
+| `WriteBatch`: 64 messages per hand-off, one buffer per run of messages to a connection, G1 | 1.71 to 1.84 | 19 to 22 | 63 to 89 |
+| The same with ZGC and a pre-touched heap | 1.96 to 2.02 | 15 to 19 | 37 to 56 |
+| The same with the parallel collector and a 256 MB young generation | 1.83 to 1.91 | 14 to 17 | 45 to 50 |
+
+The first design is the parent of the commit "Batch an edge's writes to phones". In its profile the three I/O
+threads spent 65 % of their time in the kernel, the state machine's thread was half busy, and G1 paused for 8 to
+13 ms about once per second.
+
+## Decision
+
+Batching stays: by itself it saves 0.7 cores. It showed no gain in delay, and the differences between the
+collectors are within this machine's noise, so G1 stays too. **The throughput target is met; the 20 ms target
+was not met in any run.** It needs a run on idle cores before more tuning.
+
+## Wrong guesses and failures
+
+- I expected encoding to dominate. Socket system calls did, and most of them are heartbeats and their replies.
+  Answering only some heartbeats is the next thing to try.
+- In one run at a load average above 40, the edge got only 0.6 to 1.4 cores in most intervals. Delays reached
+  5.6 s, and in the last interval only 667 heads still received video, although no connection closed. An edge
+  needs dedicated cores.
