@@ -92,7 +92,6 @@
           <!-- One JVM per test class, because Jazzer instruments whatever runs after a fuzz test. -->
           <reuseForks>false</reuseForks>
           <forkCount>0.25C</forkCount>
-          <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>jqwik.database = target/jqwik-database</configurationParameters>
