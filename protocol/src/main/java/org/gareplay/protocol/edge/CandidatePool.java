@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.wire.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /** The enrolled phones of one cluster, ranked for head duty, with the best kept as standbys. */
@@ -14,9 +13,10 @@ final class CandidatePool {
   private static final int POLL_COUNT = 24;
 
   /** A phone heard within this time is presumed alive. */
-  private static final long LIVENESS_US = DownlinkMessage.MemberAssignment.STANDBY_STATUS_INTERVAL_US + 100_000;
+  private static final long LIVENESS_US =
+      DownlinkMessage.MemberAssignment.STANDBY_STATUS_INTERVAL_US + 100_000;
 
-  private static final double SCORE_PER_SPREAD_DB = Tuning.get("spread", 0.08);
+  private static final double SCORE_PER_SPREAD_DB = 0.08;
   private static final double SCORE_PER_DUTY_SECOND = 1.0 / 240;
   private static final double FAILURE_PENALTY = 10;
 
@@ -39,15 +39,19 @@ final class CandidatePool {
     return 0.002 * Math.min(100, session.status.batteryPercent())
         + SCORE_PER_SPREAD_DB * centralityDb
         - SCORE_PER_DUTY_SECOND * session.headDutyUs / 1e6
-        - (nowUs < session.penalisedUntilUs ? FAILURE_PENALTY + (session.penalisedUntilUs - nowUs) / 1e6 : 0);
+        - (nowUs < session.penalisedUntilUs
+            ? FAILURE_PENALTY + (session.penalisedUntilUs - nowUs) / 1e6
+            : 0);
   }
 
   /** Returns the best phone that is known to be alive and that the tower budget admits. */
   @Nullable Session findCandidate(long nowUs, Predicate<Session> isHead) {
     Session best = null;
     for (Session session : sessions) {
-      if (nowUs - session.heardAtUs < LIVENESS_US && session.heardAtUs >= session.statusRequestedAtUs
-          && session.status.headDutyAllowed() && !isHead.test(session)
+      if (nowUs - session.heardAtUs < LIVENESS_US
+          && session.heardAtUs >= session.statusRequestedAtUs
+          && session.status.headDutyAllowed()
+          && !isHead.test(session)
           && context.downloaders.canAdmit(session.phoneId, 0)
           && (best == null || getScore(nowUs, session) > getScore(nowUs, best))) {
         best = session;
@@ -58,7 +62,12 @@ final class CandidatePool {
 
   /** Makes the best phones standbys, and replaces standbys that have stopped reporting. */
   void updateStandbys(long nowUs, Predicate<Session> isHead) {
-    meanSpreadDb = sessions.stream().mapToDouble(session -> session.status.radio().spreadDb()).filter(spreadDb -> spreadDb > 0).average().orElse(0);
+    meanSpreadDb =
+        sessions.stream()
+            .mapToDouble(session -> session.status.radio().spreadDb())
+            .filter(spreadDb -> spreadDb > 0)
+            .average()
+            .orElse(0);
     List<Session> ranked = rankMembers(nowUs, isHead);
     List<Session> standbys = ranked.subList(0, Math.min(STANDBY_COUNT, ranked.size()));
     for (Session session : sessions) {
@@ -72,13 +81,19 @@ final class CandidatePool {
 
   /** Returns whether a live standby has been listening long enough to have heard a working head. */
   boolean hasEstablishedStandby(long nowUs) {
-    return sessions.stream().anyMatch(session -> session.standbySinceUs != Session.NEVER_US
-        && nowUs - session.standbySinceUs > 2 * LIVENESS_US && nowUs - session.heardAtUs < LIVENESS_US);
+    return sessions.stream()
+        .anyMatch(
+            session ->
+                session.standbySinceUs != Session.NEVER_US
+                    && nowUs - session.standbySinceUs > 2 * LIVENESS_US
+                    && nowUs - session.heardAtUs < LIVENESS_US);
   }
 
   /** Asks the best members for proof of life; none of them is a candidate until it answers. */
   void pollMembers(long nowUs, Predicate<Session> isHead) {
-    rankMembers(nowUs, isHead).stream().limit(POLL_COUNT).forEach(session -> requestStatus(nowUs, session));
+    rankMembers(nowUs, isHead).stream()
+        .limit(POLL_COUNT)
+        .forEach(session -> requestStatus(nowUs, session));
   }
 
   void requestStatus(long nowUs, Session session) {
@@ -89,10 +104,13 @@ final class CandidatePool {
   private List<Session> rankMembers(long nowUs, Predicate<Session> isHead) {
     List<Session> ranked = new ArrayList<>();
     for (Session session : sessions) {
-      if (session.standbySinceUs != Session.NEVER_US && nowUs - Math.max(session.standbySinceUs, session.heardAtUs) > LIVENESS_US) {
+      if (session.standbySinceUs != Session.NEVER_US
+          && nowUs - Math.max(session.standbySinceUs, session.heardAtUs) > LIVENESS_US) {
         session.statusRequestedAtUs = nowUs;
       }
-      if (session.status.headDutyAllowed() && session.heardAtUs >= session.statusRequestedAtUs && !isHead.test(session)) {
+      if (session.status.headDutyAllowed()
+          && session.heardAtUs >= session.statusRequestedAtUs
+          && !isHead.test(session)) {
         ranked.add(session);
       }
     }

@@ -1,15 +1,14 @@
 package org.gareplay.protocol.edge;
 
+import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -42,7 +41,6 @@ final class Cluster {
   /** Per stream, the arrival sequence number of the newest live generation that was handled. */
   private final Map<Integer, Long> stripedSequences = new HashMap<>();
 
-  
   private boolean demandChanged;
   private BlockPlan venuePlan;
 
@@ -114,9 +112,9 @@ final class Cluster {
   }
 
   void onStatus(long nowUs, Session session) {
-    List<Integer> counts = session.status.outcomeCounts();
-    for (int index = 0; index < counts.size(); index++) {
-      outcomeCounts.merge(Outcome.values()[index], (long) counts.get(index), Long::sum);
+    Iterator<Integer> counts = session.status.outcomeCounts().iterator();
+    for (Outcome outcome : Outcome.values()) {
+      outcomeCounts.merge(outcome, counts.hasNext() ? counts.next() : 0L, Long::sum);
     }
     UplinkMessage.HeadClaim claim = session.status.claim();
     Head head = selector.findHead(session.phoneId);
@@ -124,14 +122,18 @@ final class Cluster {
       if (head != null && nowUs - head.appointedAtUs > 200_000) {
         head.assignment = null; // The phone restarted or stepped down: repeat the assignment.
       }
-    } else if (head == null && nowUs < readyAtUs + 500_000
-        && selector.getHeads().size() < DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT && context.downloaders.canAdmit(session.phoneId, 0)) {
+    } else if (head == null
+        && nowUs < readyAtUs + 500_000
+        && selector.getHeads().size() < DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT
+        && context.downloaders.canAdmit(session.phoneId, 0)) {
       selector.addHead(nowUs, session);
       handedOverAtUs = Math.min(nowUs, claim.stripedAtUs()) - 50_000;
       demand.addClaim(nowUs, claim.watchedMask());
       demandChanged = true;
     } else if (head == null) {
-      context.sendMessage(session.connectionId, new DownlinkMessage.MemberAssignment(session.standbySinceUs != Session.NEVER_US));
+      context.sendMessage(
+          session.connectionId,
+          new DownlinkMessage.MemberAssignment(session.standbySinceUs != Session.NEVER_US));
     }
   }
 
@@ -142,10 +144,11 @@ final class Cluster {
     }
     head.recordHeartbeat(nowUs, heartbeat);
     session.headDutyUs += UplinkMessage.Heartbeat.INTERVAL_US;
-    controller.recordDeficits(heartbeat.sourceSymbolCount(), heartbeat.deficitSymbolCount(), plan.getTurn().cycleUs());
+    controller.recordDeficits(
+        heartbeat.sourceSymbolCount(), heartbeat.deficitSymbolCount(), plan.getTurn().cycleUs());
     for (UplinkMessage.PeerReport report : heartbeat.peers()) {
       long heardAtUs = nowUs - 1000L * report.ageMs();
-      
+
       Head peer = selector.findHead(report.phoneId());
       if (peer != null && peer != head) {
         peer.witnessedAtUs = Math.max(peer.witnessedAtUs, heardAtUs);
@@ -160,7 +163,12 @@ final class Cluster {
     }
     reporter.neighbourhood = neighbourhood;
     demandChanged = true;
-    int[] counts = selector.getHeads().stream().mapToInt(head -> head.neighbourhood.usedSlotCount()).filter(count -> count > 0).sorted().toArray();
+    int[] counts =
+        selector.getHeads().stream()
+            .mapToInt(head -> head.neighbourhood.usedSlotCount())
+            .filter(count -> count > 0)
+            .sorted()
+            .toArray();
     if (counts.length > 0) {
       plan = venuePlan.withUsedSlotCount(counts[counts.length / 2]);
     }
@@ -183,7 +191,8 @@ final class Cluster {
   }
 
   void broadcastRecord(SignedRecord record) {
-    if (!(record.getBody() instanceof Manifest manifest) || demand.getStreamIds().contains(manifest.segment().streamId())) {
+    if (!(record.getBody() instanceof Manifest manifest)
+        || demand.getStreamIds().contains(manifest.segment().streamId())) {
       striper.broadcastRecord(record, plan);
     }
   }
@@ -192,18 +201,32 @@ final class Cluster {
   void updateHeads(long nowUs, int headCount, double towerMbps) {
     if (demandChanged) {
       demandChanged = false;
-      demand.updateDemand(nowUs, context.catalogue.getDirectory(), getSessions(), selector.getHeads());
+      demand.updateDemand(
+          nowUs, context.catalogue.getDirectory(), getSessions(), selector.getHeads());
     }
     if (nowUs >= readyAtUs) {
       selector.updateHeads(nowUs, headCount, plan.getTurn().cycleUs(), striper::onHeadFailed);
     }
-    controller.setCapacity(getFrameRate() * plan.coverage(), towerMbps * 1e6 / BITS_PER_SYMBOL / Striper.getSupplyShare(plan, controller.getRedundancy()));
+    controller.setCapacity(
+        getFrameRate() * plan.coverage(),
+        towerMbps
+            * 1e6
+            / BITS_PER_SYMBOL
+            / Striper.getSupplyShare(plan, controller.getRedundancy()));
     List<Head> heads = selector.getHeads();
     List<Integer> headIds = listHeadIds();
     for (int index = 0; index < heads.size(); index++) {
       Head head = heads.get(index);
-      DownlinkMessage.HeadAssignment assignment = new DownlinkMessage.HeadAssignment(
-          plan.getTurn().getPart(index, heads.size()), plan.slot(), plan.slotCount(), plan.spatialReuse(), link.getRate(), link.getPowerDbm(), headIds, demand.getWatchedMask());
+      DownlinkMessage.HeadAssignment assignment =
+          new DownlinkMessage.HeadAssignment(
+              plan.getTurn().getPart(index, heads.size()),
+              plan.slot(),
+              plan.slotCount(),
+              plan.spatialReuse(),
+              link.getRate(),
+              link.getPowerDbm(),
+              headIds,
+              demand.getWatchedMask());
       if (!assignment.equals(head.assignment)) {
         context.sendMessage(head.session.connectionId, assignment);
         if (head.assignment == null) {
@@ -216,16 +239,31 @@ final class Cluster {
 
   /** Stripes the watched generations of {@code window} that this cluster has not handled yet. */
   void stripeLiveGenerations(long nowUs, Collection<LiveGeneration> window) {
-    if (nowUs < readyAtUs || selector.getHeads().isEmpty() || selector.getHeads().stream().anyMatch(head -> head.assignment == null)) {
+    if (nowUs < readyAtUs
+        || selector.getHeads().isEmpty()
+        || selector.getHeads().stream().anyMatch(head -> head.assignment == null)) {
       return;
     }
     for (LiveGeneration generation : window) {
       GenerationInfo info = generation.entry().info;
       int streamId = info.segment().streamId();
-      if (demand.getStreamIds().contains(streamId) && generation.sequence() > stripedSequences.getOrDefault(streamId, -1L)) {
+      if (demand.getStreamIds().contains(streamId)
+          && generation.sequence() > stripedSequences.getOrDefault(streamId, -1L)) {
         stripedSequences.put(streamId, generation.sequence());
-        if (generation.receivedAtUs() > handedOverAtUs && (info.keyLayer() || isAdmitted(info.segment()))) {
-          addAirtime(nowUs, striper.stripeGeneration(nowUs, generation.entry(), plan, controller.getRedundancy(info, demand.getStreamIds(), nowUs - replaySentAtUs < 2 * GUARANTEED_REPLAY_INTERVAL_US), true, Collections.emptyList()));
+        if (generation.receivedAtUs() > handedOverAtUs
+            && (info.keyLayer() || isAdmitted(info.segment()))) {
+          addAirtime(
+              nowUs,
+              striper.stripeGeneration(
+                  nowUs,
+                  generation.entry(),
+                  plan,
+                  controller.getRedundancy(
+                      info,
+                      demand.getStreamIds(),
+                      nowUs - replaySentAtUs < 2 * GUARANTEED_REPLAY_INTERVAL_US),
+                  true,
+                  Collections.emptyList()));
         }
       }
     }
@@ -247,7 +285,8 @@ final class Cluster {
   /** Fills the airtime that live video leaves with requested saved segments. */
   void stripeReplays(long nowUs) {
     while (!selector.getHeads().isEmpty()
-        && (busyUntilUs - nowUs < REPLAY_LOOKAHEAD_US || nowUs - replaySentAtUs > GUARANTEED_REPLAY_INTERVAL_US)) {
+        && (busyUntilUs - nowUs < REPLAY_LOOKAHEAD_US
+            || nowUs - replaySentAtUs > GUARANTEED_REPLAY_INTERVAL_US)) {
       ReplayQueue.Item item = replays.pollItem(nowUs);
       if (item == null) {
         return;
@@ -255,16 +294,25 @@ final class Cluster {
       replaySentAtUs = nowUs;
       List<Head> holders = new ArrayList<>(selector.getHeads());
       holders.removeIf(head -> !item.holderIds().contains(head.session.phoneId));
-      context.counters.increment(!holders.isEmpty() ? "replay_generations_cached" : "replay_generations_supplied");
-      int frameCount = striper.stripeGeneration(nowUs, item.entry(), plan, controller.getLeanRedundancy(), false, holders);
-      addAirtime(nowUs, holders.isEmpty() ? frameCount : frameCount * selector.getHeads().size() / holders.size());
+      context.counters.increment(
+          !holders.isEmpty() ? "replay_generations_cached" : "replay_generations_supplied");
+      int frameCount =
+          striper.stripeGeneration(
+              nowUs, item.entry(), plan, controller.getLeanRedundancy(), false, holders);
+      addAirtime(
+          nowUs,
+          holders.isEmpty()
+              ? frameCount
+              : frameCount * selector.getHeads().size() / holders.size());
     }
   }
 
   private void addAirtime(long nowUs, int frameCount) {
-    // Control frames and repair add about a tenth. Heads drop what is overdue, which bounds the sum.
+    // Control frames and repair add about a tenth. Heads drop what is overdue, which bounds the
+    // sum.
     long durationUs = (long) (1.1e6 * frameCount / getFrameRate());
-    busyUntilUs = Math.min(nowUs + GUARANTEED_REPLAY_INTERVAL_US, Math.max(nowUs, busyUntilUs) + durationUs);
+    busyUntilUs =
+        Math.min(nowUs + GUARANTEED_REPLAY_INTERVAL_US, Math.max(nowUs, busyUntilUs) + durationUs);
   }
 
   private double getFrameRate() {
@@ -288,7 +336,13 @@ final class Cluster {
   }
 
   EdgeStatus.Cluster getStatus() {
-    return new EdgeStatus.Cluster(block, getSessions().size(), listHeadIds(), link.getRate().getMbps(),
-        controller.getRedundancy(), controller.getAirtimeDemand(demand.getStreamIds()), new EnumMap<>(outcomeCounts));
+    return new EdgeStatus.Cluster(
+        block,
+        getSessions().size(),
+        listHeadIds(),
+        link.getRate().getMbps(),
+        controller.getRedundancy(),
+        controller.getAirtimeDemand(demand.getStreamIds()),
+        new EnumMap<>(outcomeCounts));
   }
 }

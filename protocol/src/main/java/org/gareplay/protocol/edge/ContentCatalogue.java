@@ -85,11 +85,14 @@ final class ContentCatalogue {
 
   /** Returns false for a stopped live stream and for a withdrawn upload. */
   boolean isDistributable(int streamId) {
-    return directory.getRank(streamId) >= 0 ? !directory.isStopped(streamId) : !withdrawnStreamIds.contains(streamId);
+    return directory.getRank(streamId) >= 0
+        ? !directory.isStopped(streamId)
+        : !withdrawnStreamIds.contains(streamId);
   }
 
   /** Stores a generation and returns its entry, or null if it was present. */
-  @Nullable Entry addGeneration(long nowUs, GenerationInfo info, SignedRecord record, byte[] content) {
+  @Nullable Entry addGeneration(
+      long nowUs, GenerationInfo info, SignedRecord record, byte[] content) {
     if (entries.containsKey(info.id())) {
       return null;
     }
@@ -129,7 +132,8 @@ final class ContentCatalogue {
 
   /** Returns whether {@code segment} lies beyond the newest published segment of a live stream. */
   boolean isUnpublished(SegmentId segment) {
-    return directory.getRank(segment.streamId()) >= 0 && segment.number() > getLatestNumber(segment.streamId());
+    return directory.getRank(segment.streamId()) >= 0
+        && segment.number() > getLatestNumber(segment.streamId());
   }
 
   private int getLatestNumber(int streamId) {
@@ -139,7 +143,9 @@ final class ContentCatalogue {
 
   private void fetchSegment(long nowUs, SegmentId segment) {
     fetchTimesUs.values().removeIf(fetchedAtUs -> nowUs - fetchedAtUs > FETCH_RETRY_US);
-    if (!isUnpublished(segment) && fetchTimesUs.size() < MAX_PENDING_FETCH_COUNT && fetchTimesUs.putIfAbsent(segment, nowUs) == null) {
+    if (!isUnpublished(segment)
+        && fetchTimesUs.size() < MAX_PENDING_FETCH_COUNT
+        && fetchTimesUs.putIfAbsent(segment, nowUs) == null) {
       host.fetchSegment(segment);
     }
   }
@@ -155,7 +161,8 @@ final class ContentCatalogue {
       directoryRecord = record;
       return true;
     }
-    if (body instanceof ClipEntry clip && clipsBySequence.putIfAbsent(clip.sequence(), record) == null) {
+    if (body instanceof ClipEntry clip
+        && clipsBySequence.putIfAbsent(clip.sequence(), record) == null) {
       clipsByName.put(RecordKey.forClipName(clip.name()), record);
       if (clip.withdrawn()) {
         withdrawnStreamIds.add(clip.firstSegment().streamId());
@@ -164,7 +171,9 @@ final class ContentCatalogue {
       }
       return true;
     }
-    return body instanceof KeyRotation && record.getKeyIndex() == rotations.size() && rotations.add(record);
+    return body instanceof KeyRotation
+        && record.getKeyIndex() == rotations.size()
+        && rotations.add(record);
   }
 
   private boolean addManifest(Manifest manifest, SignedRecord record) {
@@ -201,7 +210,10 @@ final class ContentCatalogue {
   /** Returns the records that a phone with {@code status} lacks, in the order to verify them. */
   List<SignedRecord> listUpdates(UplinkMessage.Status status) {
     UplinkMessage.RecordVersions versions = status.versions();
-    List<SignedRecord> updates = new ArrayList<>(rotations.subList(Math.min(versions.rotationCount(), rotations.size()), rotations.size()));
+    List<SignedRecord> updates =
+        new ArrayList<>(
+            rotations.subList(
+                Math.min(versions.rotationCount(), rotations.size()), rotations.size()));
     if (directoryRecord != null && directory.version() > versions.directoryVersion()) {
       updates.add(directoryRecord);
     }
@@ -213,7 +225,9 @@ final class ContentCatalogue {
       }
     }
     if (!clipsBySequence.isEmpty()) {
-      int oldestExcluded = Math.max(versions.clipSequence(), clipsBySequence.lastKey() - ClipEntry.SYNCHRONISED_COUNT);
+      int oldestExcluded =
+          Math.max(
+              versions.clipSequence(), clipsBySequence.lastKey() - ClipEntry.SYNCHRONISED_COUNT);
       updates.addAll(clipsBySequence.tailMap(oldestExcluded, false).values());
     }
     return updates;

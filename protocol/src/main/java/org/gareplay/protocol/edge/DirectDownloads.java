@@ -34,9 +34,13 @@ final class DirectDownloads {
   }
 
   /** Serves the key layer of a request, then the dependent layer; each wholly or not at all. */
-  void serveRequest(long nowUs, Session session, boolean head, UplinkMessage.SymbolRequest request) {
-    int failoverReserve = Math.max(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, context.downloaders.getLimit() / 12);
-    if (!context.downloaders.canAdmit(session.phoneId, failoverReserve) || session.heardAtUs < session.statusRequestedAtUs) {
+  void serveRequest(
+      long nowUs, Session session, boolean head, UplinkMessage.SymbolRequest request) {
+    int failoverReserve =
+        Math.max(
+            DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, context.downloaders.getLimit() / 12);
+    if (!context.downloaders.canAdmit(session.phoneId, failoverReserve)
+        || session.heardAtUs < session.statusRequestedAtUs) {
       context.counters.increment("direct_downloads_refused");
       return;
     }
@@ -58,11 +62,13 @@ final class DirectDownloads {
   }
 
   /** Returns the bytes sent, or -1 if the layer was refused. */
-  private int serveLayer(long nowUs, Session session, UplinkMessage.SymbolRequest request, boolean keyLayer) {
+  private int serveLayer(
+      long nowUs, Session session, UplinkMessage.SymbolRequest request, boolean keyLayer) {
     Map<ContentCatalogue.Entry, Integer> counts = new LinkedHashMap<>();
     int bytes = 0;
     for (Deficit deficit : request.deficits()) {
-      ContentCatalogue.Entry entry = context.catalogue.loadGeneration(nowUs, request.segment(), deficit.generationId());
+      ContentCatalogue.Entry entry =
+          context.catalogue.loadGeneration(nowUs, request.segment(), deficit.generationId());
       if (entry == null || !context.catalogue.isDistributable(entry.info.segment().streamId())) {
         return -1;
       }
@@ -72,18 +78,22 @@ final class DirectDownloads {
       }
     }
     double burstBytes = BURST_SECONDS * bytesPerSecond * (keyLayer ? 1 : DEPENDENT_SHARE);
-    if (bytes > 0 && ((!keyLayer && bytes > MAX_DEPENDENT_BYTES)
-        || !session.downloadAllowance.tryTake(nowUs, bytes, CLUSTER_BYTES_PER_SECOND / 2, 1.5 * CLUSTER_BYTES_PER_SECOND)
-        || !bucket.tryTake(nowUs, bytes, bytesPerSecond, burstBytes))) {
+    if (bytes > 0
+        && ((!keyLayer && bytes > MAX_DEPENDENT_BYTES)
+            || !session.downloadAllowance.tryTake(
+                nowUs, bytes, CLUSTER_BYTES_PER_SECOND / 2, 1.5 * CLUSTER_BYTES_PER_SECOND)
+            || !bucket.tryTake(nowUs, bytes, bytesPerSecond, burstBytes))) {
       return -1;
     }
-    counts.forEach((entry, count) -> {
-      List<byte[]> symbols = new ArrayList<>();
-      for (int index = 0; index < count; index++) {
-        symbols.add(entry.encodeSymbol(context.drawCodedSymbolId()));
-      }
-      context.sendStripe(session, new DownlinkMessage.Stripe(entry.info.id(), nowUs, false, 0, symbols));
-    });
+    counts.forEach(
+        (entry, count) -> {
+          List<byte[]> symbols = new ArrayList<>();
+          for (int index = 0; index < count; index++) {
+            symbols.add(entry.encodeSymbol(context.drawCodedSymbolId()));
+          }
+          context.sendStripe(
+              session, new DownlinkMessage.Stripe(entry.info.id(), nowUs, false, 0, symbols));
+        });
     return bytes;
   }
 }

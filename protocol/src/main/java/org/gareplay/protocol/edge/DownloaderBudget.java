@@ -3,7 +3,9 @@ package org.gareplay.protocol.edge;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Keeps the number of phones that download video within this edge's share of the sector's limit. */
+/**
+ * Keeps the number of phones that download video within this edge's share of the sector's limit.
+ */
 final class DownloaderBudget {
   private static final long WINDOW_US = 1_050_000;
 
@@ -42,6 +44,11 @@ final class DownloaderBudget {
 
   /** Records that the phone has received everything that was queued up to {@code confirmedUs}. */
   void confirmDownload(long nowUs, int phoneId, long confirmedUs) {
-    expiryByPhoneId.computeIfPresent(phoneId, (unused, expiryUs) -> confirmedUs < expiryUs - TRANSFER_TIMEOUT_US - WINDOW_US ? expiryUs : Math.min(expiryUs, nowUs + WINDOW_US));
+    expiryByPhoneId.computeIfPresent(
+        phoneId,
+        (unused, expiryUs) ->
+            confirmedUs < expiryUs - TRANSFER_TIMEOUT_US - WINDOW_US
+                ? expiryUs
+                : Math.min(expiryUs, nowUs + WINDOW_US));
   }
 }

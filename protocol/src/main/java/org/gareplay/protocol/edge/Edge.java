@@ -18,7 +18,9 @@ import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.jspecify.annotations.Nullable;
 
-/** The GaReplay edge: enrols phones, appoints heads and stripes video to them. All state is soft. */
+/**
+ * The GaReplay edge: enrols phones, appoints heads and stripes video to them. All state is soft.
+ */
 public final class Edge implements EdgeNode {
   private static final long TICK_US = 20_000;
   private static final long REVIEW_INTERVAL_US = 500_000;
@@ -57,7 +59,8 @@ public final class Edge implements EdgeNode {
     try {
       message = UplinkMessage.parseMessage(bytes);
     } catch (MalformedMessageException e) {
-      context.counters.increment(e instanceof UnknownTypeException ? "messages_unknown" : "messages_malformed");
+      context.counters.increment(
+          e instanceof UnknownTypeException ? "messages_unknown" : "messages_malformed");
       return;
     }
     Session session = sector.findSession(connectionId);
@@ -75,12 +78,16 @@ public final class Edge implements EdgeNode {
   }
 
   private static boolean takeAllowance(long nowUs, Session session, int messageCount) {
-    return session.messageAllowance.tryTake(nowUs, messageCount, MESSAGES_PER_SECOND, 2 * MESSAGES_PER_SECOND);
+    return session.messageAllowance.tryTake(
+        nowUs, messageCount, MESSAGES_PER_SECOND, 2 * MESSAGES_PER_SECOND);
   }
 
-  private void onStatus(long nowUs, int connectionId, @Nullable Session existing, UplinkMessage.Status status) {
+  private void onStatus(
+      long nowUs, int connectionId, @Nullable Session existing, UplinkMessage.Status status) {
     Session session = existing;
-    if (session == null || !session.status.ticket().equals(status.ticket()) || session.status.block() != status.block()) {
+    if (session == null
+        || !session.status.ticket().equals(status.ticket())
+        || session.status.block() != status.block()) {
       if (!status.ticket().isAuthentic(ticketSecret) || !sector.containsBlock(status.block())) {
         context.counters.increment("tickets_rejected");
         context.sendMessage(connectionId, new DownlinkMessage.TicketRejected());
@@ -114,14 +121,18 @@ public final class Edge implements EdgeNode {
     Cluster cluster = sector.getCluster(session);
     if (message instanceof UplinkMessage.Heartbeat heartbeat) {
       session.heardAtUs = cluster.isHead(session) ? nowUs : session.heardAtUs;
-      context.sendMessage(session.connectionId, new DownlinkMessage.TimeReply(heartbeat.sentAtUs(), nowUs));
+      context.sendMessage(
+          session.connectionId, new DownlinkMessage.TimeReply(heartbeat.sentAtUs(), nowUs));
       cluster.onHeartbeat(nowUs, session, heartbeat);
     } else if (message instanceof UplinkMessage.RecordRequest request) {
       SignedRecord record = catalogue.findRecord(nowUs, request.key());
       if (record != null) {
         context.sendRecord(session, record, 0);
-      } else if (request.key().kind() == RecordKey.Kind.MANIFEST && catalogue.isUnpublished(request.key().getSegment())) {
-        context.sendMessage(session.connectionId, new DownlinkMessage.NotPublished(request.key().getSegment(), nowUs));
+      } else if (request.key().kind() == RecordKey.Kind.MANIFEST
+          && catalogue.isUnpublished(request.key().getSegment())) {
+        context.sendMessage(
+            session.connectionId,
+            new DownlinkMessage.NotPublished(request.key().getSegment(), nowUs));
       }
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
       directDownloads.serveRequest(nowUs, session, cluster.isHead(session), request);
@@ -133,7 +144,10 @@ public final class Edge implements EdgeNode {
       cluster.onNeighbourhood(session, neighbourhood);
     } else if (message instanceof UplinkMessage.Leave leave) {
       boolean wholeCluster = leave.failback() && cluster.isHead(session);
-      for (Session leaving : wholeCluster ? new ArrayList<>(cluster.getSessions()) : Collections.singletonList(session)) {
+      for (Session leaving :
+          wholeCluster
+              ? new ArrayList<>(cluster.getSessions())
+              : Collections.singletonList(session)) {
         if (leaving != session) {
           context.sendMessage(leaving.connectionId, new DownlinkMessage.Redirect());
         }
@@ -172,7 +186,10 @@ public final class Edge implements EdgeNode {
       if (1000 * manifest.deadlineMs() < nowUs) {
         return;
       }
-      manifest.generations().forEach(generation -> catalogue.loadGeneration(nowUs, manifest.segment(), generation.id()));
+      manifest
+          .generations()
+          .forEach(
+              generation -> catalogue.loadGeneration(nowUs, manifest.segment(), generation.id()));
     }
     for (Cluster cluster : sector.getClusters()) {
       cluster.invalidateDemand();
@@ -186,7 +203,8 @@ public final class Edge implements EdgeNode {
   public void onStoredSegment(long nowUs, SignedRecord record, List<byte[]> contents) {
     Manifest manifest = (Manifest) record.getBody();
     for (GenerationInfo info : manifest.generations()) {
-      ContentCatalogue.Entry entry = catalogue.addGeneration(nowUs, info, record, contents.get(info.index()));
+      ContentCatalogue.Entry entry =
+          catalogue.addGeneration(nowUs, info, record, contents.get(info.index()));
       if (1000 * manifest.deadlineMs() > nowUs) {
         addLiveGeneration(nowUs, entry);
       }
@@ -229,6 +247,10 @@ public final class Edge implements EdgeNode {
   public EdgeStatus getStatus(long nowUs) {
     List<EdgeStatus.Cluster> clusters = new ArrayList<>();
     sector.getClusters().forEach(cluster -> clusters.add(cluster.getStatus()));
-    return new EdgeStatus(edgeId, sector.getClusters().stream().mapToDouble(Cluster::getUnicastMbps).sum(), clusters, context.counters.toMap());
+    return new EdgeStatus(
+        edgeId,
+        sector.getClusters().stream().mapToDouble(Cluster::getUnicastMbps).sum(),
+        clusters,
+        context.counters.toMap());
   }
 }

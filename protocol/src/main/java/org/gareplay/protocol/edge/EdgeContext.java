@@ -45,7 +45,14 @@ final class EdgeContext {
     do {
       int end = Math.min(symbols.size(), start + SYMBOLS_PER_MESSAGE);
       int partQuota = end == symbols.size() ? quota : Math.min(quota, end - start);
-      sendMessage(session.connectionId, new DownlinkMessage.Stripe(stripe.generationId(), stripe.edgeTimeUs(), stripe.live(), partQuota, symbols.subList(start, end)));
+      sendMessage(
+          session.connectionId,
+          new DownlinkMessage.Stripe(
+              stripe.generationId(),
+              stripe.edgeTimeUs(),
+              stripe.live(),
+              partQuota,
+              symbols.subList(start, end)));
       quota -= partQuota;
       start = end;
     } while (start < symbols.size());

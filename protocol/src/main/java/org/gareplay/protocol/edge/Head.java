@@ -58,7 +58,8 @@ final class Head {
 
   /** Returns whether heartbeats have stopped. The timeout grows with the link's jitter. */
   boolean isSilent(long nowUs) {
-    double timeoutUs = Math.min(MAX_SILENCE_TIMEOUT_US, Math.max(MIN_SILENCE_TIMEOUT_US, 2 * peakIntervalUs));
+    double timeoutUs =
+        Math.min(MAX_SILENCE_TIMEOUT_US, Math.max(MIN_SILENCE_TIMEOUT_US, 2 * peakIntervalUs));
     return nowUs - heartbeatAtUs > timeoutUs;
   }
 }

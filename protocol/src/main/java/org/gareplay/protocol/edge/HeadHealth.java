@@ -22,7 +22,8 @@ final class HeadHealth {
   }
 
   /** Returns the name of the fault that {@code head} shows, or null if it is healthy. */
-  static @Nullable String findFault(long nowUs, Head head, List<Head> heads, int cycleUs, boolean standbyListening) {
+  static @Nullable String findFault(
+      long nowUs, Head head, List<Head> heads, int cycleUs, boolean standbyListening) {
     if (head.isSilent(nowUs)) {
       return "silent";
     }
@@ -47,7 +48,8 @@ final class HeadHealth {
     if (accuserCount >= Math.max(1, Math.min(2, heads.size() - 1))) {
       return "polluting";
     }
-    if ((witnessCount > 0 || (heads.size() == 1 && standbyListening)) && nowUs - head.witnessedAtUs > radioTimeoutUs) {
+    if ((witnessCount > 0 || (heads.size() == 1 && standbyListening))
+        && nowUs - head.witnessedAtUs > radioTimeoutUs) {
       return "not_transmitting";
     }
     if (audiblePeerCount > 0 && nowUs - head.heardPeerAtUs > radioTimeoutUs) {

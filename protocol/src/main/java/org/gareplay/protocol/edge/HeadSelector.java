@@ -53,7 +53,13 @@ final class HeadSelector {
     boolean pollNeeded = false;
     List<Head> previousHeads = new ArrayList<>(heads);
     for (Head head : previousHeads) {
-      String fault = HeadHealth.findFault(nowUs, head, previousHeads, cycleUs, previousHeads.size() == 1 && pool.hasEstablishedStandby(nowUs));
+      String fault =
+          HeadHealth.findFault(
+              nowUs,
+              head,
+              previousHeads,
+              cycleUs,
+              previousHeads.size() == 1 && pool.hasEstablishedStandby(nowUs));
       if (fault != null) {
         context.counters.increment("head_failures_" + fault);
         head.session.penalisedUntilUs = nowUs + PENALTY_US;
@@ -74,7 +80,8 @@ final class HeadSelector {
     if (pollNeeded && nowUs - polledAtUs >= POLL_INTERVAL_US) {
       polledAtUs = nowUs;
       pool.pollMembers(nowUs, this::isHead);
-    } else if (nowUs - reviewedAtUs >= REVIEW_INTERVAL_US && nowUs - polledAtUs >= POLL_INTERVAL_US) {
+    } else if (nowUs - reviewedAtUs >= REVIEW_INTERVAL_US
+        && nowUs - polledAtUs >= POLL_INTERVAL_US) {
       reviewedAtUs = nowUs;
       rotateHead(nowUs, targetCount);
       pool.updateStandbys(nowUs, this::isHead);
@@ -86,7 +93,8 @@ final class HeadSelector {
     for (int index = 0; index < heads.size() && pool.getSessions().size() > 1; index++) {
       Head head = heads.get(index);
       Head listener = heads.get((index + 1) % heads.size());
-      if (nowUs - head.witnessedAtUs > suspicionUs || (listener != head && nowUs - listener.heardPeerAtUs > suspicionUs)) {
+      if (nowUs - head.witnessedAtUs > suspicionUs
+          || (listener != head && nowUs - listener.heardPeerAtUs > suspicionUs)) {
         context.sendMessage(head.session.connectionId, new DownlinkMessage.BeaconRequest());
       }
     }
@@ -99,7 +107,9 @@ final class HeadSelector {
     }
     Head worst = Collections.min(heads, Comparator.comparingDouble(head -> getScore(nowUs, head)));
     Session candidate = pool.findCandidate(nowUs, this::isHead);
-    if (heads.size() <= targetCount && candidate != null && context.downloaders.canAdmit(candidate.phoneId, targetCount)
+    if (heads.size() <= targetCount
+        && candidate != null
+        && context.downloaders.canAdmit(candidate.phoneId, targetCount)
         && pool.getScore(nowUs, candidate) > getScore(nowUs, worst) + HYSTERESIS) {
       addHead(nowUs, candidate);
       removeHead(nowUs, worst, true);
@@ -109,7 +119,9 @@ final class HeadSelector {
   }
 
   private double getScore(long nowUs, Head head) {
-    return head.session.status.headDutyAllowed() ? pool.getScore(nowUs, head.session) : Double.NEGATIVE_INFINITY;
+    return head.session.status.headDutyAllowed()
+        ? pool.getScore(nowUs, head.session)
+        : Double.NEGATIVE_INFINITY;
   }
 
   Head addHead(long nowUs, Session session) {

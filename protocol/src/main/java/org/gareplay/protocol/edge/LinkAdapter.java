@@ -6,7 +6,6 @@ import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.schedule.BlockPlan;
 import org.gareplay.protocol.tower.UplinkMessage;
-import org.gareplay.protocol.wire.Tuning;
 
 /** Corrects the planned rate and power of one zone with what its phones have measured. */
 final class LinkAdapter {
@@ -40,16 +39,20 @@ final class LinkAdapter {
     if (plan.spatialReuse()) {
       // Interference, which signal strength does not show, sets the rate. The power keeps the range
       // at the planned distance, so that senders of one slot do not defer to each other.
-      int[] excessesDb = reports.stream().mapToInt(UplinkMessage.RadioReport::excessLossDb).sorted().toArray();
+      int[] excessesDb =
+          reports.stream().mapToInt(UplinkMessage.RadioReport::excessLossDb).sorted().toArray();
       int correctionDb = Math.max(-MAX_POWER_REDUCTION_DB, excessesDb[excessesDb.length / 2]);
-      powerDbm = Math.min(radio.maxPowerDbm(), plan.powerDbm() + (Math.abs(correctionDb) < 3 ? 0 : correctionDb * 3 / 2));
+      powerDbm =
+          Math.min(
+              radio.maxPowerDbm(),
+              plan.powerDbm() + (Math.abs(correctionDb) < 3 ? 0 : correctionDb * 3 / 2));
       return 1;
     }
     double previousSuccess = getSuccessShare(rate, reports);
     double bestGoodput = HYSTERESIS * previousSuccess * radio.getFramesPerSecond(rate);
     for (Rate candidate : Rate.values()) {
       double goodput = getSuccessShare(candidate, reports) * radio.getFramesPerSecond(candidate);
-      if (candidate.compareTo(radio.maxRate()) <= 0 && goodput > bestGoodput && Tuning.get("rate", 0) == 0) {
+      if (candidate.compareTo(radio.maxRate()) <= 0 && goodput > bestGoodput) {
         bestGoodput = goodput;
         rate = candidate;
       }
@@ -59,7 +62,8 @@ final class LinkAdapter {
 
   private static double getSuccessShare(Rate rate, List<UplinkMessage.RadioReport> reports) {
     int index = Arrays.asList(Rate.values()).indexOf(rate);
-    int[] percents = reports.stream().mapToInt(report -> report.successPercents().get(index)).sorted().toArray();
+    int[] percents =
+        reports.stream().mapToInt(report -> report.successPercents().get(index)).sorted().toArray();
     return Math.max(1, percents[(int) (SERVED_QUANTILE * percents.length)]) / 100.0;
   }
 }

@@ -3,7 +3,6 @@ package org.gareplay.protocol.edge;
 import java.util.List;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SegmentId;
-import org.gareplay.protocol.wire.Tuning;
 
 /**
  * Sets how many frames a cluster transmits per source symbol. Reported deficits raise it, their
@@ -11,23 +10,23 @@ import org.gareplay.protocol.wire.Tuning;
  */
 final class RedundancyController {
   /** Frames that must reach a phone per source symbol: 30 % base loss plus binomial spread. */
-  private static final double INITIAL_REDUNDANCY = Tuning.get("red", 1.65);
+  private static final double INITIAL_REDUNDANCY = 1.65;
 
-  private static final double MIN_REDUNDANCY = Tuning.get("minRed", 1.2);
-  private static final double MAX_REDUNDANCY = Tuning.get("maxRed", 3.2);
+  private static final double MIN_REDUNDANCY = 1.2;
+  private static final double MAX_REDUNDANCY = 3.2;
 
   /** Below this redundancy most phones would fail, so whole dependent layers are shed instead. */
-  private static final double SHEDDING_REDUNDANCY = Tuning.get("shed", 1.25);
+  private static final double SHEDDING_REDUNDANCY = 1.25;
 
-  private static final double KEY_LAYER_FACTOR = Tuning.get("keyFactor", 1.1);
+  private static final double KEY_LAYER_FACTOR = 1.1;
 
   /** The mean of the largest reported deficit, as a share of the generation, to settle at. */
-  private static final double TARGET_DEFICIT_SHARE = Tuning.get("target", 0.05);
+  private static final double TARGET_DEFICIT_SHARE = 0.05;
 
-  private static final double GAIN_PER_SYMBOL = 1.0 / Tuning.get("gain", 4000);
+  private static final double GAIN_PER_SYMBOL = 1.0 / 4000;
 
   /** The airtime left for control frames and repair is the rest. */
-  private static final double PROACTIVE_AIRTIME_SHARE = Tuning.get("proactive", 0.93);
+  private static final double PROACTIVE_AIRTIME_SHARE = 0.93;
 
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 
@@ -43,7 +42,8 @@ final class RedundancyController {
   /**
    * Sets the limits.
    *
-   * @param receivedFrameRate frames per second that reach a poorly placed phone if all turns are full
+   * @param receivedFrameRate frames per second that reach a poorly placed phone if all turns are
+   *     full
    * @param towerSymbolRate source symbols per second that the tower can supply
    */
   void setCapacity(double receivedFrameRate, double towerSymbolRate) {
@@ -84,7 +84,10 @@ final class RedundancyController {
   /** Returns the redundancy for a live generation; {@code streamIds} is in rank order. */
   double getRedundancy(GenerationInfo generation, List<Integer> streamIds, boolean replaysWaiting) {
     double redundancy = replaysWaiting ? getLeanRedundancy() : this.redundancy;
-    double affordable = Math.max(SHEDDING_REDUNDANCY, getAffordableRedundancy(generation.segment().streamId(), streamIds));
+    double affordable =
+        Math.max(
+            SHEDDING_REDUNDANCY,
+            getAffordableRedundancy(generation.segment().streamId(), streamIds));
     return generation.keyLayer()
         ? KEY_LAYER_FACTOR * Math.min(redundancy, Math.max(INITIAL_REDUNDANCY, affordable))
         : Math.min(redundancy, affordable > SHEDDING_REDUNDANCY ? affordable : INITIAL_REDUNDANCY);
@@ -102,20 +105,25 @@ final class RedundancyController {
   }
 
   private double getAffordableRedundancy(int streamId, List<Integer> streamIds) {
-    return getRemainingShare(receivedFrameRate, Math.min(redundancy, INITIAL_REDUNDANCY), streamId, streamIds);
+    return getRemainingShare(
+        receivedFrameRate, Math.min(redundancy, INITIAL_REDUNDANCY), streamId, streamIds);
   }
 
   /**
    * Returns the capacity left after all key layers and higher-ranked streams, over the dependent
    * symbol rate of {@code streamId}.
    */
-  private double getRemainingShare(double capacity, double costPerSymbol, int streamId, List<Integer> streamIds) {
+  private double getRemainingShare(
+      double capacity, double costPerSymbol, int streamId, List<Integer> streamIds) {
     double remaining = capacity;
     boolean higherRank = true;
     for (int otherId : streamIds) {
       StreamLoad load = catalogue.getLoad(otherId);
       higherRank &= otherId != streamId;
-      remaining -= costPerSymbol * (KEY_LAYER_FACTOR * load.keySymbolRate() + (higherRank ? load.dependentSymbolRate() : 0));
+      remaining -=
+          costPerSymbol
+              * (KEY_LAYER_FACTOR * load.keySymbolRate()
+                  + (higherRank ? load.dependentSymbolRate() : 0));
     }
     return remaining / Math.max(1, catalogue.getLoad(streamId).dependentSymbolRate());
   }

@@ -1,25 +1,26 @@
 package org.gareplay.protocol.edge;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.UplinkMessage;
-import org.gareplay.protocol.wire.Tuning;
 import org.jspecify.annotations.Nullable;
 
-/** Merges a cluster's requests for saved segments and releases their generations in request order. */
+/**
+ * Merges a cluster's requests for saved segments and releases their generations in request order.
+ */
 final class ReplayQueue {
   private static final int MAX_REQUEST_COUNT = 64;
 
   /** A generation is not sent again within this time; phones repair small deficits by feedback. */
-  private static final long HOLDOFF_US = (long) Tuning.get("holdoff", 2_000_000);
+  private static final long HOLDOFF_US = 2_000_000;
 
   /** The other heads report their caches within this time of the first. */
   private static final long MERGE_DELAY_US = 25_000;
@@ -56,11 +57,16 @@ final class ReplayQueue {
 
   /** Removes and returns the next generation whose content is available, or null. */
   @Nullable Item pollItem(long nowUs) {
-    for (Iterator<Map.Entry<SegmentId, Request>> iterator = requests.entrySet().iterator(); iterator.hasNext(); ) {
+    for (Iterator<Map.Entry<SegmentId, Request>> iterator = requests.entrySet().iterator();
+        iterator.hasNext(); ) {
       Map.Entry<SegmentId, Request> pending = iterator.next();
       Request request = pending.getValue();
-      Item item = catalogue.isDistributable(pending.getKey().streamId()) ? takeItem(nowUs, pending.getKey(), request) : null;
-      request.blockedSinceUs = item == null ? Math.min(nowUs, request.blockedSinceUs) : Long.MAX_VALUE;
+      Item item =
+          catalogue.isDistributable(pending.getKey().streamId())
+              ? takeItem(nowUs, pending.getKey(), request)
+              : null;
+      request.blockedSinceUs =
+          item == null ? Math.min(nowUs, request.blockedSinceUs) : Long.MAX_VALUE;
       if (item != null) {
         return item;
       }
@@ -79,7 +85,8 @@ final class ReplayQueue {
     sentAtUsByGenerationId.values().removeIf(sentAtUs -> nowUs - sentAtUs > HOLDOFF_US);
     for (GenerationInfo generation : ((Manifest) record.getBody()).generations()) {
       long bit = 1L << generation.index();
-      if ((request.generationMask & bit) != 0 && !sentAtUsByGenerationId.containsKey(generation.id())) {
+      if ((request.generationMask & bit) != 0
+          && !sentAtUsByGenerationId.containsKey(generation.id())) {
         ContentCatalogue.Entry entry = catalogue.loadGeneration(nowUs, segment, generation.id());
         if (entry == null) {
           return null;
@@ -87,7 +94,8 @@ final class ReplayQueue {
         request.generationMask &= ~bit;
         sentAtUsByGenerationId.put(generation.id(), nowUs);
         Set<Integer> holderIds = new HashSet<>(request.cachedMaskByPhoneId.keySet());
-        holderIds.removeIf(phoneId -> (request.cachedMaskByPhoneId.getOrDefault(phoneId, 0L) & bit) == 0);
+        holderIds.removeIf(
+            phoneId -> (request.cachedMaskByPhoneId.getOrDefault(phoneId, 0L) & bit) == 0);
         return new Item(entry, holderIds);
       }
       request.generationMask &= ~bit;

@@ -40,7 +40,9 @@ final class Sector {
     this.directDownloads = directDownloads;
     venue = config.venue();
     sector = config.edgeId() / venue.edgesPerSector();
-    blockCount = (int) Math.max(1, venue.blocks().stream().filter(block -> block.sector() == sector).count());
+    blockCount =
+        (int)
+            Math.max(1, venue.blocks().stream().filter(block -> block.sector() == sector).count());
     plans = PlanCache.getPlan(venue, context.capacity.radio());
   }
 
@@ -71,7 +73,12 @@ final class Sector {
     }
     sessionsByConnectionId.put(connectionId, session);
     sessionsByPhoneId.put(session.phoneId, session);
-    clusters.computeIfAbsent(status.block(), block -> new Cluster(nowUs, block, context, plans.get(block), getLink(block))).getSessions().add(session);
+    clusters
+        .computeIfAbsent(
+            status.block(),
+            block -> new Cluster(nowUs, block, context, plans.get(block), getLink(block)))
+        .getSessions()
+        .add(session);
     updateBudgets();
     return session;
   }
@@ -88,7 +95,8 @@ final class Sector {
   }
 
   private LinkAdapter getLink(int block) {
-    return linksByZone.computeIfAbsent(plans.get(block).zone(), unused -> new LinkAdapter(plans.get(block)));
+    return linksByZone.computeIfAbsent(
+        plans.get(block).zone(), unused -> new LinkAdapter(plans.get(block)));
   }
 
   void setCapacity(EdgeConfig.Capacity capacity) {
@@ -106,15 +114,22 @@ final class Sector {
   private void updateBudgets() {
     double share = (double) clusters.size() / blockCount;
     context.downloaders.setLimit((int) (0.97 * share * context.capacity.sectorDownloaderLimit()));
-    directDownloads.setBudget(clusters.size(), DIRECT_BANDWIDTH_SHARE * share * context.capacity.sectorMbps());
+    directDownloads.setBudget(
+        clusters.size(), DIRECT_BANDWIDTH_SHARE * share * context.capacity.sectorMbps());
   }
 
   void updateHeads(long nowUs) {
     context.downloaders.expireDownloaders(nowUs);
     // Half of the downloader limit stays free for replacements and direct downloads.
-    int headCount = Math.max(1, Math.min(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, context.capacity.sectorDownloaderLimit() * 48 / 100 / blockCount));
+    int headCount =
+        Math.max(
+            1,
+            Math.min(
+                DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
+                context.capacity.sectorDownloaderLimit() * 48 / 100 / blockCount));
     for (Cluster cluster : clusters.values()) {
-      cluster.updateHeads(nowUs, headCount, STRIPE_BANDWIDTH_SHARE * context.capacity.sectorMbps() / blockCount);
+      cluster.updateHeads(
+          nowUs, headCount, STRIPE_BANDWIDTH_SHARE * context.capacity.sectorMbps() / blockCount);
     }
   }
 
@@ -126,17 +141,20 @@ final class Sector {
       }
     }
     clusters.values().forEach(Cluster::invalidateDemand);
-    linksByZone.forEach((zone, link) -> {
-      List<Cluster> zoneClusters = new ArrayList<>(clusters.values());
-      zoneClusters.removeIf(cluster -> cluster.getPlan().zone() != zone);
-      List<UplinkMessage.RadioReport> reports = new ArrayList<>();
-      zoneClusters.forEach(cluster -> cluster.getSessions().forEach(session -> reports.add(session.status.radio())));
-      int sessionCount = reports.size();
-      reports.removeIf(report -> report.successPercents().size() != Rate.values().length);
-      if (2 * reports.size() >= sessionCount) {
-        double factor = link.adaptLink(plans.get(zone), context.capacity.radio(), reports);
-        zoneClusters.forEach(cluster -> cluster.getController().scaleRedundancy(factor));
-      }
-    });
+    linksByZone.forEach(
+        (zone, link) -> {
+          List<Cluster> zoneClusters = new ArrayList<>(clusters.values());
+          zoneClusters.removeIf(cluster -> cluster.getPlan().zone() != zone);
+          List<UplinkMessage.RadioReport> reports = new ArrayList<>();
+          zoneClusters.forEach(
+              cluster ->
+                  cluster.getSessions().forEach(session -> reports.add(session.status.radio())));
+          int sessionCount = reports.size();
+          reports.removeIf(report -> report.successPercents().size() != Rate.values().length);
+          if (2 * reports.size() >= sessionCount) {
+            double factor = link.adaptLink(plans.get(zone), context.capacity.radio(), reports);
+            zoneClusters.forEach(cluster -> cluster.getController().scaleRedundancy(factor));
+          }
+        });
   }
 }

@@ -20,7 +20,7 @@ final class Session {
   long penalisedUntilUs = NEVER_US;
 
   long headDutyUs;
-  
+
   /** Keeps one phone from using up the direct-download budget of the others. */
   final TokenBucket downloadAllowance = new TokenBucket();
 

@@ -20,6 +20,8 @@ record StreamLoad(double keySymbolRate, double dependentSymbolRate) {
       }
     }
     double weight = equals(UNKNOWN) ? 1 : SMOOTHING;
-    return new StreamLoad(keySymbolRate + weight * (keyRate - keySymbolRate), dependentSymbolRate + weight * (dependentRate - dependentSymbolRate));
+    return new StreamLoad(
+        keySymbolRate + weight * (keyRate - keySymbolRate),
+        dependentSymbolRate + weight * (dependentRate - dependentSymbolRate));
   }
 }

@@ -1,35 +1,40 @@
 package org.gareplay.protocol.edge;
 
-import org.gareplay.protocol.record.GenerationInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.schedule.BlockPlan;
 import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.wire.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a cluster's share of each generation and of each record's broadcasts among its heads. */
 final class Striper {
   /** Copies of a record that should reach a poorly placed phone, before base loss. */
-  private static final double ANNOUNCEMENT_COPY_COUNT = Tuning.get("annCopies", 6);
+  private static final double ANNOUNCEMENT_COPY_COUNT = 6;
 
-  private static final double RECORD_COPY_COUNT = Tuning.get("recCopies", 9);
+  private static final double RECORD_COPY_COUNT = 9;
 
   /** Without spatial reuse, heads overhear enough to recode everything above this many copies. */
-  private static final double SUPPLIED_COPY_COUNT = Tuning.get("supply", 1.3);
+  private static final double SUPPLIED_COPY_COUNT = 1.3;
 
-  private static final double MAX_MARGIN_SYMBOL_COUNT = Tuning.get("margin", 20);
+  private static final double MAX_MARGIN_SYMBOL_COUNT = 20;
   private static final long HISTORY_US = 1_500_000;
 
   /** Dependent layers are withheld from a head whose downlink lags this much; all at twice this. */
   private static final long CONGESTION_LAG_US = 900_000;
 
   /** The symbols and the transmit quota that one head received for one generation. */
-  private record Share(long createdAtUs, ContentCatalogue.Entry entry, boolean live, int quota, List<Integer> symbolIds, int broadcastCount) {}
+  private record Share(
+      long createdAtUs,
+      ContentCatalogue.Entry entry,
+      boolean live,
+      int quota,
+      List<Integer> symbolIds,
+      int broadcastCount) {}
 
   private record Delivery(Head head, long sentAtUs, Share share) {}
 
@@ -50,7 +55,10 @@ final class Striper {
 
   /** Returns the tower symbols per source symbol that a cluster with {@code plan} needs. */
   static double getSupplyShare(BlockPlan plan, double redundancy) {
-    return Math.min(1, (plan.spatialReuse() ? redundancy : Math.min(redundancy, SUPPLIED_COPY_COUNT)) / plan.coverage());
+    return Math.min(
+        1,
+        (plan.spatialReuse() ? redundancy : Math.min(redundancy, SUPPLIED_COPY_COUNT))
+            / plan.coverage());
   }
 
   /**
@@ -58,7 +66,13 @@ final class Striper {
    *
    * @param holders heads that send it from their caches; if empty, all heads get tower symbols
    */
-  int stripeGeneration(long nowUs, ContentCatalogue.Entry entry, BlockPlan plan, double redundancy, boolean live, List<Head> holders) {
+  int stripeGeneration(
+      long nowUs,
+      ContentCatalogue.Entry entry,
+      BlockPlan plan,
+      double redundancy,
+      boolean live,
+      List<Head> holders) {
     boolean cached = !holders.isEmpty();
     List<Head> senders = cached ? holders : heads;
     latestEntry = live ? entry : latestEntry;
@@ -68,20 +82,34 @@ final class Striper {
     int symbolCount = entry.info.getSymbolCount();
     double rounding = context.random.nextDouble();
     // Losses average out less in a short generation, so it gets a margin.
-    double margin = Math.min(MAX_MARGIN_SYMBOL_COUNT, 4 + symbolCount / 2.0) * (1 - (double) symbolCount / GenerationInfo.MAX_SYMBOL_COUNT);
+    double margin =
+        Math.min(MAX_MARGIN_SYMBOL_COUNT, 4 + symbolCount / 2.0)
+            * (1 - (double) symbolCount / GenerationInfo.MAX_SYMBOL_COUNT);
     int quota = (int) ((symbolCount + margin) * redundancy / plan.coverage() + rounding);
-    int supply = cached ? 0 : Math.min(quota, (int) Math.min(symbolCount, (symbolCount + margin) * getSupplyShare(plan, redundancy) + rounding));
+    int supply =
+        cached
+            ? 0
+            : Math.min(
+                quota,
+                (int)
+                    Math.min(
+                        symbolCount,
+                        (symbolCount + margin) * getSupplyShare(plan, redundancy) + rounding));
     // Each slot of the cycle carries different source symbols; coded symbols fill the rest.
     List<Integer> symbolIds = new ArrayList<>();
-    int firstIndex = (int) Math.floorMod(entry.info.id() % plan.slotCount() + plan.slot(), (long) plan.slotCount());
+    int firstIndex =
+        (int)
+            Math.floorMod(
+                entry.info.id() % plan.slotCount() + plan.slot(), (long) plan.slotCount());
     for (int index = firstIndex; symbolIds.size() < supply; index += plan.slotCount()) {
       symbolIds.add(index < symbolCount ? index : context.drawCodedSymbolId());
     }
-    int broadcastCount = drawBroadcastCount(live ? ANNOUNCEMENT_COPY_COUNT : ANNOUNCEMENT_COPY_COUNT / 2, plan);
+    int broadcastCount =
+        drawBroadcastCount(live ? ANNOUNCEMENT_COPY_COUNT : ANNOUNCEMENT_COPY_COUNT / 2, plan);
     // Whole aggregates keep each head's transmissions full.
     int unit = context.capacity.radio().getAggregation();
     for (int position = 0; position < senders.size(); position++) {
- List<Integer> headSymbolIds = new ArrayList<>();
+      List<Integer> headSymbolIds = new ArrayList<>();
       int headQuota = 0;
       for (int index = 0; index < quota; index++) {
         if ((rotation + index) / unit % senders.size() == position) {
@@ -91,7 +119,11 @@ final class Striper {
           }
         }
       }
-      sendShare(nowUs, senders.get(position), new Share(nowUs, entry, live, headQuota, headSymbolIds, divideCount(broadcastCount, position)));
+      sendShare(
+          nowUs,
+          senders.get(position),
+          new Share(
+              nowUs, entry, live, headQuota, headSymbolIds, divideCount(broadcastCount, position)));
     }
     rotation = (rotation + quota) % (unit * heads.size());
     return quota;
@@ -101,7 +133,8 @@ final class Striper {
   void broadcastRecord(SignedRecord record, BlockPlan plan) {
     int broadcastCount = drawBroadcastCount(RECORD_COPY_COUNT, plan);
     for (int position = 0; position < heads.size(); position++) {
-      context.sendRecord(heads.get(position).session, record, divideCount(broadcastCount, position));
+      context.sendRecord(
+          heads.get(position).session, record, divideCount(broadcastCount, position));
     }
   }
 
@@ -117,7 +150,8 @@ final class Striper {
   void onHeadFailed(Head head) {
     List<Delivery> lost = new ArrayList<>();
     for (Delivery delivery : history) {
-      if (delivery.head == head && delivery.sentAtUs >= Math.min(head.transmittedUpToUs, head.witnessedAtUs)) {
+      if (delivery.head == head
+          && delivery.sentAtUs >= Math.min(head.transmittedUpToUs, head.witnessedAtUs)) {
         lost.add(delivery);
       }
     }
@@ -127,14 +161,29 @@ final class Striper {
     }
   }
 
-  /** Gives a new head the work of a failed one, and one symbol that tests its whole path at once. */
+  /**
+   * Gives a new head the work of a failed one, and one symbol that tests its whole path at once.
+   */
   void onHeadAppointed(long nowUs, Head head) {
-    if (latestEntry != null && context.catalogue.isDistributable(latestEntry.info.segment().streamId())) {
-      sendShare(nowUs, head, new Share(nowUs, latestEntry, false, 1, Collections.singletonList(context.drawCodedSymbolId()), 0));
+    if (latestEntry != null
+        && context.catalogue.isDistributable(latestEntry.info.segment().streamId())) {
+      sendShare(
+          nowUs,
+          head,
+          new Share(
+              nowUs,
+              latestEntry,
+              false,
+              1,
+              Collections.singletonList(context.drawCodedSymbolId()),
+              0));
     }
     List<Delivery> lost = orphans.pollLast();
     if (lost != null) {
-      lost.stream().filter(delivery -> delivery.share.live && nowUs - delivery.share.createdAtUs < HISTORY_US).forEach(delivery -> sendShare(nowUs, head, delivery.share));
+      lost.stream()
+          .filter(
+              delivery -> delivery.share.live && nowUs - delivery.share.createdAtUs < HISTORY_US)
+          .forEach(delivery -> sendShare(nowUs, head, delivery.share));
     }
   }
 
@@ -146,7 +195,9 @@ final class Striper {
     List<byte[]> symbols = new ArrayList<>();
     share.symbolIds.forEach(symbolId -> symbols.add(share.entry.encodeSymbol(symbolId)));
     context.sendRecord(head.session, share.entry.record, share.broadcastCount);
-    context.sendStripe(head.session, new DownlinkMessage.Stripe(share.entry.info.id(), nowUs, share.live, share.quota, symbols));
+    context.sendStripe(
+        head.session,
+        new DownlinkMessage.Stripe(share.entry.info.id(), nowUs, share.live, share.quota, symbols));
     history.addLast(new Delivery(head, nowUs, share));
     while (nowUs - history.getFirst().sentAtUs > HISTORY_US) {
       history.removeFirst();

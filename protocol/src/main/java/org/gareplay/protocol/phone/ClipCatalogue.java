@@ -39,7 +39,8 @@ final class ClipCatalogue {
 
   /** Old entries are accepted only from the edge: on the radio, one could undo a withdrawal. */
   boolean isNew(ClipEntry clip, boolean fromEdge) {
-    return !recentRecords.containsKey(clip.sequence()) && (clip.sequence() > sequence || (fromEdge && !clipsByName.containsKey(clip.name())));
+    return !recentRecords.containsKey(clip.sequence())
+        && (clip.sequence() > sequence || (fromEdge && !clipsByName.containsKey(clip.name())));
   }
 
   /** Adds a verified entry, and returns whether it is the current one for its name. */

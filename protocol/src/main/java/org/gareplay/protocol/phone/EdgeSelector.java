@@ -76,7 +76,9 @@ final class EdgeSelector {
   /** Notes a message from an edge, and returns whether that is the selected one. */
   boolean onMessage(int senderId, DownlinkMessage message) {
     if (message instanceof DownlinkMessage.TimeReply reply) {
-      roundTripUs += (Math.min(MAX_PING_INTERVAL_US, context.nowUs - reply.requestSentAtUs()) - roundTripUs) / 8;
+      roundTripUs +=
+          (Math.min(MAX_PING_INTERVAL_US, context.nowUs - reply.requestSentAtUs()) - roundTripUs)
+              / 8;
       if (senderId == getPreferredId() && senderId != edgeId) {
         sendTo(edgeId, new UplinkMessage.Leave(true));
         selectEdge(senderId);
@@ -84,7 +86,8 @@ final class EdgeSelector {
         selectEdge(senderId);
       } else if (searching && (backupDueUs == PhoneContext.FOREVER_US || senderId < backupId)) {
         backupId = senderId;
-        backupDueUs = Math.min(backupDueUs, context.nowUs + Math.max(PREFERENCE_GRACE_US, roundTripUs));
+        backupDueUs =
+            Math.min(backupDueUs, context.nowUs + Math.max(PREFERENCE_GRACE_US, roundTripUs));
         context.scheduleTimer(backupDueUs);
       }
     }
@@ -124,7 +127,9 @@ final class EdgeSelector {
     }
     if (context.isDue(pingDueUs)) {
       for (int index = 0; index < context.config.venue().edgesPerSector(); index++) {
-        sendTo(context.config.venue().getEdgeId(context.getBlock(), index), new UplinkMessage.Ping(context.nowUs));
+        sendTo(
+            context.config.venue().getEdgeId(context.getBlock(), index),
+            new UplinkMessage.Ping(context.nowUs));
       }
       pingDueUs = context.nowUs + pingIntervalUs / 2 + context.drawDelayUs(pingIntervalUs / 2);
       pingIntervalUs = Math.min(MAX_PING_INTERVAL_US, 3 * pingIntervalUs / 2);

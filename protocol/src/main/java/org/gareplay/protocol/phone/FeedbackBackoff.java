@@ -1,19 +1,19 @@
 package org.gareplay.protocol.phone;
 
 import java.util.SplittableRandom;
-import org.gareplay.protocol.wire.Tuning;
 
 /**
- * The random delay that lets few of many phones send a request. Its density rises exponentially over
- * the window, as in RFC 5401, so few phones send before they hear the first. Phones in a burst of
- * loss hear nothing and would all send, so the window also widens with the rate of requests heard.
+ * The random delay that lets few of many phones send a request. Its density rises exponentially
+ * over the window, as in RFC 5401, so few phones send before they hear the first. Phones in a burst
+ * of loss hear nothing and would all send, so the window also widens with the rate of requests
+ * heard.
  */
 public final class FeedbackBackoff {
   /** The logarithm of the largest total weight of contending phones. */
   private static final double LOG_MAX_WEIGHT = 11;
 
   /** The rate of heard requests above which the window keeps widening. */
-  private static final double REQUESTS_PER_SECOND = Tuning.get("nackRate", 130);
+  private static final double REQUESTS_PER_SECOND = 130;
 
   private static final double LOG_SCALE_PER_REQUEST = 0.03;
   private static final double MAX_LOG_SCALE = 4;
@@ -42,12 +42,16 @@ public final class FeedbackBackoff {
   }
 
   private double getLogScale(long nowUs) {
-    return Math.max(0, logScale - LOG_SCALE_PER_REQUEST * REQUESTS_PER_SECOND * (nowUs - updatedAtUs) / 1e6);
+    return Math.max(
+        0, logScale - LOG_SCALE_PER_REQUEST * REQUESTS_PER_SECOND * (nowUs - updatedAtUs) / 1e6);
   }
 
-  /** Returns a delay; the chance to be first is proportional to {@code weight}, which is at least 1. */
+  /**
+   * Returns a delay; the chance to be first is proportional to {@code weight}, which is at least 1.
+   */
   public long drawDelayUs(long nowUs, long baseWindowUs, double weight) {
     double windowUs = Math.min(MAX_WINDOW_US, baseWindowUs * StrictMath.exp(getLogScale(nowUs)));
-    return (long) (windowUs * Math.max(0, 1 + StrictMath.log(random.nextDouble() / weight) / LOG_MAX_WEIGHT));
+    return (long)
+        (windowUs * Math.max(0, 1 + StrictMath.log(random.nextDouble() / weight) / LOG_MAX_WEIGHT));
   }
 }

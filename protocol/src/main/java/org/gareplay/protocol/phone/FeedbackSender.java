@@ -7,7 +7,6 @@ import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
-import org.gareplay.protocol.wire.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,7 @@ final class FeedbackSender {
   private static final long EVIDENCE_TIMEOUT_US = 500_000;
 
   /** A large deficit while heads are busy means a queue; it is reported this much later. */
-  private static final long QUEUEING_ALLOWANCE_US = (long) Tuning.get("queueing", 300_000);
+  private static final long QUEUEING_ALLOWANCE_US = 300_000;
 
   /** Rounds without progress after which a phone asks members. */
   private static final int MAX_STALL_COUNT = 3;
@@ -49,21 +48,25 @@ final class FeedbackSender {
     ALL
   }
 
-  private static final boolean DEBUG = Tuning.get("debug", 0) > 0;
   private final PhoneContext context;
   private final SegmentCache cache;
   private final RecordRequests requests;
   private final HeadActivity heads;
-  
+
   private final Function<SegmentId, Need> needs;
   private long sentAtUs = PhoneContext.NEVER_US;
 
-  FeedbackSender(PhoneContext context, SegmentCache cache, RecordRequests requests, HeadActivity heads, Function<SegmentId, Need> needs) {
+  FeedbackSender(
+      PhoneContext context,
+      SegmentCache cache,
+      RecordRequests requests,
+      HeadActivity heads,
+      Function<SegmentId, Need> needs) {
     this.context = context;
     this.cache = cache;
     this.requests = requests;
     this.heads = heads;
-    
+
     this.needs = needs;
   }
 
@@ -78,9 +81,12 @@ final class FeedbackSender {
         continue;
       }
       Round round = getRound(generation);
-      // Reports that bring nothing may be forged, too weak to reach a head: some phones ignore them.
+      // Reports that bring nothing may be forged, too weak to reach a head: some phones ignore
+      // them.
       boolean distrusted = round.stallCount >= 2 && context.random.nextInt(16) == 0;
-      if (!distrusted && context.nowUs - round.reportedAtUs > context.getSymbolGapUs() && isAddressedAlike(feedback.relayId(), getRelayId(generation))
+      if (!distrusted
+          && context.nowUs - round.reportedAtUs > context.getSymbolGapUs()
+          && isAddressedAlike(feedback.relayId(), getRelayId(generation))
           && 5 * reported.symbolCount() >= 4 * generation.getDeficit()) {
         startRound(generation);
       }
@@ -114,21 +120,26 @@ final class FeedbackSender {
         continue;
       }
       Round round = getRound(generation);
-      if (reportable.size() == FrameBody.Feedback.MAX_ENTRY_COUNT || !isReportable(generation, round)) {
+      if (reportable.size() == FrameBody.Feedback.MAX_ENTRY_COUNT
+          || !isReportable(generation, round)) {
         round.dueUs = PhoneContext.FOREVER_US;
         continue;
       }
       reportable.add(generation);
       if (round.dueUs == PhoneContext.FOREVER_US) {
         double weight = Math.min(generation.getDeficit(), 40);
-        round.dueUs = context.nowUs + context.backoff.drawDelayUs(context.nowUs, context.getSymbolGapUs(), weight * Math.sqrt(weight));
+        round.dueUs =
+            context.nowUs
+                + context.backoff.drawDelayUs(
+                    context.nowUs, context.getSymbolGapUs(), weight * Math.sqrt(weight));
       }
       due = context.isDue(round.dueUs) && due == null ? generation : due;
     }
     if (due == null && keys.isEmpty()) {
       return null;
     }
-    int recordRelayId = heads.isCovering() ? FrameBody.Feedback.HEADS_ONLY : FrameBody.Feedback.ANY_MEMBER;
+    int recordRelayId =
+        heads.isCovering() ? FrameBody.Feedback.HEADS_ONLY : FrameBody.Feedback.ANY_MEMBER;
     int relayId = due == null ? recordRelayId : getRelayId(due);
     reportable.removeIf(generation -> getRelayId(generation) != relayId);
     return sendFeedback(relayId, reportable, keys);
@@ -136,13 +147,22 @@ final class FeedbackSender {
 
   private boolean isReportable(GenerationState generation, Round round) {
     long gapUs = context.getSymbolGapUs();
-    long retryUs = Math.min(heads.isCovering() || generation.relay.getRelayId(context.nowUs) < 0 ? MAX_RETRY_US : MAX_RETRY_US / 6, (3 * gapUs / 2) << Math.min(8, round.stallCount / 2));
+    long retryUs =
+        Math.min(
+            heads.isCovering() || generation.relay.getRelayId(context.nowUs) < 0
+                ? MAX_RETRY_US
+                : MAX_RETRY_US / 6,
+            (3 * gapUs / 2) << Math.min(8, round.stallCount / 2));
     if (!context.isDue(Math.max(generation.progressAtUs + gapUs, round.reportedAtUs + retryUs))) {
       return false;
     }
     long sinceUs = Math.max(generation.progressAtUs, round.reportedAtUs + gapUs / 2);
-    boolean headsFinished = !heads.isCovering() || heads.getIdleAtUs() > sinceUs || context.nowUs - sinceUs > EVIDENCE_TIMEOUT_US;
-    boolean headsMovedOn = heads.getOtherWorkAtUs(generation.getUrgency(context)) > sinceUs + gapUs / 2;
+    boolean headsFinished =
+        !heads.isCovering()
+            || heads.getIdleAtUs() > sinceUs
+            || context.nowUs - sinceUs > EVIDENCE_TIMEOUT_US;
+    boolean headsMovedOn =
+        heads.getOtherWorkAtUs(generation.getUrgency(context)) > sinceUs + gapUs / 2;
     if (!headsFinished && !headsMovedOn) {
       context.scheduleTimer(context.nowUs + gapUs / 3);
       return false;
@@ -150,7 +170,9 @@ final class FeedbackSender {
     Need need = needs.apply(generation.segment.id);
     double missingShare = (double) generation.getDeficit() / generation.symbolCount;
     if ((need != Need.ALL && missingShare > 0.5)
-        || (need == Need.NONE && (generation.getUrgency(context) == Urgency.REPLAY || context.nowUs - generation.activatedAtUs > CACHE_FILL_TIMEOUT_US))) {
+        || (need == Need.NONE
+            && (generation.getUrgency(context) == Urgency.REPLAY
+                || context.nowUs - generation.activatedAtUs > CACHE_FILL_TIMEOUT_US))) {
       return false;
     }
     // With nothing received, the heads may still be downloading it.
@@ -163,13 +185,13 @@ final class FeedbackSender {
     return true;
   }
 
-  private FrameBody.Feedback sendFeedback(int relayId, List<GenerationState> generations, List<RecordKey> keys) {
+  private FrameBody.Feedback sendFeedback(
+      int relayId, List<GenerationState> generations, List<RecordKey> keys) {
     keys.forEach(requests::onRequestBroadcast);
     List<Deficit> deficits = new ArrayList<>();
     for (GenerationState generation : generations) {
       startRound(generation);
-      
-      if (DEBUG) System.err.println("F " + context.clock.getTimeUs(context.nowUs) / 1000 % 100000 + " p" + context.phoneId + " g" + generation.segment.id.number() + "." + generation.info.index() + " k" + generation.symbolCount + " d" + generation.getDeficit() + " h" + generation.headFrameCount + " m" + generation.memberFrameCount + " s" + getRound(generation).stallCount + " r" + relayId);
+
       deficits.add(new Deficit(generation.info.id(), generation.getDeficit()));
     }
     FrameBody.Feedback feedback = new FrameBody.Feedback(relayId, deficits, keys);
@@ -182,20 +204,26 @@ final class FeedbackSender {
   }
 
   private int getRelayId(GenerationState generation) {
-    return needsMembers(generation) ? generation.relay.getRelayId(context.nowUs) : FrameBody.Feedback.HEADS_ONLY;
+    return needsMembers(generation)
+        ? generation.relay.getRelayId(context.nowUs)
+        : FrameBody.Feedback.HEADS_ONLY;
   }
 
   /** Heads also answer a request for offers. */
   private static boolean isAddressedAlike(int heardRelayId, int ownRelayId) {
-    return heardRelayId == ownRelayId || (ownRelayId == FrameBody.Feedback.HEADS_ONLY && heardRelayId < 0);
+    return heardRelayId == ownRelayId
+        || (ownRelayId == FrameBody.Feedback.HEADS_ONLY && heardRelayId < 0);
   }
 
   /** Members are asked if heads do not reach this phone, or are idle and still do not help. */
   private boolean needsMembers(GenerationState generation) {
     if (!heads.isCovering()) {
-      return generation.headFrameCount < 0.8 * generation.symbolCount || getRound(generation).stallCount > 0;
+      return generation.headFrameCount < 0.8 * generation.symbolCount
+          || getRound(generation).stallCount > 0;
     }
-    return !context.isDense() && getRound(generation).stallCount >= MAX_STALL_COUNT && heads.isIdle();
+    return !context.isDense()
+        && getRound(generation).stallCount >= MAX_STALL_COUNT
+        && heads.isIdle();
   }
 
   private static Round getRound(GenerationState generation) {

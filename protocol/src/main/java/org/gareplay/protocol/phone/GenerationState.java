@@ -1,11 +1,11 @@
 package org.gareplay.protocol.phone;
 
 import java.util.Collections;
-import org.gareplay.protocol.radio.Deficit;
-import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.content.GenerationBuffer;
+import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
 
 /** What one phone knows and holds of one authenticated generation. */
@@ -74,7 +74,8 @@ final class GenerationState {
   /** Returns a request for the missing symbols, and notes its time. */
   UplinkMessage.SymbolRequest createDirectRequest(long nowUs) {
     directRequestAtUs = nowUs;
-    return new UplinkMessage.SymbolRequest(segment.id, Collections.singletonList(new Deficit(info.id(), getDeficit())));
+    return new UplinkMessage.SymbolRequest(
+        segment.id, Collections.singletonList(new Deficit(info.id(), getDeficit())));
   }
 
   int getDeficit() {

@@ -36,7 +36,9 @@ final class HeadActivity {
   }
 
   void recordCoverage(GenerationState generation) {
-    coverage += Math.min(0.5, generation.symbolCount / 100.0) * (Math.min(1, (double) generation.headFrameCount / generation.symbolCount) - coverage);
+    coverage +=
+        Math.min(0.5, generation.symbolCount / 100.0)
+            * (Math.min(1, (double) generation.headFrameCount / generation.symbolCount) - coverage);
   }
 
   boolean isAudible() {

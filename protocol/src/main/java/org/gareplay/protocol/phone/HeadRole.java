@@ -1,6 +1,5 @@
 package org.gareplay.protocol.phone;
 
-import org.gareplay.protocol.wire.Tuning;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.TreeMap;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
-import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -24,7 +22,7 @@ final class HeadRole {
   private static final long DRAIN_US = 800_000;
 
   /** A head sends at most this multiple of an equal share of repair; some heads miss a request. */
-  private static final double REPAIR_SHARE_FACTOR = Tuning.get("repairShare", 1.6);
+  private static final double REPAIR_SHARE_FACTOR = 1.6;
 
   private static final int PROBE_MARGIN_DB = 3;
   private static final long DIRECT_REQUEST_RETRY_US = 300_000;
@@ -32,6 +30,8 @@ final class HeadRole {
 
   /** One generation raises the redundancy by at most this share, whatever is reported. */
   private static final double MAX_DEFICIT_SHARE = 0.25;
+
+  private static final double RELAYED_DEFICIT_WEIGHT = 0.25;
 
   private final PhoneContext context;
   private final EdgeSelector edge;
@@ -55,7 +55,12 @@ final class HeadRole {
   private int sourceSymbolCount;
   private int deficitSymbolCount;
 
-  HeadRole(PhoneContext context, EdgeSelector edge, SegmentCache cache, RecordStore records, SymbolReceiver receiver) {
+  HeadRole(
+      PhoneContext context,
+      EdgeSelector edge,
+      SegmentCache cache,
+      RecordStore records,
+      SymbolReceiver receiver) {
     this.context = context;
     this.edge = edge;
     this.cache = cache;
@@ -72,7 +77,10 @@ final class HeadRole {
   }
 
   UplinkMessage.@Nullable HeadClaim createClaim() {
-    return active && assignment != null ? new UplinkMessage.HeadClaim(receivedUpToUs, assignment.watchedMask() | neighbours.createReport().watchedMask()) : null;
+    return active && assignment != null
+        ? new UplinkMessage.HeadClaim(
+            receivedUpToUs, assignment.watchedMask() | neighbours.createReport().watchedMask())
+        : null;
   }
 
   void onNotice(FrameBody.ClusterNotice notice) {
@@ -88,11 +96,17 @@ final class HeadRole {
       reportedNeighbourhood = report;
       edge.sendMessage(report);
     }
-    scheduler.setTurn(current.turn(), current.slotCount(), current.spatialReuse() ? new int[] {0} : neighbours.listUsableSlotOffsets());
+    scheduler.setTurn(
+        current.turn(),
+        current.slotCount(),
+        current.spatialReuse() ? new int[] {0} : neighbours.listUsableSlotOffsets());
   }
 
   void onAssignment(DownlinkMessage.HeadAssignment update) {
-    if (!active || assignment == null || assignment.slot() != update.slot() || assignment.slotCount() != update.slotCount()) {
+    if (!active
+        || assignment == null
+        || assignment.slot() != update.slot()
+        || assignment.slotCount() != update.slotCount()) {
       neighbours.reset(update.slot() % update.slotCount(), update.slotCount());
     }
     if (!active) {
@@ -134,7 +148,12 @@ final class HeadRole {
 
   void sendProbeBeacon() {
     if (active) {
-      context.sendFrame(records.createBeacon(false), true, context.getControlRate(), context.getLocalPowerDbm() + PROBE_MARGIN_DB, 0);
+      context.sendFrame(
+          records.createBeacon(false),
+          true,
+          context.getControlRate(),
+          context.getLocalPowerDbm() + PROBE_MARGIN_DB,
+          0);
     }
   }
 
@@ -144,7 +163,9 @@ final class HeadRole {
 
   void onHeadFrame(Frame frame, long receivedAtUs) {
     headHeardAtUs = receivedAtUs;
-    if (assignment != null && frame.block() == context.getBlock() && assignment.headIds().contains(frame.senderId())) {
+    if (assignment != null
+        && frame.block() == context.getBlock()
+        && assignment.headIds().contains(frame.senderId())) {
       peerHeardAtUs.put(frame.senderId(), receivedAtUs);
     }
   }
@@ -152,13 +173,20 @@ final class HeadRole {
   /** Schedules repair for a neighbour's feedback. */
   void onFeedback(FrameBody.Feedback feedback) {
     records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
-    int headCount = (assignment == null ? 1 : assignment.headIds().size()) * context.getRepairingBlockCount();
+    int headCount =
+        (assignment == null ? 1 : assignment.headIds().size()) * context.getRepairingBlockCount();
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = cache.findGeneration(deficit.generationId());
-      // A partial holder helps if it holds more than the requester, or symbols that only it received.
-      if (generation != null && feedback.relayId() < 0 && !records.getDirectory().isStopped(generation.segment.id.streamId())
-          && (generation.complete || (!context.isDense() && (generation.striped || generation.getDeficit() < deficit.symbolCount())))) {
-        symbols.addRepair(generation, deficit.symbolCount(), Math.min(1, REPAIR_SHARE_FACTOR / headCount));
+      // A partial holder helps if it holds more than the requester, or symbols that only it
+      // received.
+      if (generation != null
+          && feedback.relayId() < 0
+          && !records.getDirectory().isStopped(generation.segment.id.streamId())
+          && (generation.complete
+              || (!context.isDense()
+                  && (generation.striped || generation.getDeficit() < deficit.symbolCount())))) {
+        symbols.addRepair(
+            generation, deficit.symbolCount(), Math.min(1, REPAIR_SHARE_FACTOR / headCount));
       }
     }
     recordDeficits(feedback);
@@ -169,8 +197,11 @@ final class HeadRole {
   void recordDeficits(FrameBody.Feedback feedback) {
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = cache.findGeneration(deficit.generationId());
-      if (generation != null && feedback.relayId() == FrameBody.Feedback.HEADS_ONLY && !symbols.hasQuota(generation)) {
-        generation.largestReportedDeficit = Math.max(generation.largestReportedDeficit, deficit.symbolCount());
+      if (generation != null
+          && feedback.relayId() == FrameBody.Feedback.HEADS_ONLY
+          && !symbols.hasQuota(generation)) {
+        generation.largestReportedDeficit =
+            Math.max(generation.largestReportedDeficit, deficit.symbolCount());
       }
     }
   }
@@ -179,11 +210,18 @@ final class HeadRole {
   void assessGeneration(GenerationState generation) {
     sourceSymbolCount += generation.symbolCount;
     // Members that relay whole generations need the airtime more than the heads' listeners do.
-    double weight = 2 * generation.memberFrameCount > generation.symbolCount ? Tuning.get("lean", 0.25) : 1;
-    deficitSymbolCount += (int) (weight * Math.min(generation.largestReportedDeficit, MAX_DEFICIT_SHARE * generation.symbolCount));
+    double weight =
+        2 * generation.memberFrameCount > generation.symbolCount ? RELAYED_DEFICIT_WEIGHT : 1;
+    deficitSymbolCount +=
+        (int)
+            (weight
+                * Math.min(
+                    generation.largestReportedDeficit, MAX_DEFICIT_SHARE * generation.symbolCount));
   }
 
-  /** Forwards a replay request to the edge, which merges it and divides the work among the heads. */
+  /**
+   * Forwards a replay request to the edge, which merges it and divides the work among the heads.
+   */
   void onReplayRequest(FrameBody.ReplayRequest request) {
     replayAllowanceUs = Math.max(replayAllowanceUs, context.nowUs - 8 * REPLAY_FORWARD_INTERVAL_US);
     if (!active || replayAllowanceUs > context.nowUs) {
@@ -192,14 +230,18 @@ final class HeadRole {
     replayAllowanceUs += REPLAY_FORWARD_INTERVAL_US;
     long cachedMask = 0;
     SegmentState segment = cache.findSegment(request.segment());
-    for (GenerationState generation : segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
+    for (GenerationState generation :
+        segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
       cachedMask |= generation.complete ? 1L << generation.info.index() : 0;
     }
-    edge.sendMessage(new UplinkMessage.StripeRequest(request.segment(), request.generationMask(), cachedMask));
+    edge.sendMessage(
+        new UplinkMessage.StripeRequest(request.segment(), request.generationMask(), cachedMask));
   }
 
   void onTimer() {
-    if (active ? context.nowUs - edge.getHeardAtUs() > STEP_DOWN_TIMEOUT_US : assignment != null && context.isDue(drainUntilUs)) {
+    if (active
+        ? context.nowUs - edge.getHeardAtUs() > STEP_DOWN_TIMEOUT_US
+        : assignment != null && context.isDue(drainUntilUs)) {
       active = false;
       assignment = null;
       symbols.clear();
@@ -218,9 +260,20 @@ final class HeadRole {
 
   private void sendHeartbeat() {
     List<UplinkMessage.PeerReport> peers = new ArrayList<>();
-    peerHeardAtUs.forEach((phoneId, heardAtUs) -> peers.add(new UplinkMessage.PeerReport(phoneId, toUint16Ms(context.nowUs - heardAtUs))));
-    edge.sendRequest(new UplinkMessage.Heartbeat(context.nowUs, receivedUpToUs, toUint16Ms(symbols.getBacklogUs()),
-        sourceSymbolCount, deficitSymbolCount, receiver.getPolluterId(), toUint16Ms(context.nowUs - headHeardAtUs), peers));
+    peerHeardAtUs.forEach(
+        (phoneId, heardAtUs) ->
+            peers.add(
+                new UplinkMessage.PeerReport(phoneId, toUint16Ms(context.nowUs - heardAtUs))));
+    edge.sendRequest(
+        new UplinkMessage.Heartbeat(
+            context.nowUs,
+            receivedUpToUs,
+            toUint16Ms(symbols.getBacklogUs()),
+            sourceSymbolCount,
+            deficitSymbolCount,
+            receiver.getPolluterId(),
+            toUint16Ms(context.nowUs - headHeardAtUs),
+            peers));
     sourceSymbolCount = 0;
     deficitSymbolCount = 0;
     heartbeatDueUs = context.nowUs + UplinkMessage.Heartbeat.INTERVAL_US;
@@ -241,8 +294,11 @@ final class HeadRole {
     }
     long stallUs = 3 * context.getSymbolGapUs() + 250_000 + 120_000L * headIndex;
     for (GenerationState generation : cache.getActiveGenerations()) {
-      if (generation.striped && !generation.complete && context.nowUs - generation.activatedAtUs < 3_000_000
-          && context.nowUs - generation.stripedAtUs > stallUs && !symbols.hasQuota(generation)
+      if (generation.striped
+          && !generation.complete
+          && context.nowUs - generation.activatedAtUs < 3_000_000
+          && context.nowUs - generation.stripedAtUs > stallUs
+          && !symbols.hasQuota(generation)
           && context.nowUs - generation.directRequestAtUs > DIRECT_REQUEST_RETRY_US) {
         edge.sendMessage(generation.createDirectRequest(context.nowUs));
       }

@@ -8,7 +8,9 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 
 /** Fills a head's turns with records, video and beacons. */
 final class HeadTransmitter {
-  /** A head that has sent nothing for this long sends a beacon, so that its peers can vouch for it. */
+  /**
+   * A head that has sent nothing for this long sends a beacon, so that its peers can vouch for it.
+   */
   private static final long IDLE_BEACON_INTERVAL_US = 110_000;
 
   /** Busy heads send beacons at this interval times the number of blocks in range. */
@@ -26,7 +28,12 @@ final class HeadTransmitter {
   private int announcedMask;
   private boolean firstFramePending;
 
-  HeadTransmitter(PhoneContext context, RecordStore records, SendQueue symbols, RecordQueue recordQueue, TurnScheduler scheduler) {
+  HeadTransmitter(
+      PhoneContext context,
+      RecordStore records,
+      SendQueue symbols,
+      RecordQueue recordQueue,
+      TurnScheduler scheduler) {
     this.context = context;
     this.records = records;
     this.symbols = symbols;
@@ -47,24 +54,41 @@ final class HeadTransmitter {
       sendAggregate(assignment);
     }
     // Copies of one record go in different turns, because losses come in bursts.
-    if (recordQueue.getSize() > 0 && context.isDue(recordsSentAtUs + assignment.turn().cycleUs() / 2)) {
+    if (recordQueue.getSize() > 0
+        && context.isDue(recordsSentAtUs + assignment.turn().cycleUs() / 2)) {
       int limit = 1 + assignment.turn().lengthUs() / 1500;
-      for (int count = Math.min(limit, recordQueue.getSize()); count > 0 && scheduler.requestAirtime(0); count--) {
+      for (int count = Math.min(limit, recordQueue.getSize());
+          count > 0 && scheduler.requestAirtime(0);
+          count--) {
         recordsSentAtUs = context.nowUs;
         sendControlFrame(assignment, recordQueue.removeFrame());
         context.scheduleTimer(recordsSentAtUs + assignment.turn().cycleUs() / 2);
       }
     }
     boolean noticeChanged = assignment.watchedMask() != announcedMask;
-    if (beaconsEnabled && assignment.slotCount() > 1 && (noticeChanged || context.isDue(noticeDueUs)) && scheduler.requestAirtime(0)) {
+    if (beaconsEnabled
+        && assignment.slotCount() > 1
+        && (noticeChanged || context.isDue(noticeDueUs))
+        && scheduler.requestAirtime(0)) {
       announcedMask = assignment.watchedMask();
-      noticeDueUs = context.nowUs + NeighbourClusters.NOTICE_INTERVAL_US * assignment.headIds().size() / DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
+      noticeDueUs =
+          context.nowUs
+              + NeighbourClusters.NOTICE_INTERVAL_US
+                  * assignment.headIds().size()
+                  / DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
       sendControlFrame(assignment, new FrameBody.ClusterNotice(assignment.slot(), announcedMask));
     }
-    long beaconDueUs = Math.min(beaconSentAtUs + BEACON_INTERVAL_US * context.getNearbyBlockCount(), symbols.hasWork() ? PhoneContext.FOREVER_US : idleBeaconDueUs);
+    long beaconDueUs =
+        Math.min(
+            beaconSentAtUs + BEACON_INTERVAL_US * context.getNearbyBlockCount(),
+            symbols.hasWork() ? PhoneContext.FOREVER_US : idleBeaconDueUs);
     if (beaconsEnabled && context.isDue(beaconDueUs) && scheduler.requestAirtime(0)) {
       beaconSentAtUs = context.nowUs;
-      idleBeaconDueUs = context.nowUs + Math.min(IDLE_BEACON_INTERVAL_US, 3L * assignment.turn().cycleUs() - assignment.turn().lengthUs());
+      idleBeaconDueUs =
+          context.nowUs
+              + Math.min(
+                  IDLE_BEACON_INTERVAL_US,
+                  3L * assignment.turn().cycleUs() - assignment.turn().lengthUs());
       context.scheduleTimer(idleBeaconDueUs);
       sendControlFrame(assignment, records.createBeacon(!symbols.hasWork()));
     }
@@ -76,16 +100,25 @@ final class HeadTransmitter {
   private void sendControlFrame(DownlinkMessage.HeadAssignment assignment, FrameBody body) {
     Rate rate = context.getControlRate();
     int bodyBytes = body instanceof FrameBody.RecordCopy copy ? copy.record().getBytes().length : 0;
-    int airtimeUs = context.host.getRadioProfile().getAirtimeUs(rate, bodyBytes + Frame.OVERHEAD_BYTES);
-    context.sendFrame(body, true, rate, assignment.powerDbm(), scheduler.getQueueingDelayUs() + airtimeUs);
+    int airtimeUs =
+        context.host.getRadioProfile().getAirtimeUs(rate, bodyBytes + Frame.OVERHEAD_BYTES);
+    context.sendFrame(
+        body, true, rate, assignment.powerDbm(), scheduler.getQueueingDelayUs() + airtimeUs);
     scheduler.consumeAirtime(airtimeUs + RadioProfile.MEAN_ACCESS_DELAY_US);
   }
 
   private void sendAggregate(DownlinkMessage.HeadAssignment assignment) {
-    scheduler.consumeAirtime(symbols.sendAggregate( assignment.rate(), assignment.powerDbm(), scheduler.getQueueingDelayUs()));
-    // About five heads in range say in their next turn that they have finished, which starts feedback.
+    scheduler.consumeAirtime(
+        symbols.sendAggregate(
+            assignment.rate(), assignment.powerDbm(), scheduler.getQueueingDelayUs()));
+    // About five heads in range say in their next turn that they have finished, which starts
+    // feedback.
     boolean announcing = context.random.nextInt(context.getNearbyBlockCount()) == 0;
-    idleBeaconDueUs = context.nowUs + Math.min(IDLE_BEACON_INTERVAL_US, announcing ? assignment.turn().cycleUs() / 2 : IDLE_BEACON_INTERVAL_US);
+    idleBeaconDueUs =
+        context.nowUs
+            + Math.min(
+                IDLE_BEACON_INTERVAL_US,
+                announcing ? assignment.turn().cycleUs() / 2 : IDLE_BEACON_INTERVAL_US);
     context.scheduleTimer(idleBeaconDueUs);
   }
 }

@@ -16,7 +16,6 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
-import org.gareplay.protocol.wire.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each segment of the watched stream exactly one outcome, in order and by its deadline. */
@@ -36,7 +35,11 @@ final class LivePlayout {
   private static final long DIRECT_ROUND_TRIP_US = 70_000;
   private static final long REQUEST_LIFETIME_US = 4_000_000;
   private static final byte[] NO_BYTES = new byte[0];
-  private static final double LEAD_MIN = Tuning.get("leadMin", 0.25), LEAD_SPAN = Tuning.get("leadSpan", 0.15);
+
+  /** Direct downloads start this share of the playout delay before the deadline, plus jitter. */
+  private static final double DIRECT_LEAD_SHARE = 0.25;
+
+  private static final double DIRECT_JITTER_SHARE = 0.15;
 
   private final PhoneContext context;
   private final SegmentCache cache;
@@ -65,10 +68,14 @@ final class LivePlayout {
   /** The next segment was not published before this time. */
   private long unpublishedAtMs;
 
-  
   private long directRequestDueUs = PhoneContext.NEVER_US;
 
-  LivePlayout(PhoneContext context, SegmentCache cache, RecordStore records, RecordRequests requests, EdgeSelector edge) {
+  LivePlayout(
+      PhoneContext context,
+      SegmentCache cache,
+      RecordStore records,
+      RecordRequests requests,
+      EdgeSelector edge) {
     this.context = context;
     this.cache = cache;
     this.records = records;
@@ -107,7 +114,8 @@ final class LivePlayout {
   }
 
   private void resolveStream() {
-    Directory.Entry stream = streamName == null ? null : records.getDirectory().findStream(streamName);
+    Directory.Entry stream =
+        streamName == null ? null : records.getDirectory().findStream(streamName);
     int resolvedId = stream == null || stream.stopped() ? 0 : stream.streamId();
     if (resolvedId != streamId) {
       resumeNumbers.merge(streamId, nextNumber, Math::max);
@@ -128,11 +136,15 @@ final class LivePlayout {
       resolveStream();
     } else if (body instanceof Manifest manifest && manifest.segment().streamId() == streamId) {
       onManifest(manifest);
-    } else if (body instanceof GenerationAnnouncement announcement && announcement.generation().segment().streamId() == streamId) {
+    } else if (body instanceof GenerationAnnouncement announcement
+        && announcement.generation().segment().streamId() == streamId) {
       GenerationInfo generation = announcement.generation();
       int number = generation.segment().number();
       if (awaitingFeed && number >= nextNumber && isRecent(record.getSignedAtMs())) {
-        startFeed(number, record.getSignedAtMs() + (generation.index() == 0 ? Manifest.NOMINAL_DURATION_MS * 3 / 4 : 0));
+        startFeed(
+            number,
+            record.getSignedAtMs()
+                + (generation.index() == 0 ? Manifest.NOMINAL_DURATION_MS * 3 / 4 : 0));
       }
       if (number == nextNumber) {
         unpublishedAtMs = Math.max(unpublishedAtMs, record.getSignedAtMs());
@@ -140,27 +152,39 @@ final class LivePlayout {
     }
   }
 
-  /** Starts at a manifest's segment if the phone watched its capture or holds it, else at the next. */
+  /**
+   * Starts at a manifest's segment if the phone watched its capture or holds it, else at the next.
+   */
   private void onManifest(Manifest manifest) {
-    if (awaitingFeed && manifest.segment().number() >= nextNumber && isRecent(manifest.deadlineMs())) {
+    if (awaitingFeed
+        && manifest.segment().number() >= nextNumber
+        && isRecent(manifest.deadlineMs())) {
       SegmentState segment = cache.findSegment(manifest.segment());
       boolean held = segment != null && segment.isComplete(true);
-      boolean watched =  context.clock.getEarliestLocalUs(manifest.capturedAtMs() - manifest.durationMs() / 2) > subscribedAtUs;
+      boolean watched =
+          context.clock.getEarliestLocalUs(manifest.capturedAtMs() - manifest.durationMs() / 2)
+              > subscribedAtUs;
       if (watched || (held && getDeadlineUs(manifest) > context.nowUs)) {
         startFeed(manifest.segment().number(), manifest.capturedAtMs());
       } else if (!manifest.last()) {
-        startFeed(manifest.segment().number() + 1, manifest.capturedAtMs() + Manifest.NOMINAL_DURATION_MS);
+        startFeed(
+            manifest.segment().number() + 1,
+            manifest.capturedAtMs() + Manifest.NOMINAL_DURATION_MS);
       }
     }
   }
 
   private boolean isRecent(long originTimeMs) {
-    return context.clock.getEarliestLocalUs(originTimeMs + Manifest.NOMINAL_DURATION_MS) > context.nowUs;
+    return context.clock.getEarliestLocalUs(originTimeMs + Manifest.NOMINAL_DURATION_MS)
+        > context.nowUs;
   }
 
   private void startFeed(int number, long capturedAtMs) {
     // A feed that resumes continues at nextNumber, so that no segment is left without an outcome.
-    int firstNumber = Math.max(resumeNumbers.getOrDefault(streamId, 0), nextNumber >= 0 && number - nextNumber < MAX_INFERRED_SKIP_COUNT ? nextNumber : number);
+    int firstNumber =
+        Math.max(
+            resumeNumbers.getOrDefault(streamId, 0),
+            nextNumber >= 0 && number - nextNumber < MAX_INFERRED_SKIP_COUNT ? nextNumber : number);
     expectedAtMs = capturedAtMs + (long) Manifest.NOMINAL_DURATION_MS * (firstNumber - number);
     nextNumber = firstNumber;
     awaitingFeed = false;
@@ -179,14 +203,19 @@ final class LivePlayout {
 
   void onTimer() {
     // Until a round trip bounds the clock, an old record cannot be told from a fresh one.
-    boolean clockKnown = context.clock.hasRoundTrip() || context.isDue(firstSubscribedAtUs + CLOCK_WAIT_US);
+    boolean clockKnown =
+        context.clock.hasRoundTrip() || context.isDue(firstSubscribedAtUs + CLOCK_WAIT_US);
     while (clockKnown && !awaitingFeed && playNextSegment()) {
       directRequestDueUs = PhoneContext.NEVER_US;
       nextNumber++;
     }
     if (isAwaitingFeed() && !edge.isConnected()) {
-      RecordKey key = streamId == 0 ? new RecordKey(RecordKey.Kind.DIRECTORY, records.getDirectory().version()) : new RecordKey(RecordKey.Kind.LATEST_MANIFEST, streamId);
-      requests.requestRecord(key, streamId == 0 ? 1_200_000 : 200_000, PhoneContext.FOREVER_US, REQUEST_LIFETIME_US);
+      RecordKey key =
+          streamId == 0
+              ? new RecordKey(RecordKey.Kind.DIRECTORY, records.getDirectory().version())
+              : new RecordKey(RecordKey.Kind.LATEST_MANIFEST, streamId);
+      requests.requestRecord(
+          key, streamId == 0 ? 1_200_000 : 200_000, PhoneContext.FOREVER_US, REQUEST_LIFETIME_US);
     }
   }
 
@@ -205,14 +234,16 @@ final class LivePlayout {
       reportOutcome(Outcome.FULL, bytes);
     } else if (context.isDue(deadlineUs)) {
       bytes = playable ? cache.assembleSegment(segment, true) : null;
-      reportOutcome(bytes == null ? Outcome.SKIPPED : Outcome.KEY_ONLY, bytes == null ? NO_BYTES : bytes);
+      reportOutcome(
+          bytes == null ? Outcome.SKIPPED : Outcome.KEY_ONLY, bytes == null ? NO_BYTES : bytes);
     } else {
       requestDirectDownload(segment, deadlineUs);
       return false;
     }
     expectedAtMs = manifest.capturedAtMs() + Manifest.NOMINAL_DURATION_MS;
-    awaitingFeed = manifest.last() && cache.findSegment(new SegmentId(streamId, nextNumber + 1)) == null;
-    
+    awaitingFeed =
+        manifest.last() && cache.findSegment(new SegmentId(streamId, nextNumber + 1)) == null;
+
     return true;
   }
 
@@ -220,7 +251,9 @@ final class LivePlayout {
     return context.clock.getEarliestLocalUs(manifest.deadlineMs()) - DEADLINE_MARGIN_US;
   }
 
-  /** Requests an overdue manifest, and skips its segment at the earliest deadline that it can have. */
+  /**
+   * Requests an overdue manifest, and skips its segment at the earliest deadline that it can have.
+   */
   private boolean skipWithoutManifest(SegmentId id) {
     long publishedAtUs = context.clock.getEarliestLocalUs(Math.max(expectedAtMs, unpublishedAtMs));
     long playoutDelayUs = 1000L * records.getDirectory().playoutDelayMs();
@@ -230,13 +263,17 @@ final class LivePlayout {
     }
     RecordKey key = RecordKey.forManifest(id);
     if (!context.isDue(publishedAtUs + playoutDelayUs - DEADLINE_MARGIN_US)) {
-      requests.requestRecord(key, 0, playoutDelayUs / 10 + context.drawDelayUs(playoutDelayUs / 6), REQUEST_LIFETIME_US);
+      requests.requestRecord(
+          key,
+          0,
+          playoutDelayUs / 10 + context.drawDelayUs(playoutDelayUs / 6),
+          REQUEST_LIFETIME_US);
       return false;
     }
     requests.cancelRequest(key);
     reportOutcome(Outcome.SKIPPED, NO_BYTES);
     expectedAtMs += Manifest.NOMINAL_DURATION_MS;
-    
+
     return true;
   }
 
@@ -244,9 +281,14 @@ final class LivePlayout {
   private void requestDirectDownload(SegmentState segment, long deadlineUs) {
     if (directRequestDueUs == PhoneContext.NEVER_US) {
       long playoutDelayUs = 1000L * Math.min(2000, records.getDirectory().playoutDelayMs());
-      directRequestDueUs = deadlineUs - (long) (LEAD_MIN * playoutDelayUs) - context.drawDelayUs((long) (LEAD_SPAN * playoutDelayUs));
+      directRequestDueUs =
+          deadlineUs
+              - (long) (DIRECT_LEAD_SHARE * playoutDelayUs)
+              - context.drawDelayUs((long) (DIRECT_JITTER_SHARE * playoutDelayUs));
     }
-    if (context.isDue(directRequestDueUs) && context.nowUs < deadlineUs - DIRECT_ROUND_TRIP_US && context.hasMobileData()) {
+    if (context.isDue(directRequestDueUs)
+        && context.nowUs < deadlineUs - DIRECT_ROUND_TRIP_US
+        && context.hasMobileData()) {
       edge.sendMessage(new UplinkMessage.SymbolRequest(segment.id, segment.listDeficits()));
       directRequestDueUs = context.nowUs + DIRECT_RETRY_US + context.drawDelayUs(DIRECT_RETRY_US);
       context.scheduleTimer(directRequestDueUs);
@@ -255,6 +297,7 @@ final class LivePlayout {
 
   private void reportOutcome(Outcome outcome, byte[] bytes) {
     outcomeCounts.merge(outcome, 1, Integer::sum);
-    context.listener.onSegmentPlayed(Objects.requireNonNull(streamName), nextNumber, outcome, bytes, context.nowUs);
+    context.listener.onSegmentPlayed(
+        Objects.requireNonNull(streamName), nextNumber, outcome, bytes, context.nowUs);
   }
 }

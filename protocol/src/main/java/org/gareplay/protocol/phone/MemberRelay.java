@@ -1,19 +1,19 @@
 package org.gareplay.protocol.phone;
 
-import org.gareplay.protocol.record.GenerationAnnouncement;
 import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.protocol.wire.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a member supply phones that heads do not reach. Asked as any member, it only says what it holds. It sends symbols, of verified generations alone, when a
- * request names it, so the number of members that transmit cannot grow with loss.
+ * Lets a member supply phones that heads do not reach. Asked as any member, it only says what it
+ * holds. It sends symbols, of verified generations alone, when a request names it, so the number of
+ * members that transmit cannot grow with loss.
  */
 final class MemberRelay {
   private static final long OFFER_WINDOW_US = 30_000;
@@ -25,17 +25,17 @@ final class MemberRelay {
   private static final long BURST_US = 1500;
 
   /** Members use the airtime that others leave, but wait at most {@link #MAX_DEFERRAL_US}. */
-  private static final long IDLE_CHANNEL_US = (long) Tuning.get("memberIdle", 6000);
+  private static final long IDLE_CHANNEL_US = 6000;
 
-  private static final long MAX_DEFERRAL_US = (long) Tuning.get("memberDefer", 120_000);
+  private static final long MAX_DEFERRAL_US = 120_000;
 
   /** A member that was named within this time advertises the generations that it completes. */
   private static final long SERVICE_TIMEOUT_US = 1_500_000;
 
   /** A member heard this well, within about 10 m, reaches the same phones as this one. */
-  private static final double SAME_AUDIENCE_SNR_DB = Tuning.get("same", 32);
+  private static final double SAME_AUDIENCE_SNR_DB = 32;
 
-  private static final double FADE_MARGIN_DB = Tuning.get("fade", 5);
+  private static final double FADE_MARGIN_DB = 5;
 
   private final PhoneContext context;
   private final SegmentCache cache;
@@ -54,7 +54,8 @@ final class MemberRelay {
   /** A mean of the requesters' SNR that follows weak links faster than strong ones. */
   private double requesterSnrDb;
 
-  MemberRelay(PhoneContext context, SegmentCache cache, RecordStore records, SymbolReceiver receiver) {
+  MemberRelay(
+      PhoneContext context, SegmentCache cache, RecordStore records, SymbolReceiver receiver) {
     this.context = context;
     this.cache = cache;
     this.records = records;
@@ -74,7 +75,10 @@ final class MemberRelay {
   }
 
   private void serveRequest(FrameBody.Feedback feedback, double snrDb) {
-    requesterSnrDb = isServing() ? requesterSnrDb + (snrDb < requesterSnrDb ? 0.3 : 0.1) * (snrDb - requesterSnrDb) : snrDb;
+    requesterSnrDb =
+        isServing()
+            ? requesterSnrDb + (snrDb < requesterSnrDb ? 0.3 : 0.1) * (snrDb - requesterSnrDb)
+            : snrDb;
     namedAtUs = context.nowUs;
     waitingSinceUs = symbols.hasWork() ? waitingSinceUs : context.nowUs;
     records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
@@ -97,25 +101,33 @@ final class MemberRelay {
         heldIds.add(deficit.generationId());
       }
     }
-    if ((answers.isEmpty() && heldIds.isEmpty()) || context.nowUs - offerRequestedAtUs < OFFER_WINDOW_US) {
+    if ((answers.isEmpty() && heldIds.isEmpty())
+        || context.nowUs - offerRequestedAtUs < OFFER_WINDOW_US) {
       return;
     }
     double minChance = MIN_OFFER_CHANCE / Math.min(10, context.getNearbyBlockCount());
-    offerChance = context.nowUs - offerRequestedAtUs > SERVICE_TIMEOUT_US ? minChance : Math.max(minChance, OFFER_CHANCE_GROWTH * offerChance);
+    offerChance =
+        context.nowUs - offerRequestedAtUs > SERVICE_TIMEOUT_US
+            ? minChance
+            : Math.max(minChance, OFFER_CHANCE_GROWTH * offerChance);
     offerRequestedAtUs = context.nowUs;
     if (isServing() || context.random.nextDouble() < offerChance) {
       offerChance = 0;
       answers.forEach(recordQueue::addAnswer);
       offeredIds = heldIds;
-      double weight = StrictMath.exp(Math.max(0, Math.min(5, (snrDb - 15) / 3))) * (isServing() ? 100 : 1);
-      recordsDueUs = context.nowUs + context.backoff.drawDelayUs(context.nowUs, OFFER_WINDOW_US, weight);
+      double weight =
+          StrictMath.exp(Math.max(0, Math.min(5, (snrDb - 15) / 3))) * (isServing() ? 100 : 1);
+      recordsDueUs =
+          context.nowUs + context.backoff.drawDelayUs(context.nowUs, OFFER_WINDOW_US, weight);
       context.scheduleTimer(recordsDueUs);
     }
   }
 
   private @Nullable GenerationState findServable(Deficit deficit) {
     GenerationState generation = cache.findGeneration(deficit.generationId());
-    return generation != null && !records.getDirectory().isStopped(generation.segment.id.streamId()) ? generation : null;
+    return generation != null && !records.getDirectory().isStopped(generation.segment.id.streamId())
+        ? generation
+        : null;
   }
 
   /** Notes video from a head, or from a member that this one yields to. */
@@ -124,7 +136,10 @@ final class MemberRelay {
       return;
     }
     boolean sameAudience = snrDb > SAME_AUDIENCE_SNR_DB;
-    if (!frame.fromHead() && frame.senderId() < context.phoneId && sameAudience && generation != null) {
+    if (!frame.fromHead()
+        && frame.senderId() < context.phoneId
+        && sameAudience
+        && generation != null) {
       symbols.cancelRepair(generation);
     }
     if (frame.fromHead() || frame.senderId() < context.phoneId || context.nowUs > burstDueUs) {
@@ -175,7 +190,11 @@ final class MemberRelay {
       recordsDueUs = context.nowUs + OFFER_WINDOW_US / 2;
       context.scheduleTimer(recordsDueUs);
     }
-    if (symbols.hasWork() && context.isDue(Math.max(burstDueUs, Math.min(channelBusyAtUs + IDLE_CHANNEL_US, waitingSinceUs + MAX_DEFERRAL_US)))) {
+    if (symbols.hasWork()
+        && context.isDue(
+            Math.max(
+                burstDueUs,
+                Math.min(channelBusyAtUs + IDLE_CHANNEL_US, waitingSinceUs + MAX_DEFERRAL_US)))) {
       sendBurst();
     }
   }
@@ -183,12 +202,14 @@ final class MemberRelay {
   private void sendBurst() {
     Rate rate = context.getControlRate();
     for (Rate candidate : Rate.values()) {
-      if (candidate.compareTo(rate) > 0 && candidate.getRequiredSnrDb() + FADE_MARGIN_DB <= requesterSnrDb) {
+      if (candidate.compareTo(rate) > 0
+          && candidate.getRequiredSnrDb() + FADE_MARGIN_DB <= requesterSnrDb) {
         rate = context.host.getRadioProfile().limitRate(candidate);
       }
     }
     long durationUs = 0;
-    boolean blocked = context.host.getQueuedFrameCount() > 2 * context.host.getRadioProfile().getAggregation();
+    boolean blocked =
+        context.host.getQueuedFrameCount() > 2 * context.host.getRadioProfile().getAggregation();
     while (!blocked && durationUs < BURST_US && symbols.hasWork()) {
       durationUs += symbols.sendAggregate(rate, context.getLocalPowerDbm(), durationUs);
     }

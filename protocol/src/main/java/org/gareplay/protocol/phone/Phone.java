@@ -3,7 +3,6 @@ package org.gareplay.protocol.phone;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
-import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -25,7 +24,7 @@ public final class Phone implements PhoneNode {
   private final RecordStore records;
   private final RadioSurvey survey;
   private final HeadActivity heads;
-  
+
   private final EdgeSelector edge;
   private final HeadRole head;
   private final MemberRelay relay;
@@ -37,7 +36,12 @@ public final class Phone implements PhoneNode {
   private boolean ticketRejected;
   private int controlFrameCount;
 
-  public Phone(PhoneConfig config, PhoneHost host, PhoneListener listener, ContentStore store, ContentEngine engine) {
+  public Phone(
+      PhoneConfig config,
+      PhoneHost host,
+      PhoneListener listener,
+      ContentStore store,
+      ContentEngine engine) {
     context = new PhoneContext(config, host, listener, engine);
     cache = new SegmentCache(context, store, this::isNeeded);
     requests = new RecordRequests(context);
@@ -45,7 +49,7 @@ public final class Phone implements PhoneNode {
     records = new RecordStore(context, cache, requests, receiver);
     survey = new RadioSurvey(context);
     heads = new HeadActivity(context);
-    
+
     edge = new EdgeSelector(context, this::onEdgeSelected);
     head = new HeadRole(context, edge, cache, records, receiver);
     relay = new MemberRelay(context, cache, records, receiver);
@@ -92,12 +96,15 @@ public final class Phone implements PhoneNode {
     try {
       frame = Frame.parseFrame(bytes);
     } catch (MalformedMessageException e) {
-      context.counters.increment(e instanceof UnknownTypeException ? "frames_unknown" : "frames_malformed");
+      context.counters.increment(
+          e instanceof UnknownTypeException ? "frames_unknown" : "frames_malformed");
       return;
     }
     float snrDb = rssiDbm - context.getNoiseDbm();
     // A dense venue has far more control frames than the estimates need.
-    boolean sampled = !(frame.body() instanceof FrameBody.Data) && (!context.isDense() || controlFrameCount++ % DENSE_SAMPLING_INTERVAL == 0);
+    boolean sampled =
+        !(frame.body() instanceof FrameBody.Data)
+            && (!context.isDense() || controlFrameCount++ % DENSE_SAMPLING_INTERVAL == 0);
     if (sampled) {
       survey.onControlFrame(frame, snrDb);
     }
@@ -113,7 +120,8 @@ public final class Phone implements PhoneNode {
 
   private void onHeadFrame(Frame frame, long receivedAtUs) {
     // A delayed or replayed copy says nothing about its sender's clock or health.
-    if (Math.abs((long) (frame.clockUs() - (int) context.clock.getTowerTimeUs(receivedAtUs))) < MAX_FRAME_AGE_US) {
+    if (Math.abs((long) (frame.clockUs() - (int) context.clock.getTowerTimeUs(receivedAtUs)))
+        < MAX_FRAME_AGE_US) {
       context.clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
       head.onHeadFrame(frame, receivedAtUs);
       reporter.onHeadFrame(frame);
@@ -178,7 +186,8 @@ public final class Phone implements PhoneNode {
     try {
       message = DownlinkMessage.parseMessage(bytes);
     } catch (MalformedMessageException e) {
-      context.counters.increment(e instanceof UnknownTypeException ? "messages_unknown" : "messages_malformed");
+      context.counters.increment(
+          e instanceof UnknownTypeException ? "messages_unknown" : "messages_malformed");
       return;
     }
     if (message instanceof DownlinkMessage.TimeReply reply) {
@@ -210,7 +219,7 @@ public final class Phone implements PhoneNode {
     } else if (message instanceof DownlinkMessage.NotPublished notPublished) {
       live.onNotPublished(notPublished);
     } else if (message instanceof DownlinkMessage.StatusRequest request) {
- reporter.onStatusRequest(request);
+      reporter.onStatusRequest(request);
     } else if (message instanceof DownlinkMessage.BeaconRequest) {
       head.sendProbeBeacon();
     } else if (message instanceof DownlinkMessage.Redirect) {
@@ -250,9 +259,11 @@ public final class Phone implements PhoneNode {
   /** Feeds each generation whose first feedback round is over to the adaptive estimates. */
   private void assessGenerations() {
     for (GenerationState generation : cache.getActiveGenerations()) {
-      if (!generation.assessed && context.nowUs - generation.progressAtUs > 200_000 + 5 * context.getSymbolGapUs()) {
+      if (!generation.assessed
+          && context.nowUs - generation.progressAtUs > 200_000 + 5 * context.getSymbolGapUs()) {
         generation.assessed = true;
-        if (generation.getUrgency(context) == Urgency.LIVE_KEY && generation.segment.id.streamId() == live.getStreamId()) {
+        if (generation.getUrgency(context) == Urgency.LIVE_KEY
+            && generation.segment.id.streamId() == live.getStreamId()) {
           heads.recordCoverage(generation);
         }
         if (generation.striped) {
@@ -299,6 +310,11 @@ public final class Phone implements PhoneNode {
 
   @Override
   public PhoneStatus getStatus(long nowUs) {
-    return new PhoneStatus(edge.isConnected() && !ticketRejected, head.isActive(), context.getBlock(), context.clock.getTimeUs(nowUs), context.counters.toMap());
+    return new PhoneStatus(
+        edge.isConnected() && !ticketRejected,
+        head.isActive(),
+        context.getBlock(),
+        context.clock.getTimeUs(nowUs),
+        context.counters.toMap());
   }
 }

@@ -9,7 +9,6 @@ import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.schedule.PlanningModel;
 import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.protocol.wire.Counters;
-import org.gareplay.protocol.wire.Tuning;
 
 /** The settings, services and timer that the parts of one phone share. */
 final class PhoneContext {
@@ -21,10 +20,12 @@ final class PhoneContext {
 
   private static final double RADIO_RANGE_M = 45;
   private static final double LOCAL_RANGE_M = 13;
+  private static final long BASE_SYMBOL_GAP_US = 18_000;
+  private static final long SYMBOL_GAP_PER_BLOCK_US = 2000;
   private static final int MAX_SPARSE_BLOCK_COUNT = 16;
 
   /** In a dense venue feedback only needs to overcome this path loss, which is about 15 m. */
-  private static final double LOCAL_PATH_LOSS_DB = Tuning.get("localLoss", 82);
+  private static final double LOCAL_PATH_LOSS_DB = 82;
 
   final PhoneConfig config;
   final PhoneHost host;
@@ -73,7 +74,10 @@ final class PhoneContext {
 
   private int countBlocksWithin(double radiusM) {
     VenueMap.Block centre = config.venue().blocks().get(block);
-    return (int) config.venue().blocks().stream().filter(other -> centre.getDistanceM(other) < radiusM).count();
+    return (int)
+        config.venue().blocks().stream()
+            .filter(other -> centre.getDistanceM(other) < radiusM)
+            .count();
   }
 
   void setBlock(int block) {
@@ -82,16 +86,16 @@ final class PhoneContext {
     localBlockCount = countBlocksWithin(LOCAL_RANGE_M);
   }
 
-  /** Returns whether so many clusters are in range that feedback and member repair must stay local. */
+  /**
+   * Returns whether so many clusters are in range that feedback and member repair must stay local.
+   */
   boolean isDense() {
     return nearbyBlockCount > MAX_SPARSE_BLOCK_COUNT;
   }
 
-  private static final long GAP_BASE = (long) Tuning.get("gapBase", 18_000), GAP_PER = (long) Tuning.get("gapPer", 2000);
-
   /** Returns the longest normal gap between two symbols of a generation that heads are sending. */
   long getSymbolGapUs() {
-    return GAP_BASE + GAP_PER * nearbyBlockCount;
+    return BASE_SYMBOL_GAP_US + SYMBOL_GAP_PER_BLOCK_US * nearbyBlockCount;
   }
 
   /** Requests a timer at {@code timeUs} or earlier. */
@@ -139,9 +143,16 @@ final class PhoneContext {
   void sendFrame(FrameBody body, boolean asHead, Rate rate, int powerDbm, long delayUs) {
     RadioProfile radio = host.getRadioProfile();
     int limitedPowerDbm = Math.min(powerDbm, radio.maxPowerDbm());
-    byte[] bytes = new Frame(phoneId, block, asHead, limitedPowerDbm, (int) clock.getStampUs(nowUs + delayUs), body).toBytes();
+    byte[] bytes =
+        new Frame(
+                phoneId,
+                block,
+                asHead,
+                limitedPowerDbm,
+                (int) clock.getTowerTimeUs(nowUs + delayUs),
+                body)
+            .toBytes();
     host.sendFrame(bytes, radio.limitRate(rate), limitedPowerDbm);
-    
   }
 
   /** Queues a control frame outside any turn. */

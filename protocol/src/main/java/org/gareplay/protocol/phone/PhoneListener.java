@@ -17,7 +17,8 @@ public interface PhoneListener {
    * @param bytes the source's segment if FULL, its key layer if KEY_ONLY, empty if SKIPPED
    * @param verifiedAtUs when the bytes passed the hash check, on the phone's monotonic clock
    */
-  void onSegmentPlayed(String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs);
+  void onSegmentPlayed(
+      String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs);
 
   /** Delivers a segment that {@link PhoneNode#requestSegments} asked for, in any order. */
   default void onSegmentFetched(String stream, int segment, byte[] bytes) {}

@@ -2,7 +2,6 @@ package org.gareplay.protocol.phone;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.gareplay.protocol.wire.Tuning;
 
 /**
  * Estimates the origin's clock. Each tower round trip bounds the offset from both sides, and each
@@ -51,7 +50,8 @@ final class ProtocolClock {
 
   void addSignedTime(long nowUs, long signedAtMs) {
     widenBounds(nowUs);
-    lowerOffsetUs = Math.min(upperOffsetUs, Math.max(lowerOffsetUs, (double) (1000 * signedAtMs - nowUs)));
+    lowerOffsetUs =
+        Math.min(upperOffsetUs, Math.max(lowerOffsetUs, (double) (1000 * signedAtMs - nowUs)));
   }
 
   private void widenBounds(long nowUs) {
@@ -62,18 +62,8 @@ final class ProtocolClock {
     updatedAtUs = nowUs;
   }
 
-  /** 0: fixed turns on synchronised clocks; 1: paced CSMA; 2: turns passed on by overhearing. */
-  static final int DESIGN = (int) Tuning.get("design", 0);
-
-  private long passedOffsetUs = NO_MEDIAN;
-
-  /** Returns the position in the cycle that a frame announces. */
-  long getStampUs(long nowUs) {
-    return DESIGN == 2 && passedOffsetUs != NO_MEDIAN ? nowUs + passedOffsetUs : getTowerTimeUs(nowUs);
-  }
-
   void addOverheardClock(long receivedAtUs, int senderId, int clockUs) {
-    passedOffsetUs = getTowerOffsetUs() + (clockUs - (int) getTowerTimeUs(receivedAtUs)) + SEND_LATENCY_US + 34;
+
     if (receivedAtUs - epochStartUs > EPOCH_US) {
       closeEpoch(receivedAtUs);
     }
@@ -87,9 +77,14 @@ final class ProtocolClock {
   }
 
   private void closeEpoch(long nowUs) {
-    long[] offsetsUs = offsetsBySenderId.values().stream().mapToLong(largest -> largest[0]).sorted().toArray();
-    boolean usable = offsetsUs.length >= 3 && nowUs - epochStartUs < 2 * EPOCH_US && Tuning.get("radioClock", 1) > 0;
-    medianOffsetUs = usable ? (offsetsUs[offsetsUs.length / 2] + offsetsUs[(offsetsUs.length - 1) / 2]) / 2 + SEND_LATENCY_US : NO_MEDIAN;
+    long[] offsetsUs =
+        offsetsBySenderId.values().stream().mapToLong(largest -> largest[0]).sorted().toArray();
+    boolean usable = offsetsUs.length >= 3 && nowUs - epochStartUs < 2 * EPOCH_US;
+    medianOffsetUs =
+        usable
+            ? (offsetsUs[offsetsUs.length / 2] + offsetsUs[(offsetsUs.length - 1) / 2]) / 2
+                + SEND_LATENCY_US
+            : NO_MEDIAN;
     offsetsBySenderId.clear();
     epochStartUs = nowUs;
   }
@@ -98,7 +93,8 @@ final class ProtocolClock {
     if (Double.isInfinite(lowerOffsetUs)) {
       return 0;
     }
-    return (long) (Double.isInfinite(upperOffsetUs) ? lowerOffsetUs : (lowerOffsetUs + upperOffsetUs) / 2);
+    return (long)
+        (Double.isInfinite(upperOffsetUs) ? lowerOffsetUs : (lowerOffsetUs + upperOffsetUs) / 2);
   }
 
   boolean hasRoundTrip() {
@@ -112,16 +108,15 @@ final class ProtocolClock {
 
   /** Returns the time on which turns are scheduled. */
   long getTimeUs(long nowUs) {
-    if (DESIGN == 2) {
-      return getStampUs(nowUs);
-    }
+
     long towerOffsetUs = getTowerOffsetUs();
     if (medianOffsetUs == NO_MEDIAN || nowUs - epochStartUs > 4 * EPOCH_US) {
       return nowUs + towerOffsetUs;
     }
     // The tower estimate's own error falls with the number of recent round trips.
     long limitUs = MAX_CORRECTION_US + (long) (ROUND_TRIP_ERROR_US / (1 + recentRoundTripCount));
-    return nowUs + Math.max(towerOffsetUs - limitUs, Math.min(towerOffsetUs + limitUs, medianOffsetUs));
+    return nowUs
+        + Math.max(towerOffsetUs - limitUs, Math.min(towerOffsetUs + limitUs, medianOffsetUs));
   }
 
   /** Returns the earliest local time at which the origin's clock may show {@code originTimeMs}. */

@@ -57,21 +57,28 @@ final class RadioSurvey {
       }
       return;
     }
-    
-    
+
     rateSampleCount = Math.min(rateSampleCount + 1, MAX_RATE_SAMPLE_COUNT);
     for (int index = 0; index < RATES.length; index++) {
-      successShares[index] += ((snrDb >= RATES[index].getRequiredSnrDb() ? 1 : 0) - successShares[index]) / rateSampleCount;
+      successShares[index] +=
+          ((snrDb >= RATES[index].getRequiredSnrDb() ? 1 : 0) - successShares[index])
+              / rateSampleCount;
     }
     List<VenueMap.Block> blocks = context.config.venue().blocks();
-    if (frame.block() < blocks.size() && (lossDb < NEARBY_LOSS_DB || frame.block() == context.getBlock()) && lossDbByBlock.size() < MAX_BLOCK_COUNT) {
-      lossDbByBlock.computeIfAbsent(frame.block(), unused -> new Mean()).addSample(lossDb, Integer.MAX_VALUE);
+    if (frame.block() < blocks.size()
+        && (lossDb < NEARBY_LOSS_DB || frame.block() == context.getBlock())
+        && lossDbByBlock.size() < MAX_BLOCK_COUNT) {
+      lossDbByBlock
+          .computeIfAbsent(frame.block(), unused -> new Mean())
+          .addSample(lossDb, Integer.MAX_VALUE);
     }
     if (frame.block() < blocks.size()) {
       VenueMap.Block own = blocks.get(context.getBlock());
       double distanceM = own.getDistanceM(blocks.get(frame.block()));
       if (distanceM > 10 && distanceM < 20) {
-        excessLossDb.addSample(lossDb - PlanningModel.getPathLossDb(own, blocks.get(frame.block())), MAX_RATE_SAMPLE_COUNT);
+        excessLossDb.addSample(
+            lossDb - PlanningModel.getPathLossDb(own, blocks.get(frame.block())),
+            MAX_RATE_SAMPLE_COUNT);
       }
     }
   }
@@ -79,14 +86,20 @@ final class RadioSurvey {
   /** Creates a report. A phone that heads have not {@code covered} has no say in their rate. */
   UplinkMessage.RadioReport createReport(boolean covered) {
     List<Integer> successPercents = new ArrayList<>();
-    for (int index = 0; rateSampleCount >= 2 * MIN_SAMPLE_COUNT && covered && index < RATES.length; index++) {
+    for (int index = 0;
+        rateSampleCount >= 2 * MIN_SAMPLE_COUNT && covered && index < RATES.length;
+        index++) {
       successPercents.add(Math.round(100 * successShares[index]));
     }
-    double spreadDb = squaredDistance.count < MIN_SAMPLE_COUNT ? 0 : 15 * StrictMath.log10(squaredDistance.value);
-    return new UplinkMessage.RadioReport(spreadDb, (int) Math.round(excessLossDb.value), successPercents);
+    double spreadDb =
+        squaredDistance.count < MIN_SAMPLE_COUNT ? 0 : 15 * StrictMath.log10(squaredDistance.value);
+    return new UplinkMessage.RadioReport(
+        spreadDb, (int) Math.round(excessLossDb.value), successPercents);
   }
 
-  /** Returns the block to belong to: another one only if the own block's heads have become distant. */
+  /**
+   * Returns the block to belong to: another one only if the own block's heads have become distant.
+   */
   int selectBlock() {
     int block = context.getBlock();
     if (context.nowUs - blockEpochStartUs < BLOCK_EPOCH_US) {
@@ -106,6 +119,8 @@ final class RadioSurvey {
     blockEpochStartUs = context.nowUs;
     // Hearing an adjacent block best says only that the own block has no heads at the moment.
     List<VenueMap.Block> blocks = context.config.venue().blocks();
-    return blocks.get(block).getDistanceM(blocks.get(context.getBlock())) > 15 ? block : context.getBlock();
+    return blocks.get(block).getDistanceM(blocks.get(context.getBlock())) > 15
+        ? block
+        : context.getBlock();
   }
 }

@@ -33,14 +33,17 @@ final class RecordQueue {
   }
 
   void addBroadcasts(SignedRecord record, int count) {
-    if (count > 0 && entries.size() < MAX_ENTRY_COUNT && entries.stream().noneMatch(entry -> entry.record == record)) {
+    if (count > 0
+        && entries.size() < MAX_ENTRY_COUNT
+        && entries.stream().noneMatch(entry -> entry.record == record)) {
       entries.addLast(new Entry(record, false, count));
     }
   }
 
   /** Adds an answer to a request. Answers get a quarter of the queue, because anyone can ask. */
   void addAnswer(SignedRecord record) {
-    if (entries.size() < MAX_ENTRY_COUNT / 4 && entries.stream().noneMatch(entry -> entry.record == record)) {
+    if (entries.size() < MAX_ENTRY_COUNT / 4
+        && entries.stream().noneMatch(entry -> entry.record == record)) {
       entries.addLast(new Entry(record, true, 1));
     }
   }
@@ -48,7 +51,8 @@ final class RecordQueue {
   /** Cancels an answer that another phone has given. */
   void onRecordOverheard(SignedRecord record) {
     if (!entries.isEmpty()) {
-      entries.removeIf(entry -> entry.answer && Arrays.equals(entry.record.getBytes(), record.getBytes()));
+      entries.removeIf(
+          entry -> entry.answer && Arrays.equals(entry.record.getBytes(), record.getBytes()));
     }
   }
 

@@ -35,7 +35,9 @@ final class RecordRequests {
 
   /** Starts a request with the given delays, unless one for {@code key} is pending. */
   void requestRecord(RecordKey key, long radioDelayUs, long towerDelayUs, long lifetimeUs) {
-    if (requests.containsKey(key) || requests.keySet().stream().filter(other -> other.kind() == key.kind()).count() >= MAX_REQUESTS_PER_KIND) {
+    if (requests.containsKey(key)
+        || requests.keySet().stream().filter(other -> other.kind() == key.kind()).count()
+            >= MAX_REQUESTS_PER_KIND) {
       return;
     }
     Request request = new Request();
@@ -63,7 +65,10 @@ final class RecordRequests {
     Request request = requests.get(key);
     long retryUs = 2 * context.getSymbolGapUs();
     if (request != null && request.radioDueUs < context.nowUs + retryUs) {
-      request.radioDueUs = context.nowUs + Math.min(MAX_RETRY_US, retryUs << Math.min(8, request.radioAttemptCount / 2)) + drawBackoffUs();
+      request.radioDueUs =
+          context.nowUs
+              + Math.min(MAX_RETRY_US, retryUs << Math.min(8, request.radioAttemptCount / 2))
+              + drawBackoffUs();
       request.radioAttemptCount++;
       context.scheduleTimer(request.radioDueUs);
     }
@@ -72,24 +77,28 @@ final class RecordRequests {
   /** Returns the keys to ask for on the radio now. */
   List<RecordKey> listDueKeys() {
     List<RecordKey> keys = new ArrayList<>();
-    requests.forEach((key, request) -> {
-      if (context.isDue(request.radioDueUs) && keys.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
-        keys.add(key);
-      }
-    });
+    requests.forEach(
+        (key, request) -> {
+          if (context.isDue(request.radioDueUs)
+              && keys.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
+            keys.add(key);
+          }
+        });
     return keys;
   }
 
   /** Expires requests, and passes those that are due at the edge to {@code sender}. */
   void onTimer(Consumer<UplinkMessage> sender) {
     requests.values().removeIf(request -> request.expiresAtUs <= context.nowUs);
-    requests.forEach((key, request) -> {
-      if (context.isDue(request.towerDueUs)) {
-        sender.accept(new UplinkMessage.RecordRequest(key));
-        request.towerAttemptCount++;
-        request.towerDueUs = context.nowUs + Math.min(MAX_RETRY_US, TOWER_RETRY_US * request.towerAttemptCount);
-        context.scheduleTimer(request.towerDueUs);
-      }
-    });
+    requests.forEach(
+        (key, request) -> {
+          if (context.isDue(request.towerDueUs)) {
+            sender.accept(new UplinkMessage.RecordRequest(key));
+            request.towerAttemptCount++;
+            request.towerDueUs =
+                context.nowUs + Math.min(MAX_RETRY_US, TOWER_RETRY_US * request.towerAttemptCount);
+            context.scheduleTimer(request.towerDueUs);
+          }
+        });
   }
 }

@@ -1,8 +1,8 @@
 package org.gareplay.protocol.phone;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.protocol.radio.FrameBody;
@@ -38,7 +38,8 @@ final class RecordStore {
   private int failureCount;
   private boolean wrongKeyReported;
 
-  RecordStore(PhoneContext context, SegmentCache cache, RecordRequests requests, SymbolReceiver receiver) {
+  RecordStore(
+      PhoneContext context, SegmentCache cache, RecordRequests requests, SymbolReceiver receiver) {
     this.context = context;
     this.cache = cache;
     this.requests = requests;
@@ -61,22 +62,39 @@ final class RecordStore {
 
   UplinkMessage.RecordVersions getVersions(int streamId) {
     Manifest latest = findLatestManifest(streamId);
-    return new UplinkMessage.RecordVersions(keys.getRotations().size(), directory.version(), catalogue.getSequence(), latest == null ? -1 : latest.segment().number());
+    return new UplinkMessage.RecordVersions(
+        keys.getRotations().size(),
+        directory.version(),
+        catalogue.getSequence(),
+        latest == null ? -1 : latest.segment().number());
   }
 
   FrameBody.Beacon createBeacon(boolean idle) {
     return new FrameBody.Beacon(idle, directory.version(), catalogue.getSequence());
   }
 
-  /** Asks neighbours for what a beacon claims. The claim is not authentic, so the tower is not asked. */
+  /**
+   * Asks neighbours for what a beacon claims. The claim is not authentic, so the tower is not
+   * asked.
+   */
   void onBeacon(FrameBody.Beacon beacon) {
     long delayUs = 2 * context.getSymbolGapUs();
     if (beacon.directoryVersion() > directory.version()) {
-      requests.requestRecord(new RecordKey(RecordKey.Kind.DIRECTORY, directory.version()), delayUs, PhoneContext.FOREVER_US, REQUEST_LIFETIME_US);
+      requests.requestRecord(
+          new RecordKey(RecordKey.Kind.DIRECTORY, directory.version()),
+          delayUs,
+          PhoneContext.FOREVER_US,
+          REQUEST_LIFETIME_US);
     } else if (beacon.clipSequence() > catalogue.getSequence()) {
-      int sequence = Math.max(catalogue.getSequence(), beacon.clipSequence() - ClipEntry.SYNCHRONISED_COUNT) + 1;
+      int sequence =
+          Math.max(catalogue.getSequence(), beacon.clipSequence() - ClipEntry.SYNCHRONISED_COUNT)
+              + 1;
       int missing = catalogue.findRecord(sequence) == null ? sequence : beacon.clipSequence();
-      requests.requestRecord(new RecordKey(RecordKey.Kind.CLIP, missing), delayUs, PhoneContext.FOREVER_US, REQUEST_LIFETIME_US);
+      requests.requestRecord(
+          new RecordKey(RecordKey.Kind.CLIP, missing),
+          delayUs,
+          PhoneContext.FOREVER_US,
+          REQUEST_LIFETIME_US);
     }
   }
 
@@ -91,7 +109,8 @@ final class RecordStore {
       receiver.onGenerationAuthenticated(cache.addGeneration(announcement.generation(), record));
     } else if (body instanceof Manifest manifest) {
       Manifest latest = findLatestManifest(manifest.segment().streamId());
-      if (manifest.deadlineMs() != 0 && (latest == null || latest.segment().number() < manifest.segment().number())) {
+      if (manifest.deadlineMs() != 0
+          && (latest == null || latest.segment().number() < manifest.segment().number())) {
         latestManifests.put(manifest.segment().streamId(), record);
       }
       cache.addManifest(manifest, record).generations.forEach(receiver::onGenerationAuthenticated);
@@ -107,7 +126,8 @@ final class RecordStore {
       removeWithdrawnUpload(clip);
       context.listener.onCatalogueChanged(clip);
     }
-    requests.cancelRequests(key -> findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);
+    requests.cancelRequests(
+        key -> findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);
     return true;
   }
 
@@ -123,7 +143,8 @@ final class RecordStore {
   private boolean isNew(SignedRecord record, boolean fromEdge) {
     RecordBody body = record.getBody();
     if (body instanceof GenerationAnnouncement announcement) {
-      return cache.findGeneration(announcement.generation().id()) == null && findManifest(announcement.generation().segment()) == null;
+      return cache.findGeneration(announcement.generation().id()) == null
+          && findManifest(announcement.generation().segment()) == null;
     }
     if (body instanceof Manifest manifest) {
       return findManifest(manifest.segment()) == null;
@@ -140,7 +161,11 @@ final class RecordStore {
   private boolean verifyRecord(SignedRecord record, boolean fromEdge) {
     int rotationCount = keys.getRotations().size();
     if (record.getKeyIndex() > rotationCount) {
-      requests.requestRecord(new RecordKey(RecordKey.Kind.ROTATION, rotationCount), 0, fromEdge ? 0 : 400_000, REQUEST_LIFETIME_US);
+      requests.requestRecord(
+          new RecordKey(RecordKey.Kind.ROTATION, rotationCount),
+          0,
+          fromEdge ? 0 : 400_000,
+          REQUEST_LIFETIME_US);
       return false;
     }
     if (context.nowUs / 1_000_000 != failureSecond) {
@@ -188,7 +213,10 @@ final class RecordStore {
       case DIRECTORY -> directory.version() > value ? directoryRecord : null;
       case CLIP -> catalogue.findRecord((int) value);
       case CLIP_NAME -> null;
-      case ROTATION -> value >= 0 && value < keys.getRotations().size() ? keys.getRotations().get((int) value) : null;
+      case ROTATION ->
+          value >= 0 && value < keys.getRotations().size()
+              ? keys.getRotations().get((int) value)
+              : null;
     };
   }
 }

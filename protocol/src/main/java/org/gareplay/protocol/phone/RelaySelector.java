@@ -22,7 +22,8 @@ final class RelaySelector {
   /** Considers a member that offered the generation, or that is {@code sending} its symbols. */
   void onHolderHeard(long nowUs, int senderId, float snrDb, boolean sending) {
     float scoreDb = Math.min(snrDb, SUFFICIENT_SNR_DB) + (sending ? ACTIVE_RELAY_BONUS_DB : 0);
-    if (getRelayId(nowUs) == FrameBody.Feedback.ANY_MEMBER || (senderId != relayId && scoreDb > relayScoreDb + HYSTERESIS_DB)) {
+    if (getRelayId(nowUs) == FrameBody.Feedback.ANY_MEMBER
+        || (senderId != relayId && scoreDb > relayScoreDb + HYSTERESIS_DB)) {
       relayId = senderId;
       relayScoreDb = scoreDb;
       unansweredSinceUs = PhoneContext.FOREVER_US;

@@ -12,8 +12,6 @@ import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
-import org.gareplay.protocol.wire.Tuning;
-import org.jspecify.annotations.Nullable;
 
 /** Tracks the application's requests for clips and missed segments, and delivers them verified. */
 final class ReplayPlayout {
@@ -21,18 +19,17 @@ final class ReplayPlayout {
   private static final int MAX_CLIP_FETCH_COUNT = 4;
   private static final int MAX_CATCH_UP_FETCH_COUNT = 3;
   private static final int MAX_PENDING_SEGMENT_COUNT = 10_000;
-  
 
   /** A missed segment whose manifest does not arrive within this time moves behind the others. */
   private static final long MANIFEST_TIMEOUT_US = 3_000_000;
 
   /** Playback starts if the rest would arrive in time even at this multiple of the time so far. */
-  private static final double START_SAFETY_FACTOR = Tuning.get("startSafety", 1.25);
+  private static final double START_SAFETY_FACTOR = 1.25;
 
   private static final class ClipRequest {
     final String name;
     final long requestedAtUs;
-    
+
     int deliveredCount;
 
     /** How many segments, with fractions, were held at the request; negative until known. */
@@ -59,7 +56,12 @@ final class ReplayPlayout {
   private final Set<SegmentId> neededSegments = new HashSet<>();
   private long pollDueUs = PhoneContext.FOREVER_US;
 
-  ReplayPlayout(PhoneContext context, SegmentCache cache, RecordStore records, RecordRequests requests, SegmentFetcher fetcher) {
+  ReplayPlayout(
+      PhoneContext context,
+      SegmentCache cache,
+      RecordStore records,
+      RecordRequests requests,
+      SegmentFetcher fetcher) {
     this.context = context;
     this.cache = cache;
     this.records = records;
@@ -78,8 +80,17 @@ final class ReplayPlayout {
   }
 
   void requestSegments(String stream, int first, int last) {
-    if (first < 0 || last > SegmentId.MAX_NUMBER || last - first + missedSegments.size() >= MAX_PENDING_SEGMENT_COUNT) {
-      throw new IllegalArgumentException("segments " + first + " to " + last + ": expected non-negative numbers and at most " + MAX_PENDING_SEGMENT_COUNT + " pending segments");
+    if (first < 0
+        || last > SegmentId.MAX_NUMBER
+        || last - first + missedSegments.size() >= MAX_PENDING_SEGMENT_COUNT) {
+      throw new IllegalArgumentException(
+          "segments "
+              + first
+              + " to "
+              + last
+              + ": expected non-negative numbers and at most "
+              + MAX_PENDING_SEGMENT_COUNT
+              + " pending segments");
     }
     for (int number = first; number <= last; number++) {
       missedSegments.putIfAbsent(new MissedSegment(stream, number), PhoneContext.FOREVER_US);
@@ -101,15 +112,22 @@ final class ReplayPlayout {
     clipRequests.removeIf(request -> serveClip(request, fetches));
     serveMissedSegments(fetches);
     fetcher.fetchSegments(fetches);
-    pollDueUs = clipRequests.isEmpty() && missedSegments.isEmpty() ? PhoneContext.FOREVER_US : Math.min(fetcher.getRequestDueUs(), context.nowUs + POLL_INTERVAL_US);
+    pollDueUs =
+        clipRequests.isEmpty() && missedSegments.isEmpty()
+            ? PhoneContext.FOREVER_US
+            : Math.min(fetcher.getRequestDueUs(), context.nowUs + POLL_INTERVAL_US);
     context.scheduleTimer(pollDueUs);
   }
 
-  /** Delivers what is ready, adds what is missing to {@code fetches}, and returns whether it is over. */
+  /**
+   * Delivers what is ready, adds what is missing to {@code fetches}, and returns whether it is
+   * over.
+   */
   private boolean serveClip(ClipRequest request, List<SegmentId> fetches) {
     ClipEntry clip = records.getCatalogue().findClip(request.name);
     if (clip == null) {
-      requests.requestRecord(RecordKey.forClipName(request.name), PhoneContext.FOREVER_US, 0, MANIFEST_TIMEOUT_US);
+      requests.requestRecord(
+          RecordKey.forClipName(request.name), PhoneContext.FOREVER_US, 0, MANIFEST_TIMEOUT_US);
       return false;
     }
     if (clip.withdrawn() || records.getDirectory().isStopped(clip.firstSegment().streamId())) {
@@ -122,17 +140,28 @@ final class ReplayPlayout {
       SegmentState segment = cache.findSegment(id);
       neededSegments.add(id);
       progress += segment == null ? 0 : segment.getCompleteShare();
-      if ((segment == null || !segment.isComplete(false)) && fetches.size() < MAX_CLIP_FETCH_COUNT) {
+      if ((segment == null || !segment.isComplete(false))
+          && fetches.size() < MAX_CLIP_FETCH_COUNT) {
         fetches.add(id);
       }
     }
     request.initialProgress = request.initialProgress < 0 ? progress : request.initialProgress;
-    double requiredUs = START_SAFETY_FACTOR * (segmentCount - progress) * (context.nowUs - request.requestedAtUs + POLL_INTERVAL_US);
-    double availableUs = 1000.0 * Manifest.NOMINAL_DURATION_MS * (segmentCount - 1) * (progress - request.initialProgress);
-    while (request.deliveredCount < segmentCount && (request.deliveredCount > 0 || requiredUs <= availableUs)) {
+    double requiredUs =
+        START_SAFETY_FACTOR
+            * (segmentCount - progress)
+            * (context.nowUs - request.requestedAtUs + POLL_INTERVAL_US);
+    double availableUs =
+        1000.0
+            * Manifest.NOMINAL_DURATION_MS
+            * (segmentCount - 1)
+            * (progress - request.initialProgress);
+    while (request.deliveredCount < segmentCount
+        && (request.deliveredCount > 0 || requiredUs <= availableUs)) {
       SegmentState segment = cache.findSegment(clip.getSegment(request.deliveredCount));
       Manifest manifest = segment == null ? null : segment.getManifest();
-      boolean listed = manifest != null && manifest.sha256().equals(clip.segmentHashes().get(request.deliveredCount));
+      boolean listed =
+          manifest != null
+              && manifest.sha256().equals(clip.segmentHashes().get(request.deliveredCount));
       byte[] bytes = segment != null && listed ? cache.assembleSegment(segment, false) : null;
       if (bytes == null) {
         return false;
@@ -146,7 +175,8 @@ final class ReplayPlayout {
     // Catch-up keeps one fetch while clips are loading.
     int remainingCount = fetches.isEmpty() ? MAX_CATCH_UP_FETCH_COUNT : 1;
     List<MissedSegment> postponed = new ArrayList<>();
-    for (Iterator<Map.Entry<MissedSegment, Long>> iterator = missedSegments.entrySet().iterator(); remainingCount > 0 && iterator.hasNext(); ) {
+    for (Iterator<Map.Entry<MissedSegment, Long>> iterator = missedSegments.entrySet().iterator();
+        remainingCount > 0 && iterator.hasNext(); ) {
       Map.Entry<MissedSegment, Long> entry = iterator.next();
       MissedSegment missed = entry.getKey();
       Directory.Entry stream = records.getDirectory().findStream(missed.stream);
@@ -160,7 +190,8 @@ final class ReplayPlayout {
       if (bytes != null) {
         iterator.remove();
         context.listener.onSegmentFetched(missed.stream, missed.number, bytes);
-      } else if ((segment == null || segment.getManifest() == null) && context.nowUs - entry.getValue() > MANIFEST_TIMEOUT_US) {
+      } else if ((segment == null || segment.getManifest() == null)
+          && context.nowUs - entry.getValue() > MANIFEST_TIMEOUT_US) {
         iterator.remove();
         postponed.add(missed);
       } else {

@@ -1,7 +1,7 @@
 package org.gareplay.protocol.phone;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -31,7 +31,8 @@ final class SegmentCache {
   private final List<GenerationState> activeGenerations = new ArrayList<>();
   private final Map<Long, Integer> contentSizes;
   private final long[] recentIds = new long[RECENT_LOOKUP_COUNT];
-  private final @Nullable GenerationState[] recentGenerations = new GenerationState[RECENT_LOOKUP_COUNT];
+  private final @Nullable GenerationState[] recentGenerations =
+      new GenerationState[RECENT_LOOKUP_COUNT];
   private int recentIndex;
   private long contentBytes;
 
@@ -93,15 +94,24 @@ final class SegmentCache {
     segment.generations.clear();
     segment.generations.addAll(listed);
     segment.manifestRecord = record;
-    segment.liveUntilUs = manifest.deadlineMs() == 0 ? PhoneContext.NEVER_US : context.clock.getEarliestLocalUs(manifest.deadlineMs());
+    segment.liveUntilUs =
+        manifest.deadlineMs() == 0
+            ? PhoneContext.NEVER_US
+            : context.clock.getEarliestLocalUs(manifest.deadlineMs());
     return segment;
   }
 
   private SegmentState getOrAddSegment(SegmentId id) {
     if (segments.size() >= MAX_SEGMENT_COUNT && !segments.containsKey(id)) {
       // Segments without content go first, so that replayed old records cannot displace video.
-      segments.values().stream().filter(segment -> !isNeeded.test(segment.id))
-          .min(Comparator.comparing(segment -> segment.generations.stream().anyMatch(generation -> generation.complete || generation.buffer != null)))
+      segments.values().stream()
+          .filter(segment -> !isNeeded.test(segment.id))
+          .min(
+              Comparator.comparing(
+                  segment ->
+                      segment.generations.stream()
+                          .anyMatch(
+                              generation -> generation.complete || generation.buffer != null)))
           .ifPresent(this::removeSegment);
     }
     return segments.computeIfAbsent(id, SegmentState::new);
@@ -132,14 +142,17 @@ final class SegmentCache {
 
   /** Releases the partial symbols of generations that are neither progressing nor needed. */
   void expireGenerations() {
-    activeGenerations.removeIf(generation -> {
-      if (context.nowUs - generation.progressAtUs > ACTIVE_TIMEOUT_US ? generation.complete || !isNeeded.test(generation.segment.id) : generation.complete && generation.assessed) {
-        generation.active = false;
-        generation.buffer = null;
-        generation.feedbackRound = null;
-      }
-      return !generation.active;
-    });
+    activeGenerations.removeIf(
+        generation -> {
+          if (context.nowUs - generation.progressAtUs > ACTIVE_TIMEOUT_US
+              ? generation.complete || !isNeeded.test(generation.segment.id)
+              : generation.complete && generation.assessed) {
+            generation.active = false;
+            generation.buffer = null;
+            generation.feedbackRound = null;
+          }
+          return !generation.active;
+        });
   }
 
   void storeContent(GenerationState generation, byte[] content) {
@@ -151,7 +164,8 @@ final class SegmentCache {
     contentBytes += content.length;
     long excessBytes = contentBytes - context.config.cacheBytes();
     List<Long> evictedIds = new ArrayList<>();
-    for (Iterator<Map.Entry<Long, Integer>> iterator = contentSizes.entrySet().iterator(); excessBytes > 0 && iterator.hasNext(); ) {
+    for (Iterator<Map.Entry<Long, Integer>> iterator = contentSizes.entrySet().iterator();
+        excessBytes > 0 && iterator.hasNext(); ) {
       Map.Entry<Long, Integer> entry = iterator.next();
       GenerationState oldest = generations.get(entry.getKey());
       if (oldest == null || !isNeeded.test(oldest.segment.id)) {
@@ -174,7 +188,9 @@ final class SegmentCache {
     }
   }
 
-  /** Returns verified content. If the store lost or damaged it, the generation is incomplete again. */
+  /**
+   * Returns verified content. If the store lost or damaged it, the generation is incomplete again.
+   */
   byte @Nullable [] loadContent(GenerationState generation) {
     byte[] content = store.getContent(generation.info.id());
     if (content != null && (generation.verified || generation.info.matchesContent(content))) {
@@ -203,7 +219,10 @@ final class SegmentCache {
         contents.add(content);
       }
     }
-    byte[] bytes = keyLayerOnly ? context.engine.assembleKeyLayer(manifest, contents) : context.engine.assembleSegment(manifest, contents);
+    byte[] bytes =
+        keyLayerOnly
+            ? context.engine.assembleKeyLayer(manifest, contents)
+            : context.engine.assembleSegment(manifest, contents);
     if (bytes == null) {
       context.counters.increment("segment_hash_mismatches");
       segment.generations.forEach(generation -> generation.verified = false);

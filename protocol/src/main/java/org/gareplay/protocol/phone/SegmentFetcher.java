@@ -36,8 +36,16 @@ final class SegmentFetcher {
   private long progressAtUs;
   private long directRequestDueUs = PhoneContext.NEVER_US;
 
-  /** Creates a fetcher that also passes its requests to {@code localHead}, which cannot hear them. */
-  SegmentFetcher(PhoneContext context, SegmentCache cache, RecordRequests requests, EdgeSelector edge, HeadActivity heads, Consumer<FrameBody.ReplayRequest> localHead) {
+  /**
+   * Creates a fetcher that also passes its requests to {@code localHead}, which cannot hear them.
+   */
+  SegmentFetcher(
+      PhoneContext context,
+      SegmentCache cache,
+      RecordRequests requests,
+      EdgeSelector edge,
+      HeadActivity heads,
+      Consumer<FrameBody.ReplayRequest> localHead) {
     this.context = context;
     this.cache = cache;
     this.requests = requests;
@@ -50,7 +58,9 @@ final class SegmentFetcher {
     if (!segments.contains(segment)) {
       return FeedbackSender.Need.NONE;
     }
-    return segment.equals(segments.get(0)) && (isStalled() || !heads.isCovering()) ? FeedbackSender.Need.ALL : FeedbackSender.Need.REPAIR;
+    return segment.equals(segments.get(0)) && (isStalled() || !heads.isCovering())
+        ? FeedbackSender.Need.ALL
+        : FeedbackSender.Need.REPAIR;
   }
 
   long getRequestDueUs() {
@@ -62,10 +72,9 @@ final class SegmentFetcher {
   }
 
   void onReplayRequest(FrameBody.ReplayRequest request) {
-    long mask = request.generationMask();
-    OverheardRequest previous = overheard.get(request.segment());
-    boolean merged = previous != null && context.nowUs - previous.heardAtUs < REQUEST_RETRY_US / 2;
-    overheard.put(request.segment(), merged ? new OverheardRequest(mask | previous.generationMask, previous.heardAtUs) : new OverheardRequest(mask, context.nowUs));
+    overheard.merge(request.segment(), new OverheardRequest(request.generationMask(), context.nowUs),
+        (previous, latest) -> context.nowUs - previous.heardAtUs < REQUEST_RETRY_US / 2
+            ? new OverheardRequest(previous.generationMask | latest.generationMask, previous.heardAtUs) : latest);
     if (overheard.size() > MAX_OVERHEARD_COUNT) {
       overheard.remove(overheard.keySet().iterator().next());
     }
@@ -89,7 +98,8 @@ final class SegmentFetcher {
     if (unrequested.isEmpty()) {
       requestDueUs = PhoneContext.FOREVER_US;
     } else if (requestDueUs == PhoneContext.FOREVER_US) {
-      requestDueUs = context.nowUs + context.backoff.drawDelayUs(context.nowUs, REQUEST_WINDOW_US, 10);
+      requestDueUs =
+          context.nowUs + context.backoff.drawDelayUs(context.nowUs, REQUEST_WINDOW_US, 10);
     }
     if (context.isDue(requestDueUs)) {
       requestDueUs = PhoneContext.FOREVER_US;
@@ -101,7 +111,10 @@ final class SegmentFetcher {
         localHead.accept(request);
       }
     }
-    if (!segments.isEmpty() && isStalled() && context.hasMobileData() && context.isDue(directRequestDueUs)) {
+    if (!segments.isEmpty()
+        && isStalled()
+        && context.hasMobileData()
+        && context.isDue(directRequestDueUs)) {
       requestDirectDownload();
     }
   }
@@ -110,18 +123,29 @@ final class SegmentFetcher {
   private long getMissingMask(SegmentId id) {
     SegmentState segment = cache.findSegment(id);
     if (segment == null || segment.getManifest() == null) {
-      requests.requestRecord(RecordKey.forManifest(id), edge.isConnected() ? REQUEST_RETRY_US : 0, 0, MANIFEST_REQUEST_LIFETIME_US);
+      requests.requestRecord(
+          RecordKey.forManifest(id),
+          edge.isConnected() ? REQUEST_RETRY_US : 0,
+          0,
+          MANIFEST_REQUEST_LIFETIME_US);
       return 0;
     }
     long mask = 0;
     for (GenerationState generation : segment.generations) {
-      if (generation.headFrameCount > 0 && (generation.buffer != null || generation.complete) && generation.directRequestAtUs == PhoneContext.NEVER_US) {
+      if (generation.headFrameCount > 0
+          && (generation.buffer != null || generation.complete)
+          && generation.directRequestAtUs == PhoneContext.NEVER_US) {
         progressAtUs = Math.max(progressAtUs, generation.progressAtUs);
       }
       if (!generation.complete) {
         cache.activateGeneration(generation);
-        boolean arriving = generation.buffer != null && context.nowUs - generation.progressAtUs < REQUEST_RETRY_US / 2;
-        mask |= !arriving && 2 * generation.getDeficit() > generation.symbolCount ? 1L << generation.info.index() : 0;
+        boolean arriving =
+            generation.buffer != null
+                && context.nowUs - generation.progressAtUs < REQUEST_RETRY_US / 2;
+        mask |=
+            !arriving && 2 * generation.getDeficit() > generation.symbolCount
+                ? 1L << generation.info.index()
+                : 0;
       }
     }
     return mask;
@@ -131,7 +155,8 @@ final class SegmentFetcher {
     directRequestDueUs = context.nowUs + DIRECT_RETRY_US / 2 + context.drawDelayUs(DIRECT_RETRY_US);
     for (SegmentId id : segments) {
       SegmentState segment = cache.findSegment(id);
-      for (GenerationState generation : segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
+      for (GenerationState generation :
+          segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
         if (!generation.complete) {
           edge.sendMessage(generation.createDirectRequest(context.nowUs));
           return;

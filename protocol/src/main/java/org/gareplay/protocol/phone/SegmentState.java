@@ -40,7 +40,10 @@ final class SegmentState {
 
   /** Returns the share of the segment's generations that are complete, or 0 without a manifest. */
   double getCompleteShare() {
-    return manifestRecord == null ? 0 : (double) generations.stream().filter(generation -> generation.complete).count() / generations.size();
+    return manifestRecord == null
+        ? 0
+        : (double) generations.stream().filter(generation -> generation.complete).count()
+            / generations.size();
   }
 
   List<Deficit> listDeficits() {

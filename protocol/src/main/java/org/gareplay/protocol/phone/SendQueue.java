@@ -1,8 +1,5 @@
 package org.gareplay.protocol.phone;
 
-import org.gareplay.protocol.radio.Frame;
-import org.gareplay.protocol.radio.RadioProfile;
-import org.gareplay.protocol.radio.Rate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,29 +7,31 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import org.gareplay.protocol.content.SymbolEncoder;
+import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.GenerationInfo;
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.wire.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which generation a relay transmits next, and produces the symbol. */
 final class SendQueue {
   /** Frames to put on the air per missing symbol, as counted by a relay that also loses some. */
-  private static final double REPAIR_FACTOR = Tuning.get("repair", 1.3);
+  private static final double REPAIR_FACTOR = 1.3;
 
-  private static final double REPAIR_EXTRA = Tuning.get("repairExtra", 2);
+  private static final double REPAIR_EXTRA = 2;
   private static final long LIVE_LIFETIME_US = 2_500_000;
   private static final long REPLAY_LIFETIME_US = 8_000_000;
   private static final long REPAIR_LIFETIME_US = 700_000;
+  private static final long CONGESTION_BACKLOG_US = 200_000;
   private static final int MAX_ENTRY_COUNT = 128;
 
   /** One frame in this many goes to a waiting replay, before dependent layers. */
   private static final int REPLAY_INTERVAL = 16;
 
   /** The oldest generations of one priority alternate, which spreads a burst of loss over them. */
-  private static final int INTERLEAVE_COUNT = (int) Tuning.get("interleave", 3);
+  private static final int INTERLEAVE_COUNT = 3;
 
   private enum Priority {
     LIVE_KEY,
@@ -74,8 +73,8 @@ final class SendQueue {
   private long frameSequence;
 
   SendQueue(PhoneContext context, SegmentCache cache, SymbolReceiver receiver, boolean asHead) {
- this.context = context;
- this.asHead = asHead;
+    this.context = context;
+    this.asHead = asHead;
     this.cache = cache;
     this.receiver = receiver;
   }
@@ -89,23 +88,36 @@ final class SendQueue {
     long ageUs = Math.max(0, context.clock.getTowerTimeUs(context.nowUs) - stripe.edgeTimeUs());
     entry.live |= stripe.live();
     entry.queuedAtUs = entry.quota == 0 ? context.nowUs : entry.queuedAtUs;
-    entry.expiresAtUs = context.nowUs - ageUs + (entry.live ? LIVE_LIFETIME_US : REPLAY_LIFETIME_US);
+    entry.expiresAtUs =
+        context.nowUs - ageUs + (entry.live ? LIVE_LIFETIME_US : REPLAY_LIFETIME_US);
     entry.quota += stripe.quota();
     entry.totalQuota += stripe.quota();
     entry.towerSymbols.addAll(stripe.symbols());
   }
 
-  /** Schedules repair; frames that other relays send for the generation count towards it, and this relay sends at most {@code maxShare} of it. */
+  /**
+   * Schedules repair; frames that other relays send for the generation count towards it, and this
+   * relay sends at most {@code maxShare} of it.
+   */
   void addRepair(GenerationState generation, int deficit, double maxShare) {
     Entry entry = getOrAddEntry(generation);
-    int frameCount = (int) (REPAIR_FACTOR * Math.min(deficit, generation.symbolCount) + REPAIR_EXTRA);
-    entry.targetFrameCount = Math.max(isRepairing(entry) ? entry.targetFrameCount : 0, getFrameCount(generation) + frameCount);
-    entry.repairLimit = Math.max(entry.repairLimit, entry.repairCount + (int) Math.ceil(maxShare * frameCount) - entry.quota);
+    int frameCount =
+        (int) (REPAIR_FACTOR * Math.min(deficit, generation.symbolCount) + REPAIR_EXTRA);
+    entry.targetFrameCount =
+        Math.max(
+            isRepairing(entry) ? entry.targetFrameCount : 0,
+            getFrameCount(generation) + frameCount);
+    entry.repairLimit =
+        Math.max(
+            entry.repairLimit,
+            entry.repairCount + (int) Math.ceil(maxShare * frameCount) - entry.quota);
     entry.repairExpiresAtUs = context.nowUs + REPAIR_LIFETIME_US;
   }
 
   void cancelRepair(GenerationState generation) {
-    entries.forEach(entry -> entry.targetFrameCount = entry.generation == generation ? 0 : entry.targetFrameCount);
+    entries.forEach(
+        entry ->
+            entry.targetFrameCount = entry.generation == generation ? 0 : entry.targetFrameCount);
   }
 
   /** Returns whether proactive frames of {@code generation} are still waiting here. */
@@ -151,7 +163,9 @@ final class SendQueue {
   }
 
   private boolean isRepairing(Entry entry) {
-    return (asHead || entry.generation.complete) && getFrameCount(entry.generation) < entry.targetFrameCount && context.nowUs < entry.repairExpiresAtUs
+    return (asHead || entry.generation.complete)
+        && getFrameCount(entry.generation) < entry.targetFrameCount
+        && context.nowUs < entry.repairExpiresAtUs
         && entry.repairCount < Math.min(entry.repairLimit, 4 * entry.generation.symbolCount + 16);
   }
 
@@ -163,13 +177,16 @@ final class SendQueue {
       FrameBody.Data data = pollFrame();
       if (data != null) {
         psduBytes += data.length() + Frame.OVERHEAD_BYTES;
-        context.sendFrame(data, asHead, rate, powerDbm, queueingDelayUs + radio.getAirtimeUs(rate, psduBytes));
+        context.sendFrame(
+            data, asHead, rate, powerDbm, queueingDelayUs + radio.getAirtimeUs(rate, psduBytes));
       }
     }
     return radio.getAirtimeUs(rate, psduBytes) + RadioProfile.MEAN_ACCESS_DELAY_US;
   }
 
-  /** Returns the frames that count as repair. Phones that ask members do not hear the heads' frames. */
+  /**
+   * Returns the frames that count as repair. Phones that ask members do not hear the heads' frames.
+   */
   private int getFrameCount(GenerationState generation) {
     return generation.memberFrameCount + (asHead ? generation.headFrameCount : 0);
   }
@@ -181,7 +198,10 @@ final class SendQueue {
         entries.remove(entry);
         continue;
       }
-      context.counters.increment(entry.quota > 0 ? "proactive_frames_sent" : asHead ? "repair_frames_sent" : "member_frames_sent");
+      context.counters.increment(
+          entry.quota > 0
+              ? "proactive_frames_sent"
+              : asHead ? "repair_frames_sent" : "member_frames_sent");
       if (entry.quota > 0) {
         entry.quota--;
       } else {
@@ -196,7 +216,7 @@ final class SendQueue {
   }
 
   private @Nullable Entry selectEntry() {
-    boolean congested = getBacklogUs() > CONGESTED * context.getSymbolGapUs() + 200_000;
+    boolean congested = getBacklogUs() > CONGESTION_BACKLOG_US + 3 * context.getSymbolGapUs();
     Entry best = null;
     Priority bestPriority = Priority.REPLAY;
     Entry replay = null;
@@ -209,16 +229,20 @@ final class SendQueue {
           best = entry;
           bestPriority = priority;
           peerCount = 1;
-        } else if (priority == bestPriority && peerCount++ < (context.isDense() ? 1 : INTERLEAVE_COUNT) && entry.sentSequence < best.sentSequence) {
+        } else if (priority == bestPriority
+            && peerCount++ < (context.isDense() ? 1 : INTERLEAVE_COUNT)
+            && entry.sentSequence < best.sentSequence) {
           best = entry;
         }
       }
     }
     int replayInterval = bestPriority == Priority.EXCESS_REPAIR ? 2 : REPLAY_INTERVAL;
-    return replay != null && bestPriority != Priority.LIVE_KEY && framesSinceReplay >= replayInterval ? replay : best;
+    return replay != null
+            && bestPriority != Priority.LIVE_KEY
+            && framesSinceReplay >= replayInterval
+        ? replay
+        : best;
   }
-
-  private static final double CONGESTED = Tuning.get("congested", 3);
 
   private Priority getPriority(Entry entry, boolean congested) {
     if (!entry.live) {
@@ -227,9 +251,13 @@ final class SendQueue {
     // A member has no quota, and supplies whole generations to phones that no head covers.
     int normalRepairCount = 2 + (asHead ? entry.totalQuota / 2 : 2 * entry.generation.symbolCount);
     if (entry.generation.info.keyLayer()) {
-      return entry.quota > 0 || entry.repairCount < 2 * normalRepairCount ? Priority.LIVE_KEY : Priority.EXCESS_REPAIR;
+      return entry.quota > 0 || entry.repairCount < 2 * normalRepairCount
+          ? Priority.LIVE_KEY
+          : Priority.EXCESS_REPAIR;
     }
-    return entry.quota > 0 || (!congested && entry.repairCount < normalRepairCount) ? Priority.LIVE_DEPENDENT : Priority.EXCESS_REPAIR;
+    return entry.quota > 0 || (!congested && entry.repairCount < normalRepairCount)
+        ? Priority.LIVE_DEPENDENT
+        : Priority.EXCESS_REPAIR;
   }
 
   private byte @Nullable [] createSymbol(Entry entry) {
@@ -239,7 +267,9 @@ final class SendQueue {
     }
     if (!generation.complete) {
       context.counters.increment("partial_recodes");
-      return generation.buffer == null ? null : generation.buffer.recodeSymbol(context.random, receiver.isQuarantined());
+      return generation.buffer == null
+          ? null
+          : generation.buffer.recodeSymbol(context.random, receiver.isQuarantined());
     }
     if (entry.encoder == null) {
       byte[] content = cache.loadContent(generation);
@@ -248,6 +278,7 @@ final class SendQueue {
       }
       entry.encoder = context.engine.createEncoder(generation.info, content);
     }
-    return entry.encoder.encodeSymbol(context.random.nextInt(GenerationInfo.MAX_SYMBOL_COUNT, Integer.MAX_VALUE));
+    return entry.encoder.encodeSymbol(
+        context.random.nextInt(GenerationInfo.MAX_SYMBOL_COUNT, Integer.MAX_VALUE));
   }
 }

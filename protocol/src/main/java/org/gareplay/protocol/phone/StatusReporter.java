@@ -31,7 +31,14 @@ final class StatusReporter {
   private boolean reportedDutyAllowed;
   private int reportedStreamId;
 
-  StatusReporter(PhoneContext context, EdgeSelector edge, RecordStore records, RadioSurvey survey, HeadActivity heads, LivePlayout playout, HeadRole head) {
+  StatusReporter(
+      PhoneContext context,
+      EdgeSelector edge,
+      RecordStore records,
+      RadioSurvey survey,
+      HeadActivity heads,
+      LivePlayout playout,
+      HeadRole head) {
     this.context = context;
     this.edge = edge;
     this.records = records;
@@ -42,7 +49,9 @@ final class StatusReporter {
   }
 
   void start() {
-    dueUs = context.nowUs + context.drawDelayUs(context.isDense() ? START_JITTER_US : START_JITTER_US / 3);
+    dueUs =
+        context.nowUs
+            + context.drawDelayUs(context.isDense() ? START_JITTER_US : START_JITTER_US / 3);
     beaconDueUs = context.nowUs + context.drawDelayUs(START_JITTER_US);
   }
 
@@ -80,15 +89,28 @@ final class StatusReporter {
   }
 
   void onTimer() {
-    boolean dutyAllowed = context.limits.headDutyAllowed() && context.hasSpareBattery() && context.hasMobileData();
-    boolean changed = edge.isConnected() && (dutyAllowed != reportedDutyAllowed || playout.getStreamId() != reportedStreamId);
+    boolean dutyAllowed =
+        context.limits.headDutyAllowed() && context.hasSpareBattery() && context.hasMobileData();
+    boolean changed =
+        edge.isConnected()
+            && (dutyAllowed != reportedDutyAllowed || playout.getStreamId() != reportedStreamId);
     if (context.isDue(Math.min(dueUs, sentAtUs + getRoleIntervalUs())) || changed) {
       reportedDutyAllowed = dutyAllowed;
       reportedStreamId = playout.getStreamId();
-      edge.sendRequest(new UplinkMessage.Status(context.nowUs, requestedAtEdgeUs, context.config.ticket(), context.getBlock(), reportedStreamId,
-          (int) (100 * context.host.getBatteryLevel()), dutyAllowed, records.getVersions(reportedStreamId), survey.createReport(heads.isCovering()),
-          playout.takeOutcomeCounts(), head.createClaim()));
-      
+      edge.sendRequest(
+          new UplinkMessage.Status(
+              context.nowUs,
+              requestedAtEdgeUs,
+              context.config.ticket(),
+              context.getBlock(),
+              reportedStreamId,
+              (int) (100 * context.host.getBatteryLevel()),
+              dutyAllowed,
+              records.getVersions(reportedStreamId),
+              survey.createReport(heads.isCovering()),
+              playout.takeOutcomeCounts(),
+              head.createClaim()));
+
       sentAtUs = context.nowUs;
       dueUs = sentAtUs + intervalUs - context.drawDelayUs(intervalUs / 4);
       intervalUs = changed ? intervalUs : Math.min(MAX_INTERVAL_US, 4 * intervalUs / 3);

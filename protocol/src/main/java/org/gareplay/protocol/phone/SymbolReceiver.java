@@ -19,7 +19,9 @@ final class SymbolReceiver {
   private static final int MAX_UNKNOWN_SYMBOL_COUNT = 512;
   private static final long UNKNOWN_SYMBOL_TIMEOUT_US = 2_000_000;
 
-  /** After detecting pollution, a head recodes only tower symbols and verified content this long. */
+  /**
+   * After detecting pollution, a head recodes only tower symbols and verified content this long.
+   */
   private static final long QUARANTINE_US = 60_000_000;
 
   /** Honest heads spread pollution only until their quarantine starts, so in fewer generations. */
@@ -41,7 +43,11 @@ final class SymbolReceiver {
   private long pollutedAtUs = PhoneContext.NEVER_US;
   private int worstOffenderId = -1;
 
-  SymbolReceiver(PhoneContext context, SegmentCache cache, RecordRequests requests, Consumer<GenerationState> completionListener) {
+  SymbolReceiver(
+      PhoneContext context,
+      SegmentCache cache,
+      RecordRequests requests,
+      Consumer<GenerationState> completionListener) {
     this.context = context;
     this.cache = cache;
     this.requests = requests;
@@ -59,7 +65,10 @@ final class SymbolReceiver {
 
   /** Returns whether the sender has polluted. Addresses can be spoofed, so at most one head is. */
   boolean isExcluded(Frame frame) {
-    return isQuarantined() && (frame.fromHead() ? frame.senderId() == worstOffenderId : offencesBySenderId.containsKey(frame.senderId()));
+    return isQuarantined()
+        && (frame.fromHead()
+            ? frame.senderId() == worstOffenderId
+            : offencesBySenderId.containsKey(frame.senderId()));
   }
 
   /** Handles a data frame, and returns its generation if that is known. */
@@ -82,7 +91,11 @@ final class SymbolReceiver {
     UnknownSymbol previous = unknownSymbols.peekLast();
     if (previous != null && previous.data.generationId() == data.generationId()) {
       long gapUs = context.getSymbolGapUs();
-      requests.requestRecord(new RecordKey(RecordKey.Kind.GENERATION, data.generationId()), 2 * gapUs, 3 * gapUs + 150_000, UNKNOWN_SYMBOL_TIMEOUT_US);
+      requests.requestRecord(
+          new RecordKey(RecordKey.Kind.GENERATION, data.generationId()),
+          2 * gapUs,
+          3 * gapUs + 150_000,
+          UNKNOWN_SYMBOL_TIMEOUT_US);
     }
     if (unknownSymbols.size() == MAX_UNKNOWN_SYMBOL_COUNT) {
       unknownSymbols.removeFirst();
@@ -104,7 +117,10 @@ final class SymbolReceiver {
   }
 
   void onTowerSymbol(GenerationState generation, byte[] symbol) {
-    addSymbol(generation, new FrameBody.Data(generation.info.id(), symbol, 0, symbol.length), GenerationBuffer.TRUSTED_SENDER);
+    addSymbol(
+        generation,
+        new FrameBody.Data(generation.info.id(), symbol, 0, symbol.length),
+        GenerationBuffer.TRUSTED_SENDER);
   }
 
   private void addSymbol(GenerationState generation, FrameBody.Data data, int senderId) {
@@ -117,7 +133,8 @@ final class SymbolReceiver {
       generation.buffer = buffer;
       cache.activateGeneration(generation);
     }
-    GenerationBuffer.AddResult result = buffer.addSymbol(data.bytes(), data.offset(), data.length(), senderId);
+    GenerationBuffer.AddResult result =
+        buffer.addSymbol(data.bytes(), data.offset(), data.length(), senderId);
     if (result == GenerationBuffer.AddResult.MALFORMED) {
       context.counters.increment("symbols_malformed");
     }
@@ -143,24 +160,38 @@ final class SymbolReceiver {
     context.counters.increment("generations_polluted");
     Map<Integer, Integer> symbolCounts = new TreeMap<>();
     Arrays.stream(senderIds).forEach(senderId -> symbolCounts.merge(senderId, 1, Integer::sum));
-    symbolCounts.forEach((senderId, symbolCount) -> {
-      if (offencesBySenderId.size() < MAX_OFFENDER_COUNT || offencesBySenderId.containsKey(senderId)) {
-        offencesBySenderId.merge(senderId, new Offences(1, symbolCount, context.nowUs),
-            (earlier, latest) -> new Offences(earlier.generationCount + 1, earlier.symbolCount + symbolCount, context.nowUs));
-      }
-    });
+    symbolCounts.forEach(
+        (senderId, symbolCount) -> {
+          if (offencesBySenderId.size() < MAX_OFFENDER_COUNT
+              || offencesBySenderId.containsKey(senderId)) {
+            offencesBySenderId.merge(
+                senderId,
+                new Offences(1, symbolCount, context.nowUs),
+                (earlier, latest) ->
+                    new Offences(
+                        earlier.generationCount + 1,
+                        earlier.symbolCount + symbolCount,
+                        context.nowUs));
+          }
+        });
   }
 
   /** Expires held symbols and offences, and selects the head to exclude. */
   void onTimer() {
-    while (!unknownSymbols.isEmpty() && context.nowUs - unknownSymbols.getFirst().receivedAtUs > UNKNOWN_SYMBOL_TIMEOUT_US) {
+    while (!unknownSymbols.isEmpty()
+        && context.nowUs - unknownSymbols.getFirst().receivedAtUs > UNKNOWN_SYMBOL_TIMEOUT_US) {
       unknownSymbols.removeFirst();
     }
     if (isQuarantined()) {
-      offencesBySenderId.values().removeIf(offences -> context.nowUs - offences.latestAtUs > OFFENCE_TIMEOUT_US);
-      worstOffenderId = offencesBySenderId.entrySet().stream()
-          .filter(entry -> entry.getValue().generationCount >= HEAD_OFFENCE_THRESHOLD)
-          .max(Comparator.comparingInt(entry -> entry.getValue().symbolCount)).map(Map.Entry::getKey).orElse(-1);
+      offencesBySenderId
+          .values()
+          .removeIf(offences -> context.nowUs - offences.latestAtUs > OFFENCE_TIMEOUT_US);
+      worstOffenderId =
+          offencesBySenderId.entrySet().stream()
+              .filter(entry -> entry.getValue().generationCount >= HEAD_OFFENCE_THRESHOLD)
+              .max(Comparator.comparingInt(entry -> entry.getValue().symbolCount))
+              .map(Map.Entry::getKey)
+              .orElse(-1);
     }
   }
 }

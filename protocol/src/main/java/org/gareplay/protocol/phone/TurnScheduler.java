@@ -1,8 +1,5 @@
 package org.gareplay.protocol.phone;
 
-import java.util.SplittableRandom;
-import org.gareplay.protocol.wire.Tuning;
-import java.util.Arrays;
 import org.gareplay.protocol.schedule.Turn;
 
 /** Tells a head when it may transmit: in its own turn, and in its share of unused slots. */
@@ -11,12 +8,12 @@ final class TurnScheduler {
   private static final long LATE_TIMER_TOLERANCE_US = 1500;
 
   /** Frames are queued this far ahead; a queued frame cannot be withdrawn when the turn ends. */
-  private static final long LOOKAHEAD_US = (long) Tuning.get("lookahead", 700);
+  private static final long LOOKAHEAD_US = 700;
 
   private static final long SEND_LATENCY_US = 500;
 
   /** The share of each turn that is left for feedback and clock error. */
-  private static final double GUARD_SHARE = Tuning.get("guard", 0.04);
+  private static final double GUARD_SHARE = 0.04;
 
   private final PhoneContext context;
   private Turn turn = new Turn(1000, 0, 1000);
@@ -46,7 +43,9 @@ final class TurnScheduler {
     slotUs = turn.cycleUs() / slotCount;
   }
 
-  /** Returns whether a transmission of {@code durationUs} may be queued now; if not, sets a timer. */
+  /**
+   * Returns whether a transmission of {@code durationUs} may be queued now; if not, sets a timer.
+   */
   boolean requestAirtime(long durationUs) {
     long nowUs = context.nowUs;
     if (nowUs >= turnEndUs) {
@@ -58,12 +57,19 @@ final class TurnScheduler {
       }
       awaitedStartUs = PhoneContext.NEVER_US;
       turnEndUs = Math.max(nowUs + 1, startUs + turn.lengthUs());
-      allowanceEndUs = (awaited ? nowUs : startUs) + turn.lengthUs() - (context.isDense() ? 0 : (long) (GUARD_SHARE * turn.lengthUs())) + carryUs;
+      allowanceEndUs =
+          (awaited ? nowUs : startUs)
+              + turn.lengthUs()
+              - (context.isDense() ? 0 : (long) (GUARD_SHARE * turn.lengthUs()))
+              + carryUs;
       carryUs = 0;
     }
     // Frames that the radio could not send yet, because others used the channel, shorten the turn.
-    int waitingCount = context.host.getQueuedFrameCount() / context.host.getRadioProfile().getAggregation();
-    queuedUntilUs = Math.max(queuedUntilUs, nowUs + Math.max(0, (waitingCount - 1) * durationUs - SEND_LATENCY_US));
+    int waitingCount =
+        context.host.getQueuedFrameCount() / context.host.getRadioProfile().getAggregation();
+    queuedUntilUs =
+        Math.max(
+            queuedUntilUs, nowUs + Math.max(0, (waitingCount - 1) * durationUs - SEND_LATENCY_US));
     if (queuedUntilUs + durationUs / 2 <= allowanceEndUs) {
       return context.isDue(queuedUntilUs - LOOKAHEAD_US);
     }
@@ -82,17 +88,11 @@ final class TurnScheduler {
     return Math.max(0, queuedUntilUs - context.nowUs);
   }
 
-  /** Returns the local start of the usable turn that contains {@code localUs}, or of the next one. */
+  /**
+   * Returns the local start of the usable turn that contains {@code localUs}, or of the next one.
+   */
   private long getNextStartUs(long localUs) {
     long timeUs = context.clock.getTimeUs(localUs);
-    if (ProtocolClock.DESIGN == 1) {
-      for (long cycle = timeUs / turn.cycleUs(); ; cycle++) {
-        long randomStartUs = cycle * turn.cycleUs() + new SplittableRandom(cycle * 100_003 + context.phoneId).nextInt(turn.cycleUs());
-        if (randomStartUs + turn.lengthUs() > timeUs) {
-          return localUs + randomStartUs - timeUs;
-        }
-      }
-    }
     long startUs = turn.getStartUs(timeUs);
     for (int slotOffset : slotOffsets) {
       long shiftUs = (long) slotOffset * slotUs;

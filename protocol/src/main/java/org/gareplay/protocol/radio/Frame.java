@@ -22,11 +22,13 @@ public record Frame(
   private static final int HEAD_FLAG = 0x80;
 
   /** The bytes on the air besides an encoded symbol or a record, link headers included. */
-  public static final int OVERHEAD_BYTES = RadioProfile.LINK_HEADER_BYTES + HEADER_BYTES + Long.BYTES + CHECKSUM_BYTES;
+  public static final int OVERHEAD_BYTES =
+      RadioProfile.LINK_HEADER_BYTES + HEADER_BYTES + Long.BYTES + CHECKSUM_BYTES;
 
   /** Parses {@code bytes}, which a {@link FrameBody.Data} body retains. */
   public static Frame parseFrame(byte[] bytes) {
-    WireReader.checkRange("frame length", bytes.length, HEADER_BYTES + CHECKSUM_BYTES, RadioProfile.MAX_FRAME_BYTES);
+    WireReader.checkRange(
+        "frame length", bytes.length, HEADER_BYTES + CHECKSUM_BYTES, RadioProfile.MAX_FRAME_BYTES);
     int length = bytes.length - CHECKSUM_BYTES;
     if (computeChecksum(bytes, length) != ByteBuffer.wrap(bytes).getInt(length)) {
       throw new MalformedMessageException("frame checksum mismatch");
@@ -38,8 +40,12 @@ public record Frame(
     }
     int typeAndFlag = reader.readUint8();
     return new Frame(
-        reader.readInt32("sender", 0, Integer.MAX_VALUE), reader.readUint16(), (typeAndFlag & HEAD_FLAG) != 0,
-        reader.readInt8(), reader.readInt32(), FrameBody.readFrom(typeAndFlag & ~HEAD_FLAG, reader, bytes));
+        reader.readInt32("sender", 0, Integer.MAX_VALUE),
+        reader.readUint16(),
+        (typeAndFlag & HEAD_FLAG) != 0,
+        reader.readInt8(),
+        reader.readInt32(),
+        FrameBody.readFrom(typeAndFlag & ~HEAD_FLAG, reader, bytes));
   }
 
   /** Returns whether an encoded frame carries video, without parsing it. */
@@ -53,8 +59,10 @@ public record Frame(
   }
 
   public byte[] toBytes() {
-    WireWriter writer = body instanceof FrameBody.Data data
-        ? new WireWriter(HEADER_BYTES + Long.BYTES + data.length() + CHECKSUM_BYTES) : new WireWriter();
+    WireWriter writer =
+        body instanceof FrameBody.Data data
+            ? new WireWriter(HEADER_BYTES + Long.BYTES + data.length() + CHECKSUM_BYTES)
+            : new WireWriter();
     writer.writeInt8(VERSION).writeInt8(body.getTypeCode() | (fromHead ? HEAD_FLAG : 0));
     writer.writeInt32(senderId).writeInt16(block).writeInt8(powerDbm).writeInt32(clockUs);
     body.writeTo(writer);

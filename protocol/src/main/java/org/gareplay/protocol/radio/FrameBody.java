@@ -17,20 +17,29 @@ public sealed interface FrameBody {
   /** Parses the body of {@code frame} at the position of {@code reader}. */
   static FrameBody readFrom(int typeCode, WireReader reader, byte[] frame) {
     return switch (typeCode) {
-      case Data.TYPE_CODE -> new Data(reader.readInt64(), frame, reader.getPosition(), reader.getRemaining());
-      case RecordCopy.TYPE_CODE -> new RecordCopy(SignedRecord.parseRecord(reader.readBytes(reader.getRemaining())));
-      case Feedback.TYPE_CODE -> new Feedback(reader.readInt32(),
-          reader.readList(Feedback.MAX_ENTRY_COUNT, Deficit::readFrom),
-          reader.readList(Feedback.MAX_ENTRY_COUNT, RecordKey::readFrom));
-      case Beacon.TYPE_CODE -> new Beacon(reader.readBoolean(), reader.readInt64(), reader.readInt32());
+      case Data.TYPE_CODE ->
+          new Data(reader.readInt64(), frame, reader.getPosition(), reader.getRemaining());
+      case RecordCopy.TYPE_CODE ->
+          new RecordCopy(SignedRecord.parseRecord(reader.readBytes(reader.getRemaining())));
+      case Feedback.TYPE_CODE ->
+          new Feedback(
+              reader.readInt32(),
+              reader.readList(Feedback.MAX_ENTRY_COUNT, Deficit::readFrom),
+              reader.readList(Feedback.MAX_ENTRY_COUNT, RecordKey::readFrom));
+      case Beacon.TYPE_CODE ->
+          new Beacon(reader.readBoolean(), reader.readInt64(), reader.readInt32());
       case ClusterNotice.TYPE_CODE -> new ClusterNotice(reader.readUint16(), reader.readUint16());
-      case Offer.TYPE_CODE -> new Offer(reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readInt64));
-      case ReplayRequest.TYPE_CODE -> new ReplayRequest(SegmentId.readFrom(reader), reader.readInt64());
+      case Offer.TYPE_CODE ->
+          new Offer(reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readInt64));
+      case ReplayRequest.TYPE_CODE ->
+          new ReplayRequest(SegmentId.readFrom(reader), reader.readInt64());
       default -> throw new UnknownTypeException("frame", typeCode);
     };
   }
 
-  /** One encoded symbol (see {@link org.gareplay.protocol.content.ContentEngine}) in a byte range. */
+  /**
+   * One encoded symbol (see {@link org.gareplay.protocol.content.ContentEngine}) in a byte range.
+   */
   @SuppressWarnings("ArrayRecordComponent") // A view of the frame; never compared.
   record Data(long generationId, byte[] bytes, int offset, int length) implements FrameBody {
     static final int TYPE_CODE = 1;
@@ -66,7 +75,8 @@ public sealed interface FrameBody {
    *
    * @param relayId {@link #HEADS_ONLY}, {@link #ANY_MEMBER}, or the member that should answer first
    */
-  record Feedback(int relayId, List<Deficit> deficits, List<RecordKey> records) implements FrameBody {
+  record Feedback(int relayId, List<Deficit> deficits, List<RecordKey> records)
+      implements FrameBody {
     public static final int HEADS_ONLY = -1;
     public static final int ANY_MEMBER = -2;
     public static final int MAX_ENTRY_COUNT = 12;
@@ -84,7 +94,10 @@ public sealed interface FrameBody {
     }
   }
 
-  /** Shows that the sender's radio works, whether it has video to send, and which directory and catalogue it holds. */
+  /**
+   * Shows that the sender's radio works, whether it has video to send, and which directory and
+   * catalogue it holds.
+   */
   record Beacon(boolean idle, long directoryVersion, int clipSequence) implements FrameBody {
     static final int TYPE_CODE = 4;
 

@@ -32,8 +32,15 @@ public record ClipEntry(
   }
 
   static ClipEntry readFrom(WireReader reader) {
-    return new ClipEntry(reader.readInt64(), reader.readInt32("clip sequence", 1, 1 << 24), reader.readString(), reader.readString(),
-        reader.readBoolean(), reader.readInt32(), SegmentId.readFrom(reader), reader.readList(MAX_SEGMENT_COUNT, Sha256::readFrom));
+    return new ClipEntry(
+        reader.readInt64(),
+        reader.readInt32("clip sequence", 1, 1 << 24),
+        reader.readString(),
+        reader.readString(),
+        reader.readBoolean(),
+        reader.readInt32(),
+        SegmentId.readFrom(reader),
+        reader.readList(MAX_SEGMENT_COUNT, Sha256::readFrom));
   }
 
   @Override

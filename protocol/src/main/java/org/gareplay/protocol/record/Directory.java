@@ -49,8 +49,12 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
   }
 
   static Directory readFrom(WireReader reader) {
-    return new Directory(reader.readInt64(), reader.readInt64(), reader.readInt32(),
-        reader.readList(MAX_STREAM_COUNT, in -> new Entry(in.readInt32(), in.readString(), in.readBoolean())));
+    return new Directory(
+        reader.readInt64(),
+        reader.readInt64(),
+        reader.readInt32(),
+        reader.readList(
+            MAX_STREAM_COUNT, in -> new Entry(in.readInt32(), in.readString(), in.readBoolean())));
   }
 
   @Override
@@ -61,6 +65,9 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
   @Override
   public void writeTo(WireWriter writer) {
     writer.writeInt64(version).writeInt64(matchId).writeInt32(playoutDelayMs);
-    writer.writeList(streams, (out, entry) -> out.writeInt32(entry.streamId).writeString(entry.name).writeBoolean(entry.stopped));
+    writer.writeList(
+        streams,
+        (out, entry) ->
+            out.writeInt32(entry.streamId).writeString(entry.name).writeBoolean(entry.stopped));
   }
 }

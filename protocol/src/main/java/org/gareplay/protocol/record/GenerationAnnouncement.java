@@ -9,7 +9,9 @@ public record GenerationAnnouncement(GenerationInfo generation) implements Recor
 
   static GenerationAnnouncement readFrom(WireReader reader) {
     SegmentId segment = SegmentId.readFrom(reader);
-    int index = WireReader.checkRange("generation index", reader.readUint8(), 0, Manifest.MAX_GENERATION_COUNT - 1);
+    int index =
+        WireReader.checkRange(
+            "generation index", reader.readUint8(), 0, Manifest.MAX_GENERATION_COUNT - 1);
     return new GenerationAnnouncement(GenerationInfo.readFrom(reader, segment, index));
   }
 

@@ -35,15 +35,22 @@ public final class GenerationCutter {
    * @throws IllegalArgumentException if the segment exceeds {@link #MAX_SEGMENT_BYTES}
    */
   public List<Generation> addChunk(LayerChunk chunk) {
-    long segmentBytes = (long) closedBytes + keyBuffer.size() + dependentBuffer.size()
-        + chunk.keyBytes().length + chunk.dependentBytes().length;
+    long segmentBytes =
+        (long) closedBytes
+            + keyBuffer.size()
+            + dependentBuffer.size()
+            + chunk.keyBytes().length
+            + chunk.dependentBytes().length;
     if (segmentBytes > MAX_SEGMENT_BYTES) {
-      throw new IllegalArgumentException("segment has " + segmentBytes + " bytes, limit is " + MAX_SEGMENT_BYTES);
+      throw new IllegalArgumentException(
+          "segment has " + segmentBytes + " bytes, limit is " + MAX_SEGMENT_BYTES);
     }
     keyBuffer.write(chunk.keyBytes(), 0, chunk.keyBytes().length);
     dependentBuffer.write(chunk.dependentBytes(), 0, chunk.dependentBytes().length);
     List<Generation> generations = new ArrayList<>();
-    if (chunk.endOfSegment() || generationCount == 0 || (keyBuffer.size() >= targetBytes && hasSpareIndex())) {
+    if (chunk.endOfSegment()
+        || generationCount == 0
+        || (keyBuffer.size() >= targetBytes && hasSpareIndex())) {
       closeGenerations(true, keyBuffer, generations);
     }
     dependentDurationMs += chunk.durationMs();
@@ -62,7 +69,8 @@ public final class GenerationCutter {
     return generationCount + reservedCount <= Manifest.MAX_GENERATION_COUNT;
   }
 
-  private void closeGenerations(boolean keyLayer, ByteArrayOutputStream buffer, List<Generation> generations) {
+  private void closeGenerations(
+      boolean keyLayer, ByteArrayOutputStream buffer, List<Generation> generations) {
     byte[] bytes = buffer.toByteArray();
     buffer.reset();
     int count = (bytes.length + GenerationInfo.MAX_LENGTH - 1) / GenerationInfo.MAX_LENGTH;

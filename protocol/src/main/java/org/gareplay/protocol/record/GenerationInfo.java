@@ -19,13 +19,15 @@ public record GenerationInfo(
   /** Frame space for one payload plus the explicit coefficient vector of a recoded symbol. */
   public static final int CODED_BYTES_PER_FRAME = 1440;
 
-  public static final int MAX_LENGTH = MAX_SYMBOL_COUNT * (CODED_BYTES_PER_FRAME - MAX_SYMBOL_COUNT);
+  public static final int MAX_LENGTH =
+      MAX_SYMBOL_COUNT * (CODED_BYTES_PER_FRAME - MAX_SYMBOL_COUNT);
 
   /** Hashes {@code content}, which has 1 to {@link #MAX_LENGTH} bytes. */
   public static GenerationInfo describeContent(
       SegmentId segment, int index, boolean keyLayer, byte[] content) {
     MessageDigest digest = Sha256.createDigest();
-    digest.update(segment.writeTo(new WireWriter()).writeInt8(index).writeBoolean(keyLayer).toByteArray());
+    digest.update(
+        segment.writeTo(new WireWriter()).writeInt8(index).writeBoolean(keyLayer).toByteArray());
     Sha256 hash = Sha256.fromDigest(digest.digest(content));
     return new GenerationInfo(segment, index, keyLayer, content.length, hash.word0(), hash.word1());
   }

@@ -31,7 +31,8 @@ public final class KeyChain {
       return false;
     }
     boolean replaced = keyIndex < rotations.size();
-    if (replaced && record.getSignedAtMs() > rotations.get(keyIndex).getSignedAtMs() + ROTATION_OVERLAP_MS) {
+    if (replaced
+        && record.getSignedAtMs() > rotations.get(keyIndex).getSignedAtMs() + ROTATION_OVERLAP_MS) {
       return false;
     }
     if (!verifier.isSignedBy(record, publicKeys.get(keyIndex))) {

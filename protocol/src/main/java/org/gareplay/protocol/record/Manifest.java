@@ -29,13 +29,21 @@ public record Manifest(
 
   static Manifest readFrom(WireReader reader) {
     SegmentId segment = SegmentId.readFrom(reader);
-    int count = WireReader.checkRange("generation count", reader.readUint8(), 1, MAX_GENERATION_COUNT);
+    int count =
+        WireReader.checkRange("generation count", reader.readUint8(), 1, MAX_GENERATION_COUNT);
     List<GenerationInfo> generations = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       generations.add(GenerationInfo.readFrom(reader, segment, index));
     }
-    return new Manifest(segment, reader.readUint16(), reader.readInt64(), reader.readInt64(),
-        reader.readBoolean(), Sha256.readFrom(reader), Sha256.readFrom(reader), generations);
+    return new Manifest(
+        segment,
+        reader.readUint16(),
+        reader.readInt64(),
+        reader.readInt64(),
+        reader.readBoolean(),
+        Sha256.readFrom(reader),
+        Sha256.readFrom(reader),
+        generations);
   }
 
   @Override
@@ -47,7 +55,11 @@ public record Manifest(
   public void writeTo(WireWriter writer) {
     segment.writeTo(writer).writeInt8(generations.size());
     generations.forEach(generation -> generation.writeTo(writer));
-    writer.writeInt16(durationMs).writeInt64(capturedAtMs).writeInt64(deadlineMs).writeBoolean(last);
+    writer
+        .writeInt16(durationMs)
+        .writeInt64(capturedAtMs)
+        .writeInt64(deadlineMs)
+        .writeBoolean(last);
     keySha256.writeTo(sha256.writeTo(writer));
   }
 }

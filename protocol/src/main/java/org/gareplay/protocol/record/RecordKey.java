@@ -34,7 +34,8 @@ public record RecordKey(Kind kind, long value) {
   }
 
   public static RecordKey forClipName(String name) {
-    return new RecordKey(Kind.CLIP_NAME, Sha256.hashBytes(name.getBytes(StandardCharsets.UTF_8)).word0());
+    return new RecordKey(
+        Kind.CLIP_NAME, Sha256.hashBytes(name.getBytes(StandardCharsets.UTF_8)).word0());
   }
 
   /** Returns the segment of a {@link Kind#MANIFEST} key. */

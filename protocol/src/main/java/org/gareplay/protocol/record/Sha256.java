@@ -25,7 +25,8 @@ public record Sha256(long word0, long word1, long word2, long word3) {
   }
 
   public static Sha256 readFrom(WireReader reader) {
-    return new Sha256(reader.readInt64(), reader.readInt64(), reader.readInt64(), reader.readInt64());
+    return new Sha256(
+        reader.readInt64(), reader.readInt64(), reader.readInt64(), reader.readInt64());
   }
 
   public WireWriter writeTo(WireWriter writer) {

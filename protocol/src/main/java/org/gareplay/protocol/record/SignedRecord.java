@@ -26,13 +26,16 @@ public final class SignedRecord {
   }
 
   /** Signs {@code body} with a 32-byte Ed25519 private key. The result is deterministic. */
-  public static SignedRecord signRecord(RecordBody body, long signedAtMs, int keyIndex, byte[] privateKey) {
-    WireWriter writer = new WireWriter().writeInt8(body.getTypeCode()).writeInt8(keyIndex).writeInt64(signedAtMs);
+  public static SignedRecord signRecord(
+      RecordBody body, long signedAtMs, int keyIndex, byte[] privateKey) {
+    WireWriter writer =
+        new WireWriter().writeInt8(body.getTypeCode()).writeInt8(keyIndex).writeInt64(signedAtMs);
     body.writeTo(writer);
     int length = writer.getSize();
     byte[] bytes = Arrays.copyOf(writer.toByteArray(), length + Ed25519.SIGNATURE_SIZE);
     if (bytes.length > MAX_BYTES) {
-      throw new IllegalArgumentException("record has " + bytes.length + " bytes, limit is " + MAX_BYTES);
+      throw new IllegalArgumentException(
+          "record has " + bytes.length + " bytes, limit is " + MAX_BYTES);
     }
     Ed25519.sign(privateKey, 0, bytes, 0, length, bytes, length);
     return new SignedRecord(bytes, keyIndex, signedAtMs, body);

@@ -10,7 +10,6 @@ import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
-import org.gareplay.protocol.wire.Tuning;
 
 /**
  * Derives turns, rate and power from the venue map. The result is a pure function of the map and
@@ -21,9 +20,9 @@ public final class AirtimePlanner {
   private static final double ISOLATION_DISTANCE_M = 130;
 
   private static final int MAX_SLOT_COUNT = 160;
-  private static final int MIN_SLOT_US = (int) Tuning.get("slot", 5000);
+  private static final int MIN_SLOT_US = 5000;
   private static final int MIN_CYCLE_US = 20_000;
-  
+
   /** The share of a transmission that one deferral wastes. */
   private static final double DEFERRAL_COST = 0.5;
 
@@ -33,7 +32,13 @@ public final class AirtimePlanner {
   private final List<VenueMap.Block> blocks;
   private final RadioProfile radio;
 
-  private record Candidate(int slotCount, List<Integer> slots, Rate rate, int powerDbm, double coverage, double framesPerSecond) {}
+  private record Candidate(
+      int slotCount,
+      List<Integer> slots,
+      Rate rate,
+      int powerDbm,
+      double coverage,
+      double framesPerSecond) {}
 
   private AirtimePlanner(List<VenueMap.Block> blocks, RadioProfile radio) {
     this.blocks = blocks;
@@ -52,12 +57,23 @@ public final class AirtimePlanner {
       zone.forEach(block -> zoneBlocks.add(venue.blocks().get(block)));
       Candidate best = new AirtimePlanner(zoneBlocks, radio).findBestCandidate();
       boolean spatialReuse = best.slotCount < zone.size();
-      int slotUs = spatialReuse
-          ? (int) (Tuning.get("slotFactor", 1) * DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT * radio.getTransmissionIntervalUs(best.rate))
-          : MIN_SLOT_US;
+      int slotUs =
+          spatialReuse
+              ? DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT
+                  * radio.getTransmissionIntervalUs(best.rate)
+              : MIN_SLOT_US;
       for (int index = 0; index < zone.size(); index++) {
-        plans[zone.get(index)] = new BlockPlan(first, best.slots.get(index), best.slotCount,
-            Math.max(slotUs, MIN_CYCLE_US / best.slotCount), spatialReuse, best.rate, best.powerDbm, best.coverage, 1.0 / best.slotCount);
+        plans[zone.get(index)] =
+            new BlockPlan(
+                first,
+                best.slots.get(index),
+                best.slotCount,
+                Math.max(slotUs, MIN_CYCLE_US / best.slotCount),
+                spatialReuse,
+                best.rate,
+                best.powerDbm,
+                best.coverage,
+                1.0 / best.slotCount);
       }
     }
     return Arrays.asList(plans);
@@ -71,7 +87,9 @@ public final class AirtimePlanner {
     visited.set(first);
     for (int index = 0; index < zone.size(); index++) {
       VenueMap.Block current = blocks.get(zone.get(index));
-      for (int other = visited.nextClearBit(first); other < blocks.size(); other = visited.nextClearBit(other + 1)) {
+      for (int other = visited.nextClearBit(first);
+          other < blocks.size();
+          other = visited.nextClearBit(other + 1)) {
         if (current.getDistanceM(blocks.get(other)) < ISOLATION_DISTANCE_M) {
           visited.set(other);
           zone.add(other);
@@ -89,7 +107,7 @@ public final class AirtimePlanner {
     int previousSlotCount = MAX_SLOT_COUNT * 8 / 7;
     for (int senderCount = 1; senderCount <= blocks.size(); senderCount++) {
       int slotCount = (blocks.size() + senderCount - 1) / senderCount;
-      if (slotCount > 0.91 * previousSlotCount || Tuning.get("senders", senderCount) != senderCount) {
+      if (slotCount > 0.91 * previousSlotCount) {
         continue;
       }
       previousSlotCount = slotCount;
@@ -99,11 +117,12 @@ public final class AirtimePlanner {
       int firstIndex = candidates.size();
       for (Rate rate : PLANNED_RATES) {
         for (int reductionDb = 0; reductionDb <= maxReductionDb; reductionDb++) {
-          candidates.add(evaluateCandidate(slotCount, slots, radio.limitRate(Rate.findAtMost((int) Tuning.get("rate", rate.getMbps()))), (int) Tuning.get("power", radio.maxPowerDbm() - reductionDb)));
+          candidates.add(
+              evaluateCandidate(
+                  slotCount, slots, radio.limitRate(rate), radio.maxPowerDbm() - reductionDb));
         }
       }
       Candidate latest = selectBest(candidates.subList(firstIndex, candidates.size()));
-      if (Tuning.get("printPlan", 0) > 0) System.err.println("plan senders=" + senderCount + " slots=" + slotCount + " " + latest.rate + " " + latest.powerDbm + " coverage=" + latest.coverage + " fps=" + latest.framesPerSecond);
       if (latest.framesPerSecond < 0.85 * selectBest(candidates).framesPerSecond) {
         break;
       }
@@ -127,7 +146,8 @@ public final class AirtimePlanner {
       int listener = sample * blocks.size() / coverages.length;
       double[] slotSnrs = new double[slotCount];
       for (int sender = 0; sender < snrs.length; sender++) {
-        snrs[sender] = referenceSnr * PlanningModel.getGain(blocks.get(listener), blocks.get(sender));
+        snrs[sender] =
+            referenceSnr * PlanningModel.getGain(blocks.get(listener), blocks.get(sender));
         slotSnrs[slots.get(sender)] += snrs[sender];
       }
       for (int sender = 0; sender < snrs.length; sender++) {
@@ -135,14 +155,17 @@ public final class AirtimePlanner {
         double threshold = Math.max(detectionSnr, requiredSnr * (1 + interference));
         coverages[sample] += PlanningModel.getExceedanceProbability(snrs[sender] / threshold);
         if (sender == listener) {
-          deferralShare += PlanningModel.getExceedanceProbability(interference / detectionSnr) / coverages.length;
+          deferralShare +=
+              PlanningModel.getExceedanceProbability(interference / detectionSnr)
+                  / coverages.length;
         }
       }
     }
     Arrays.sort(coverages);
     double coverage = coverages[coverages.length / 20];
     // A sender that senses another sender of its slot defers, and overruns the next turn.
-    double framesPerSecond = radio.getFramesPerSecond(rate) * (1 - DEFERRAL_COST * deferralShare) * coverage / slotCount;
+    double framesPerSecond =
+        radio.getFramesPerSecond(rate) * (1 - DEFERRAL_COST * deferralShare) * coverage / slotCount;
     return new Candidate(slotCount, slots, rate, powerDbm, coverage, framesPerSecond);
   }
 }

@@ -11,13 +11,31 @@ import org.gareplay.protocol.radio.Rate;
  *     receives, before base loss; each cluster carries the inverse share of the transmissions
  * @param airtimeShare the share of time in which the cluster may transmit, reclaimed slots included
  */
-public record BlockPlan(int zone, int slot, int slotCount, int slotUs, boolean spatialReuse, Rate rate, int powerDbm, double coverage, double airtimeShare) {
+public record BlockPlan(
+    int zone,
+    int slot,
+    int slotCount,
+    int slotUs,
+    boolean spatialReuse,
+    Rate rate,
+    int powerDbm,
+    double coverage,
+    double airtimeShare) {
   /** Returns the plan for when the cluster's heads hear only {@code usedSlotCount} slots in use. */
   public BlockPlan withUsedSlotCount(int usedSlotCount) {
     int count = Math.min(slotCount, usedSlotCount);
     // Under spatial reuse, a cluster that is heard at all delivers about half of its frames.
     double heardCoverage = spatialReuse ? (1 + count) / 2.0 : count;
-    return new BlockPlan(zone, slot, slotCount, slotUs, spatialReuse, rate, powerDbm, Math.min(coverage, heardCoverage), 1.0 / (spatialReuse ? slotCount : count));
+    return new BlockPlan(
+        zone,
+        slot,
+        slotCount,
+        slotUs,
+        spatialReuse,
+        rate,
+        powerDbm,
+        Math.min(coverage, heardCoverage),
+        1.0 / (spatialReuse ? slotCount : count));
   }
 
   public Turn getTurn() {

@@ -38,7 +38,8 @@ public final class PlanningModel {
 
   /**
    * Returns the probability that a signal exceeds a threshold, given its median over the threshold.
-   * The curve is logistic in decibels with a deviation of 5.3 dB, for shadowing and fading together.
+   * The curve is logistic in decibels with a deviation of 5.3 dB, for shadowing and fading
+   * together.
    */
   static double getExceedanceProbability(double marginRatio) {
     double odds = marginRatio * Math.sqrt(marginRatio);

@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.gareplay.protocol.venue.VenueMap;
-import org.gareplay.protocol.wire.Tuning;
 
 /** Assigns blocks to a fixed number of slots so that blocks in one slot are far apart. */
 final class SlotAssigner {
   private static final int NEIGHBOUR_COUNT = 24;
-  private static final int STEPS_PER_BLOCK = (int) Tuning.get("anneal", 1500);
+  private static final int STEPS_PER_BLOCK = 1500;
 
   private final List<VenueMap.Block> blocks;
   private final int[][] neighbours;
@@ -20,9 +20,13 @@ final class SlotAssigner {
     neighbours = new int[blocks.size()][];
     for (int block = 0; block < blocks.size(); block++) {
       VenueMap.Block centre = blocks.get(block);
-      neighbours[block] = java.util.stream.IntStream.range(0, blocks.size()).boxed()
-          .sorted(Comparator.comparingDouble(other -> centre.getDistanceM(blocks.get(other))))
-          .limit(NEIGHBOUR_COUNT).mapToInt(Integer::intValue).toArray();
+      neighbours[block] =
+          IntStream.range(0, blocks.size())
+              .boxed()
+              .sorted(Comparator.comparingDouble(other -> centre.getDistanceM(blocks.get(other))))
+              .limit(NEIGHBOUR_COUNT)
+              .mapToInt(Integer::intValue)
+              .toArray();
     }
   }
 
@@ -56,14 +60,18 @@ final class SlotAssigner {
     int stepCount = Math.min(1_000_000, STEPS_PER_BLOCK * slots.length);
     for (int step = 0; step < stepCount; step++) {
       int first = random.nextInt(slots.length);
-      int second = step % 8 == 0 ? random.nextInt(slots.length) : neighbours[first][random.nextInt(neighbours[first].length)];
+      int second =
+          step % 8 == 0
+              ? random.nextInt(slots.length)
+              : neighbours[first][random.nextInt(neighbours[first].length)];
       int firstSlot = slots[first];
       int secondSlot = slots[second];
       List<Integer> firstMembers = members.get(firstSlot);
       List<Integer> secondMembers = members.get(secondSlot);
       double before = getCost(first, firstMembers, first) + getCost(second, secondMembers, second);
       double after = getCost(second, firstMembers, first) + getCost(first, secondMembers, second);
-      if (firstSlot != secondSlot && after < before * (1 + Math.max(0, 0.4 - 0.5 * step / stepCount))) {
+      if (firstSlot != secondSlot
+          && after < before * (1 + Math.max(0, 0.4 - 0.5 * step / stepCount))) {
         firstMembers.set(firstMembers.indexOf(first), second);
         secondMembers.set(secondMembers.indexOf(second), first);
         slots[first] = secondSlot;

@@ -20,7 +20,10 @@ public record Turn(int cycleUs, int offsetUs, int lengthUs) {
 
   public static Turn readFrom(WireReader reader) {
     int cycleUs = reader.readInt32("cycle", 1000, MAX_CYCLE_US);
-    return new Turn(cycleUs, reader.readInt32("turn offset", 0, cycleUs), reader.readInt32("turn length", 1, cycleUs));
+    return new Turn(
+        cycleUs,
+        reader.readInt32("turn offset", 0, cycleUs),
+        reader.readInt32("turn length", 1, cycleUs));
   }
 
   public void writeTo(WireWriter writer) {

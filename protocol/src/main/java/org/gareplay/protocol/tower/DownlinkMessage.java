@@ -1,13 +1,12 @@
 package org.gareplay.protocol.tower;
 
-import org.gareplay.protocol.venue.VenueMap;
 import java.util.List;
 import org.gareplay.protocol.radio.Rate;
-import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.schedule.Turn;
+import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -16,7 +15,9 @@ import org.gareplay.protocol.wire.WireWriter;
 public sealed interface DownlinkMessage {
   byte[] toBytes();
 
-  /** Parses a message. Bytes after the known fields are ignored, so later versions can add fields. */
+  /**
+   * Parses a message. Bytes after the known fields are ignored, so later versions can add fields.
+   */
   static DownlinkMessage parseMessage(byte[] bytes) {
     WireReader reader = new WireReader(bytes);
     int typeCode = reader.readUint8();
@@ -25,8 +26,10 @@ public sealed interface DownlinkMessage {
       case TicketRejected.TYPE_CODE -> new TicketRejected();
       case MemberAssignment.TYPE_CODE -> new MemberAssignment(reader.readBoolean());
       case HeadAssignment.TYPE_CODE -> HeadAssignment.readFrom(reader);
-      case RecordDelivery.TYPE_CODE -> new RecordDelivery(SignedRecord.parseRecord(reader.readBlob()), reader.readUint8());
-      case NotPublished.TYPE_CODE -> new NotPublished(SegmentId.readFrom(reader), reader.readInt64());
+      case RecordDelivery.TYPE_CODE ->
+          new RecordDelivery(SignedRecord.parseRecord(reader.readBlob()), reader.readUint8());
+      case NotPublished.TYPE_CODE ->
+          new NotPublished(SegmentId.readFrom(reader), reader.readInt64());
       case Stripe.TYPE_CODE -> Stripe.readFrom(reader);
       case StatusRequest.TYPE_CODE -> new StatusRequest(reader.readInt64());
       case Redirect.TYPE_CODE -> new Redirect();
@@ -46,7 +49,11 @@ public sealed interface DownlinkMessage {
 
     @Override
     public byte[] toBytes() {
-      return new WireWriter(17).writeInt8(TYPE_CODE).writeInt64(requestSentAtUs).writeInt64(edgeTimeUs).toByteArray();
+      return new WireWriter(17)
+          .writeInt8(TYPE_CODE)
+          .writeInt64(requestSentAtUs)
+          .writeInt64(edgeTimeUs)
+          .toByteArray();
     }
   }
 
@@ -74,16 +81,33 @@ public sealed interface DownlinkMessage {
   /**
    * Makes the phone a head, or updates its parameters.
    *
-   * @param spatialReuse whether clusters out of range share slots, so that a silent slot is not free
+   * @param spatialReuse whether clusters out of range share slots, so that a silent slot is not
+   *     free
    * @param watchedMask the streams that the cluster watches; bit {@code i} is rank {@code i}
    */
-  record HeadAssignment(Turn turn, int slot, int slotCount, boolean spatialReuse, Rate rate, int powerDbm, List<Integer> headIds, int watchedMask) implements DownlinkMessage {
+  record HeadAssignment(
+      Turn turn,
+      int slot,
+      int slotCount,
+      boolean spatialReuse,
+      Rate rate,
+      int powerDbm,
+      List<Integer> headIds,
+      int watchedMask)
+      implements DownlinkMessage {
     public static final int MAX_HEAD_COUNT = 5;
     static final int TYPE_CODE = 4;
 
     static HeadAssignment readFrom(WireReader reader) {
-      return new HeadAssignment(Turn.readFrom(reader), reader.readUint16(), reader.readInt32("slot count", 1, VenueMap.MAX_BLOCK_COUNT), reader.readBoolean(), Rate.findAtMost(reader.readUint8()), reader.readInt8(),
-          reader.readList(MAX_HEAD_COUNT, WireReader::readInt32), reader.readUint16());
+      return new HeadAssignment(
+          Turn.readFrom(reader),
+          reader.readUint16(),
+          reader.readInt32("slot count", 1, VenueMap.MAX_BLOCK_COUNT),
+          reader.readBoolean(),
+          Rate.findAtMost(reader.readUint8()),
+          reader.readInt8(),
+          reader.readList(MAX_HEAD_COUNT, WireReader::readInt32),
+          reader.readUint16());
     }
 
     @Override
@@ -91,8 +115,12 @@ public sealed interface DownlinkMessage {
       WireWriter writer = new WireWriter().writeInt8(TYPE_CODE);
       turn.writeTo(writer);
       writer.writeInt16(slot).writeInt32(slotCount).writeBoolean(spatialReuse);
-      return writer.writeInt8(rate.getMbps()).writeInt8(powerDbm).writeList(headIds, WireWriter::writeInt32)
-          .writeInt16(watchedMask).toByteArray();
+      return writer
+          .writeInt8(rate.getMbps())
+          .writeInt8(powerDbm)
+          .writeList(headIds, WireWriter::writeInt32)
+          .writeInt16(watchedMask)
+          .toByteArray();
     }
   }
 
@@ -102,7 +130,11 @@ public sealed interface DownlinkMessage {
 
     @Override
     public byte[] toBytes() {
-      return new WireWriter().writeInt8(TYPE_CODE).writeBlob(record.getBytes()).writeInt8(broadcastCount).toByteArray();
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeBlob(record.getBytes())
+          .writeInt8(broadcastCount)
+          .toByteArray();
     }
   }
 
@@ -112,7 +144,10 @@ public sealed interface DownlinkMessage {
 
     @Override
     public byte[] toBytes() {
-      return segment.writeTo(new WireWriter().writeInt8(TYPE_CODE)).writeInt64(edgeTimeUs).toByteArray();
+      return segment
+          .writeTo(new WireWriter().writeInt8(TYPE_CODE))
+          .writeInt64(edgeTimeUs)
+          .toByteArray();
     }
   }
 
@@ -122,12 +157,17 @@ public sealed interface DownlinkMessage {
    * @param quota how many frames a head transmits for it: these symbols, then recoded ones; 0 for a
    *     direct download
    */
-  record Stripe(long generationId, long edgeTimeUs, boolean live, int quota, List<byte[]> symbols) implements DownlinkMessage {
+  record Stripe(long generationId, long edgeTimeUs, boolean live, int quota, List<byte[]> symbols)
+      implements DownlinkMessage {
     static final int TYPE_CODE = 7;
     static final int HEADER_BYTES = 22;
 
     static Stripe readFrom(WireReader reader) {
-      return new Stripe(reader.readInt64(), reader.readInt64(), reader.readBoolean(), reader.readUint16(),
+      return new Stripe(
+          reader.readInt64(),
+          reader.readInt64(),
+          reader.readBoolean(),
+          reader.readUint16(),
           reader.readList(GenerationInfo.MAX_SYMBOL_COUNT, in -> in.readBytes(in.readUint16())));
     }
 
@@ -137,16 +177,24 @@ public sealed interface DownlinkMessage {
       for (byte[] symbol : symbols) {
         size += Short.BYTES + symbol.length;
       }
-      return new WireWriter(size).writeInt8(TYPE_CODE).writeInt64(generationId).writeInt64(edgeTimeUs).writeBoolean(live).writeInt16(quota)
-          .writeList(symbols, (out, symbol) -> out.writeInt16(symbol.length).writeBytes(symbol)).toByteArray();
+      return new WireWriter(size)
+          .writeInt8(TYPE_CODE)
+          .writeInt64(generationId)
+          .writeInt64(edgeTimeUs)
+          .writeBoolean(live)
+          .writeInt16(quota)
+          .writeList(symbols, (out, symbol) -> out.writeInt16(symbol.length).writeBytes(symbol))
+          .toByteArray();
     }
   }
 
   /** Asks for a status now: the edge does not know the phone, or needs proof that it is alive. */
   record StatusRequest(long edgeTimeUs) implements DownlinkMessage {
- static final int TYPE_CODE = 8;
+    static final int TYPE_CODE = 8;
 
- @Override public byte[] toBytes() { return new WireWriter().writeInt8(TYPE_CODE).writeInt64(edgeTimeUs).toByteArray();
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter().writeInt8(TYPE_CODE).writeInt64(edgeTimeUs).toByteArray();
     }
   }
 

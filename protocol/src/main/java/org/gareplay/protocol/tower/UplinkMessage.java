@@ -2,7 +2,6 @@ package org.gareplay.protocol.tower;
 
 import java.util.List;
 import org.gareplay.protocol.radio.Deficit;
-import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
@@ -16,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface UplinkMessage {
   byte[] toBytes();
 
-  /** Parses a message. Bytes after the known fields are ignored, so later versions can add fields. */
+  /**
+   * Parses a message. Bytes after the known fields are ignored, so later versions can add fields.
+   */
   static UplinkMessage parseMessage(byte[] bytes) {
     WireReader reader = new WireReader(bytes);
     int typeCode = reader.readUint8();
@@ -25,9 +26,12 @@ public sealed interface UplinkMessage {
       case Status.TYPE_CODE -> Status.readFrom(reader);
       case Heartbeat.TYPE_CODE -> Heartbeat.readFrom(reader);
       case RecordRequest.TYPE_CODE -> new RecordRequest(RecordKey.readFrom(reader));
-      case SymbolRequest.TYPE_CODE -> new SymbolRequest(SegmentId.readFrom(reader),
-          reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom));
-      case StripeRequest.TYPE_CODE -> new StripeRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readInt64());
+      case SymbolRequest.TYPE_CODE ->
+          new SymbolRequest(
+              SegmentId.readFrom(reader),
+              reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom));
+      case StripeRequest.TYPE_CODE ->
+          new StripeRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readInt64());
       case Witness.TYPE_CODE -> new Witness(reader.readInt32());
       case Neighbourhood.TYPE_CODE -> new Neighbourhood(reader.readUint16(), reader.readUint16());
       case Leave.TYPE_CODE -> new Leave(reader.readBoolean());
@@ -46,7 +50,8 @@ public sealed interface UplinkMessage {
   }
 
   /** The newest signed state that a phone holds; the edge answers with what is newer. */
-  record RecordVersions(int rotationCount, long directoryVersion, int clipSequence, int latestSegment) {}
+  record RecordVersions(
+      int rotationCount, long directoryVersion, int clipSequence, int latestSegment) {}
 
   /**
    * What a phone has measured on the radio.
@@ -67,29 +72,58 @@ public sealed interface UplinkMessage {
   /**
    * Enrols a phone or refreshes its soft state.
    *
-   * @param requestedAtUs edge time of the newest status request received, which confirms all earlier downloads
+   * @param requestedAtUs edge time of the newest status request received, which confirms all
+   *     earlier downloads
    * @param streamId the watched stream, or 0
    * @param outcomeCounts segments played since the previous status: full, key-only, skipped
    */
-  record Status(long sentAtUs, long requestedAtUs, Ticket ticket, int block, int streamId, int batteryPercent, boolean headDutyAllowed,
-      RecordVersions versions, RadioReport radio, List<Integer> outcomeCounts, @Nullable HeadClaim claim) implements UplinkMessage {
+  record Status(
+      long sentAtUs,
+      long requestedAtUs,
+      Ticket ticket,
+      int block,
+      int streamId,
+      int batteryPercent,
+      boolean headDutyAllowed,
+      RecordVersions versions,
+      RadioReport radio,
+      List<Integer> outcomeCounts,
+      @Nullable HeadClaim claim)
+      implements UplinkMessage {
     static final int TYPE_CODE = 2;
 
     static Status readFrom(WireReader reader) {
-      return new Status(reader.readInt64(), reader.readInt64(),
+      return new Status(
+          reader.readInt64(),
+          reader.readInt64(),
           new Ticket(reader.readInt32(), reader.readUint16(), reader.readString()),
-          reader.readUint16(), reader.readInt32(), reader.readUint8(), reader.readBoolean(),
-          new RecordVersions(reader.readUint8(), reader.readInt64(), reader.readInt32(), reader.readInt32()),
-          new RadioReport(reader.readUint16() / 100.0, reader.readInt8(), reader.readList(8, WireReader::readUint8)),
+          reader.readUint16(),
+          reader.readInt32(),
+          reader.readUint8(),
+          reader.readBoolean(),
+          new RecordVersions(
+              reader.readUint8(), reader.readInt64(), reader.readInt32(), reader.readInt32()),
+          new RadioReport(
+              reader.readUint16() / 100.0,
+              reader.readInt8(),
+              reader.readList(8, WireReader::readUint8)),
           reader.readList(3, WireReader::readUint8),
           reader.readBoolean() ? new HeadClaim(reader.readInt64(), reader.readUint16()) : null);
     }
 
     @Override
     public byte[] toBytes() {
-      WireWriter writer = new WireWriter(128).writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeInt64(requestedAtUs);
-      writer.writeInt32(ticket.phoneId()).writeInt16(ticket.block()).writeString(ticket.authenticator());
-      writer.writeInt16(block).writeInt32(streamId).writeInt8(batteryPercent).writeBoolean(headDutyAllowed);
+      WireWriter writer =
+          new WireWriter(128).writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeInt64(requestedAtUs);
+      writer
+          .writeInt32(ticket.phoneId())
+          .writeInt16(ticket.block())
+          .writeString(ticket.authenticator());
+      writer
+          .writeInt16(block)
+          .writeInt32(streamId)
+          .writeInt8(batteryPercent)
+          .writeBoolean(headDutyAllowed);
       writer.writeInt8(versions.rotationCount).writeInt64(versions.directoryVersion);
       writer.writeInt32(versions.clipSequence).writeInt32(versions.latestSegment);
       writer.writeInt16((int) Math.round(100 * radio.spreadDb)).writeInt8(radio.excessLossDb);
@@ -115,21 +149,46 @@ public sealed interface UplinkMessage {
    * @param polluterId a head whose symbols were repeatedly wrong, or -1
    * @param silenceMs time since the head last heard any other head
    */
-  record Heartbeat(long sentAtUs, long receivedUpToUs, int backlogMs, int sourceSymbolCount, int deficitSymbolCount,
-      int polluterId, int silenceMs, List<PeerReport> peers) implements UplinkMessage {
+  record Heartbeat(
+      long sentAtUs,
+      long receivedUpToUs,
+      int backlogMs,
+      int sourceSymbolCount,
+      int deficitSymbolCount,
+      int polluterId,
+      int silenceMs,
+      List<PeerReport> peers)
+      implements UplinkMessage {
     public static final long INTERVAL_US = 50_000;
     static final int TYPE_CODE = 3;
 
     static Heartbeat readFrom(WireReader reader) {
-      return new Heartbeat(reader.readInt64(), reader.readInt64(), reader.readUint16(), reader.readUint16(), reader.readUint16(),
-          reader.readInt32(), reader.readUint16(), reader.readList(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, in -> new PeerReport(in.readInt32(), in.readUint16())));
+      return new Heartbeat(
+          reader.readInt64(),
+          reader.readInt64(),
+          reader.readUint16(),
+          reader.readUint16(),
+          reader.readUint16(),
+          reader.readInt32(),
+          reader.readUint16(),
+          reader.readList(
+              DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
+              in -> new PeerReport(in.readInt32(), in.readUint16())));
     }
 
     @Override
     public byte[] toBytes() {
-      return new WireWriter().writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeInt64(receivedUpToUs).writeInt16(backlogMs)
-          .writeInt16(sourceSymbolCount).writeInt16(deficitSymbolCount).writeInt32(polluterId).writeInt16(silenceMs)
-          .writeList(peers, (out, peer) -> out.writeInt32(peer.phoneId).writeInt16(peer.ageMs)).toByteArray();
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeInt64(sentAtUs)
+          .writeInt64(receivedUpToUs)
+          .writeInt16(backlogMs)
+          .writeInt16(sourceSymbolCount)
+          .writeInt16(deficitSymbolCount)
+          .writeInt32(polluterId)
+          .writeInt16(silenceMs)
+          .writeList(peers, (out, peer) -> out.writeInt32(peer.phoneId).writeInt16(peer.ageMs))
+          .toByteArray();
     }
   }
 
@@ -154,7 +213,11 @@ public sealed interface UplinkMessage {
 
     @Override
     public byte[] toBytes() {
-      return new WireWriter().writeInt8(TYPE_CODE).writeInt16(usedSlotCount).writeInt16(watchedMask).toByteArray();
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeInt16(usedSlotCount)
+          .writeInt16(watchedMask)
+          .toByteArray();
     }
   }
 
@@ -176,17 +239,25 @@ public sealed interface UplinkMessage {
 
     @Override
     public byte[] toBytes() {
-      return segment.writeTo(new WireWriter().writeInt8(TYPE_CODE)).writeList(deficits, (out, deficit) -> deficit.writeTo(out)).toByteArray();
+      return segment
+          .writeTo(new WireWriter().writeInt8(TYPE_CODE))
+          .writeList(deficits, (out, deficit) -> deficit.writeTo(out))
+          .toByteArray();
     }
   }
 
   /** A head forwards a replay request, and says which generations it can send from its cache. */
-  record StripeRequest(SegmentId segment, long generationMask, long cachedMask) implements UplinkMessage {
+  record StripeRequest(SegmentId segment, long generationMask, long cachedMask)
+      implements UplinkMessage {
     static final int TYPE_CODE = 6;
 
     @Override
     public byte[] toBytes() {
-      return segment.writeTo(new WireWriter().writeInt8(TYPE_CODE)).writeInt64(generationMask).writeInt64(cachedMask).toByteArray();
+      return segment
+          .writeTo(new WireWriter().writeInt8(TYPE_CODE))
+          .writeInt64(generationMask)
+          .writeInt64(cachedMask)
+          .toByteArray();
     }
   }
 

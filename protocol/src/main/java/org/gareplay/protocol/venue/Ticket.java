@@ -20,8 +20,13 @@ public record Ticket(int phoneId, int block, String authenticator) {
       Mac mac = Mac.getInstance("HmacSHA256");
       mac.init(new SecretKeySpec(secret, "HmacSHA256"));
       byte[] message =
-          new WireWriter().writeString("ticket").writeInt32(phoneId).writeInt32(block).toByteArray();
-      return new Ticket(phoneId, block, Hex.toHexString(mac.doFinal(message), 0, AUTHENTICATOR_BYTES));
+          new WireWriter()
+              .writeString("ticket")
+              .writeInt32(phoneId)
+              .writeInt32(block)
+              .toByteArray();
+      return new Ticket(
+          phoneId, block, Hex.toHexString(mac.doFinal(message), 0, AUTHENTICATOR_BYTES));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("HmacSHA256 is unavailable", e);
     }

@@ -1,6 +1,5 @@
 package org.gareplay.protocol.venue;
 
-import org.gareplay.protocol.wire.Tuning;
 import java.util.List;
 
 /**
@@ -24,11 +23,8 @@ public record VenueMap(List<Block> blocks, int edgesPerSector) {
     return blocks.get(block).sector() * edgesPerSector + (block + failureCount) % edgesPerSector;
   }
 
-  /**
-   * Returns the size at which the origin closes a live generation. Small venues favour latency;
-   * venues with spatial reuse need long generations to average out reception between turns.
-   */
+  /** Returns the size at which the origin closes a live generation: about 170 symbols. */
   public int getGenerationTargetBytes() {
-    return (int) Tuning.get("gen", 210_000);
+    return 210_000;
   }
 }

@@ -86,7 +86,10 @@ public final class WireReader {
   /** Reads UTF-8 text with a uint8 length prefix. */
   public String readString() {
     try {
-      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(readBytes(readUint8()))).toString();
+      return StandardCharsets.UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(readBytes(readUint8())))
+          .toString();
     } catch (CharacterCodingException e) {
       throw new MalformedMessageException("string is not valid UTF-8: " + e.getMessage());
     }
