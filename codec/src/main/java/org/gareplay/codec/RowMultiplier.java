@@ -13,10 +13,10 @@ final class RowMultiplier {
   /** Sources per pass: one bit plane of their coefficients fills a word. */
   private static final int BLOCK_SIZE = 64;
 
-  private static final int MAX_GROUP_SIZE = 4;
+  private static final int MAX_GROUP_SIZE = 5;
 
   private final RowPool tablePool = new RowPool();
-  private final long[][] table = new long[(BLOCK_SIZE / MAX_GROUP_SIZE) << MAX_GROUP_SIZE][];
+  private final long[][] table = new long[(BLOCK_SIZE / MAX_GROUP_SIZE + 1) << MAX_GROUP_SIZE][];
   private final long[][] operands = new long[BLOCK_SIZE + 4][];
   private final long[] bitPlanes = new long[8];
   private final long[] zeroRow = new long[RowPool.ROW_WORDS];
@@ -26,7 +26,8 @@ final class RowMultiplier {
   void addProduct(
       Matrix coefficients, long[][] sources, int sourceCount, long[][] targets, int wordCount) {
     int targetCount = coefficients.getRowCount();
-    int groupSize = targetCount < 2 ? 1 : targetCount < 6 ? 2 : MAX_GROUP_SIZE;
+    int groupSize =
+        targetCount < 2 ? 1 : targetCount < 6 ? 2 : targetCount < 16 ? 4 : MAX_GROUP_SIZE;
     for (int first = 0; first < sourceCount; first += BLOCK_SIZE) {
       int blockSize = Math.min(BLOCK_SIZE, sourceCount - first);
       buildTable(sources, first, blockSize, groupSize, wordCount);
@@ -82,14 +83,12 @@ final class RowMultiplier {
         }
         base += subsetCount;
       }
-      while (operandCount % 4 != 0) {
+      while (operandCount % 4 != 1) {
         operands[operandCount++] = zeroRow;
       }
-      for (int index = 0; index < operandCount; index += 4) {
+      doubleAndAddRow(accumulator, operands[0], wordCount);
+      for (int index = 1; index < operandCount; index += 4) {
         addFourRows(accumulator, operands, index, wordCount);
-      }
-      if (bit > 0) {
-        doubleRow(accumulator, wordCount);
       }
     }
   }
@@ -110,9 +109,9 @@ final class RowMultiplier {
     }
   }
 
-  private static void doubleRow(long[] row, int wordCount) {
+  private static void doubleAndAddRow(long[] sum, long[] row, int wordCount) {
     for (int index = 0; index < wordCount; index++) {
-      row[index] = Gf256.doubleWord(row[index]);
+      sum[index] = Gf256.doubleWord(sum[index]) ^ row[index];
     }
   }
 }
