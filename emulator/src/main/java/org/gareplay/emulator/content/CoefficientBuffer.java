@@ -28,6 +28,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   private final GenerationInfo generation;
   private final ContentRegistry registry;
   private final @Nullable SymbolVerifier verifier;
+  private final boolean exactRank;
   private final List<ByteBuffer> recodedSymbols = new ArrayList<>();
 
   /**
@@ -44,11 +45,15 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   private @Nullable GenerationBuffer payloadBuffer;
 
   CoefficientBuffer(
-      GenerationInfo generation, ContentRegistry registry, @Nullable SymbolVerifier verifier) {
+      GenerationInfo generation,
+      ContentRegistry registry,
+      @Nullable SymbolVerifier verifier,
+      boolean exactRank) {
     super(RlncContentEngine.createFormat(generation));
     this.generation = generation;
     this.registry = registry;
     this.verifier = verifier;
+    this.exactRank = exactRank;
     pendingCount = format.symbolCount();
     words = new long[FILTER_WORDS + pendingCount];
   }
@@ -97,7 +102,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     }
     if (content == null && pendingCount <= 0) {
       updateRank();
-      content = pendingCount == 0 ? registry.getContent(generation) : null;
+      content = pendingCount <= 0 ? registry.getContent(generation) : null;
     }
     return content;
   }
@@ -180,7 +185,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   }
 
   private void updateRank() {
-    if (!rankIsCurrent) {
+    if (!rankIsCurrent && (exactRank || !recodedSymbols.isEmpty())) {
       pendingCount = format.symbolCount() - computeRank();
       rankIsCurrent = true;
     }

@@ -54,7 +54,17 @@ public final class SharedContent {
    */
   public ContentEngine getCoefficientEngine(boolean verifySymbols) {
     registry.enableRetention();
-    return new CoefficientEngine(verifySymbols ? symbolVerifier : null);
+    return new CoefficientEngine(verifySymbols ? symbolVerifier : null, true);
+  }
+
+  /**
+   * Returns a coefficient engine that treats distinct non-recoded symbols as independent. It saves
+   * about 0.2 ms per phone and arena generation, but 1 generation in 255 decodes a symbol too
+   * early, so it is for parameter searches, not reported figures. See journal/coefficient-only.md.
+   */
+  public ContentEngine getCountingEngine(boolean verifySymbols) {
+    registry.enableRetention();
+    return new CoefficientEngine(verifySymbols ? symbolVerifier : null, false);
   }
 
   private class PayloadEngine implements ContentEngine {
@@ -89,14 +99,16 @@ public final class SharedContent {
 
   private final class CoefficientEngine extends PayloadEngine {
     private final @Nullable SymbolVerifier verifier;
+    private final boolean exactRank;
 
-    CoefficientEngine(@Nullable SymbolVerifier verifier) {
+    CoefficientEngine(@Nullable SymbolVerifier verifier, boolean exactRank) {
+      this.exactRank = exactRank;
       this.verifier = verifier;
     }
 
     @Override
     public GenerationBuffer createBuffer(GenerationInfo generation) {
-      return new CoefficientBuffer(generation, registry, verifier);
+      return new CoefficientBuffer(generation, registry, verifier, exactRank);
     }
 
     @Override
