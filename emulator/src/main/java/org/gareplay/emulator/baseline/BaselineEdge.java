@@ -59,6 +59,7 @@ final class BaselineEdge implements EdgeNode {
   private Directory directory = Directory.EMPTY;
   private @Nullable SignedRecord directoryRecord;
   private long nextTimerUs;
+  private long downlinkBytes;
 
   BaselineEdge(boolean unicast, int edgeId, EdgeHost host, ContentEngine engine) {
     this.unicast = unicast;
@@ -81,14 +82,14 @@ final class BaselineEdge implements EdgeNode {
     if (group.recipient != null && group.recipient.connectionId() == connectionId) {
       group.electionDueUs = nowUs + getRecipientTimeoutUs();
     }
-    host.sendToPhone(
+    sendToPhone(
         connectionId, new DownlinkMessage.TimeReply(registration.sentAtUs(), nowUs).toBytes());
     if (directoryRecord != null && registration.directoryVersion() < directory.version()) {
-      host.sendToPhone(connectionId, encodeRecord(directoryRecord, false));
+      sendToPhone(connectionId, encodeRecord(directoryRecord, false));
     }
     SignedRecord manifest = latestManifests.get(findStreamId(registration));
     if (manifest != null && registration.needsManifest()) {
-      host.sendToPhone(connectionId, encodeRecord(manifest, false));
+      sendToPhone(connectionId, encodeRecord(manifest, false));
     }
   }
 
@@ -127,7 +128,7 @@ final class BaselineEdge implements EdgeNode {
         group
             .membersByPhoneId
             .values()
-            .forEach(member -> host.sendToPhone(member.connectionId(), message));
+            .forEach(member -> sendToPhone(member.connectionId(), message));
       }
     }
   }
@@ -173,7 +174,7 @@ final class BaselineEdge implements EdgeNode {
     for (StreamMessage message : recentMessages) {
       if (watchedIds.contains(message.streamId())
           && !group.streamIds.contains(message.streamId())) {
-        host.sendToPhone(connectionId, message.bytes());
+        sendToPhone(connectionId, message.bytes());
       }
     }
     group.streamIds.clear();
@@ -188,9 +189,14 @@ final class BaselineEdge implements EdgeNode {
     recentMessages.add(message);
     for (Group group : groups.values()) {
       if (group.recipient != null && group.streamIds.contains(message.streamId())) {
-        host.sendToPhone(group.recipient.connectionId(), message.bytes());
+        sendToPhone(group.recipient.connectionId(), message.bytes());
       }
     }
+  }
+
+  private void sendToPhone(int connectionId, byte[] message) {
+    downlinkBytes += message.length;
+    host.sendToPhone(connectionId, message);
   }
 
   private long getRecipientTimeoutUs() {
@@ -223,6 +229,19 @@ final class BaselineEdge implements EdgeNode {
 
   @Override
   public EdgeStatus getStatus(long nowUs) {
-    return new EdgeStatus(edgeId, 0, List.of(), Map.of());
+    Map<Integer, Integer> bytesByStreamId = new HashMap<>();
+    recentMessages.forEach(
+        message -> bytesByStreamId.merge(message.streamId(), message.bytes().length, Integer::sum));
+    long watchedBytes =
+        groups.values().stream()
+            .flatMap(group -> group.membersByPhoneId.values().stream())
+            .mapToLong(
+                member -> bytesByStreamId.getOrDefault(findStreamId(member.registration()), 0))
+            .sum();
+    return new EdgeStatus(
+        edgeId,
+        8.0 * watchedBytes / REPLAY_DURATION_US,
+        List.of(),
+        Map.of("downlink_bytes", downlinkBytes));
   }
 }

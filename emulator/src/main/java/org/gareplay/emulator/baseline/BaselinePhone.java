@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BaselinePhone implements PhoneNode {
   private static final long SENDER_LEASE_US = 4_000_000;
+  private static final long MANIFEST_POLL_INTERVAL_US = 1_500_000;
 
   /** Generations outlive their deadline by this much, so that a late timer can still play them. */
   private static final long EXPIRY_MARGIN_US = 20_000;
@@ -212,17 +213,20 @@ final class BaselinePhone implements PhoneNode {
     }
     if (nowUs >= registrationDueUs) {
       sendRegistration(nowUs);
-      registrationDueUs =
-          nowUs
-              + (isSender(nowUs)
-                  ? Registration.SENDER_INTERVAL_US
-                  : Registration.MEMBER_INTERVAL_US);
+      registrationDueUs = nowUs + getRegistrationIntervalUs(nowUs);
     }
     table.expireGenerations(nowUs);
     reporter.sendDueReport(nowUs);
     nextTimerUs = Math.min(Math.min(beaconDueUs, registrationDueUs), reporter.getReportDueUs());
     nextTimerUs = Math.min(nextTimerUs, playout.playSegments(nowUs, clockOffsetUs));
     nextTimerUs = Math.min(nextTimerUs, transmitter.sendFrames(nowUs, isSender(nowUs)));
+  }
+
+  private long getRegistrationIntervalUs(long nowUs) {
+    if (isSender(nowUs)) {
+      return Registration.SENDER_INTERVAL_US;
+    }
+    return playout.needsManifest() ? MANIFEST_POLL_INTERVAL_US : Registration.MEMBER_INTERVAL_US;
   }
 
   private void sendRegistration(long nowUs) {

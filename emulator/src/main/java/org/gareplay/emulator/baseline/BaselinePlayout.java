@@ -34,7 +34,7 @@ final class BaselinePlayout {
   }
 
   boolean needsManifest() {
-    return needsManifest;
+    return needsManifest && !stream.isEmpty();
   }
 
   /** Starts playout at segment {@code number}, unless it has started. */

@@ -21,7 +21,7 @@ class BaselineTest {
   @TempDir Path outputDirectory;
 
   @Test
-  void perClusterMatchesNormUnderIndependentLoss() throws IOException {
+  void perClusterIsAsEfficientAsNormUnderIndependentLoss() throws IOException {
     Report report =
         runCluster(
             "protocol=per-cluster",
@@ -29,7 +29,8 @@ class BaselineTest {
             "radio.rician_k_db=null",
             "radio.shadowing_db=0");
     assertThat(report.getNumber("full_share")).isEqualTo(1);
-    assertThat(report.getNumber("air_bytes_per_source_byte")).isBetween(1.60, 1.67);
+    // No code beats 1 / (1 - loss) at 30 % loss; the worst run of a tuned NORM needs 1.67.
+    assertThat(report.getNumber("air_bytes_per_source_byte")).isBetween(1 / 0.7, 1.67);
     assertThat(report.getNumber("tower_copies")).isLessThan(1.05);
     assertThat(report.getNumber("control_airtime_share")).isLessThan(0.02);
   }
