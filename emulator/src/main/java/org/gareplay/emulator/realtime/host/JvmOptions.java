@@ -17,7 +17,7 @@ final class JvmOptions {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
                 "-XX:ThreadPriorityPolicy=1",
-                "-XX:JavaPriority1_To_OSPriority=10", "-XX:VMThreadPriority=0", "-XX:CompilerThreadPriority=0", "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+                "-XX:JavaPriority1_To_OSPriority=10", "-XX:VMThreadPriority=0", "-XX:CompilerThreadPriority=0"));
     String override = System.getenv(phoneCount == 0 ? "X_SERVER" : "X_PHONE");
     if (override != null) {
       options.addAll(List.of(override.split(" ")));
@@ -33,7 +33,7 @@ final class JvmOptions {
     } else if (phoneCount == 1) {
       options.addAll(
           List.of(
-              "-XX:+UseSerialGC", "-Xmn8m", "-Xms96m", "-Xmx256m", "-XX:ActiveProcessorCount=1"));
+              "-XX:+UseSerialGC", "-Xmn8m", "-Xms96m", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1"));
     } else {
       int heapMb = BASE_HEAP_MB + HEAP_MB_PER_PHONE * phoneCount;
       options.addAll(

@@ -12,7 +12,7 @@ import org.gareplay.emulator.simulate.Simulation;
 
 /** Loads and compiles the protocol and the models before time 0, by running a small simulation. */
 public final class WarmUp {
-  private static final int CODEC_ITERATION_COUNT = 6000;
+  private static final int CODEC_ITERATION_COUNT = 3000;
   
   private static final String SCENARIO =
       """
@@ -32,7 +32,7 @@ public final class WarmUp {
           String.format(
               Locale.ROOT,
               SCENARIO,
-              phoneCount > 1 ? 20 : 8,
+              phoneCount > 1 ? 20 : 6,
               phoneCount > 1 ? 6 : 1, phoneCount > 1 ? 12 : 6);
       Simulation.runSimulation(ScenarioParser.parseJson(json, directory, List.of()), directory, 1);
     } finally {

@@ -57,6 +57,6 @@ public final class ChannelRelay {
           (receiver, timeUs, frame, rssiDbm) ->
               radio.addReception(receiver, epochNs + 1000 * timeUs, frame.payload(), rssiDbm));
     }
-    radio.flushBatches();
+    radio.flushBatches(epochNs + 1000 * endUs);
   }
 }
