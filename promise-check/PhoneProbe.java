@@ -1,0 +1,164 @@
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.gareplay.client.ClientBuilder;
+import org.gareplay.client.GaReplayClient;
+import org.gareplay.client.MulticastRadio;
+import org.gareplay.client.Radio;
+import org.gareplay.client.VenueProfile;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.ClipEntry;
+
+/**
+ * An application on the public client API that prints each callback as a JSON line. Arguments:
+ * PROFILE_FILE TICKET RADIO_URI CACHE_DIRECTORY. Input lines: "clip NAME" or "segment NUMBER".
+ */
+final class PhoneProbe implements PhoneListener {
+  private static final String STREAM = "live";
+
+  public static void main(String[] arguments) throws IOException {
+    VenueProfile venue = VenueProfile.parseProfile(Files.readString(Path.of(arguments[0])));
+    Radio radio = new LossyRadio(MulticastRadio.openRadio(URI.create(arguments[2])));
+    Thread stallMonitor = new Thread(PhoneProbe::monitorStalls);
+    stallMonitor.setDaemon(true);
+    stallMonitor.start();
+    try (GaReplayClient client =
+        new ClientBuilder(venue, arguments[1], Path.of(arguments[3])).startClient(radio)) {
+      client.addListener(new PhoneProbe());
+      client.subscribeStream(STREAM);
+      printEvent("subscribed", "\"stream\":\"%s\"", STREAM);
+      new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
+          .lines()
+          .forEach(line -> submitRequest(client, line.split(" ", 2)));
+    }
+  }
+
+  private static void submitRequest(GaReplayClient client, String[] words) {
+    if (words[0].equals("clip")) {
+      client.requestClip(words[1]);
+    } else {
+      int segment = Integer.parseInt(words[1]);
+      client.requestSegments(STREAM, segment, segment);
+    }
+  }
+
+  /** Reports the intervals in which the operating system did not run this process. */
+  private static void monitorStalls() {
+    for (long previousMs = System.currentTimeMillis(); ; ) {
+      LockSupport.parkNanos(10_000_000);
+      long nowMs = System.currentTimeMillis();
+      if (nowMs - previousMs > 50) {
+        printEvent("stalled", "\"duration_ms\":%d", nowMs - previousMs);
+      }
+      previousMs = nowMs;
+    }
+  }
+
+  private static void printEvent(String event, String format, Object... values) {
+    long nowMs = System.currentTimeMillis();
+    String fields = String.format(Locale.ROOT, format, values);
+    System.out.println("{\"event\":\"" + event + "\",\"t_ms\":" + nowMs + "," + fields + "}");
+  }
+
+  private static String hashBytes(byte[] bytes) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Override
+  public void onSegmentPlayed(
+      String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+    printEvent(
+        "played",
+        "\"stream\":\"%s\",\"segment\":%d,\"outcome\":\"%s\",\"sha256\":\"%s\"",
+        stream,
+        segment,
+        outcome.name().toLowerCase(Locale.ROOT),
+        hashBytes(bytes));
+  }
+
+  @Override
+  public void onSegmentFetched(String stream, int segment, byte[] bytes) {
+    String format = "\"stream\":\"%s\",\"segment\":%d,\"sha256\":\"%s\"";
+    printEvent("fetched", format, stream, segment, hashBytes(bytes));
+  }
+
+  @Override
+  public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
+    String format = "\"clip\":\"%s\",\"segment\":%d,\"sha256\":\"%s\"";
+    printEvent("fetched", format, clip.name(), index, hashBytes(bytes));
+  }
+
+  @Override
+  public void onCatalogueChanged(ClipEntry clip) {
+    printEvent("catalogue", "\"clip\":\"%s\",\"withdrawn\":%b", clip.name(), clip.withdrawn());
+  }
+
+  @Override
+  public void onFailure(Failure failure) {
+    printEvent("failed", "\"cause\":\"%s\"", failure);
+  }
+
+  /** Drops 20 % of the received frames, and reports when the phone sends video as a head. */
+  private static final class LossyRadio implements Radio {
+    /** The second byte of a frame: the head flag and the type of video data. */
+    private static final byte HEAD_VIDEO = (byte) 0x81;
+
+    private final Radio radio;
+    private long reportedAtMs;
+
+    LossyRadio(Radio radio) {
+      this.radio = radio;
+    }
+
+    @Override
+    public void start(Receiver receiver) {
+      radio.start(
+          (frame, rssiDbm, receivedAtNs) -> {
+            if (ThreadLocalRandom.current().nextDouble() >= 0.2) {
+              receiver.onFrame(frame, rssiDbm, receivedAtNs);
+            }
+          });
+    }
+
+    @Override
+    public void sendFrame(byte[] frame, Rate rate, int powerDbm) {
+      radio.sendFrame(frame, rate, powerDbm);
+      if (frame[1] == HEAD_VIDEO && System.currentTimeMillis() - reportedAtMs >= 200) {
+        reportedAtMs = System.currentTimeMillis();
+        printEvent("transmitted", "\"bytes\":%d", frame.length);
+      }
+    }
+
+    @Override
+    public RadioProfile getProfile() {
+      return radio.getProfile();
+    }
+
+    @Override
+    public int getQueuedFrameCount() {
+      return radio.getQueuedFrameCount();
+    }
+
+    @Override
+    public void close() {
+      radio.close();
+    }
+  }
+}

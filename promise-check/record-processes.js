@@ -1,0 +1,144 @@
+// Runs a venue as real processes under load and faults, and writes record.jsonl. Started by ./run,
+// which provides the private network namespace and an empty working directory.
+import { randomInt } from "node:crypto";
+import process from "node:process";
+import { setTimeout as sleep } from "node:timers/promises";
+import { callApi, edges, events, origins, phones, publisher, recordEvent } from "./deployment.js";
+import {
+  auditReplica, cutClip, getSavedCount, pickRandom, readReplica, requestClip, requestMissedSegments,
+} from "./workload.js";
+
+async function waitUntil(description, getResult) {
+  for (const endMs = Date.now() + 60_000; Date.now() < endMs; await sleep(100)) {
+    const result = await getResult();
+    if (result) return result;
+  }
+  throw new Error(`timeout of 60 s while waiting for ${description}`);
+}
+
+/** Repeats `runStep` until the returned function is called, which waits for the last step. */
+function startLoop(intervalMs, runStep) {
+  let running = true;
+  const loop = (async () => {
+    for (; running; await sleep(intervalMs)) await runStep();
+  })();
+  return () => {
+    running = false;
+    return loop;
+  };
+}
+
+/** Waits for three healthy replicas and a new saved segment. Returns the replicas, leader first. */
+async function waitForOrigin() {
+  const savedCount = getSavedCount();
+  await waitUntil("a new saved segment", () => getSavedCount() > savedCount);
+  return waitUntil("one leader and two followers", async () => {
+    const roles = await Promise.all(origins.map(async (origin) => (await callApi(origin, "status")).json.replica?.role));
+    const leader = origins[roles.indexOf("LEADER")];
+    return roles.toSorted().join() === "FOLLOWER,FOLLOWER,LEADER" && [leader, ...origins.filter((origin) => origin !== leader)];
+  });
+}
+
+/** Sleeps until shortly before the next acknowledgement is due, so that a fault interrupts a commit. */
+function waitForCommit() {
+  const elapsedMs = Date.now() - events.findLast(({ event }) => event === "saved").t_ms;
+  return sleep(Math.max(0, 2000 - (elapsedMs % 2000) - randomInt(50)));
+}
+
+async function restartOriginAndPublisher() {
+  await Promise.all(origins.map((origin) => origin.killProcess()));
+  await sleep(3000);
+  await publisher.killProcess();
+  for (const node of [...origins, publisher]) {
+    node.backUpDisk();
+    node.startProcess();
+  }
+}
+
+async function rotateKey(origin) {
+  recordEvent("rotated", { status: (await callApi(origin, "keys/rotate", {})).status });
+}
+
+/** Each step receives the replicas, leader first, and returns its concurrent faults. */
+const SERVER_STEPS = [
+  () => [restartOriginAndPublisher()],
+  ([leader]) => [leader.pauseProcess(3000), edges[0].restartProcess(500)],
+  ([leader]) => [leader.restartProcess(0, "empty")],
+  ([leader]) => [rotateKey(leader).then(() => leader.restartProcess(0, "same")), edges[1].pauseProcess(3000)],
+  ([leader, follower]) => [follower.restartProcess(0, "old", ["--restored"]), leader.pauseProcess(5000)],
+  ([leader]) => [leader.restartProcess(0, "old"), edges[0].pauseProcess(3000)],
+  ([leader, follower]) => [follower.restartProcess(0, "empty"), leader.restartProcess(2000, "same")],
+  () => [publisher.restartProcess(0, "old")],
+  ([, follower]) => [follower.restartProcess(0, "old"), publisher.pauseProcess(2500)],
+  () => [publisher.restartProcess(0, "empty")],
+  ([, follower]) => [follower.pauseProcess(3000), ...edges.map((edge) => edge.restartProcess(0))],
+];
+
+function listPhones(head) {
+  const isHead = ({ name }) => events.some(({ event, node, t_ms }) => event === "transmitted" && node === name && t_ms > Date.now() - 1000);
+  return phones.filter((phone) => phone.state === "running" && isHead(phone) === head);
+}
+
+/** `mode` is "pause", or the disk to restart with. */
+async function interruptPhone(phone, mode, durationMs) {
+  if (mode === "pause") {
+    await phone.pauseProcess(durationMs);
+  } else {
+    await phone.killProcess();
+    if (!phone.hasBackup) phone.backUpDisk();
+    await sleep(durationMs);
+    phone.startProcess(mode);
+  }
+  requestMissedSegments(phone);
+}
+
+function interruptHeads(count, mode, durationMs) {
+  const heads = listPhones(true).slice(0, count);
+  recordEvent("heads_interrupted", { count: heads.length, mode });
+  return Promise.all(heads.map((head) => interruptPhone(head, mode, durationMs)));
+}
+
+async function interruptRandomPhone() {
+  const phone = pickRandom(listPhones(randomInt(2) === 0));
+  if (phone) await interruptPhone(phone, pickRandom(["pause", "same", "old", "empty"]), randomInt(200, 5000));
+}
+
+async function injectFaults() {
+  // A restart takes about 2 s, so all three return about 59 s after their fault.
+  const members = listPhones(false);
+  const rejoins = [["pause", 59_000], ["same", 57_000], ["empty", 57_000]]
+    .map(([mode, durationMs], index) => interruptPhone(members[index], mode, durationMs));
+  rejoins.push(sleep(58_000).then(() => Promise.all(listPhones(true).map((head) => interruptPhone(head, "empty", 5000)))));
+  // Failover is timed only here, while the servers supply video.
+  for (const [count, mode] of [[3, "pause"], [5, "pause"], [1, "pause"], [3, "same"]]) {
+    await interruptHeads(count, mode, 2500);
+    await sleep(randomInt(2500, 3500));
+  }
+  const stopPhoneFaults = startLoop(5000, interruptRandomPhone);
+  for (const startStep of SERVER_STEPS) {
+    const replicas = await waitForOrigin();
+    await waitForCommit();
+    await Promise.all(startStep(replicas));
+  }
+  await Promise.all([stopPhoneFaults(), ...rejoins, waitForOrigin()]);
+}
+
+for (const node of [...origins, ...edges, ...phones, publisher]) node.startProcess();
+await waitForOrigin();
+const loops = [
+  ...origins.map((origin) => startLoop(150, () => readReplica(origin))),
+  ...origins.map(() => startLoop(1000, cutClip)),
+  startLoop(1500, requestClip),
+];
+await sleep(10_000);
+await injectFaults();
+await Promise.all(loops.map((stopLoop) => stopLoop()));
+recordEvent("faults_ended");
+phones.forEach(requestMissedSegments);
+await sleep(30_000);
+await publisher.killProcess();
+await sleep(3000);
+await Promise.all(origins.map(auditReplica));
+recordEvent("ended");
+// The end of the PID namespace terminates the children.
+process.exit(0);
