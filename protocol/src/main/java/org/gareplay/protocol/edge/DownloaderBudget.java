@@ -10,7 +10,7 @@ final class DownloaderBudget {
   private static final long WINDOW_US = 1_050_000;
 
   /** How long a download may last if the phone never confirms its end. */
-  private static final long TRANSFER_TIMEOUT_US = 1_500_000;
+  private static final long TRANSFER_TIMEOUT_US = 5_000_000;
 
   private final Map<Integer, Long> expiryByPhoneId = new HashMap<>();
   private int limit;

@@ -53,7 +53,9 @@ final class EdgeSelector {
 
   /** Sends a message that the edge must answer, and probes the preferred edge from a backup. */
   void sendRequest(UplinkMessage message) {
-    if (!searching) {
+    if (searching && message instanceof UplinkMessage.Heartbeat) {
+      sendTo(edgeId, message); // Only the downlink may be congested; the head is still alive.
+    } else if (!searching) {
       sendTo(edgeId, message);
       unansweredSinceUs = Math.min(unansweredSinceUs, context.nowUs);
       context.scheduleTimer(unansweredSinceUs + getTimeoutUs());

@@ -31,7 +31,7 @@ final class SendQueue {
   private static final int REPLAY_INTERVAL = 16;
 
   /** The oldest generations of one priority alternate, which spreads a burst of loss over them. */
-  private static final int INTERLEAVE_COUNT = 3;
+  private static final int INTERLEAVE_COUNT = 6;
 
   private enum Priority {
     LIVE_KEY,

@@ -13,7 +13,7 @@ final class TurnScheduler {
   private static final long SEND_LATENCY_US = 500;
 
   /** The share of each turn that is left for feedback and clock error. */
-  private static final double GUARD_SHARE = 0.04;
+  private static final double GUARD_SHARE = 0.02;
 
   private final PhoneContext context;
   private Turn turn = new Turn(1000, 0, 1000);

@@ -1,0 +1,21 @@
+# Clusters that are absent, or that watch something else
+
+The plan gives each cluster `1 / coverage` of the frames. The fault campaign found the flaw without
+any fault (seeds 40 and 102): when one of four neighbouring clusters watches a stream, it sends a
+quarter of what its phones need, and they lived on 11 to 21 MB of direct downloads.
+
+| Option | Verdict |
+|---|---|
+| Raise the quota of the watching cluster | Not built: it owns a quarter of the airtime, and its neighbours' slots are busy with other streams. |
+| Edges exchange demand | Not built: neighbours belong to different edges and sectors, and edges share nothing else. |
+| Heads announce their slot and watched streams by radio | Kept: 21 bytes per head every 2 s. |
+
+The same notice replaces a first attempt at reclaiming idle turns by the phase of overheard frames,
+which gave every idle slot to one cluster while quotas stayed equal. Slots are now dealt evenly, and
+never under spatial reuse, where a silent slot is in use out of range.
+
+Replays use the same idea: the request is a full-power broadcast, so every cluster that the
+requester hears contributes. At first the edge supplied tower symbols if any head lacked the
+generation (rejoin.json: 190 generations supplied, 51 cached, 1.85 tower copies). Letting only the
+holders send, together with no longer counting replays towards a phone's head coverage, gave 0, 245
+and 1.04.
