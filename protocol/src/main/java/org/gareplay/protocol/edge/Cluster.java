@@ -144,8 +144,10 @@ final class Cluster {
     }
     head.recordHeartbeat(nowUs, heartbeat);
     session.headDutyUs += UplinkMessage.Heartbeat.INTERVAL_US;
-    controller.recordDeficits(
-        heartbeat.sourceSymbolCount(), heartbeat.deficitSymbolCount(), plan.getTurn().cycleUs());
+    // A head has one vote per symbol striped, so a liar cannot outweigh the others.
+    int symbolCount = (int) Math.min(heartbeat.sourceSymbolCount(), head.unreportedSymbolCount);
+    head.unreportedSymbolCount -= symbolCount;
+    controller.recordDeficits(symbolCount, Math.min(heartbeat.deficitSymbolCount(), symbolCount / 4), plan.getTurn().cycleUs());
     for (UplinkMessage.PeerReport report : heartbeat.peers()) {
       long heardAtUs = nowUs - 1000L * report.ageMs();
 

@@ -157,6 +157,11 @@ final class ContentCatalogue {
       return addManifest(manifest, record);
     }
     if (body instanceof Directory update && update.version() > directory.version()) {
+      if (update.matchId() != directory.matchId()) {
+        clipsBySequence.clear();
+        clipsByName.clear();
+        withdrawnStreamIds.clear();
+      }
       directory = update;
       directoryRecord = record;
       return true;

@@ -42,6 +42,11 @@ final class DownloaderBudget {
     expiryByPhoneId.put(phoneId, nowUs + TRANSFER_TIMEOUT_US + WINDOW_US);
   }
 
+  /** Records that the phone has fallen silent, and so downloads nothing more. */
+  void abandonDownload(long nowUs, int phoneId) {
+    expiryByPhoneId.put(phoneId, nowUs + WINDOW_US);
+  }
+
   /** Records that the phone has received everything that was queued up to {@code confirmedUs}. */
   void confirmDownload(long nowUs, int phoneId, long confirmedUs) {
     expiryByPhoneId.computeIfPresent(

@@ -138,12 +138,12 @@ public final class Edge implements EdgeNode {
       directDownloads.serveRequest(nowUs, session, cluster.isHead(session), request);
     } else if (message instanceof UplinkMessage.StripeRequest request && cluster.isHead(session)) {
       cluster.onStripeRequest(nowUs, session, request);
-    } else if (message instanceof UplinkMessage.Witness witness) {
+    } else if (message instanceof UplinkMessage.Witness witness && session.standbySinceUs != Session.NEVER_US) {
       cluster.onWitness(nowUs, witness);
     } else if (message instanceof UplinkMessage.Neighbourhood neighbourhood) {
       cluster.onNeighbourhood(session, neighbourhood);
     } else if (message instanceof UplinkMessage.Leave leave) {
-      boolean wholeCluster = leave.failback() && cluster.isHead(session);
+      boolean wholeCluster = leave.failback() && cluster.isHead(session) && !sector.isPreferredEdge(session.status.block());
       for (Session leaving :
           wholeCluster
               ? new ArrayList<>(cluster.getSessions())

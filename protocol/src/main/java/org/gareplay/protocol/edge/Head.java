@@ -24,6 +24,7 @@ final class Head {
   /** When this head last heard another one. */
   long heardPeerAtUs;
 
+  long unreportedSymbolCount;
   int accusedPhoneId = -1;
   UplinkMessage.Neighbourhood neighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
   DownlinkMessage.@Nullable HeadAssignment assignment;

@@ -64,6 +64,9 @@ final class HeadSelector {
         context.counters.increment("head_failures_" + fault);
         head.session.penalisedUntilUs = nowUs + PENALTY_US;
         removeHead(nowUs, head, false);
+        if (head.isSilent(nowUs)) {
+          context.downloaders.abandonDownload(nowUs, head.session.phoneId);
+        }
         failureListener.accept(head);
         pollNeeded |= nowUs - head.appointedAtUs < EARLY_FAILURE_US;
       }

@@ -26,12 +26,15 @@ final class Sector {
 
   private final EdgeContext context;
   private final VenueMap venue;
+  private final int edgeId;
   private final int sector;
   private final int blockCount;
   private final DirectDownloads directDownloads;
   private final Map<Integer, Cluster> clusters = new TreeMap<>();
   private final Map<Integer, LinkAdapter> linksByZone = new TreeMap<>();
   private final Map<Integer, Session> sessionsByConnectionId = new LinkedHashMap<>();
+  
+  /** Includes ended sessions until they time out, so that leaving resets no limit or penalty. */
   private final Map<Integer, Session> sessionsByPhoneId = new HashMap<>();
   private List<BlockPlan> plans;
 
@@ -39,7 +42,8 @@ final class Sector {
     this.context = context;
     this.directDownloads = directDownloads;
     venue = config.venue();
-    sector = config.edgeId() / venue.edgesPerSector();
+    edgeId = config.edgeId();
+    sector = edgeId / venue.edgesPerSector();
     blockCount =
         (int)
             Math.max(1, venue.blocks().stream().filter(block -> block.sector() == sector).count());
@@ -58,19 +62,21 @@ final class Sector {
     return sessionsByConnectionId.get(connectionId);
   }
 
+  boolean isPreferredEdge(int block) {
+    return venue.getEdgeId(block, 0) == edgeId;
+  }
+
   boolean containsBlock(int block) {
     return block < venue.blocks().size() && venue.blocks().get(block).sector() == sector;
   }
 
   /** Enrols a phone. A ticket has one session, so this ends any earlier one. */
   Session addSession(long nowUs, int connectionId, UplinkMessage.Status status) {
-    Session session = new Session(connectionId, status);
-    Session previous = sessionsByPhoneId.get(session.phoneId);
-    if (previous != null) {
-      session.headDutyUs = previous.headDutyUs;
-      session.penalisedUntilUs = previous.penalisedUntilUs;
+    Session previous = sessionsByPhoneId.get(status.ticket().phoneId());
+    if (previous != null && sessionsByConnectionId.get(previous.connectionId) == previous) {
       removeSession(nowUs, previous, previous.connectionId == connectionId);
     }
+    Session session = new Session(connectionId, status, previous);
     sessionsByConnectionId.put(connectionId, session);
     sessionsByPhoneId.put(session.phoneId, session);
     clusters
@@ -87,7 +93,7 @@ final class Sector {
     Cluster cluster = getCluster(session);
     cluster.removeSession(nowUs, session, planned);
     sessionsByConnectionId.remove(session.connectionId);
-    sessionsByPhoneId.remove(session.phoneId);
+    
     if (cluster.getSessions().isEmpty()) {
       clusters.remove(session.status.block());
       updateBudgets();
@@ -140,6 +146,7 @@ final class Sector {
         removeSession(nowUs, session, false);
       }
     }
+    sessionsByPhoneId.values().removeIf(session -> nowUs - session.heardAtUs > 2 * SESSION_TIMEOUT_US);
     clusters.values().forEach(Cluster::invalidateDemand);
     linksByZone.forEach(
         (zone, link) -> {

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge;
 
+import org.jspecify.annotations.Nullable;
 import org.gareplay.protocol.tower.UplinkMessage;
 
 /** The soft state that an edge holds about one enrolled phone. */
@@ -17,17 +18,22 @@ final class Session {
   long standbySinceUs = NEVER_US;
 
   /** The phone failed as a head, and is a last resort until this time. */
-  long penalisedUntilUs = NEVER_US;
+  long penalisedUntilUs;
 
   long headDutyUs;
 
   /** Keeps one phone from using up the direct-download budget of the others. */
-  final TokenBucket downloadAllowance = new TokenBucket();
+  final TokenBucket downloadAllowance;
 
   /** Limits the work and the control bytes that this phone's messages can cause. */
-  final TokenBucket messageAllowance = new TokenBucket();
+  final TokenBucket messageAllowance;
 
-  Session(int connectionId, UplinkMessage.Status status) {
+  /** Creates a session that continues the limits and the record of the phone's previous one. */
+  Session(int connectionId, UplinkMessage.Status status, @Nullable Session previous) {
+    penalisedUntilUs = previous == null ? NEVER_US : previous.penalisedUntilUs;
+    headDutyUs = previous == null ? 0 : previous.headDutyUs;
+    downloadAllowance = previous == null ? new TokenBucket() : previous.downloadAllowance;
+    messageAllowance = previous == null ? new TokenBucket() : previous.messageAllowance;
     this.connectionId = connectionId;
     this.status = status;
     phoneId = status.ticket().phoneId();

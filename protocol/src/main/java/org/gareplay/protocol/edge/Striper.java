@@ -198,6 +198,7 @@ final class Striper {
     context.sendStripe(
         head.session,
         new DownlinkMessage.Stripe(share.entry.info.id(), nowUs, share.live, share.quota, symbols));
+    head.unreportedSymbolCount += share.live ? share.entry.info.getSymbolCount() : 0;
     history.addLast(new Delivery(head, nowUs, share));
     while (nowUs - history.getFirst().sentAtUs > HISTORY_US) {
       history.removeFirst();

@@ -13,6 +13,7 @@ final class GenerationState {
   final GenerationInfo info;
   final SegmentState segment;
   final int symbolCount;
+  final int symbolBytes;
   final RelaySelector relay = new RelaySelector();
 
   /** The announcement or manifest that authenticates {@link #info}. */
@@ -54,6 +55,7 @@ final class GenerationState {
     this.segment = segment;
     this.record = record;
     symbolCount = info.getSymbolCount();
+    symbolBytes = info.getSymbolBytes();
   }
 
   Urgency getUrgency(PhoneContext context) {

@@ -156,6 +156,11 @@ final class LivePlayout {
    * Starts at a manifest's segment if the phone watched its capture or holds it, else at the next.
    */
   private void onManifest(Manifest manifest) {
+    int leadCount = nextNumber - manifest.segment().number();
+    if (leadCount > 0) {
+      // Skips inferred while the camera paused ran ahead of the feed; wait for it to catch up.
+      expectedAtMs = Math.max(expectedAtMs, manifest.capturedAtMs() + (long) Manifest.NOMINAL_DURATION_MS * leadCount);
+    }
     if (awaitingFeed
         && manifest.segment().number() >= nextNumber
         && isRecent(manifest.deadlineMs())) {

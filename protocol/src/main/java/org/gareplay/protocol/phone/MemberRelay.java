@@ -49,6 +49,7 @@ final class MemberRelay {
   private long burstDueUs = PhoneContext.NEVER_US;
   private long namedAtUs = PhoneContext.NEVER_US;
   private long waitingSinceUs;
+  private long memberHeardAtUs = PhoneContext.NEVER_US;
   private long channelBusyAtUs = PhoneContext.NEVER_US;
 
   /** A mean of the requesters' SNR that follows weak links faster than strong ones. */
@@ -84,7 +85,9 @@ final class MemberRelay {
     records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = findServable(deficit);
-      if (generation != null) {
+      // Saved video waits while other members transmit: anyone can name any number of members.
+      boolean othersRelaying = context.nowUs - memberHeardAtUs < OFFER_WINDOW_US;
+      if (generation != null && (generation.getUrgency(context) != Urgency.REPLAY || (!othersRelaying && !symbols.hasWork()))) {
         symbols.addRepair(generation, deficit.symbolCount(), 1);
       }
     }
@@ -132,6 +135,7 @@ final class MemberRelay {
 
   /** Notes video from a head, or from a member that this one yields to. */
   void onDataFrame(Frame frame, @Nullable GenerationState generation, float snrDb) {
+    memberHeardAtUs = frame.fromHead() ? memberHeardAtUs : context.nowUs;
     if (!isServing()) {
       return;
     }

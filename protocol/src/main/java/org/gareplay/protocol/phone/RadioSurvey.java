@@ -22,7 +22,7 @@ final class RadioSurvey {
   /** A phone stays in a block whose heads it hears with less path loss than this (about 19 m). */
   private static final double NEARBY_LOSS_DB = 85;
 
-  private static final double BLOCK_HYSTERESIS_DB = 10;
+  private static final int MIN_BLOCK_SAMPLE_COUNT = 3;
   private static final Rate[] RATES = Rate.values();
 
   /** A mean that weights old samples down once it has a maximum count of them. */
@@ -66,8 +66,7 @@ final class RadioSurvey {
     }
     List<VenueMap.Block> blocks = context.config.venue().blocks();
     if (frame.block() < blocks.size()
-        && (lossDb < NEARBY_LOSS_DB || frame.block() == context.getBlock())
-        && lossDbByBlock.size() < MAX_BLOCK_COUNT) {
+        && lossDb < NEARBY_LOSS_DB && (frame.block() == context.getBlock() || lossDbByBlock.size() < MAX_BLOCK_COUNT)) {
       lossDbByBlock
           .computeIfAbsent(frame.block(), unused -> new Mean())
           .addSample(lossDb, Integer.MAX_VALUE);
@@ -106,10 +105,11 @@ final class RadioSurvey {
       return block;
     }
     Mean own = lossDbByBlock.get(block);
-    double lowestLossDb = own == null ? NEARBY_LOSS_DB : own.value - BLOCK_HYSTERESIS_DB;
-    if (own == null || own.value > NEARBY_LOSS_DB) {
+    double lowestLossDb = NEARBY_LOSS_DB;
+    // A count, not a mean: forged weak frames must not outweigh the real heads.
+    if (own == null || own.count < MIN_BLOCK_SAMPLE_COUNT) {
       for (Map.Entry<Integer, Mean> entry : lossDbByBlock.entrySet()) {
-        if (entry.getValue().count >= 3 && entry.getValue().value < lowestLossDb) {
+        if (entry.getValue().count >= MIN_BLOCK_SAMPLE_COUNT && entry.getValue().value < lowestLossDb) {
           lowestLossDb = entry.getValue().value;
           block = entry.getKey();
         }

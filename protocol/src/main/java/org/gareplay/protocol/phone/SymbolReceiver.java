@@ -82,6 +82,10 @@ final class SymbolReceiver {
       holdUnknownSymbol(frame.senderId(), data);
       return null;
     }
+    if (data.length() < Integer.BYTES + generation.symbolBytes) {
+      context.counters.increment("symbols_malformed");
+      return null;
+    }
     generation.countFrame(frame.fromHead());
     addSymbol(generation, data, frame.senderId());
     return generation;
@@ -94,7 +98,7 @@ final class SymbolReceiver {
       requests.requestRecord(
           new RecordKey(RecordKey.Kind.GENERATION, data.generationId()),
           2 * gapUs,
-          3 * gapUs + 150_000,
+          PhoneContext.FOREVER_US,
           UNKNOWN_SYMBOL_TIMEOUT_US);
     }
     if (unknownSymbols.size() == MAX_UNKNOWN_SYMBOL_COUNT) {

@@ -104,10 +104,10 @@ public final class AirtimePlanner {
   private Candidate findBestCandidate() {
     SlotAssigner assigner = new SlotAssigner(blocks);
     List<Candidate> candidates = new ArrayList<>();
-    int previousSlotCount = MAX_SLOT_COUNT * 8 / 7;
+    int previousSlotCount = Integer.MAX_VALUE;
     for (int senderCount = 1; senderCount <= blocks.size(); senderCount++) {
       int slotCount = (blocks.size() + senderCount - 1) / senderCount;
-      if (slotCount > 0.91 * previousSlotCount) {
+      if (slotCount > Math.min(MAX_SLOT_COUNT, 0.91 * previousSlotCount)) {
         continue;
       }
       previousSlotCount = slotCount;
