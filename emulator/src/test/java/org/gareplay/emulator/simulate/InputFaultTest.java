@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.emulator.simulate.InterceptingPlugin.VICTIM;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -154,6 +155,44 @@ class InputFaultTest extends SimulationFixture {
     Report report = runScenario(createSmallScenario(), plugin);
     assertThat(report.json().at("/phone_counters/frames_unknown").asLong()).isPositive();
     assertThat(report.getFullShareFrom(14)).isEqualTo(1);
+  }
+
+  @Test
+  void decodedGeneration_isNeverRequestedForRepair() throws IOException {
+    List<Boolean> wasStoredByRequest = new ArrayList<>();
+    InterceptingPlugin plugin =
+        new InterceptingPlugin() {
+          @Override
+          PhoneNode createVictim(
+              PhoneConfig config,
+              PhoneHost host,
+              PhoneListener listener,
+              ContentStore store,
+              ContentEngine engine) {
+            Object observedHost =
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {PhoneHost.class},
+                    (proxy, method, arguments) -> {
+                      if (method.getName().equals("sendFrame")
+                          && Frame.parseFrame((byte[]) arguments[0]).body()
+                              instanceof FrameBody.Feedback feedback) {
+                        feedback
+                            .deficits()
+                            .forEach(
+                                deficit ->
+                                    wasStoredByRequest.add(
+                                        store.getContent(deficit.generationId()) != null));
+                      }
+                      return method.invoke(host, arguments);
+                    });
+            return super.createVictim(config, (PhoneHost) observedHost, listener, store, engine);
+          }
+        };
+    runScenario(
+        createSmallScenario("layout.0.phones=8", "phones.loss=0.5", "phones.loss_burst_ms=40"),
+        plugin);
+    assertThat(wasStoredByRequest).containsOnly(false);
   }
 
   private void assertOnlyOneSegmentIsSkipped() throws IOException {
