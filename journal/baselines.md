@@ -82,6 +82,7 @@ from 0.9967 to 0.9983.
 | | `flood` (8 s) | 4 | 0.01 | 0.01 | 0.97 | 0.017 |
 | bowl, 20 phones per cluster | `per-cluster` | 0.25 | 0.9993 | 0.9994 | 0.65 | 0.042 |
 | | | 4 | 0.05 | 0.97 | 0.79 | 0.035 |
+| bowl, 40,000 phones, one scored segment | `per-cluster` | 0.25 | 1.0000 | 1.0000 | 0.68 | 0.085 |
 
 A `full_share` of 0.01 (0.05 with 20 phones) is the sender itself. The `per-cluster` rows use seed 3,
 which no search used.
@@ -89,4 +90,4 @@ which no search used.
 Tuning does not rescue `flood`. Rates 18, 24 and 54 all gave 0.01 with about 90 % collisions, and so
 did sending the newest generation first; rate 18 had the best `key_share`. In the storm some phones
 heard no record of the first segment and gave it no outcome, so a phone without a manifest now asks
-the edge every 1.5 s. That change came after the table.
+the edge every 1.5 s. Only the last row includes that change.

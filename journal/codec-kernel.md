@@ -109,7 +109,7 @@ warm-up, median (range):
 | memory | 0.30 (0.29-0.32) | 0.29 (0.28-0.34) |
 | disk | 0.40 (0.40-0.43) | 0.43 (0.33-0.59) |
 
-The phone allocates 3.6 MB/s, of which 1.5 MB/s is the frames. With the cache on disk, the largest
+The phone allocates 3.6 MB/s, of which about 1.5 MB/s is the frames. With the cache on disk, the largest
 of 50 live-heap samples is 0.3 MB, beside the codec's scratch rows of about 2 MB. The replay runs
 without pauses, so caches are warm, and it has no socket or thread wake-ups: a real process pays
 more.
