@@ -38,11 +38,7 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory, boolean shri
 
   /** Any finite publication lag passes: it means that every captured segment was published. */
   private static final List<Requirement> REQUIREMENTS =
-      Stream.of(
-              "tower_collapses=0",
-              "recovered_share=1",
-              "clip_complete_share=1",
-              "publish_lag_max_ms>=0")
+      Stream.of("tower_collapses=0", "pending_request_count=0", "publish_lag_max_ms>=0")
           .map(Requirement::parseRequirement)
           .toList();
 

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.history.HistoryEvent.Fault;
 import org.gareplay.emulator.history.HistoryEvent.Fetched;
 import org.gareplay.emulator.history.HistoryEvent.Requested;
 
@@ -22,6 +23,7 @@ final class RequestScorer implements Scorer {
       boolean isClip, long requestedUs, NavigableMap<Integer, Long> fetchTimesUs) {}
 
   private final Map<Requester, Transfer> transfers = new HashMap<>();
+  private final Map<Integer, Integer> activeCrashCountByPhone = new HashMap<>();
 
   @Override
   public void accept(HistoryEvent event) {
@@ -32,6 +34,11 @@ final class RequestScorer implements Scorer {
               key -> new Transfer(key.source.isClip(), requested.timeUs(), new TreeMap<>()))
           .fetchTimesUs
           .putIfAbsent(requested.segment(), NEVER_US);
+    } else if (event instanceof Fault fault && fault.action().equals("crash")) {
+      fault
+          .phones()
+          .forEach(
+              phone -> activeCrashCountByPhone.merge(phone, fault.undo() ? -1 : 1, Integer::sum));
     } else if (event instanceof Fetched fetched) {
       Transfer transfer = transfers.get(new Requester(fetched.phone(), fetched.source()));
       if (transfer != null) {
@@ -65,6 +72,14 @@ final class RequestScorer implements Scorer {
     report.put("clip_request_count", plays.size());
     report.put("recovered_share", getServedShare(recoveries));
     report.put("recovery_request_count", streamFetchTimes(recoveries).count());
+    List<Transfer> ofRunningPhones =
+        transfers.entrySet().stream()
+            .filter(entry -> activeCrashCountByPhone.getOrDefault(entry.getKey().phone, 0) <= 0)
+            .map(Map.Entry::getValue)
+            .toList();
+    report.put(
+        "pending_request_count",
+        streamFetchTimes(ofRunningPhones).filter(timeUs -> timeUs == NEVER_US).count());
   }
 
   private static boolean hasStalled(Transfer play, long startUs, long endUs) {

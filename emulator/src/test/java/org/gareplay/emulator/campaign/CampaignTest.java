@@ -95,14 +95,14 @@ class CampaignTest {
         new Report(
             Json.MAPPER.readTree(
                 """
-        {"violations": [], "tower_collapses": 0, "recovered_share": 0.9, "clip_complete_share": 1,
+        {"violations": [], "tower_collapses": 0, "pending_request_count": 2,
          "publish_lag_max_ms": 10,
          "series": {"airtime_share": [0.9, 0.4], "outcomes": [[20, 0, 0, 10], [40, 9, 1, 0]]}}
         """));
 
     assertThat(new Campaign((scenario, output) -> report, directory, false).runSeed(1))
         .containsExactly(
-            "recovered_share is 0.9, expected = 1",
+            "pending_request_count is 2, expected = 0",
             "full_share from 32 s is 0.9000, expected >= 0.99",
             "airtime_share is 0.4 after the last deadline, expected <= 0.1");
   }

@@ -128,6 +128,13 @@ class RunRecorderTest {
   }
 
   @Test
+  void requestOfACrashedPhoneIsUnservedButNotPending() throws IOException {
+    history.addRequest(7000, 0, LIVE, 0).addRequest(7000, 1, LIVE, 0).addCrash(7100, 1);
+
+    assertFigures("recovered_share=0 pending_request_count=1");
+  }
+
+  @Test
   void failoverIsZeroWithoutFaultsAndNullWithoutAReplacement() throws IOException {
     assertFigures("failover_p50_ms=0 failover_max_ms=0");
     history
