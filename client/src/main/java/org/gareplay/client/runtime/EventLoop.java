@@ -72,7 +72,8 @@ public final class EventLoop implements Executor, AutoCloseable {
   }
 
   private final class Worker extends Thread {
-    final PriorityQueue<Timer> timers = new PriorityQueue<>((left, right) -> Long.signum(left.dueNs - right.dueNs));
+    final PriorityQueue<Timer> timers =
+        new PriorityQueue<>((left, right) -> Long.signum(left.dueNs - right.dueNs));
     volatile boolean parked;
 
     Worker(String name) {

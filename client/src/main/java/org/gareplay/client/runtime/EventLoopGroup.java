@@ -12,7 +12,10 @@ public final class EventLoopGroup implements AutoCloseable {
   /** With a {@code receiverThreadCount} of 0, all phones stay on the sender loop. */
   public EventLoopGroup(int senderThreadCount, int receiverThreadCount) {
     senderLoop = new EventLoop("sender", senderThreadCount, Thread.NORM_PRIORITY);
-    receiverLoop = receiverThreadCount == 0 ? senderLoop : new EventLoop("member", receiverThreadCount, Thread.MIN_PRIORITY);
+    receiverLoop =
+        receiverThreadCount == 0
+            ? senderLoop
+            : new EventLoop("member", receiverThreadCount, Thread.MIN_PRIORITY);
   }
 
   EventLoop selectLoop(boolean sender) {

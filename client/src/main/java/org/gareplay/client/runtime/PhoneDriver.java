@@ -51,7 +51,7 @@ public final class PhoneDriver implements AutoCloseable {
   private static final long MAX_SENDER_CREDIT_US = 1_000_000;
 
   private final EventLoopGroup loops;
-  
+
   private final Device device;
   private final Monitor monitor;
   private final PhoneNode node;
@@ -78,8 +78,8 @@ public final class PhoneDriver implements AutoCloseable {
     this.loops = loops;
     this.device = device;
     this.monitor = monitor;
-    
-    loop = loops.selectLoop( false);
+
+    loop = loops.selectLoop(false);
     node = nodeFactory.apply(new Host());
     synchronized (this) {
       submitCommand(PhoneNode::start);
@@ -132,7 +132,7 @@ public final class PhoneDriver implements AutoCloseable {
             releaseInboxBytes(message);
             target.onTowerMessage(timeUs, edgeId, message);
           });
-      loops.selectLoop( true).execute(this::onTowerMessageDue);
+      loops.selectLoop(true).execute(this::onTowerMessageDue);
     }
   }
 
@@ -216,7 +216,7 @@ public final class PhoneDriver implements AutoCloseable {
       onNodeException(e);
     }
     readClockUs();
-    EventLoop selectedLoop = loops.selectLoop( isSender());
+    EventLoop selectedLoop = loops.selectLoop(isSender());
     if (selectedLoop != loop) {
       loop = selectedLoop;
       drainScheduled.set(false);

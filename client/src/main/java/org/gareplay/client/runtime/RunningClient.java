@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The {@link GaReplayClient} API on a {@link PhoneDriver} whose node reports to a {@link
  * ListenerQueue}.
  */
+@SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
 public final class RunningClient implements GaReplayClient {
   private final Consumer<PhoneDriver.Command> driver;
   private final ListenerQueue listeners;
@@ -98,7 +99,7 @@ public final class RunningClient implements GaReplayClient {
   }
 
   private void cancelStatusRequests() {
-    for (CompletableFuture<PhoneStatus> status : statusRequests) {
+    for (CompletableFuture<PhoneStatus> status : new ArrayList<>(statusRequests)) {
       status.cancel(false);
       statusRequests.remove(status);
     }

@@ -1,11 +1,10 @@
 package org.gareplay.emulator.realtime;
 
 import java.util.ArrayList;
-import java.util.List;
-
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +47,7 @@ final class RunMonitor {
 
   private static final Action OUTSIDE_CRASH = new Action.Crash(false, true);
 
-private final Harness harness;
+  private final Harness harness;
   private final ProcessRegistry registry;
   private final RealTimeDriver driver;
   private final RunHealth health;
@@ -56,7 +55,7 @@ private final Harness harness;
       new PriorityQueue<>(Comparator.comparingLong(NodeEvent::timeUs));
   private final Map<Integer, Outcome> latestOutcomes = new HashMap<>();
   private final List<List<NodeId>> restartingNodes = new ArrayList<>();
-private long flushedUntilUs;
+  private long flushedUntilUs;
 
   RunMonitor(Harness harness, ProcessRegistry registry, RealTimeDriver driver, RunHealth health) {
     this.harness = harness;
@@ -76,29 +75,33 @@ private long flushedUntilUs;
       onEvent(status.events().get((int) (process.eventCount - status.firstEventIndex())));
     }
     driver.updateNodes(process, status);
-    
+
     process.reportedUntilUs = status.timeUs();
     process.missedCheckCount = 0;
     process.finished |= status.finished();
- if (process.isReachable() && !restartingNodes.isEmpty() && restartingNodes.remove(process.placement.listNodes())) {
-   harness.undoAction(process.placement.listNodes(), OUTSIDE_CRASH);
- }
+    if (process.isReachable()
+        && !restartingNodes.isEmpty()
+        && restartingNodes.remove(process.placement.listNodes())) {
+      harness.undoAction(process.placement.listNodes(), OUTSIDE_CRASH);
+    }
     restoreProcess(process);
     health.addStatus(process.placement.id().kind(), status);
-registry.sendMessage(process, new Message.Acknowledge(process.eventCount));
+    registry.sendMessage(process, new Message.Acknowledge(process.eventCount));
   }
 
   /** Records a crash and restarts the nodes, after a host was started again from outside. */
   void onProcessReplaced(RemoteProcess process) {
-    
+
     health.addWarning(
         "Process " + process.placement.id() + " was restarted from outside the scenario.");
     harness.applyAction(
-        process.placement.listNodes(), OUTSIDE_CRASH, Math.max(flushedUntilUs, process.reportedUntilUs));
+        process.placement.listNodes(),
+        OUTSIDE_CRASH,
+        Math.max(flushedUntilUs, process.reportedUntilUs));
     registry.setState(process, Message.ProcessState.KILLED);
     restoreProcess(process);
- restartingNodes.add(process.placement.listNodes());
- registry.ensureLaunched(process.placement.listNodes().get(0), false, process.reportedUntilUs);
+    restartingNodes.add(process.placement.listNodes());
+    registry.ensureLaunched(process.placement.listNodes().get(0), false, process.reportedUntilUs);
   }
 
   /**

@@ -1,5 +1,8 @@
 package org.gareplay.emulator.realtime;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,13 +25,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-
 /** Runs real processes. No assertion depends on a deadline being met. */
 @Timeout(300)
 class EmulationTest {
-  private static final String SCENARIO = """
+  private static final String SCENARIO =
+      """
       {"duration_s": 10, "warmup_s": 0, "playout_delay_ms": 60000,
        "origin": {"replicas": 1}, "tower": {"edges_per_sector": 1},
        "layout": [{"shape": "disc", "radius_m": 5, "phones": 8}],
@@ -41,7 +42,8 @@ class EmulationTest {
   void runWritesAReportAndLeavesNoProcessOrData() throws IOException {
     List<ProcessHandle> processes;
     Report report;
-    try (Emulation emulation = Emulation.start(parseScenario(), new EmulationOptions(directory, 7, false, false, null))) {
+    try (Emulation emulation =
+        Emulation.start(parseScenario(), new EmulationOptions(directory, 7, false, false, null))) {
       processes = listProcesses("NodeProcess");
       report = emulation.awaitReport(timeS -> {});
     }
@@ -50,7 +52,8 @@ class EmulationTest {
     assertThat(report.formatViolations()).isEmpty();
     assertThat(report.getNumber("payload_phone_count")).isEqualTo(8);
     assertThat(report.json().at("/real_time/medium_windows/count").asLong()).isPositive();
-    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("history.jsonl", "report.json", "report.html", "logs");
+    assertThat(directory.toFile().list())
+        .containsExactlyInAnyOrder("history.jsonl", "report.json", "report.html", "logs");
   }
 
   @Test
@@ -58,13 +61,24 @@ class EmulationTest {
     byte[] source = new byte[50_000];
     new Random(1).nextBytes(source);
     CompletableFuture<Manifest> saved = new CompletableFuture<>();
-    try (Emulation emulation = Emulation.start(parseScenario("duration_s=600"), new EmulationOptions(directory, 7, false, true, null));
-        PublisherClient publisher = PublisherClient.start(emulation.getVenue(), emulation.getKeys(), "live", directory.resolve("spool"), saved::complete)) {
+    try (Emulation emulation =
+            Emulation.start(
+                parseScenario("duration_s=600"),
+                new EmulationOptions(directory, 7, false, true, null));
+        PublisherClient publisher =
+            PublisherClient.start(
+                emulation.getVenue(),
+                emulation.getKeys(),
+                "live",
+                directory.resolve("spool"),
+                saved::complete)) {
       publisher.addChunk(Layers.createChunk(source, 5000, 2000, true), true);
       saved.get();
       List<ProcessHandle> servers = listProcesses("ORIGIN|EDGE");
       for (String target : List.of("{\"role\": \"origin\"}", "{\"role\": \"edge\"}", "{}")) {
-        emulation.injectEvent("{\"at_s\": 0, \"action\": \"crash\", \"duration_s\": 0.5, \"wipe\": %b, \"target\": %s}".formatted(target.equals("{}"), target));
+        emulation.injectEvent(
+            "{\"at_s\": 0, \"action\": \"crash\", \"duration_s\": 0.5, \"wipe\": %b, \"target\": %s}"
+                .formatted(target.equals("{}"), target));
       }
       for (ProcessHandle server : servers) {
         server.onExit().get();
@@ -82,7 +96,11 @@ class EmulationTest {
   @Test
   void tooManyProcessesAreRefusedBeforeAnyStarts() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Emulation.start(parseScenario("layout.0.phones=300"), new EmulationOptions(directory, 1, false, false, null)))
+        .isThrownBy(
+            () ->
+                Emulation.start(
+                    parseScenario("layout.0.phones=300"),
+                    new EmulationOptions(directory, 1, false, false, null)))
         .withMessageContaining("--phones-per-process is 1");
   }
 
@@ -92,7 +110,10 @@ class EmulationTest {
     health.addWindow(0, 30_000, LagCounter.Totals.ZERO, 0);
 
     assertThat(health.finishFigures(1)).containsEntry("kept_up", false);
-    assertThat(health.getWarnings()).singleElement().asString().contains("The medium could not keep up");
+    assertThat(health.getWarnings())
+        .singleElement()
+        .asString()
+        .contains("The medium could not keep up");
   }
 
   private Scenario parseScenario(String... assignments) {
@@ -103,7 +124,9 @@ class EmulationTest {
     List<ProcessHandle> processes = new ArrayList<>();
     for (ProcessHandle child : ProcessHandle.current().children().toList()) {
       // ProcessHandle.info() truncates a command line with a long class path.
-      if (Pattern.compile(pattern).matcher(Files.readString(Path.of("/proc/" + child.pid() + "/cmdline"))).find()) {
+      if (Pattern.compile(pattern)
+          .matcher(Files.readString(Path.of("/proc/" + child.pid() + "/cmdline")))
+          .find()) {
         processes.add(child);
       }
     }
@@ -112,15 +135,17 @@ class EmulationTest {
 
   private static CompletableFuture<byte[]> fetchFirstSegment(GaReplayClient client) {
     CompletableFuture<byte[]> fetched = new CompletableFuture<>();
-    client.addListener(new PhoneListener() {
-      @Override
-      public void onSegmentPlayed(String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {}
+    client.addListener(
+        new PhoneListener() {
+          @Override
+          public void onSegmentPlayed(
+              String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {}
 
-      @Override
-      public void onSegmentFetched(String stream, int segment, byte[] bytes) {
-        fetched.complete(bytes);
-      }
-    });
+          @Override
+          public void onSegmentFetched(String stream, int segment, byte[] bytes) {
+            fetched.complete(bytes);
+          }
+        });
     client.requestSegments("live", 0, 0);
     return fetched;
   }

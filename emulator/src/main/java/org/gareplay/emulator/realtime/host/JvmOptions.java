@@ -1,5 +1,8 @@
 package org.gareplay.emulator.realtime.host;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,20 +11,32 @@ final class JvmOptions {
   private static final int BASE_HEAP_MB = 512;
   private static final int HEAP_MB_PER_PHONE = 6;
 
+  /** Maps Java's lowest thread priority to a nice value of 10, which needs no privilege. */
+  private static final List<String> COMMON_OPTIONS =
+      List.of(
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          "-XX:-PrintWarnings", "-XX:CICompilerCount=2",
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:JavaPriority1_To_OSPriority=10",
+          "-XX:VMThreadPriority=0",
+          "-XX:CompilerThreadPriority=0");
+
+  /** A hundred JVMs can afford the optimising compiler only for decoding and hashing. */
+  private static final String COMPILER_DIRECTIVES =
+      """
+      [{match: ["org/gareplay/codec/RowMultiplier.*", "org/gareplay/codec/Matrix.*",
+                "sun/security/provider/DigestBase.*", "sun/security/provider/SHA2.*"],
+        c2: {Exclude: false}},
+       {match: "*.*", c2: {Exclude: true}}]
+      """;
+
   private JvmOptions() {}
 
-  static List<String> selectOptions(int phoneCount) {
-    List<String> options =
-        new ArrayList<>(
-            List.of(
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:-UsePerfData",
-                "-XX:ThreadPriorityPolicy=1",
-                "-XX:JavaPriority1_To_OSPriority=10", "-XX:VMThreadPriority=0", "-XX:CompilerThreadPriority=0"));
-    String override = System.getenv(phoneCount == 0 ? "X_SERVER" : "X_PHONE");
-    if (override != null) {
-      options.addAll(List.of(override.split(" ")));
-    } else if (phoneCount == 0) {
+  /** Returns the options for a process with {@code phoneCount} phones, or for a server if 0. */
+  static List<String> createOptions(int phoneCount, Path dataDirectory) throws IOException {
+    List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    if (phoneCount == 0) {
       options.addAll(
           List.of(
               "-XX:+UseSerialGC",
@@ -31,14 +46,30 @@ final class JvmOptions {
               "-XX:TieredStopAtLevel=1",
               "-XX:ActiveProcessorCount=1"));
     } else if (phoneCount == 1) {
+      Path directivesFile = dataDirectory.resolve("compiler-directives.json");
+      if (Files.notExists(directivesFile)) {
+        Files.writeString(directivesFile, COMPILER_DIRECTIVES);
+      }
       options.addAll(
           List.of(
-              "-XX:+UseSerialGC", "-Xmn8m", "-Xms96m", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1"));
+              "-XX:+UseSerialGC",
+              "-Xmn16m",
+              "-Xms96m",
+              "-Xmx256m",
+              "-XX:ActiveProcessorCount=1",
+              "-XX:+UnlockDiagnosticVMOptions",
+              "-XX:CompileCommand=quiet",
+              "-XX:CompilerDirectivesFile=" + directivesFile));
     } else {
       int heapMb = BASE_HEAP_MB + HEAP_MB_PER_PHONE * phoneCount;
       options.addAll(
           List.of(
-              "-XX:+UseParallelGC", "-XX:NewRatio=1", "-XX:+UseTransparentHugePages", "-Xms" + heapMb + "m", "-Xmx" + heapMb + "m", "-XX:+AlwaysPreTouch"));
+              "-XX:+UseParallelGC",
+              "-XX:NewRatio=1",
+              "-XX:+UseTransparentHugePages",
+              "-Xms" + heapMb + "m",
+              "-Xmx" + heapMb + "m",
+              "-XX:+AlwaysPreTouch"));
     }
     return options;
   }

@@ -61,8 +61,13 @@ final class PhoneService implements NodeService {
     this.embeddedPhone = embeddedPhone;
     phoneCount = context.configuration.session().phoneCount();
     int threadLimit = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
-int receiverThreadCount = phoneCount == 1 ? 0 : Math.min(threadLimit, Math.min(MAX_RECEIVER_THREAD_COUNT, 1 + phoneCount / PHONES_PER_RECEIVER_THREAD));
-loops = new EventLoopGroup(1 + phoneCount / PHONES_PER_SENDER_THREAD, receiverThreadCount);
+    int receiverThreadCount =
+        phoneCount == 1
+            ? 0
+            : Math.min(
+                threadLimit,
+                Math.min(MAX_RECEIVER_THREAD_COUNT, 1 + phoneCount / PHONES_PER_RECEIVER_THREAD));
+    loops = new EventLoopGroup(1 + phoneCount / PHONES_PER_SENDER_THREAD, receiverThreadCount);
   }
 
   @Override

@@ -13,12 +13,12 @@ import org.gareplay.emulator.simulate.Simulation;
 /** Loads and compiles the protocol and the models before time 0, by running a small simulation. */
 public final class WarmUp {
   private static final int CODEC_ITERATION_COUNT = 3000;
-  
+
   private static final String SCENARIO =
       """
-      {"duration_s": %d, "warmup_s": 0, "origin": {"replicas": 1},
-       "layout": [{"shape": "grid", "columns": %d, "rows": 1,
-                   "width_m": 7.5, "height_m": 15, "phones": %d}]}
+      {"duration_s": 6, "warmup_s": 0, "origin": {"replicas": 1},
+       "layout": [{"shape": "grid", "columns": 1, "rows": 1,
+                   "width_m": 7.5, "height_m": 15, "phones": 6}]}
       """;
 
   private WarmUp() {}
@@ -28,13 +28,8 @@ public final class WarmUp {
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "warm-up-");
     try {
-      String json =
-          String.format(
-              Locale.ROOT,
-              SCENARIO,
-              phoneCount > 1 ? 20 : 6,
-              phoneCount > 1 ? 6 : 1, phoneCount > 1 ? 12 : 6);
-      Simulation.runSimulation(ScenarioParser.parseJson(json, directory, List.of()), directory, 1);
+      List<String> assignments = phoneCount > 1 ? List.of("duration_s=20", "layout.0.columns=6", "layout.0.phones=12") : List.of();
+      Simulation.runSimulation(ScenarioParser.parseJson(SCENARIO, directory, assignments), directory, 1);
     } finally {
       Directories.deleteRecursively(directory);
     }

@@ -41,8 +41,11 @@ final class RadioPeer {
     findDelivery(timeNs, frame).receivers.writeInt16(phone).writeInt16(Math.round(100 * rssiDbm));
   }
 
-  /** Sends the batch if it confirms a transmission or has a reception at or before {@code dueNs}. */
-void flushBatch(long dueNs) { if (batch.getSize() == 0 && (deliveries.isEmpty() || deliveries.get(0).timeNs > dueNs)) {
+  /**
+   * Sends the batch if it confirms a transmission or has a reception at or before {@code dueNs}.
+   */
+  void flushBatch(long dueNs) {
+    if (batch.getSize() == 0 && (deliveries.isEmpty() || deliveries.get(0).timeNs > dueNs)) {
       return;
     }
     List<Delivery> flushedDeliveries = deliveries;

@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class RadioServer implements Closeable {
   private static final int PEERS_PER_SEND_LOOP = 34;
 
-/** With many processes, wakeups dominate the CPU time, so receptions wait to share one. */
-private static final long BATCH_DELAY_NS_PER_LOOP = 1_500_000;
+  /** With many processes, wakeups dominate the CPU time, so receptions wait to share one. */
+  private static final long BATCH_DELAY_NS_PER_LOOP = 1_500_000;
 
-private static final long MAX_BATCH_DELAY_NS = 3_000_000;
+  private static final long MAX_BATCH_DELAY_NS = 3_000_000;
 
   private final DatagramChannel socket;
   private final RadioSession.Timing timing;
@@ -111,8 +111,9 @@ private static final long MAX_BATCH_DELAY_NS = 3_000_000;
   }
 
   /** Sends the transmissions and receptions that were added since the previous call. */
-  void flushBatches(long channelTimeNs) { long delayNs = Math.min(MAX_BATCH_DELAY_NS, BATCH_DELAY_NS_PER_LOOP * (sendLoops.size() - 1));
-peersBySession.values().forEach(peer -> peer.flushBatch(channelTimeNs - delayNs));
+  void flushBatches(long channelTimeNs) {
+    long delayNs = Math.min(MAX_BATCH_DELAY_NS, BATCH_DELAY_NS_PER_LOOP * (sendLoops.size() - 1));
+    peersBySession.values().forEach(peer -> peer.flushBatch(channelTimeNs - delayNs));
   }
 
   /** Returns how many datagrams to the medium were lost since the previous call. */

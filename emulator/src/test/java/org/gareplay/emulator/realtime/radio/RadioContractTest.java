@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The behaviour that every {@link Radio} has on a channel without loss. */
 @Timeout(60)
 abstract class RadioContractTest {
-  private record Reception(ByteBuffer frame, float rssiDbm, long receivedAtNs) {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+private record Reception(byte[] frame, float rssiDbm, long receivedAtNs) {}
 
   private record Station(Radio radio, BlockingQueue<Reception> receptions) {
     void sendFrame(byte[] frame) {
@@ -31,7 +32,7 @@ abstract class RadioContractTest {
     }
 
     byte[] takeFrame() throws InterruptedException {
-      return receptions.take().frame.array();
+      return receptions.take().frame;
     }
   }
 
@@ -131,7 +132,7 @@ abstract class RadioContractTest {
     radios.add(station.radio);
     station.radio.start(
         (frame, rssiDbm, receivedAtNs) ->
-            station.receptions.add(new Reception(ByteBuffer.wrap(frame), rssiDbm, receivedAtNs)));
+            station.receptions.add(new Reception(frame, rssiDbm, receivedAtNs)));
     return station;
   }
 
