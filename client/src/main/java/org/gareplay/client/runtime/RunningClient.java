@@ -1,5 +1,6 @@
 package org.gareplay.client.runtime;
 
+import java.util.ArrayList;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

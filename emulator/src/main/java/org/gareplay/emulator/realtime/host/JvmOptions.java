@@ -16,7 +16,8 @@ final class JvmOptions {
       List.of(
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
-          "-XX:-PrintWarnings", "-XX:CICompilerCount=2",
+          "-XX:-PrintWarnings",
+          "-XX:CICompilerCount=2",
           "-XX:ThreadPriorityPolicy=1",
           "-XX:JavaPriority1_To_OSPriority=10",
           "-XX:VMThreadPriority=0",

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.MessageCodec;
 import org.gareplay.emulator.scenario.ScenarioParser;
@@ -28,8 +27,12 @@ public final class WarmUp {
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "warm-up-");
     try {
-      List<String> assignments = phoneCount > 1 ? List.of("duration_s=20", "layout.0.columns=6", "layout.0.phones=12") : List.of();
-      Simulation.runSimulation(ScenarioParser.parseJson(SCENARIO, directory, assignments), directory, 1);
+      List<String> assignments =
+          phoneCount > 1
+              ? List.of("duration_s=20", "layout.0.columns=6", "layout.0.phones=12")
+              : List.of();
+      Simulation.runSimulation(
+          ScenarioParser.parseJson(SCENARIO, directory, assignments), directory, 1);
     } finally {
       Directories.deleteRecursively(directory);
     }

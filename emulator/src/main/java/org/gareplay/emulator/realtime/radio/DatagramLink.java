@@ -110,7 +110,8 @@ final class DatagramLink {
       partialBatchIntact = false;
       return null;
     }
-    partialBatch.write(datagram.array(), datagram.arrayOffset() + HEADER_BYTES, datagram.limit() - HEADER_BYTES);
+    partialBatch.write(
+        datagram.array(), datagram.arrayOffset() + HEADER_BYTES, datagram.limit() - HEADER_BYTES);
     return (flags & FLAG_LAST) != 0 ? partialBatch.toByteArray() : null;
   }
 }

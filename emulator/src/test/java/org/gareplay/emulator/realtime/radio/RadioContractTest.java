@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -24,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 abstract class RadioContractTest {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-private record Reception(byte[] frame, float rssiDbm, long receivedAtNs) {}
+  private record Reception(byte[] frame, float rssiDbm, long receivedAtNs) {}
 
   private record Station(Radio radio, BlockingQueue<Reception> receptions) {
     void sendFrame(byte[] frame) {
