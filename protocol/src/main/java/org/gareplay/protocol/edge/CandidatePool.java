@@ -52,7 +52,7 @@ final class CandidatePool {
           && session.heardAtUs >= session.statusRequestedAtUs
           && session.status.headDutyAllowed()
           && !isHead.test(session)
-          && context.downloaders.canAdmit(session.phoneId, 0)
+          && context.downloaders.canAdmit(session.phoneId)
           && (best == null || getScore(nowUs, session) > getScore(nowUs, best))) {
         best = session;
       }
@@ -87,6 +87,10 @@ final class CandidatePool {
                 session.standbySinceUs != Session.NEVER_US
                     && nowUs - session.standbySinceUs > 2 * LIVENESS_US
                     && nowUs - session.heardAtUs < LIVENESS_US);
+  }
+
+  boolean hasWillingMember(long nowUs, Predicate<Session> isHead) {
+    return !rankMembers(nowUs, isHead).isEmpty();
   }
 
   /** Asks the best members for proof of life; none of them is a candidate until it answers. */

@@ -24,6 +24,7 @@ final class Cluster {
   /** Replays get one generation in this time even if live video fills the channel. */
   private static final long GUARANTEED_REPLAY_INTERVAL_US = 2_000_000;
 
+  private static final long EDGE_CHANGE_US = 2_000_000;
   private static final long REPLAY_LOOKAHEAD_US = 30_000;
   private static final double BITS_PER_SYMBOL = 8.0 * GenerationInfo.CODED_BYTES_PER_FRAME;
 
@@ -41,6 +42,7 @@ final class Cluster {
   /** Per stream, the arrival sequence number of the newest live generation that was handled. */
   private final Map<Integer, Long> stripedSequences = new HashMap<>();
 
+  private long edgeChangedAtUs = Session.NEVER_US;
   private boolean demandChanged;
   private BlockPlan venuePlan;
 
@@ -125,8 +127,9 @@ final class Cluster {
     } else if (head == null
         && nowUs < readyAtUs + 500_000
         && selector.getHeads().size() < DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT
-        && context.downloaders.canAdmit(session.phoneId, 0)) {
+        && context.downloaders.canAdmit(session.phoneId)) {
       selector.addHead(nowUs, session);
+      edgeChangedAtUs = nowUs;
       handedOverAtUs = Math.min(nowUs, claim.stripedAtUs()) - 50_000;
       demand.addClaim(nowUs, claim.watchedMask());
       demandChanged = true;
@@ -187,7 +190,17 @@ final class Cluster {
     replays.addRequest(nowUs, session.phoneId, request);
   }
 
-  /** Discards evidence against heads after the edge itself did not run. */
+  /** Returns whether another edge's downloads for this cluster may still count against the sector. */
+  boolean isChangingEdges(long nowUs) {
+    return nowUs - edgeChangedAtUs < EDGE_CHANGE_US;
+  }
+
+  /** Discards evidence against heads after another edge served the cluster, or this one was paused. */
+  void onEdgeChanged(long nowUs) {
+    edgeChangedAtUs = nowUs;
+    resetEvidence(nowUs);
+  }
+
   void resetEvidence(long nowUs) {
     selector.getHeads().forEach(head -> head.resetEvidence(nowUs));
   }

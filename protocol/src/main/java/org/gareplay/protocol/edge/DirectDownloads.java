@@ -36,10 +36,8 @@ final class DirectDownloads {
   /** Serves the key layer of a request, then the dependent layer; each wholly or not at all. */
   void serveRequest(
       long nowUs, Session session, boolean head, UplinkMessage.SymbolRequest request) {
-    int failoverReserve =
-        Math.max(
-            DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, context.downloaders.getLimit() / 12);
-    if (!context.downloaders.canAdmit(session.phoneId, failoverReserve)
+    
+    if (!context.downloaders.canAdmitOptional(session.phoneId)
         || session.heardAtUs < session.statusRequestedAtUs) {
       context.counters.increment("direct_downloads_refused");
       return;

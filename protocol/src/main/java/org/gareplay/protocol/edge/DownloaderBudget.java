@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge;
 
+import org.gareplay.protocol.tower.DownlinkMessage;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -15,21 +16,27 @@ final class DownloaderBudget {
   private final Map<Integer, Long> expiryByPhoneId = new HashMap<>();
   private int limit;
 
-  void setLimit(int limit) {
-    this.limit = limit;
-  }
+  private int optionalLimit;
 
-  int getLimit() {
-    return limit;
+  /** Sets the limit, and the part of it from which downloads that can wait are admitted. */
+  void setLimits(int limit, int settledLimit) {
+    this.limit = limit;
+    int failoverReserve = Math.max(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, settledLimit / 12);
+    optionalLimit = settledLimit - failoverReserve;
   }
 
   void expireDownloaders(long nowUs) {
     expiryByPhoneId.values().removeIf(expiryUs -> expiryUs <= nowUs);
   }
 
-  /** Returns whether the phone may download while {@code reserve} further phones still could. */
-  boolean canAdmit(int phoneId, int reserve) {
-    return expiryByPhoneId.containsKey(phoneId) || expiryByPhoneId.size() + reserve < limit;
+  /** Returns whether the phone may replace a failed head. */
+  boolean canAdmit(int phoneId) {
+    return expiryByPhoneId.containsKey(phoneId) || expiryByPhoneId.size() < limit;
+  }
+
+  /** Returns whether the phone may download directly or take over in a planned handover. */
+  boolean canAdmitOptional(int phoneId) {
+    return expiryByPhoneId.size() < optionalLimit + (expiryByPhoneId.containsKey(phoneId) ? 1 : 0);
   }
 
   /** Counts the phone until {@link #endDownload}. */

@@ -31,6 +31,9 @@ public final class Edge implements EdgeNode {
   /** A timer this late means that the edge was paused, and not that its heads fell silent. */
   private static final long STALL_US = 50_000;
 
+  /** After a pause of this length, phones may have moved to another edge. */
+  private static final long EDGE_TIMEOUT_US = 250_000;
+
   private static final int MESSAGES_PER_SECOND = 200;
 
   private final int edgeId;
@@ -55,6 +58,9 @@ public final class Edge implements EdgeNode {
 
   @Override
   public void onPhoneMessage(long nowUs, int connectionId, byte[] bytes) {
+    if (nowUs - nextTickUs > EDGE_TIMEOUT_US) {
+      onTimer(nowUs); // Messages that queued during a pause must not meet the old budget.
+    }
     UplinkMessage message;
     try {
       message = UplinkMessage.parseMessage(bytes);
@@ -217,7 +223,9 @@ public final class Edge implements EdgeNode {
     if (nowUs < nextTickUs) {
       return;
     }
-    if (nowUs - nextTickUs > STALL_US) {
+    if (nowUs - nextTickUs > EDGE_TIMEOUT_US) {
+      sector.getClusters().forEach(cluster -> cluster.onEdgeChanged(nowUs));
+    } else if (nowUs - nextTickUs > STALL_US) {
       sector.getClusters().forEach(cluster -> cluster.resetEvidence(nowUs));
     }
     nextTickUs = nowUs + TICK_US;

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges heads by their output: heartbeats, downlink progress, and what other heads hear. */
 final class HeadHealth {
+  static final String NOT_TRANSMITTING = "not_transmitting";
+
   private static final long MAX_DOWNLINK_LAG_US = 600_000;
   private static final long MIN_SUSPICION_US = 220_000;
   private static final long MAX_SUSPICION_US = 440_000;
@@ -50,7 +52,7 @@ final class HeadHealth {
     }
     if ((witnessCount > 0 || (heads.size() == 1 && standbyListening))
         && nowUs - head.witnessedAtUs > radioTimeoutUs) {
-      return "not_transmitting";
+      return NOT_TRANSMITTING;
     }
     if (audiblePeerCount > 0 && nowUs - head.heardPeerAtUs > radioTimeoutUs) {
       return "not_receiving";

@@ -15,6 +15,7 @@ final class HeadSelector {
 
   private static final long REVIEW_INTERVAL_US = 300_000;
   private static final long POLL_INTERVAL_US = 120_000;
+  private static final int MAX_MUTE_HEAD_COUNT = 15;
   private static final long PENALTY_US = 60_000_000;
 
   /** A head that fails this soon after its appointment suggests that the standbys failed too. */
@@ -25,6 +26,9 @@ final class HeadSelector {
   private final List<Head> heads = new ArrayList<>();
   private long reviewedAtUs = Session.NEVER_US;
   private long polledAtUs = Session.NEVER_US;
+
+  /** Heads found mute since any head was last heard. */
+  private int muteHeadCount;
 
   HeadSelector(EdgeContext context, CandidatePool pool) {
     this.context = context;
@@ -60,7 +64,14 @@ final class HeadSelector {
               previousHeads,
               cycleUs,
               previousHeads.size() == 1 && pool.hasEstablishedStandby(nowUs));
-      if (fault != null) {
+      if (head.witnessedAtUs > head.appointedAtUs && nowUs - head.witnessedAtUs < POLL_INTERVAL_US) {
+        muteHeadCount = 0;
+      }
+      if (HeadHealth.NOT_TRANSMITTING.equals(fault) && muteHeadCount++ >= MAX_MUTE_HEAD_COUNT && muteHeadCount % MAX_MUTE_HEAD_COUNT != 0) {
+        // Replacements are mute too, so the channel is at fault. Churn would only load the tower.
+        head.witnessedAtUs = nowUs - POLL_INTERVAL_US;
+        head.heardPeerAtUs = nowUs;
+      } else if (fault != null) {
         context.counters.increment("head_failures_" + fault);
         head.session.penalisedUntilUs = nowUs + PENALTY_US;
         removeHead(nowUs, head, false);
@@ -75,7 +86,7 @@ final class HeadSelector {
     while (!pollNeeded && heads.size() < targetCount) {
       Session candidate = pool.findCandidate(nowUs, this::isHead);
       if (candidate == null) {
-        pollNeeded = context.downloaders.canAdmit(-1, 0);
+        pollNeeded = context.downloaders.canAdmit(-1) && pool.hasWillingMember(nowUs, this::isHead);
         break;
       }
       addHead(nowUs, candidate);
@@ -112,7 +123,7 @@ final class HeadSelector {
     Session candidate = pool.findCandidate(nowUs, this::isHead);
     if (heads.size() <= targetCount
         && candidate != null
-        && context.downloaders.canAdmit(candidate.phoneId, targetCount)
+        && context.downloaders.canAdmitOptional(candidate.phoneId)
         && pool.getScore(nowUs, candidate) > getScore(nowUs, worst) + HYSTERESIS) {
       addHead(nowUs, candidate);
       removeHead(nowUs, worst, true);

@@ -85,7 +85,10 @@ final class Sector {
             block -> new Cluster(nowUs, block, context, plans.get(block), getLink(block)))
         .getSessions()
         .add(session);
-    updateBudgets();
+    if (getCluster(session).getSessions().size() == 1 && !isPreferredEdge(status.block())) {
+      getCluster(session).onEdgeChanged(nowUs);
+    }
+    updateBudgets(nowUs);
     return session;
   }
 
@@ -96,7 +99,6 @@ final class Sector {
     
     if (cluster.getSessions().isEmpty()) {
       clusters.remove(session.status.block());
-      updateBudgets();
     }
   }
 
@@ -113,18 +115,19 @@ final class Sector {
       linksByZone.clear();
       clusters.forEach((block, cluster) -> cluster.setPlan(plans.get(block), getLink(block)));
     }
-    updateBudgets();
   }
 
   /** Each edge takes the share of the sector's limits that matches the blocks that it serves. */
-  private void updateBudgets() {
-    double share = (double) clusters.size() / blockCount;
-    context.downloaders.setLimit((int) (0.97 * share * context.capacity.sectorDownloaderLimit()));
-    directDownloads.setBudget(
-        clusters.size(), DIRECT_BANDWIDTH_SHARE * share * context.capacity.sectorMbps());
+  private void updateBudgets(long nowUs) {
+    int changingCount = (int) clusters.values().stream().filter(cluster -> cluster.isChangingEdges(nowUs)).count();
+    int settledCount = clusters.size() - changingCount;
+    double limitPerBlock = 0.97 * context.capacity.sectorDownloaderLimit() / blockCount;
+    context.downloaders.setLimits((int) (limitPerBlock * (settledCount + changingCount / 2.0)), (int) (limitPerBlock * settledCount));
+    directDownloads.setBudget(clusters.size(), DIRECT_BANDWIDTH_SHARE * clusters.size() / blockCount * context.capacity.sectorMbps());
   }
 
   void updateHeads(long nowUs) {
+    updateBudgets(nowUs);
     context.downloaders.expireDownloaders(nowUs);
     // Half of the downloader limit stays free for replacements and direct downloads.
     int headCount =

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.record.RecordKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -173,6 +174,12 @@ final class HeadRole {
   /** Schedules repair for a neighbour's feedback. */
   void onFeedback(FrameBody.Feedback feedback) {
     records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
+    for (RecordKey key : feedback.records()) {
+      // A phone without a tower link has only this way to say which stream it watches.
+      if (key.kind() == RecordKey.Kind.LATEST_MANIFEST) {
+        neighbours.markWatched(records.getDirectory().getRank((int) key.value()));
+      }
+    }
     int headCount =
         (assignment == null ? 1 : assignment.headIds().size()) * context.getRepairingBlockCount();
     for (Deficit deficit : feedback.deficits()) {

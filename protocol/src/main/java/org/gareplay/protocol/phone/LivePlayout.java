@@ -214,13 +214,14 @@ final class LivePlayout {
       directRequestDueUs = PhoneContext.NEVER_US;
       nextNumber++;
     }
-    if (isAwaitingFeed() && !edge.isConnected()) {
-      RecordKey key =
-          streamId == 0
-              ? new RecordKey(RecordKey.Kind.DIRECTORY, records.getDirectory().version())
-              : new RecordKey(RecordKey.Kind.LATEST_MANIFEST, streamId);
-      requests.requestRecord(
-          key, streamId == 0 ? 1_200_000 : 200_000, PhoneContext.FOREVER_US, REQUEST_LIFETIME_US);
+    if (streamName == null || edge.isConnected()) {
+      return;
+    }
+    if (streamId == 0) {
+      requests.requestRecord(new RecordKey(RecordKey.Kind.DIRECTORY, records.getDirectory().version()), 1_200_000, PhoneContext.FOREVER_US, REQUEST_LIFETIME_US);
+    } else {
+      // Repeating this request also keeps the heads relaying the stream.
+      requests.requestRecord(new RecordKey(RecordKey.Kind.LATEST_MANIFEST, streamId), awaitingFeed ? 200_000 : 1_000_000, PhoneContext.FOREVER_US, 1_100_000);
     }
   }
 

@@ -45,6 +45,12 @@ final class NeighbourClusters {
     }
   }
 
+  void markWatched(int rank) {
+    if (rank >= 0) {
+      rankWatchedAtUs[rank] = context.nowUs;
+    }
+  }
+
   private boolean isListening() {
     return context.nowUs - listeningSinceUs < LISTENING_US;
   }
