@@ -308,7 +308,7 @@ final class Cluster {
       }
       replaySentAtUs = nowUs;
       List<Head> holders = new ArrayList<>(selector.getHeads());
-      holders.removeIf(head -> !item.holderIds().contains(head.session.phoneId));
+      holders.removeIf(head -> !item.cached() || item.lackingIds().contains(head.session.phoneId));
       context.counters.increment(
           !holders.isEmpty() ? "replay_generations_cached" : "replay_generations_supplied");
       int frameCount =

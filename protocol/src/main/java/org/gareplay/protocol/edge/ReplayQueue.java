@@ -28,8 +28,8 @@ final class ReplayQueue {
   /** A request is dropped if the origin does not supply its segment within this time. */
   private static final long LOAD_TIMEOUT_US = 1_000_000;
 
-  /** A generation that is due, and the heads that hold it. */
-  record Item(ContentCatalogue.Entry entry, Set<Integer> holderIds) {}
+  /** A generation that is due, whether a head said that it holds it, and which said not. */
+  record Item(ContentCatalogue.Entry entry, boolean cached, Set<Integer> lackingIds) {}
 
   private static final class Request {
     long generationMask;
@@ -93,10 +93,9 @@ final class ReplayQueue {
         }
         request.generationMask &= ~bit;
         sentAtUsByGenerationId.put(generation.id(), nowUs);
-        Set<Integer> holderIds = new HashSet<>(request.cachedMaskByPhoneId.keySet());
-        holderIds.removeIf(
-            phoneId -> (request.cachedMaskByPhoneId.getOrDefault(phoneId, 0L) & bit) == 0);
-        return new Item(entry, holderIds);
+        Set<Integer> lackingIds = new HashSet<>(request.cachedMaskByPhoneId.keySet());
+        boolean cached = lackingIds.removeIf(phoneId -> (request.cachedMaskByPhoneId.getOrDefault(phoneId, 0L) & bit) != 0);
+        return new Item(entry, cached, lackingIds);
       }
       request.generationMask &= ~bit;
     }

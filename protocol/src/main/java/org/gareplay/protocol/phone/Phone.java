@@ -65,7 +65,10 @@ public final class Phone implements PhoneNode {
   }
 
   private FeedbackSender.Need getNeed(SegmentId segment) {
-    return live.isNeeded(segment) ? FeedbackSender.Need.ALL : fetcher.getNeed(segment);
+    if (live.isNeeded(segment) || fetcher.needsMembers(segment)) {
+      return FeedbackSender.Need.ALL;
+    }
+    return replays.isNeeded(segment) ? FeedbackSender.Need.REPAIR : FeedbackSender.Need.NONE;
   }
 
   private void onEdgeSelected() {

@@ -18,6 +18,10 @@ final class ReplayPlayout {
   private static final long POLL_INTERVAL_US = 100_000;
   private static final int MAX_CLIP_FETCH_COUNT = 4;
   private static final int MAX_CATCH_UP_FETCH_COUNT = 3;
+  
+  /** Missed segments beyond the fetch window that are kept and repaired if others fetch them. */
+  private static final int MAX_RETAINED_SEGMENT_COUNT = 40;
+
   private static final int MAX_PENDING_SEGMENT_COUNT = 10_000;
 
   /** A missed segment whose manifest does not arrive within this time moves behind the others. */
@@ -176,7 +180,7 @@ final class ReplayPlayout {
     int remainingCount = fetches.isEmpty() ? MAX_CATCH_UP_FETCH_COUNT : 1;
     List<MissedSegment> postponed = new ArrayList<>();
     for (Iterator<Map.Entry<MissedSegment, Long>> iterator = missedSegments.entrySet().iterator();
-        remainingCount > 0 && iterator.hasNext(); ) {
+        neededSegments.size() < MAX_RETAINED_SEGMENT_COUNT && iterator.hasNext(); ) {
       Map.Entry<MissedSegment, Long> entry = iterator.next();
       MissedSegment missed = entry.getKey();
       Directory.Entry stream = records.getDirectory().findStream(missed.stream);
@@ -186,7 +190,7 @@ final class ReplayPlayout {
       SegmentId id = new SegmentId(stream.streamId(), missed.number);
       SegmentState segment = cache.findSegment(id);
       byte[] bytes = segment == null ? null : cache.assembleSegment(segment, false);
-      entry.setValue(Math.min(entry.getValue(), context.nowUs));
+      entry.setValue(remainingCount > 0 ? Math.min(entry.getValue(), context.nowUs) : PhoneContext.FOREVER_US);
       if (bytes != null) {
         iterator.remove();
         context.listener.onSegmentFetched(missed.stream, missed.number, bytes);
@@ -196,8 +200,9 @@ final class ReplayPlayout {
         postponed.add(missed);
       } else {
         neededSegments.add(id);
-        fetches.add(id);
-        remainingCount--;
+        if (remainingCount-- > 0) {
+          fetches.add(id);
+        }
       }
     }
     postponed.forEach(missed -> missedSegments.put(missed, PhoneContext.FOREVER_US));

@@ -54,13 +54,9 @@ final class SegmentFetcher {
     this.localHead = localHead;
   }
 
-  FeedbackSender.Need getNeed(SegmentId segment) {
-    if (!segments.contains(segment)) {
-      return FeedbackSender.Need.NONE;
-    }
-    return segment.equals(segments.get(0)) && (isStalled() || !heads.isCovering())
-        ? FeedbackSender.Need.ALL
-        : FeedbackSender.Need.REPAIR;
+  /** Returns whether {@code segment} is the most urgent one and the heads are not delivering it. */
+  boolean needsMembers(SegmentId segment) {
+    return segments.indexOf(segment) == 0 && (isStalled() || !heads.isCovering());
   }
 
   long getRequestDueUs() {
