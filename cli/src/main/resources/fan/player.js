@@ -7,6 +7,8 @@ const SEEK_THRESHOLD_S = 0.5;
 const HOLD_THRESHOLD_S = 0.2;
 const DEAD_BAND_S = 0.05;
 const RATE_CORRECTION = 0.05;
+/** Builds the buffer after a camera switch. Otherwise an early picture is held until it is due. */
+const RATE_AFTER_SWITCH = 0.75;
 
 /** Splits a live segment's title, "OUTCOME STREAM". */
 function parseTitle(fragment) {
@@ -104,7 +106,7 @@ export class Player {
     if (lagS > SEEK_THRESHOLD_S || showsPreviousStream) {
       video.currentTime = Math.max(targetS, fragments[0].start + DEAD_BAND_S);
     } else if (lagS < (video.playbackRate === 0 ? -DEAD_BAND_S : -HOLD_THRESHOLD_S)) {
-      video.playbackRate = 0; // A stream's first picture stays on screen until it is due.
+      video.playbackRate = firstIndex > 0 ? RATE_AFTER_SWITCH : 0;
     } else {
       video.playbackRate = Math.abs(lagS) < DEAD_BAND_S ? 1 : 1 + Math.sign(lagS) * RATE_CORRECTION;
     }

@@ -52,7 +52,6 @@ function runFeed(camera, path) {
     if (failed || slice.size === 0) return;
     const { state } = await callApi('POST', `${path}/data`, slice);
     setText('feed-state', state === 'pending' ? 'Waiting for approval' : 'Live in the arena');
-    if (state === 'withdrawn') failFeed('the venue stopped it');
   };
   recorder.ondataavailable = ({ data }) => {
     if (++queuedCount > MAX_QUEUED_SLICE_COUNT) failFeed('the connection is too slow');

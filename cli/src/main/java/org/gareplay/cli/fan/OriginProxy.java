@@ -3,6 +3,7 @@ package org.gareplay.cli.fan;
 import io.javalin.Javalin;
 import io.javalin.http.BadGatewayResponse;
 import io.javalin.http.BadRequestResponse;
+import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.Header;
@@ -15,6 +16,7 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import org.gareplay.server.capture.UploadNormaliser;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ final class OriginProxy {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
   /** Covers a large upload on a slow uplink and its transcoding. */
-  private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(90);
+  private static final Duration UPLOAD_TIMEOUT = Duration.ofMinutes(30);
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
@@ -46,10 +48,24 @@ final class OriginProxy {
     Handler forward = context -> forwardRequest(context, REQUEST_TIMEOUT);
     server.post(PREFIX + "clips", forward);
     server.get(PREFIX + "clips/{name}/thumbnail", forward);
-    server.post(PREFIX + "uploads", context -> forwardRequest(context, UPLOAD_TIMEOUT));
+    server.post(PREFIX + "uploads", this::forwardUpload);
     server.post(PREFIX + "feeds", forward);
     server.post(PREFIX + "feeds/{name}/data", forward);
     server.delete(PREFIX + "feeds/{name}", forward);
+  }
+
+  /** Refuses an oversized file before it occupies the uplink. */
+  private void forwardUpload(Context context) throws InterruptedException {
+    long sizeBytes = context.req().getContentLengthLong();
+    if (sizeBytes > UploadNormaliser.MAX_UPLOAD_BYTES) {
+      throw new ContentTooLargeResponse(
+          "the file has "
+              + sizeBytes
+              + " bytes; the limit is "
+              + (UploadNormaliser.MAX_UPLOAD_BYTES >> 20)
+              + " MiB");
+    }
+    forwardRequest(context, UPLOAD_TIMEOUT);
   }
 
   private void forwardRequest(Context context, Duration timeout) throws InterruptedException {

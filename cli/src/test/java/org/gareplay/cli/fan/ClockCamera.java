@@ -17,7 +17,7 @@ final class ClockCamera implements AutoCloseable {
   private static final int WIDTH = 160;
   private static final int HEIGHT = 90;
 
-  private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+  private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
 
   ClockCamera() throws IOException {
     Thread thread = new Thread(this::writeFrames, "clock-camera");
