@@ -3,7 +3,8 @@ package org.gareplay.protocol.fuzz;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32;
+import org.gareplay.protocol.testing.TestFrames;
+import org.gareplay.protocol.testing.TestNetwork;
 
 /**
  * Precedes messages of one link with mutated copies. The fuzzer's input is a list of four-byte
@@ -21,16 +22,6 @@ final class MessageMutator implements TestNetwork.Interceptor {
     this.instructions = ByteBuffer.wrap(instructions);
   }
 
-  /** Returns {@code content} followed by its CRC-32, so that the frame parser looks at it. */
-  static byte[] appendChecksum(byte[] content) {
-    CRC32 checksum = new CRC32();
-    checksum.update(content);
-    return ByteBuffer.allocate(content.length + Integer.BYTES)
-        .put(content)
-        .putInt((int) checksum.getValue())
-        .array();
-  }
-
   @Override
   public List<byte[]> interceptMessage(TestNetwork.Link link, byte[] message) {
     if (link != mutatedLink || instructions.remaining() < INSTRUCTION_BYTES || skipCount-- > 0) {
@@ -39,7 +30,8 @@ final class MessageMutator implements TestNetwork.Interceptor {
     skipCount = readUint8() % 8;
     byte[] mutated =
         link == TestNetwork.Link.RADIO
-            ? appendChecksum(mutateBytes(Arrays.copyOf(message, message.length - Integer.BYTES)))
+            ? TestFrames.appendChecksum(
+                mutateBytes(Arrays.copyOf(message, message.length - Integer.BYTES)))
             : mutateBytes(message.clone());
     return List.of(mutated, message);
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gareplay.protocol.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -31,25 +32,25 @@ class StateMachineFuzzTest {
 
   @Test
   void networkWithoutMutationsPlaysEverySegment() {
-    assertThat(new TestNetwork((link, message) -> List.of(message)).runMatch())
-        .isEqualTo(TestNetwork.PHONE_COUNT * TestNetwork.SEGMENT_COUNT);
+    assertThat(ShortMatch.runMatch((link, message) -> List.of(message)))
+        .isEqualTo(ShortMatch.PHONE_COUNT * ShortMatch.SEGMENT_COUNT);
   }
 
   @MethodSource("createSeeds")
   @FuzzTest(maxDuration = "90s")
   void mutateRadioFrames(byte @NotNull @WithLength(max = MAX_INPUT_BYTES) [] instructions) {
-    new TestNetwork(new MessageMutator(TestNetwork.Link.RADIO, instructions)).runMatch();
+    ShortMatch.runMatch(new MessageMutator(TestNetwork.Link.RADIO, instructions));
   }
 
   @MethodSource("createSeeds")
   @FuzzTest(maxDuration = "90s")
   void mutateUplinkMessages(byte @NotNull @WithLength(max = MAX_INPUT_BYTES) [] instructions) {
-    new TestNetwork(new MessageMutator(TestNetwork.Link.UPLINK, instructions)).runMatch();
+    ShortMatch.runMatch(new MessageMutator(TestNetwork.Link.UPLINK, instructions));
   }
 
   @MethodSource("createSeeds")
   @FuzzTest(maxDuration = "90s")
   void mutateDownlinkMessages(byte @NotNull @WithLength(max = MAX_INPUT_BYTES) [] instructions) {
-    new TestNetwork(new MessageMutator(TestNetwork.Link.DOWNLINK, instructions)).runMatch();
+    ShortMatch.runMatch(new MessageMutator(TestNetwork.Link.DOWNLINK, instructions));
   }
 }

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.testing.TestFrames;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -27,19 +28,18 @@ class WireFuzzTest {
   /** Returns one real message of each link and length. */
   static Stream<byte[]> captureSeeds() {
     Map<String, byte[]> seeds = new TreeMap<>();
-    new TestNetwork(
-            (link, message) -> {
-              seeds.putIfAbsent(link + " " + message.length, message);
-              return List.of(message);
-            })
-        .runMatch();
+    ShortMatch.runMatch(
+        (link, message) -> {
+          seeds.putIfAbsent(link + " " + message.length, message);
+          return List.of(message);
+        });
     return seeds.values().stream().filter(seed -> seed.length <= MAX_INPUT_BYTES);
   }
 
   @MethodSource("captureSeeds")
   @FuzzTest(maxDuration = "1m")
   void parseMessages(byte @NotNull @WithLength(max = MAX_INPUT_BYTES) [] bytes) {
-    checkParser(MessageMutator.appendChecksum(bytes), Frame::parseFrame, Frame::toBytes);
+    checkParser(TestFrames.appendChecksum(bytes), Frame::parseFrame, Frame::toBytes);
     checkParser(bytes, Frame::parseFrame, Frame::toBytes);
     checkParser(bytes, UplinkMessage::parseMessage, UplinkMessage::toBytes);
     checkParser(bytes, DownlinkMessage::parseMessage, DownlinkMessage::toBytes);

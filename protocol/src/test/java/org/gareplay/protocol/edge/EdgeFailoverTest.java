@@ -1,0 +1,90 @@
+package org.gareplay.protocol.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import org.gareplay.protocol.testing.TestEdge;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class EdgeFailoverTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestEdge preferred = network.edges.get(0);
+  private final TestEdge backup = network.edges.get(1);
+
+  @BeforeEach
+  void startStream() {
+    network.enrolViewers(12);
+    network.streamSegments(1);
+  }
+
+  @Test
+  void shouldMoveHeadsToBackupWithoutGap() {
+    List<Integer> headIds = preferred.listHeadIds();
+    assertThat(backup.listClusters()).isEmpty();
+    preferred.running = false;
+    network.streamSegments(3);
+
+    assertThat(backup.listHeadIds()).isNotEmpty().hasSameElementsAs(headIds);
+    assertThat(backup.getCounter("direct_downloads")).isZero();
+    network.assertAllSegmentsFull(4);
+  }
+
+  @Test
+  void shouldReturnWholeClusterToPreferredEdgeWithoutGap() {
+    preferred.running = false;
+    network.streamSegments(6);
+    preferred.running = true;
+    network.streamSegments(1);
+    assertThat(backup.listClusters()).isEmpty();
+
+    network.streamSegments(2);
+    assertThat(preferred.listClusters()).map(EdgeStatus.Cluster::phoneCount).containsExactly(12);
+    assertThat(network.listHeads())
+        .map(phone -> phone.id)
+        .hasSameElementsAs(preferred.listHeadIds());
+    network.assertAllSegmentsFull(10);
+  }
+
+  @Test
+  void shouldNotUseBackupAfterOutageOfOwnLink() {
+    TestPhone phone = network.listHeads().get(0);
+    phone.towerConnected = false;
+    network.streamSegments(2);
+    assertThat(phone.getStatus().enrolled()).isFalse();
+
+    phone.towerConnected = true;
+    network.repeatTask(10_000, () -> assertThat(backup.listClusters()).isEmpty());
+    network.streamSegments(1);
+    assertThat(phone.getStatus().enrolled()).isTrue();
+  }
+
+  @Test
+  void shouldSendOnlySparsePingsWhileNoEdgeAnswers() {
+    network.edges.forEach(edge -> edge.running = false);
+    network.runFor(15 * SECOND_US);
+    network.phones.forEach(TestPhone::clearTraffic);
+    network.runFor(10 * SECOND_US);
+
+    assertThat(network.phones)
+        .allSatisfy(
+            phone ->
+                assertThat(phone.listUplink(UplinkMessage.class))
+                    .hasSizeBetween(2, 100)
+                    .hasOnlyElementsOfType(UplinkMessage.Ping.class));
+  }
+
+  @Test
+  void shouldNotRemoveHeadsAfterOwnPause() {
+    network.edges.forEach(edge -> edge.running = false);
+    network.runFor(170_000);
+    preferred.running = true;
+    network.runFor(SECOND_US);
+
+    assertThat(preferred.removals).isEmpty();
+  }
+}

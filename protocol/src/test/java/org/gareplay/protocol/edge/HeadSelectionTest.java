@@ -1,0 +1,202 @@
+package org.gareplay.protocol.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.testing.TestEdge;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HeadSelectionTest {
+  private static final int HEAD_COUNT = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
+
+  private final TestNetwork network = new TestNetwork();
+  private final TestEdge edge = network.edges.get(0);
+  private List<TestPhone> initialHeads;
+  private TestPhone head;
+
+  @BeforeEach
+  void startStream() {
+    network.enrolViewers(12);
+    network.streamSegments(1);
+    initialHeads = network.listHeads();
+    head = initialHeads.get(0);
+    network.phones.forEach(TestPhone::clearTraffic);
+  }
+
+  @Test
+  void shouldKeepHealthyHeadsOnLossyRadio() {
+    network.radioLossShare = 0.3;
+    network.streamSegments(5);
+
+    assertThat(network.listHeads()).hasSize(HEAD_COUNT).isEqualTo(initialHeads);
+    assertThat(initialHeads).map(phone -> phone.id).hasSameElementsAs(edge.listHeadIds());
+    assertThat(edge.removals).isEmpty();
+  }
+
+  static Stream<Arguments> listFaults() {
+    return Stream.of(
+        createCase("silent", phone -> phone.running = false),
+        createCase("silent", phone -> phone.towerConnected = false),
+        createCase("not_transmitting", phone -> phone.transmitFilter = frame -> null),
+        createCase("not_receiving", phone -> phone.receiveFilter = frame -> false),
+        createCase(
+            "slow", phone -> phone.uplinkFilter = HeadSelectionTest::removeDownlinkProgress));
+  }
+
+  @ParameterizedTest(name = "{index}: {0}")
+  @MethodSource("listFaults")
+  void shouldHaveReplacementTransmittingWithinOneSecond(String kind, Consumer<TestPhone> fault) {
+    network.origin.publishSegment(network.origin.captureSegment());
+    fault.accept(head);
+    network.runFor(SECOND_US);
+
+    assertThat(countTransmittingReplacements()).isOne();
+    assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
+    assertThat(edge.getCounter("head_failures_" + kind)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, HEAD_COUNT})
+  void shouldMeetDeadlineWhenHeadsCrashWithTheirStripes(int crashCount) {
+    network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 300_000, false));
+    initialHeads.subList(0, crashCount).forEach(phone -> phone.running = false);
+    network.runFor(SECOND_US);
+    assertThat(countTransmittingReplacements()).isEqualTo(crashCount);
+
+    network.runFor(SECOND_US);
+    network.assertAllSegmentsFull(2);
+  }
+
+  @Test
+  void shouldRecruitMembersWhenHeadsAndStandbysCrashTogether() {
+    network.runFor(SECOND_US);
+    List<TestPhone> standbys =
+        network.phones.stream()
+            .filter(phone -> phone.listUplink(UplinkMessage.Status.class).size() > 2)
+            .toList();
+    assertThat(standbys).isNotEmpty();
+    Stream.concat(initialHeads.stream(), standbys.stream()).forEach(phone -> phone.running = false);
+    network.runFor(SECOND_US);
+
+    assertThat(countTransmittingReplacements()).isPositive();
+  }
+
+  @Test
+  void shouldRemoveHeadImmediatelyWhenConnectionCloses() {
+    edge.node.onPhoneDisconnected(network.getNowUs(), head.id);
+
+    assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
+    assertThat(edge.listHeadIds()).doesNotContain(head.id);
+  }
+
+  @Test
+  void shouldRemoveOnlyThePollutingHead() {
+    SplittableRandom random = new SplittableRandom(1);
+    head.transmitFilter =
+        frame -> {
+          if (frame.body() instanceof FrameBody.Data data) {
+            ByteBuffer.wrap(data.bytes())
+                .putLong(
+                    data.offset() + data.length() - Long.BYTES - random.nextInt(500),
+                    random.nextLong());
+          }
+          return frame;
+        };
+    for (int count = 0; count < 8; count++) {
+      network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 200_000, false));
+      network.runFor(SEGMENT_US);
+    }
+
+    assertThat(edge.getCounter("head_failures_polluting")).isOne();
+    assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
+  }
+
+  @Test
+  void shouldNotRemoveHeadOnSingleAccusation() {
+    head.uplinkFilter =
+        message ->
+            message instanceof UplinkMessage.Heartbeat heartbeat
+                ? new UplinkMessage.Heartbeat(
+                    heartbeat.sentAtUs(),
+                    heartbeat.receivedUpToUs(),
+                    0,
+                    0,
+                    0,
+                    initialHeads.get(1).id,
+                    0,
+                    List.of())
+                : message;
+    network.streamSegments(2);
+
+    assertThat(edge.removals).isEmpty();
+  }
+
+  static Stream<Arguments> listDutyLimits() {
+    return Stream.of(
+        createCase("declined", phone -> phone.setDutyLimits(TestPhone.NO_HEAD_DUTY)),
+        createCase("battery", phone -> phone.batteryLevel = 0.1),
+        createCase("mobile data", phone -> phone.setDutyLimits(new DutyLimits(true, 0, 100))));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listDutyLimits")
+  void shouldHandOverWithoutGapAtDutyLimit(String name, Consumer<TestPhone> limit) {
+    limit.accept(head);
+    network.streamSegments(1);
+    head.clearTraffic();
+    network.streamSegments(1);
+
+    assertThat(edge.removals).as(name).containsExactly(new TestEdge.Removal(head.id, true));
+    assertThat(network.listHeads()).hasSize(HEAD_COUNT).doesNotContain(head);
+    assertThat(head.getTowerVideoBytes()).isZero();
+    assertThat(head.listBroadcasts(FrameBody.Data.class)).isEmpty();
+    network.assertAllSegmentsFull(3);
+  }
+
+  @Test
+  void shouldRotateDutyWithoutGap() {
+    network.streamSegments(60);
+
+    assertThat(edge.removals).hasSizeBetween(1, 4 * HEAD_COUNT).allMatch(TestEdge.Removal::planned);
+    network.assertAllSegmentsFull(61);
+  }
+
+  private static Arguments createCase(String name, Consumer<TestPhone> change) {
+    return arguments(name, change);
+  }
+
+  private static UplinkMessage removeDownlinkProgress(UplinkMessage message) {
+    return message instanceof UplinkMessage.Heartbeat heartbeat
+        ? new UplinkMessage.Heartbeat(
+            heartbeat.sentAtUs(), 0, 0, 0, 0, -1, heartbeat.silenceMs(), heartbeat.peers())
+        : message;
+  }
+
+  private long countTransmittingReplacements() {
+    return network.listHeads().stream()
+        .filter(
+            phone ->
+                !initialHeads.contains(phone)
+                    && !phone.listBroadcasts(FrameBody.Data.class).isEmpty())
+        .count();
+  }
+}

@@ -1,0 +1,127 @@
+package org.gareplay.protocol.phone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
+
+import java.nio.ByteBuffer;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.schedule.Turn;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HeadRoleTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestPhone member = network.addMember();
+
+  @BeforeEach
+  void startStream() {
+    network.enrolViewers(10);
+    network.streamSegments(1);
+    network.phones.forEach(TestPhone::clearTraffic);
+  }
+
+  @Test
+  void shouldShareOneTowerCopyAndRecodeTheRedundancy() {
+    network.radioLossShare = 0.3;
+    publishSegment(500_000);
+
+    assertThat(network.phones)
+        .allSatisfy(
+            phone -> assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL));
+    assertThat(network.listHeads())
+        .hasSizeGreaterThan(1)
+        .allSatisfy(
+            head -> {
+              assertThat(head.getTowerVideoBytes()).isBetween(1L, 250_000L);
+              assertThat(head.listBroadcasts(FrameBody.Data.class)).isNotEmpty();
+            });
+    assertThat(network.sumTowerVideoBytes()).isBetween(500_000L, 750_000L);
+    assertThat(
+            network.listBroadcasts(FrameBody.Data.class).stream()
+                .map(data -> ByteBuffer.wrap(data.bytes(), data.offset(), data.length()))
+                .distinct()
+                .count())
+        .isEqualTo(network.listBroadcasts(FrameBody.Data.class).size());
+    assertThat(member.getTowerVideoBytes()).isZero();
+    assertThat(member.listBroadcasts(FrameBody.Data.class)).isEmpty();
+  }
+
+  @Test
+  void shouldQueueVideoOnlyDuringOwnTurn() {
+    TestPhone head = network.listHeads().get(0);
+    Turn turn = new Turn(40_000, 10_000, 5000);
+    head.receiveTowerMessage(
+        0,
+        new DownlinkMessage.HeadAssignment(
+                turn, 0, 1, false, Rate.MBPS_24, 15, network.edges.get(0).listHeadIds(), 1)
+            .toBytes());
+    network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 200_000, false));
+    network.runFor(SECOND_US / 4);
+
+    // Overheard clocks may shift the turn by a bounded correction.
+    long toleranceUs = 2 * ProtocolClock.MAX_CORRECTION_US;
+    assertThat(head.transmissions)
+        .filteredOn(sent -> sent.frame().body() instanceof FrameBody.Data)
+        .hasSizeGreaterThan(20)
+        .allSatisfy(
+            sent ->
+                assertThat(sent.timeUs() % turn.cycleUs())
+                    .isBetween(10_000 - toleranceUs, 15_000 + toleranceUs));
+  }
+
+  @Test
+  void shouldAnswerRepeatedFeedbackOnceAcrossAllHeads() {
+    TestSegment segment = publishSegment(80_000);
+    network.phones.forEach(TestPhone::clearTraffic);
+    for (int count = 0; count < 5; count++) {
+      network
+          .listHeads()
+          .forEach(
+              head ->
+                  head.receiveFromMember(
+                      segment.createFeedback(FrameBody.Feedback.HEADS_ONLY, 20)));
+    }
+    network.runFor(SECOND_US);
+
+    assertThat(network.listBroadcasts(FrameBody.Data.class)).hasSizeBetween(20, 45);
+  }
+
+  @Test
+  void shouldIgnoreFeedbackThatNamesMember() {
+    TestSegment segment = publishSegment(80_000);
+    network.phones.forEach(TestPhone::clearTraffic);
+    network
+        .listHeads()
+        .forEach(head -> head.receiveFromMember(segment.createFeedback(member.id, 20)));
+    network.runFor(SECOND_US);
+
+    assertThat(network.listBroadcasts(FrameBody.Data.class)).isEmpty();
+  }
+
+  @Test
+  void shouldStepDownWithoutTowerLink() {
+    TestPhone head = network.listHeads().get(0);
+    head.towerConnected = false;
+    network.streamSegments(1);
+    head.clearTraffic();
+    network.streamSegments(1);
+
+    assertThat(head.getStatus().head()).isFalse();
+    assertThat(head.transmissions).noneMatch(sent -> sent.frame().fromHead());
+    assertThat(head.listOutcomes()).hasSize(3).containsOnly(Outcome.FULL);
+  }
+
+  private TestSegment publishSegment(int byteCount) {
+    TestSegment segment =
+        network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, byteCount, true));
+    network.runFor(SEGMENT_US);
+    return segment;
+  }
+}

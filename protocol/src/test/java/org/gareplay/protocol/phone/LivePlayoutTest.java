@@ -1,0 +1,235 @@
+package org.gareplay.protocol.phone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
+
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.Sha256;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One member receives hand-made frames. The edge knows only the segments that a test publishes. */
+class LivePlayoutTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestOrigin origin = network.origin;
+  private final TestPhone phone = network.addMember();
+
+  @BeforeEach
+  void enrolPhone() {
+    network.runFor(SEGMENT_US);
+  }
+
+  @Test
+  void shouldPlayCompleteSegmentImmediatelyAndOnce() {
+    TestSegment segment = origin.captureSegment();
+    phone.receiveSegment(segment, 0);
+    network.runFor(1000);
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+
+    phone.receiveSegment(segment, 0);
+    network.runFor(SEGMENT_US);
+    assertThat(phone.playouts).hasSize(1);
+  }
+
+  @Test
+  void shouldPlayKeyLayerShortlyBeforeDeadline() {
+    TestSegment segment = origin.captureSegment();
+    phone.receiveSegment(segment, 1);
+    network.runFor(SEGMENT_US);
+
+    long deadlineUs = 1000 * segment.getManifest().deadlineMs();
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.KEY_ONLY);
+    assertThat(phone.playouts.get(0).timeUs()).isBetween(deadlineUs - 100_000, deadlineUs);
+  }
+
+  @Test
+  void shouldNotPlayDependentLayerWithoutKeyLayer() {
+    TestSegment segment = origin.captureSegment();
+    phone.receiveRecord(segment.record());
+    segment.encodeSymbols(1, 0).forEach(phone::receiveFromHead);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.SKIPPED);
+  }
+
+  @Test
+  void shouldHoldCompleteSegmentUntilPredecessorHasOutcome() {
+    TestSegment first = origin.captureSegment();
+    phone.receiveSegment(first, 1);
+    network.runFor(SECOND_US);
+    phone.receiveSegment(origin.captureSegment(), 0);
+    network.runFor(SECOND_US / 2);
+    assertThat(phone.playouts).isEmpty();
+
+    phone.receiveSegment(first, 0);
+    network.runFor(1000);
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
+  void shouldNotPlayAnnouncedGenerationsBeforeManifest() {
+    TestSegment segment = origin.captureSegment();
+    receiveWithoutManifest(segment);
+    network.runFor(SECOND_US);
+    assertThat(phone.playouts).isEmpty();
+
+    phone.receiveRecord(segment.record());
+    network.runFor(1000);
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+  }
+
+  @Test
+  void shouldKeepSymbolsThatPrecedeTheirRecord() {
+    TestSegment segment = origin.captureSegment();
+    segment.encodeSymbols(0, 0).forEach(phone::receiveFromHead);
+    segment.encodeSymbols(1, 0).forEach(phone::receiveFromHead);
+    network.runFor(100_000);
+    phone.receiveRecord(segment.record());
+    network.runFor(1000);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+  }
+
+  @Test
+  void shouldRequestWithheldManifestAndSkipByDeadline() {
+    playSegment();
+    phone.towerConnected = false;
+    TestSegment withheld = origin.captureSegment();
+    receiveWithoutManifest(withheld);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.SKIPPED);
+    assertThat(phone.listBroadcasts(FrameBody.Feedback.class))
+        .flatMap(FrameBody.Feedback::records)
+        .contains(RecordKey.forManifest(withheld.getManifest().segment()));
+  }
+
+  @Test
+  void shouldFetchWithheldManifestFromEdgeWithoutVideo() {
+    playSegment();
+    receiveWithoutManifest(origin.publishSegment(origin.captureSegment()));
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+    assertThat(phone.getTowerVideoBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 30})
+  void shouldNotSkipUnpublishedSegmentsDuringCameraPause(int pauseSeconds) {
+    playSegment();
+    network.runFor(pauseSeconds * SECOND_US);
+    playSegment();
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
+  void shouldReportNothingAfterLastSegment() {
+    phone.towerConnected = false;
+    phone.receiveSegment(origin.captureSegment(LIVE_ID, 12_000, true), 0);
+    network.runFor(10 * SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+  }
+
+  @Test
+  void shouldSkipSegmentWhoseDeadlinePassedDuringSuspension() {
+    phone.receiveSegment(origin.captureSegment(), 0);
+    phone.running = false;
+    network.runFor(SEGMENT_US + SECOND_US / 2);
+    phone.running = true;
+    network.runFor(1000);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.SKIPPED);
+  }
+
+  @Test
+  void shouldNotPlayReplayedOldSegmentAfterRestart() {
+    TestSegment old = origin.captureSegment();
+    SignedRecord directory = origin.publishDirectory(false);
+    network.runFor(10 * SECOND_US);
+    phone.restartNode();
+    phone.subscribeStream("live");
+    phone.receiveRecord(directory);
+    receiveWithoutManifest(old);
+    phone.receiveRecord(old.record());
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).doesNotContain(Outcome.FULL, Outcome.KEY_ONLY);
+  }
+
+  @Test
+  void shouldNotPlaySegmentThatDiffersFromSignedHashes() {
+    TestSegment segment = origin.captureSegment();
+    Manifest real = segment.getManifest();
+    Sha256 wrongHash = Sha256.hashBytes(new byte[1]);
+    Manifest wrong =
+        new Manifest(
+            real.segment(),
+            2000,
+            real.capturedAtMs(),
+            real.deadlineMs(),
+            false,
+            wrongHash,
+            wrongHash,
+            real.generations());
+    phone.receiveSegment(
+        new TestSegment(origin.signRecord(wrong), segment.layers(), segment.contents()), 0);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.SKIPPED);
+  }
+
+  @Test
+  void shouldNotRepeatSegmentAfterSwitchingStreamsAndBack() {
+    phone.receiveSegment(origin.captureSegment(), 0);
+    network.runFor(100_000);
+    phone.subscribeStream("goal-camera");
+    network.runFor(100_000);
+    phone.subscribeStream("live");
+    network.runFor(SEGMENT_US - 200_000);
+    playSegment();
+
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).containsExactly(0, 1);
+  }
+
+  @Test
+  void shouldNotPlayAfterUnsubscribing() {
+    playSegment();
+    phone.subscribeStream(null);
+    playSegment();
+
+    assertThat(phone.playouts).hasSize(1);
+  }
+
+  private void playSegment() {
+    phone.receiveSegment(origin.publishSegment(origin.captureSegment()), 0);
+    network.runFor(SEGMENT_US);
+  }
+
+  private void receiveWithoutManifest(TestSegment segment) {
+    for (GenerationInfo generation : segment.getManifest().generations()) {
+      phone.receiveRecord(
+          SignedRecord.signRecord(
+              new GenerationAnnouncement(generation),
+              segment.record().getSignedAtMs(),
+              0,
+              TestOrigin.getPrivateKey(0)));
+      segment.encodeSymbols(generation.index(), 0).forEach(phone::receiveFromHead);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package org.gareplay.protocol.phone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
+
+import java.util.List;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MemberRelayTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestPhone member = network.enrolMembers(1).get(0);
+  private final TestSegment segment = network.origin.captureSegment(LIVE_ID, 80_000, true);
+
+  @Test
+  void shouldSendAboutTheDeficitWhenNamed() {
+    member.receiveSegment(segment, 0);
+
+    assertThat(requestSymbols(member.id, 10))
+        .hasSizeBetween(10, 25)
+        .allMatch(data -> data.generationId() == segment.getGeneration(1).id());
+    assertThat(member.transmissions).noneMatch(sent -> sent.frame().fromHead());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FrameBody.Feedback.HEADS_ONLY, 42})
+  void shouldStaySilentWhenOthersAreAsked(int relayId) {
+    member.receiveSegment(segment, 0);
+    network.repeatTask(50_000, () -> member.receiveFromMember(segment.createFeedback(relayId, 10)));
+    network.runFor(SECOND_US);
+
+    assertThat(member.listBroadcasts(FrameBody.Data.class)).isEmpty();
+    assertThat(member.listBroadcasts(FrameBody.Offer.class)).isEmpty();
+  }
+
+  @Test
+  void shouldOnlyOfferWhenAnyMemberIsAsked() {
+    member.receiveSegment(segment, 0);
+    network.repeatTask(
+        50_000,
+        () -> member.receiveFromMember(segment.createFeedback(FrameBody.Feedback.ANY_MEMBER, 10)));
+    network.runFor(SECOND_US);
+
+    assertThat(member.listBroadcasts(FrameBody.Data.class)).isEmpty();
+    assertThat(member.listBroadcasts(FrameBody.Offer.class))
+        .containsOnly(new FrameBody.Offer(List.of(segment.getGeneration(1).id())));
+  }
+
+  @Test
+  void shouldNotRelayUnverifiedGeneration() {
+    member.receiveSegment(segment, 1);
+
+    assertThat(requestSymbols(member.id, 10)).isEmpty();
+  }
+
+  @Test
+  void shouldNotRelayOnLowBattery() {
+    member.receiveSegment(segment, 0);
+    member.batteryLevel = 0.1;
+
+    assertThat(requestSymbols(member.id, 10)).isEmpty();
+  }
+
+  @Test
+  void shouldNotRelayStoppedStream() {
+    member.receiveSegment(segment, 0);
+    member.receiveRecord(network.origin.publishDirectory(true));
+
+    assertThat(requestSymbols(member.id, 10)).isEmpty();
+  }
+
+  @Test
+  void shouldLimitAnswerToExaggeratedDeficit() {
+    member.receiveSegment(segment, 0);
+    int symbolCount = segment.getGeneration(1).getSymbolCount();
+
+    assertThat(requestSymbols(member.id, 0xffff)).hasSizeBetween(symbolCount, 2 * symbolCount);
+  }
+
+  @Test
+  void shouldCancelRepairThatAnotherMemberHasSent() {
+    member.receiveSegment(segment, 0);
+    member.receiveFromMember(segment.createFeedback(member.id, 10));
+    segment.encodeSymbols(1, 0).forEach(member::receiveFromMember);
+    network.runFor(SECOND_US);
+
+    assertThat(member.listBroadcasts(FrameBody.Data.class)).isEmpty();
+  }
+
+  @Test
+  void shouldSupplyPhoneThatHearsNoHead() {
+    TestPhone shadowed = network.addMember();
+    shadowed.receiveFilter = frame -> !frame.fromHead();
+    network.enrolViewers(12);
+    network.runFor(SECOND_US);
+    network.streamSegments(2);
+    shadowed.playouts.clear();
+    shadowed.clearTraffic();
+    network.streamSegments(3);
+
+    assertThat(shadowed.listOutcomes()).hasSize(3).containsOnly(Outcome.FULL);
+    assertThat(shadowed.getTowerVideoBytes()).isZero();
+  }
+
+  private List<FrameBody.Data> requestSymbols(int relayId, int symbolCount) {
+    member.receiveFromMember(segment.createFeedback(relayId, symbolCount));
+    network.runFor(SECOND_US);
+    return member.listBroadcasts(FrameBody.Data.class);
+  }
+}

@@ -1,0 +1,201 @@
+package org.gareplay.protocol.phone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+
+import java.util.List;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Clips and missed segments in a cluster with heads. */
+class ReplayTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestOrigin origin = network.origin;
+  private final TestPhone member = network.addMember();
+
+  @BeforeEach
+  void enrolViewers() {
+    network.enrolViewers(12);
+  }
+
+  @Test
+  void shouldAnnounceClipOnceWithoutSendingIt() {
+    SignedRecord clip = origin.publishClip("goal", origin.uploadSegments(2));
+    network.runFor(3 * SECOND_US);
+
+    assertThat(network.phones)
+        .allSatisfy(
+            phone ->
+                assertThat(phone.catalogueChanges).containsExactly((ClipEntry) clip.getBody()));
+    assertThat(network.listBroadcasts(FrameBody.Data.class)).isEmpty();
+  }
+
+  @Test
+  void shouldPlayCachedCutWithoutAnyVideoTraffic() {
+    origin.publishClip("goal", network.streamSegments(3));
+    network.runFor(SECOND_US / 2);
+    network.phones.forEach(TestPhone::clearTraffic);
+    member.requestClip("goal");
+    network.runFor(1000);
+    assertThat(member.fetchedClipIndexes).containsExactly(0, 1, 2);
+
+    network.runFor(SECOND_US);
+    assertThat(network.listBroadcasts(FrameBody.ReplayRequest.class)).isEmpty();
+    assertThat(network.listBroadcasts(FrameBody.Data.class)).isEmpty();
+    assertThat(network.sumTowerVideoBytes()).isZero();
+  }
+
+  @Test
+  void shouldServeLateJoinerFromCachesOfHeads() {
+    origin.publishClip("goal", network.streamSegments(3));
+    network.runFor(3 * SECOND_US);
+    network.phones.forEach(TestPhone::clearTraffic);
+    TestPhone late = network.addMember();
+    late.requestClip("goal");
+    network.runFor(3 * SECOND_US);
+
+    assertThat(late.fetchedClipIndexes).containsExactly(0, 1, 2);
+    assertThat(network.sumTowerVideoBytes()).isZero();
+  }
+
+  @Test
+  void shouldMergeRequestsIntoOneTowerCopy() {
+    List<TestSegment> segments = origin.uploadSegments(3);
+    origin.publishClip("goal", segments);
+    network.phones.forEach(phone -> phone.requestClip("goal"));
+    network.runFor(3 * SECOND_US);
+
+    long clipBytes = segments.stream().mapToLong(segment -> segment.getSourceBytes().length).sum();
+    assertThat(network.phones)
+        .allSatisfy(phone -> assertThat(phone.fetchedClipIndexes).containsExactly(0, 1, 2));
+    assertThat(network.sumTowerVideoBytes()).isBetween(clipBytes, 3 * clipBytes / 2);
+    assertThat(network.listBroadcasts(FrameBody.ReplayRequest.class))
+        .hasSizeLessThan(network.phones.size());
+    assertThat(network.edges.get(0).originFetches).hasSize(3);
+  }
+
+  @Test
+  void shouldDeliverClipRequestedBeforePublication() {
+    member.requestClip("goal");
+    network.runFor(5 * SECOND_US);
+    origin.publishClip("goal", origin.uploadSegments(1));
+    network.runFor(SEGMENT_US);
+
+    assertThat(member.fetchedClipIndexes).containsExactly(0);
+  }
+
+  @Test
+  void shouldDeleteWithdrawnUploadAndIgnoreReplayedPublication() {
+    List<TestSegment> segments = origin.uploadSegments(1);
+    SignedRecord publication = origin.publishClip("goal", segments);
+    member.requestClip("goal");
+    network.runFor(SEGMENT_US);
+    assertThat(member.store.listContents()).isNotEmpty();
+
+    origin.publishWithdrawal("goal", segments);
+    network.runFor(SECOND_US);
+    member.fetchedClipIndexes.clear();
+    member.receiveRecord(publication);
+    member.requestClip("goal");
+    network.runFor(5 * SECOND_US);
+    assertThat(member.catalogueChanges).map(ClipEntry::withdrawn).containsExactly(false, true);
+    assertThat(member.fetchedClipIndexes).isEmpty();
+    assertThat(network.phones)
+        .allSatisfy(phone -> assertThat(phone.store.listContents()).isEmpty());
+  }
+
+  @Test
+  void shouldKeepWithdrawalThatOvertakesPublication() {
+    List<TestSegment> segments = origin.uploadSegments(1);
+    SignedRecord publication = origin.publishClip("goal", segments);
+    member.receiveRecord(origin.publishWithdrawal("goal", segments));
+    member.receiveRecord(publication);
+
+    assertThat(member.catalogueChanges).map(ClipEntry::withdrawn).containsExactly(true);
+  }
+
+  @Test
+  void shouldKeepLiveSegmentsOfWithdrawnCut() {
+    List<TestSegment> segments = network.streamSegments(1);
+    origin.publishClip("goal", segments);
+    origin.publishWithdrawal("goal", segments);
+    network.streamSegments(1);
+
+    assertThat(member.store.listContents()).containsKey(segments.get(0).getGeneration(0).id());
+    assertThat(member.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
+  void shouldIgnoreClipOfEarlierMatch() {
+    SignedRecord earlier = origin.publishClip("goal", origin.uploadSegments(1));
+    origin.publishNextMatch();
+    member.receiveRecord(origin.publishDirectory(false));
+    member.receiveRecord(earlier);
+
+    assertThat(member.catalogueChanges).isEmpty();
+  }
+
+  @Test
+  void shouldSynchroniseNewestEntriesAndLookUpOlderClipByName() {
+    List<TestSegment> segments = origin.uploadSegments(1);
+    for (int index = 0; index < ClipEntry.SYNCHRONISED_COUNT + 10; index++) {
+      origin.publishClip("clip-" + index, segments);
+      network.runFor(100_000);
+    }
+    network.runFor(SECOND_US);
+    TestPhone late = network.enrolMembers(1).get(0);
+    assertThat(late.catalogueChanges)
+        .hasSize(ClipEntry.SYNCHRONISED_COUNT)
+        .map(ClipEntry::name)
+        .doesNotContain("clip-0");
+
+    late.requestClip("clip-0");
+    network.runFor(SEGMENT_US);
+    assertThat(late.fetchedClipIndexes).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void shouldRecoverSegmentsAfterMinuteOfflineOverEitherLink(boolean radio, boolean tower) {
+    member.running = false;
+    network.streamSegments(30);
+    member.running = true;
+    member.restartNode();
+    member.setDutyLimits(TestPhone.NO_HEAD_DUTY);
+    member.receiveFilter = frame -> radio;
+    member.towerConnected = tower;
+    member.requestSegments(0, 4);
+    network.streamSegments(8);
+
+    assertThat(member.fetchedSegments).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
+  }
+
+  @Test
+  void shouldNotLetUnpublishedSegmentsBlockLaterRequest() {
+    network.streamSegments(1);
+    member.requestSegments(1000, 1003);
+    member.requestSegments(0, 0);
+    network.runFor(10 * SECOND_US);
+
+    assertThat(member.fetchedSegments).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, 0", "0, 1000000", "2147483647, 2147483647"})
+  void shouldRejectInvalidSegmentRange(int first, int last) {
+    assertThatThrownBy(() -> member.requestSegments(first, last))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(first + " to " + last);
+  }
+}

@@ -1,0 +1,93 @@
+package org.gareplay.protocol.testing;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.gareplay.protocol.content.RlncContentEngine;
+import org.gareplay.protocol.edge.Edge;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.record.SegmentId;
+
+/** Hosts a real {@link Edge}. A phone's connection identifier is its phone identifier. */
+public final class TestEdge implements EdgeHost {
+  /** One call of {@link EdgeHost#onHeadRemoved}. */
+  public record Removal(int phoneId, boolean planned) {}
+
+  public final EdgeNode node;
+  public final List<Removal> removals = new ArrayList<>();
+  public final List<SegmentId> originFetches = new ArrayList<>();
+
+  /** While false, the edge gets no timers and no messages from phones. */
+  public boolean running = true;
+
+  private final TestNetwork network;
+  private final int id;
+
+  TestEdge(TestNetwork network, EdgeConfig config) {
+    this.network = network;
+    id = config.edgeId();
+    node = new Edge(config, this, new RlncContentEngine());
+  }
+
+  public void setCapacity(RadioProfile radio, double sectorMbps, int downloaderLimit) {
+    node.setCapacity(
+        network.getNowUs(), new EdgeConfig.Capacity(radio, sectorMbps, downloaderLimit));
+  }
+
+  public List<EdgeStatus.Cluster> listClusters() {
+    return node.getStatus(network.getNowUs()).clusters();
+  }
+
+  public List<Integer> listHeadIds() {
+    return listClusters().stream().flatMap(cluster -> cluster.headPhoneIds().stream()).toList();
+  }
+
+  public long getCounter(String name) {
+    return node.getStatus(network.getNowUs()).counters().getOrDefault(name, 0L);
+  }
+
+  long getNextTimerUs() {
+    return running ? node.getNextTimerUs() : Long.MAX_VALUE;
+  }
+
+  void fireDueTimer() {
+    if (getNextTimerUs() <= network.getNowUs()) {
+      node.onTimer(network.getNowUs());
+    }
+  }
+
+  void receiveMessage(int connectionId, byte[] message) {
+    if (running) {
+      node.onPhoneMessage(network.getNowUs(), connectionId, message);
+    }
+  }
+
+  @Override
+  public void sendToPhone(int connectionId, byte[] message) {
+    TestPhone phone = network.phones.get(connectionId);
+    network.sendMessage(
+        TestNetwork.Link.DOWNLINK,
+        phone.downlinkDelayUs,
+        message,
+        bytes -> phone.receiveTowerMessage(id, bytes));
+  }
+
+  @Override
+  public void fetchSegment(SegmentId segmentId) {
+    originFetches.add(segmentId);
+    TestSegment segment = network.origin.findSegment(segmentId);
+    if (segment != null) {
+      network.scheduleTask(
+          1000,
+          () -> node.onStoredSegment(network.getNowUs(), segment.record(), segment.contents()));
+    }
+  }
+
+  @Override
+  public void onHeadRemoved(int phoneId, boolean planned) {
+    removals.add(new Removal(phoneId, planned));
+  }
+}

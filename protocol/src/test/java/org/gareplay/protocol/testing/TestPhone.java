@@ -1,0 +1,283 @@
+package org.gareplay.protocol.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.gareplay.protocol.content.RlncContentEngine;
+import org.gareplay.protocol.phone.ContentStore;
+import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.protocol.phone.MemoryContentStore;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.phone.Phone;
+import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+
+/**
+ * Hosts a real {@link Phone} on a clock with its own epoch, and records its traffic and output. It
+ * fails any test in which the phone delivers wrong bytes or plays segments out of order.
+ */
+public final class TestPhone implements PhoneHost, PhoneListener {
+  public static final DutyLimits NO_HEAD_DUTY = new DutyLimits(false, 0.15, Long.MAX_VALUE);
+
+  /** The sender of frames that a test injects. */
+  public static final int NEIGHBOUR_ID = 9000;
+
+  /** One live outcome, at a time on the network's clock. */
+  public record Playout(String stream, int segment, Outcome outcome, long timeUs) {}
+
+  /** One queued frame, at a time on the network's clock. */
+  public record Transmission(Frame frame, long timeUs) {}
+
+  public final int id;
+  public final ContentStore store = new MemoryContentStore();
+  public final List<Transmission> transmissions = new ArrayList<>();
+  public final List<Playout> playouts = new ArrayList<>();
+  public final List<Integer> fetchedSegments = new ArrayList<>();
+  public final List<Integer> fetchedClipIndexes = new ArrayList<>();
+  public final List<ClipEntry> catalogueChanges = new ArrayList<>();
+  public final List<Directory> directories = new ArrayList<>();
+  public final List<Failure> failures = new ArrayList<>();
+
+  /** While false, the phone gets no timers, frames or messages. */
+  public boolean running = true;
+
+  public boolean towerConnected = true;
+  public long downlinkDelayUs = TestNetwork.TOWER_DELAY_US;
+  public double batteryLevel = 0.8;
+
+  /** Selects the frames of other phones that can reach this one. */
+  public Predicate<Frame> receiveFilter = frame -> true;
+
+  /** Replaces each frame that this phone sends; null drops it. */
+  public UnaryOperator<Frame> transmitFilter = frame -> frame;
+
+  /** Replaces each message that this phone sends to an edge. */
+  public UnaryOperator<UplinkMessage> uplinkFilter = message -> message;
+
+  private final TestNetwork network;
+  private final PhoneConfig config;
+  private final List<UplinkMessage> uplinkMessages = new ArrayList<>();
+  private final List<byte[]> downlinkMessages = new ArrayList<>();
+  private final Map<String, Integer> lastSegments = new HashMap<>();
+  private PhoneNode node;
+  private long epochUs;
+
+  TestPhone(TestNetwork network, PhoneConfig config) {
+    this.network = network;
+    this.config = config;
+    id = config.ticket().phoneId();
+    restartNode();
+  }
+
+  /** Starts a new state machine that keeps only {@link #store}. */
+  public void restartNode() {
+    epochUs = network.getNowUs() - 1_234_567L * (id + 1);
+    lastSegments.clear();
+    node = new Phone(config, this, this, store, new RlncContentEngine());
+    node.start(getLocalUs());
+  }
+
+  public void subscribeStream(String stream) {
+    node.subscribeStream(getLocalUs(), stream);
+  }
+
+  public void requestSegments(int first, int last) {
+    node.requestSegments(getLocalUs(), "live", first, last);
+  }
+
+  public void requestClip(String name) {
+    node.requestClip(getLocalUs(), name);
+  }
+
+  public void setDutyLimits(DutyLimits limits) {
+    node.setDutyLimits(getLocalUs(), limits);
+  }
+
+  public PhoneStatus getStatus() {
+    return node.getStatus(getLocalUs());
+  }
+
+  public long getCounter(String name) {
+    return getStatus().counters().getOrDefault(name, 0L);
+  }
+
+  public void receiveBytes(byte[] frame) {
+    if (running) {
+      node.onRadioFrame(getLocalUs(), frame, -60);
+    }
+  }
+
+  public void receiveFromHead(FrameBody body) {
+    receiveBytes(new Frame(NEIGHBOUR_ID, 0, true, 15, (int) network.getNowUs(), body).toBytes());
+  }
+
+  public void receiveFromMember(FrameBody body) {
+    receiveBytes(new Frame(NEIGHBOUR_ID, 0, false, 15, (int) network.getNowUs(), body).toBytes());
+  }
+
+  public void receiveRecord(SignedRecord record) {
+    receiveFromHead(new FrameBody.RecordCopy(record));
+  }
+
+  /**
+   * Receives the manifest, the key layer, and all but {@code omittedCount} symbols of generation 1.
+   */
+  public void receiveSegment(TestSegment segment, int omittedCount) {
+    receiveRecord(segment.record());
+    segment.encodeSymbols(0, 0).forEach(this::receiveFromHead);
+    segment.encodeSymbols(1, omittedCount).forEach(this::receiveFromHead);
+  }
+
+  public void receiveTowerMessage(int edgeId, byte[] message) {
+    if (running && towerConnected) {
+      downlinkMessages.add(message);
+      node.onTowerMessage(getLocalUs(), edgeId, message);
+    }
+  }
+
+  public List<Outcome> listOutcomes() {
+    return playouts.stream().map(Playout::outcome).toList();
+  }
+
+  public <T extends FrameBody> List<T> listBroadcasts(Class<T> type) {
+    return filterByType(transmissions.stream().map(sent -> sent.frame().body()), type);
+  }
+
+  public <T extends UplinkMessage> List<T> listUplink(Class<T> type) {
+    return filterByType(uplinkMessages.stream(), type);
+  }
+
+  public <T extends DownlinkMessage> List<T> listDownlink(Class<T> type) {
+    return filterByType(downlinkMessages.stream().map(DownlinkMessage::parseMessage), type);
+  }
+
+  public long getTowerVideoBytes() {
+    return downlinkMessages.stream()
+        .filter(DownlinkMessage::isVideo)
+        .mapToLong(bytes -> bytes.length)
+        .sum();
+  }
+
+  /** Forgets the recorded frames and tower messages. */
+  public void clearTraffic() {
+    transmissions.clear();
+    uplinkMessages.clear();
+    downlinkMessages.clear();
+  }
+
+  private static <T> List<T> filterByType(Stream<?> values, Class<T> type) {
+    return values.filter(type::isInstance).map(type::cast).toList();
+  }
+
+  private long getLocalUs() {
+    return network.getNowUs() - epochUs;
+  }
+
+  long getNextTimerUs() {
+    return running ? node.getNextTimerUs() + epochUs : Long.MAX_VALUE;
+  }
+
+  void fireDueTimer() {
+    if (getNextTimerUs() <= network.getNowUs()) {
+      node.onTimer(getLocalUs());
+    }
+  }
+
+  @Override
+  public RadioProfile getRadioProfile() {
+    return TestNetwork.RADIO;
+  }
+
+  @Override
+  public void sendFrame(byte[] bytes, Rate rate, int powerDbm) {
+    Frame frame = transmitFilter.apply(Frame.parseFrame(bytes));
+    if (frame != null) {
+      transmissions.add(new Transmission(frame, network.getNowUs()));
+      network.broadcastFrame(this, frame);
+    }
+  }
+
+  @Override
+  public int getQueuedFrameCount() {
+    return 0;
+  }
+
+  @Override
+  public void sendToEdge(int edgeId, byte[] bytes) {
+    UplinkMessage message = uplinkFilter.apply(UplinkMessage.parseMessage(bytes));
+    uplinkMessages.add(message);
+    if (towerConnected) {
+      network.sendMessage(
+          TestNetwork.Link.UPLINK,
+          TestNetwork.TOWER_DELAY_US,
+          message.toBytes(),
+          received -> network.edges.get(edgeId).receiveMessage(id, received));
+    }
+  }
+
+  @Override
+  public double getBatteryLevel() {
+    return batteryLevel;
+  }
+
+  @Override
+  public void onSegmentPlayed(
+      String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+    assertThat(segment).isGreaterThan(lastSegments.getOrDefault(stream, -1));
+    lastSegments.put(stream, segment);
+    byte[] expected =
+        switch (outcome) {
+          case FULL -> network.origin.findSegment(stream, segment).getSourceBytes();
+          case KEY_ONLY -> network.origin.findSegment(stream, segment).layers().keyBytes();
+          case SKIPPED -> new byte[0];
+        };
+    assertThat(bytes).isEqualTo(expected);
+    playouts.add(new Playout(stream, segment, outcome, network.getNowUs()));
+  }
+
+  @Override
+  public void onSegmentFetched(String stream, int segment, byte[] bytes) {
+    assertThat(bytes).isEqualTo(network.origin.findSegment(stream, segment).getSourceBytes());
+    fetchedSegments.add(segment);
+  }
+
+  @Override
+  public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
+    assertThat(bytes)
+        .isEqualTo(network.origin.findSegment(clip.getSegment(index)).getSourceBytes());
+    fetchedClipIndexes.add(index);
+  }
+
+  @Override
+  public void onDirectoryChanged(Directory directory) {
+    directories.add(directory);
+  }
+
+  @Override
+  public void onCatalogueChanged(ClipEntry clip) {
+    catalogueChanges.add(clip);
+  }
+
+  @Override
+  public void onFailure(Failure failure) {
+    failures.add(failure);
+  }
+}

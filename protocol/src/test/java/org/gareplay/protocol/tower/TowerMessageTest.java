@@ -1,0 +1,172 @@
+package org.gareplay.protocol.tower;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.bouncycastle.util.encoders.Hex;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.schedule.Turn;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The golden bytes are the format of docs/wire-format.md; deployed phones depend on them. */
+class TowerMessageTest {
+  private static final SegmentId SEGMENT = new SegmentId(77, 5);
+  private static final String STATUS_HEX =
+      "02 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
+          + "06 0000000000000007 00000008 ffffffff 1c52 fd 0002 6463 0003 090100";
+
+  static Stream<Arguments> listUplinkMessages() {
+    return Stream.of(
+        arguments(new UplinkMessage.Ping(9), "01 0000000000000009"),
+        arguments(createStatus(null), STATUS_HEX + "00"),
+        arguments(
+            createStatus(new UplinkMessage.HeadClaim(9, 0x8001)),
+            STATUS_HEX + "01 0000000000000009 8001"),
+        arguments(
+            new UplinkMessage.Heartbeat(
+                1, 2, 3, 4, 5, -1, 0xffff, List.of(new UplinkMessage.PeerReport(6, 7))),
+            "03 0000000000000001 0000000000000002 0003 0004 0005 ffffffff ffff 0001 00000006 0007"),
+        arguments(
+            new UplinkMessage.RecordRequest(RecordKey.forManifest(SEGMENT)),
+            "04 01 0000004d00000005"),
+        arguments(
+            new UplinkMessage.SymbolRequest(SEGMENT, List.of(new Deficit(9, 3))),
+            "05 0000004d 00000005 0001 0000000000000009 0003"),
+        arguments(
+            new UplinkMessage.StripeRequest(SEGMENT, 6, 2),
+            "06 0000004d 00000005 0000000000000006 0000000000000002"),
+        arguments(new UplinkMessage.Leave(true), "07 01"),
+        arguments(new UplinkMessage.Witness(9), "08 00000009"),
+        arguments(new UplinkMessage.Neighbourhood(3, 0x8001), "09 0003 8001"));
+  }
+
+  static Stream<Arguments> listDownlinkMessages() {
+    SignedRecord record = SignedRecord.signRecord(Directory.EMPTY, 1, 0, new byte[32]);
+    return Stream.of(
+        arguments(new DownlinkMessage.TimeReply(1, 2), "01 0000000000000001 0000000000000002"),
+        arguments(new DownlinkMessage.TicketRejected(), "02"),
+        arguments(new DownlinkMessage.MemberAssignment(true), "03 01"),
+        arguments(
+            new DownlinkMessage.HeadAssignment(
+                new Turn(0x5000, 0x1000, 0x400), 1, 5, true, Rate.MBPS_24, -3, List.of(9), 0x8001),
+            "04 00005000 00001000 00000400 0001 00000005 01 18 fd 0001 00000009 8001"),
+        arguments(
+            new DownlinkMessage.RecordDelivery(record, 3),
+            "05 00000060" + Hex.toHexString(record.getBytes()) + "03"),
+        arguments(
+            new DownlinkMessage.NotPublished(SEGMENT, 9), "06 0000004d 00000005 0000000000000009"),
+        arguments(
+            new DownlinkMessage.Stripe(1, 2, true, 3, List.of(new byte[] {4, 5})),
+            "07 0000000000000001 0000000000000002 01 0003 0001 0002 0405"),
+        arguments(new DownlinkMessage.StatusRequest(9), "08 0000000000000009"),
+        arguments(new DownlinkMessage.Redirect(), "09"),
+        arguments(new DownlinkMessage.BeaconRequest(), "0a"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listUplinkMessages")
+  void shouldMatchGoldenUplinkBytes(UplinkMessage message, String hex) {
+    assertThat(message.toBytes()).isEqualTo(Hex.decode(hex));
+    checkParser(UplinkMessage::parseMessage, hex, message);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDownlinkMessages")
+  void shouldMatchGoldenDownlinkBytes(DownlinkMessage message, String hex) {
+    assertThat(message.toBytes()).isEqualTo(Hex.decode(hex));
+    assertThat(DownlinkMessage.isVideo(message.toBytes()))
+        .isEqualTo(message instanceof DownlinkMessage.Stripe);
+    checkParser(DownlinkMessage::parseMessage, hex, message);
+  }
+
+  @Test
+  void shouldNotCountStripeWithoutSymbolsAsVideo() {
+    assertThat(
+            DownlinkMessage.isVideo(
+                new DownlinkMessage.Stripe(1, 2, false, 30, List.of()).toBytes()))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, 1, 1", "5000, 5001, 1, 1", "5000, 0, 0, 1", "5000, 0, 1, 0"})
+  void shouldRejectAssignmentWithInvalidSchedule(
+      int cycleUs, int offsetUs, int lengthUs, int slotCount) {
+    byte[] bytes =
+        new DownlinkMessage.HeadAssignment(
+                new Turn(cycleUs, offsetUs, lengthUs),
+                0,
+                slotCount,
+                false,
+                Rate.MBPS_24,
+                0,
+                List.of(),
+                0)
+            .toBytes();
+
+    assertThatThrownBy(() -> DownlinkMessage.parseMessage(bytes))
+        .isExactlyInstanceOf(MalformedMessageException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GENERATION, 0",
+    "MANIFEST, 1",
+    "LATEST_MANIFEST, 2",
+    "DIRECTORY, 3",
+    "CLIP, 4",
+    "CLIP_NAME, 5",
+    "ROTATION, 6"
+  })
+  void shouldKeepCodesOfRecordKinds(RecordKey.Kind kind, byte expectedCode) {
+    assertThat(new UplinkMessage.RecordRequest(new RecordKey(kind, 0)).toBytes()[1])
+        .isEqualTo(expectedCode);
+  }
+
+  /** The parser must ignore appended fields and reject every proper prefix. */
+  private static void checkParser(Function<byte[], Object> parser, String hex, Object expected) {
+    byte[] bytes = Hex.decode(hex);
+    assertThat(parser.apply(bytes))
+        .hasSameClassAs(expected)
+        .usingRecursiveComparison()
+        .isEqualTo(expected);
+    assertThat(parser.apply(Hex.decode(hex + "abcd")))
+        .usingRecursiveComparison()
+        .isEqualTo(expected);
+    for (int length = 0; length < bytes.length; length++) {
+      byte[] prefix = Arrays.copyOf(bytes, length);
+      assertThatThrownBy(() -> parser.apply(prefix))
+          .isExactlyInstanceOf(MalformedMessageException.class);
+    }
+  }
+
+  private static UplinkMessage.Status createStatus(UplinkMessage.HeadClaim claim) {
+    return new UplinkMessage.Status(
+        1,
+        2,
+        new Ticket(3, 4, "ab"),
+        5,
+        77,
+        80,
+        true,
+        new UplinkMessage.RecordVersions(6, 7, 8, -1),
+        new UplinkMessage.RadioReport(72.5, -3, List.of(100, 99)),
+        List.of(9, 1, 0),
+        claim);
+  }
+}
