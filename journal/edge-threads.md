@@ -45,3 +45,8 @@ was not met in any run.** It needs a run on idle cores before more tuning.
 - In one run at a load average above 40, the edge got only 0.6 to 1.4 cores in most intervals. Delays reached
   5.6 s, and in the last interval only 667 heads still received video, although no connection closed. An edge
   needs dedicated cores.
+- The table is for plain TCP. With TLS, full load from the first second and a load average of 57 to 93, the edge
+  fell 3 s behind during warm-up. It then served only 688 heads (1.21 Gbit/s, 2.4 cores, p99 49 to 76 ms) for the
+  remaining 30 s. The likely cause, not confirmed, is that an edge that reads heartbeats late removes and
+  penalises healthy heads; the benchmark has no spare phones to appoint. The warm-up now raises the load in
+  steps, which avoids a cold overload in the benchmark but does not fix that behaviour.

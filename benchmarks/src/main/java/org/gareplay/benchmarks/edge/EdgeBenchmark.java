@@ -95,10 +95,13 @@ public final class EdgeBenchmark {
     try {
       origin.awaitEdge();
       connectHeads(headLoops);
-      for (int interval = -1; interval <= INTERVAL_COUNT; interval++) {
+      // At full load before JIT compilation, the edge falls behind and loses heads.
+      for (double loadShare : new double[] {0.1, 0.3, 0.6}) {
+        System.out.println("warm-up:    " + measureInterval(edge, generationBytes, loadShare));
+      }
+      for (int interval = 1; interval <= INTERVAL_COUNT; interval++) {
         System.out.println(
-            (interval < 1 ? "warm-up:    " : "interval " + interval + ": ")
-                + measureInterval(edge, generationBytes));
+            "interval " + interval + ": " + measureInterval(edge, generationBytes, 1));
       }
     } finally {
       EventLoops.stopEventLoop(headLoops);
@@ -153,10 +156,10 @@ public final class EdgeBenchmark {
   }
 
   /** Sends generations on a fixed schedule, so that a slow edge does not lower the load. */
-  private String measureInterval(Process edge, int generationBytes) {
+  private String measureInterval(Process edge, int generationBytes, double loadShare) {
     long startNs = System.nanoTime();
     Duration startCpu = edge.info().totalCpuDuration().orElseThrow();
-    long periodNs = (long) (8e3 * generationBytes / streamMbps);
+    long periodNs = (long) (8e3 * generationBytes / (loadShare * streamMbps));
     for (long dueNs = periodNs; dueNs < TimeUnit.SECONDS.toNanos(INTERVAL_S); dueNs += periodNs) {
       origin.sendGeneration(generationBytes);
       while (System.nanoTime() - startNs < dueNs) {
