@@ -67,8 +67,14 @@ final class PhoneProbe implements PhoneListener {
     }
   }
 
+  /** Takes the timestamp, then replaces each byte array in {@code values} by its SHA-256. */
   private static void printEvent(String event, String format, Object... values) {
     long nowMs = System.currentTimeMillis();
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] instanceof byte[] bytes) {
+        values[index] = hashBytes(bytes);
+      }
+    }
     String fields = String.format(Locale.ROOT, format, values);
     System.out.println("{\"event\":\"" + event + "\",\"t_ms\":" + nowMs + "," + fields + "}");
   }
@@ -90,19 +96,19 @@ final class PhoneProbe implements PhoneListener {
         stream,
         segment,
         outcome.name().toLowerCase(Locale.ROOT),
-        hashBytes(bytes));
+        bytes);
   }
 
   @Override
   public void onSegmentFetched(String stream, int segment, byte[] bytes) {
     String format = "\"stream\":\"%s\",\"segment\":%d,\"sha256\":\"%s\"";
-    printEvent("fetched", format, stream, segment, hashBytes(bytes));
+    printEvent("fetched", format, stream, segment, bytes);
   }
 
   @Override
   public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
     String format = "\"clip\":\"%s\",\"segment\":%d,\"sha256\":\"%s\"";
-    printEvent("fetched", format, clip.name(), index, hashBytes(bytes));
+    printEvent("fetched", format, clip.name(), index, bytes);
   }
 
   @Override

@@ -24,6 +24,7 @@ const MUTATIONS = [
   ["recovery", (events) => removeEvents(events, ({ event }) => event === "fetched")],
   ["missing-outcome", (events) => (findEvent(events, FULL).event = "removed")],
   ["steady-state", (events) => (findEvent(events, FULL).outcome = "skipped")],
+  ["premature-skip", (events) => Object.assign(findEvent(events, FULL), { outcome: "skipped", t_ms: events[0].t_ms })],
   ["order", (events) => events.push({ ...findEvent(events, FULL) })],
   ["late-outcome", (events) => (findEvent(events, FULL).t_ms += 5000)],
   ["failover", (events) => removeEvents(events, ({ event }) => event === "transmitted")],
@@ -38,6 +39,10 @@ const operations = selectEvents(events, "fault", "saved", "served", "cut", "with
 console.log(`processes: ${formatCounts(operations, ({ event, status }) => (status === undefined ? event : `${event} (${status})`))}`);
 console.log(`  scored: ${formatCounts(listScoredSegments(events), ({ play }) => play?.outcome ?? "missing")}`);
 console.log(`  failover: ${listFailovers(events).map(({ count, durationMs }) => `${count} in ${durationMs} ms`).join(", ")}`);
+const peakLoad = Math.max(0, ...selectEvents(events, "load").map((event) => event.load_per_core));
+const drainMs = findEvent(events, { event: "fetched" }).t_ms - findEvent(events, { event: "faults_ended" }).t_ms;
+console.log(`  last request served ${drainMs} ms after the faults; peak load ${peakLoad.toFixed(1)} per core`);
+if (peakLoad > 1) console.log("  The host was overloaded; repeat late-outcome and failover violations on an idle one.");
 const violations = [...checkRecord(events), ...checkMutations(events, MUTATIONS, checkRecord)];
 printViolations(violations);
 process.exitCode = violations.length ? 1 : 0;

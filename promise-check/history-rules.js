@@ -80,6 +80,8 @@ function* checkPlayout(events, scenario) {
   }
   const publications = indexSegments(events, "published");
   const lastPlays = new Map();
+  // Only a phone that can reach an edge can learn that a segment is not published yet.
+  const alwaysConnected = !/tower|edge|downlink/.test(JSON.stringify(scenario.events ?? []));
   for (const event of events) {
     if (event.event === "fault" && event.action === "crash") event.nodes.forEach((node) => lastPlays.delete(node));
     const previous = lastPlays.get(event.phone);
@@ -90,6 +92,9 @@ function* checkPlayout(events, scenario) {
     }
     lastPlays.set(event.phone, event);
     const deadlineMs = publications.get(getSegmentKey(event))?.t_ms + (scenario.playout_delay_ms ?? 2000);
+    if (alwaysConnected && event.outcome === "skipped" && event.t_ms < publications.get(getSegmentKey(event))?.t_ms) {
+      yield ["premature-skip", `${getDeliveryKey(event)} was skipped at ${event.t_ms} ms, before its publication`];
+    }
     if (event.outcome !== "skipped" && event.t_ms > deadlineMs + DEADLINE_TOLERANCE_MS) {
       yield ["late-play", `${getDeliveryKey(event)} played ${Math.round(event.t_ms - deadlineMs)} ms after its deadline`];
     }

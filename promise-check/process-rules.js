@@ -1,8 +1,8 @@
 // Checks the record of a run of real processes. All times are from the one host's wall clock.
 import { DEADLINE_TOLERANCE_MS, FAILOVER_LIMIT_MS, getSegmentKey, groupItems, indexSegments, selectEvents } from "./common.js";
 
+const PLAYOUT_DELAY_MS = 2000;
 /** The documents promise no duration for these, so the values are this checker's own. */
-const REQUEST_TIMEOUT_MS = 30_000;
 const WITHDRAWAL_TIMEOUT_MS = 20_000;
 const RECONNECT_TIMEOUT_MS = 10_000;
 
@@ -108,14 +108,19 @@ function* checkCatalogues(events) {
   }
 }
 
-function* checkRecovery(events) {
+/** Lists the unserved requests that no later SIGKILL of the phone and no withdrawal has cancelled. */
+export function listPendingRequests(events) {
   const withdrawnClips = new Set(selectEvents(events, "withdrawn").map(({ clip }) => clip));
   const fetches = groupItems(selectEvents(events, "fetched"), getSegmentKey);
-  for (const request of selectEvents(events, "requested").filter(({ clip }) => !withdrawnClips.has(clip))) {
-    const served = fetches.get(getSegmentKey(request))?.some(({ node, t_ms }) => node === request.node && t_ms >= request.t_ms);
-    const uptimeMs = getNextFaultMs(events, request.node, request.t_ms) - request.t_ms;
-    if (!served && uptimeMs >= REQUEST_TIMEOUT_MS) yield ["recovery", `${describeDelivery(request)}: not served in ${uptimeMs} ms`];
-  }
+  const kills = events.filter(({ signal }) => signal === "SIGKILL");
+  return selectEvents(events, "requested").filter((request) => {
+    const followsRequest = ({ node, t_ms }) => node === request.node && t_ms >= request.t_ms;
+    return !withdrawnClips.has(request.clip) && !kills.some(followsRequest) && !fetches.get(getSegmentKey(request))?.some(followsRequest);
+  });
+}
+
+function* checkRecovery(events) {
+  for (const request of listPendingRequests(events)) yield ["recovery", `${describeDelivery(request)} was never served`];
 }
 
 /** Lists the segments from whose capture start to whose deadline a phone ran without a fault. */
@@ -149,6 +154,9 @@ function* checkPlayout(events) {
   for (const event of selectEvents(events, "started", "played")) {
     if (lastSegments.get(event.node) >= event.segment) yield ["order", `${describeDelivery(event)} follows ${lastSegments.get(event.node)}`];
     lastSegments.set(event.node, event.segment);
+    if (event.outcome === "skipped" && event.t_ms < saved.get(getSegmentKey(event))?.deadline_ms - PLAYOUT_DELAY_MS) {
+      yield ["premature-skip", `${describeDelivery(event)}: skipped before its publication`];
+    }
     if (event.event === "started" || (event.outcome === "skipped" && !scoredPlays.has(event))) continue;
     const latenessMs = getLatenessMs(event, saved.get(getSegmentKey(event))?.deadline_ms);
     if (latenessMs > DEADLINE_TOLERANCE_MS) yield ["late-outcome", `${describeDelivery(event)}: ${event.outcome}, ${latenessMs} ms late`];

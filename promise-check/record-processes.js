@@ -1,9 +1,11 @@
 // Runs a venue as real processes under load and faults, and writes record.jsonl. Started by ./run,
 // which provides the private network namespace and an empty working directory.
 import { randomInt } from "node:crypto";
+import { availableParallelism, loadavg } from "node:os";
 import process from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
 import { callApi, edges, events, origins, phones, publisher, recordEvent } from "./deployment.js";
+import { listPendingRequests } from "./process-rules.js";
 import {
   auditReplica, cutClip, getSavedCount, pickRandom, readReplica, requestClip, requestMissedSegments,
 } from "./workload.js";
@@ -92,7 +94,9 @@ async function interruptPhone(phone, mode, durationMs) {
   requestMissedSegments(phone);
 }
 
-function interruptHeads(count, mode, durationMs) {
+async function interruptHeads(count, mode, durationMs) {
+  // During a handover, a recent sender may already have been replaced.
+  await waitUntil("exactly five heads", () => listPhones(true).length === 5);
   const heads = listPhones(true).slice(0, count);
   recordEvent("heads_interrupted", { count: heads.length, mode });
   return Promise.all(heads.map((head) => interruptPhone(head, mode, durationMs)));
@@ -105,6 +109,7 @@ async function interruptRandomPhone() {
 
 async function injectFaults() {
   // A restart takes about 2 s, so all three return about 59 s after their fault.
+  await waitUntil("three members", () => listPhones(false).length >= 3);
   const members = listPhones(false);
   const rejoins = [["pause", 59_000], ["same", 57_000], ["empty", 57_000]]
     .map(([mode, durationMs], index) => interruptPhone(members[index], mode, durationMs));
@@ -124,6 +129,7 @@ async function injectFaults() {
 }
 
 for (const node of [...origins, ...edges, ...phones, publisher]) node.startProcess();
+startLoop(5000, () => recordEvent("load", { load_per_core: loadavg()[0] / availableParallelism() }));
 await waitForOrigin();
 const loops = [
   ...origins.map((origin) => startLoop(150, () => readReplica(origin))),
@@ -135,10 +141,11 @@ await injectFaults();
 await Promise.all(loops.map((stopLoop) => stopLoop()));
 recordEvent("faults_ended");
 phones.forEach(requestMissedSegments);
-await sleep(30_000);
+await sleep(24_000);
 await publisher.killProcess();
 await sleep(3000);
 await Promise.all(origins.map(auditReplica));
+await waitUntil("all requested segments", () => listPendingRequests(events).length === 0);
 recordEvent("ended");
 // The end of the PID namespace terminates the children.
 process.exit(0);
