@@ -25,7 +25,11 @@ final class Cluster {
   private static final long GUARANTEED_REPLAY_INTERVAL_US = 2_000_000;
 
   private static final long EDGE_CHANGE_US = 2_000_000;
-  private static final long REPLAY_LOOKAHEAD_US = 30_000;
+  private static final long REPLAY_LOOKAHEAD_US = 150_000;
+
+  /** Replays can wait for a repair round, which costs less airtime than proactive frames. */
+  private static final double REPLAY_REDUNDANCY_FACTOR = 0.85;
+
   private static final double BITS_PER_SYMBOL = 8.0 * GenerationInfo.CODED_BYTES_PER_FRAME;
 
   private final int block;
@@ -313,7 +317,7 @@ final class Cluster {
           !holders.isEmpty() ? "replay_generations_cached" : "replay_generations_supplied");
       int frameCount =
           striper.stripeGeneration(
-              nowUs, item.entry(), plan, controller.getLeanRedundancy(), false, holders);
+              nowUs, item.entry(), plan, REPLAY_REDUNDANCY_FACTOR * controller.getLeanRedundancy(), false, holders);
       addAirtime(
           nowUs,
           holders.isEmpty()

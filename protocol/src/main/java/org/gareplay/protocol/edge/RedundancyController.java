@@ -28,6 +28,12 @@ final class RedundancyController {
   /** The airtime left for control frames and repair is the rest. */
   private static final double PROACTIVE_AIRTIME_SHARE = 0.93;
 
+  /** The redundancy of the dependent layers that are sent while others are shed. */
+  private static final double OVERLOAD_REDUNDANCY = 1.45;
+
+  /** How far, in segment durations, the heads may fall behind and still meet deadlines. */
+  private static final double MAX_BACKLOG_SEGMENTS = 0.5;
+
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 
   private final ContentCatalogue catalogue;
@@ -57,7 +63,7 @@ final class RedundancyController {
 
   /** Returns the redundancy that spends the least airtime, at the cost of more repair rounds. */
   double getLeanRedundancy() {
-    return Math.min(redundancy, INITIAL_REDUNDANCY + (redundancy - INITIAL_REDUNDANCY) / 4);
+    return Math.min(redundancy, INITIAL_REDUNDANCY + (redundancy - INITIAL_REDUNDANCY) / 8);
   }
 
   void recordDeficits(int sourceSymbolCount, int deficitSymbolCount, int cycleUs) {
@@ -90,7 +96,7 @@ final class RedundancyController {
             getAffordableRedundancy(generation.segment().streamId(), streamIds));
     return generation.keyLayer()
         ? KEY_LAYER_FACTOR * Math.min(redundancy, Math.max(INITIAL_REDUNDANCY, affordable))
-        : Math.min(redundancy, affordable > SHEDDING_REDUNDANCY ? affordable : INITIAL_REDUNDANCY);
+        : Math.min(redundancy, affordable > SHEDDING_REDUNDANCY ? affordable : OVERLOAD_REDUNDANCY);
   }
 
   /**
@@ -99,9 +105,22 @@ final class RedundancyController {
    */
   boolean admitsDependentLayer(SegmentId segment, List<Integer> streamIds) {
     double affordable = getAffordableRedundancy(segment.streamId(), streamIds);
-    double airtimeShare = affordable > SHEDDING_REDUNDANCY ? 1 : affordable / INITIAL_REDUNDANCY;
+    if (affordable <= SHEDDING_REDUNDANCY && !isInSheddingPattern(segment, affordable)) {
+      return false;
+    }
     double towerShare = getRemainingShare(towerSymbolRate, 1, segment.streamId(), streamIds);
-    return segment.number() * GOLDEN_RATIO_FRACTION % 1 < Math.min(airtimeShare, towerShare);
+    return segment.number() * GOLDEN_RATIO_FRACTION % 1 < towerShare;
+  }
+
+  /** Admits runs of segments that are short enough for their backlog to meet the deadlines. */
+  private boolean isInSheddingPattern(SegmentId segment, double affordable) {
+    double share = affordable / OVERLOAD_REDUNDANCY;
+    if (share < 0.5) {
+      return share > 0 && segment.number() % (long) Math.ceil(1 / share) == 0;
+    }
+    double backlogPerSegment = (OVERLOAD_REDUNDANCY - affordable) * catalogue.getLoad(segment.streamId()).dependentSymbolRate() / receivedFrameRate;
+    int runLength = (int) Math.max(1, MAX_BACKLOG_SEGMENTS / backlogPerSegment);
+    return segment.number() % (runLength + 1) != 1;
   }
 
   private double getAffordableRedundancy(int streamId, List<Integer> streamIds) {

@@ -169,7 +169,7 @@ final class LivePlayout {
       boolean watched =
           context.clock.getEarliestLocalUs(manifest.capturedAtMs() - manifest.durationMs() / 2)
               > subscribedAtUs;
-      if (watched || (held && getDeadlineUs(manifest) > context.nowUs)) {
+      if (!context.clock.isStale() && (watched || (held && getDeadlineUs(manifest) > context.nowUs))) {
         startFeed(manifest.segment().number(), manifest.capturedAtMs());
       } else if (!manifest.last()) {
         startFeed(

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Phone implements PhoneNode {
   private static final long MAX_TIMER_INTERVAL_US = 500_000;
 
-  private static final long MAX_FRAME_AGE_US = 400_000;
+  
   private static final int DENSE_SAMPLING_INTERVAL = 7;
 
   private final PhoneContext context;
@@ -123,8 +123,7 @@ public final class Phone implements PhoneNode {
 
   private void onHeadFrame(Frame frame, long receivedAtUs) {
     // A delayed or replayed copy says nothing about its sender's clock or health.
-    if (Math.abs((long) (frame.clockUs() - (int) context.clock.getTowerTimeUs(receivedAtUs)))
-        < MAX_FRAME_AGE_US) {
+    if (context.clock.checkFrameTime(receivedAtUs, frame.clockUs())) {
       context.clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
       head.onHeadFrame(frame, receivedAtUs);
       reporter.onHeadFrame(frame);

@@ -24,6 +24,7 @@ final class ProtocolClock {
   /** The typical time from queueing a frame to its start; an error here shifts all turns alike. */
   private static final long SEND_LATENCY_US = 500;
 
+  private static final long MAX_FRAME_AGE_US = 400_000;
   private static final long NO_MEDIAN = Long.MIN_VALUE;
   private static final long EPOCH_US = 500_000;
   private static final int MAX_SENDER_COUNT = 512;
@@ -31,6 +32,10 @@ final class ProtocolClock {
   private double lowerOffsetUs = Double.NEGATIVE_INFINITY;
   private double upperOffsetUs = Double.POSITIVE_INFINITY;
   private long updatedAtUs;
+
+  /** Low 32 bits of the offset that a head stated last, or 0 if none has been heard. */
+  private int headClockOffsetUs;
+
   private long medianOffsetUs = NO_MEDIAN;
   private double recentRoundTripCount;
   private long epochStartUs = PhoneContext.NEVER_US;
@@ -95,6 +100,20 @@ final class ProtocolClock {
     }
     return (long)
         (Double.isInfinite(upperOffsetUs) ? lowerOffsetUs : (lowerOffsetUs + upperOffsetUs) / 2);
+  }
+
+  /** Notes a head's clock, and returns whether it is close to this one. */
+  boolean checkFrameTime(long receivedAtUs, int clockUs) {
+    long leadUs = clockUs - (int) getTowerTimeUs(receivedAtUs);
+    if (leadUs > -MAX_FRAME_AGE_US) {
+      headClockOffsetUs = clockUs - (int) receivedAtUs;
+    }
+    return Math.abs(leadUs) < MAX_FRAME_AGE_US;
+  }
+
+  /** Returns whether the clock rests on signed records alone, and heads say that those are old. */
+  boolean isStale() {
+    return !hasRoundTrip() && headClockOffsetUs != 0 && headClockOffsetUs - (int) getTowerOffsetUs() > MAX_FRAME_AGE_US;
   }
 
   boolean hasRoundTrip() {
