@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
 import org.gareplay.cli.fan.FanServer;
 import org.gareplay.client.ClientBuilder;
 import org.gareplay.client.GaReplayClient;
@@ -93,6 +94,8 @@ final class PhoneCommand implements Callable<Integer> {
       client.addListener(printer);
       client.setDutyLimits(limits);
       if (fanPort != null) {
+        // The fan server calls the origin with the default context.
+        SSLContext.setDefault(deployment.getKeys().createClientTlsContext());
         URI originApi = deployment.readVenue().origins().get(0).getHttpAddress().toHttpUri();
         FanServer server =
             resources.addResource(
