@@ -9,6 +9,14 @@ const minBattery = getElement('min-battery');
 const maxData = getElement('max-data');
 const allThumbnails = getElement('all-thumbnails');
 
+let lastRequest = Promise.resolve();
+
+/** Sends one request at a time, because concurrent requests could apply older limits last. */
+function sendLimits(limits) {
+  lastRequest = Promise.allSettled([lastRequest]).then(() => callApi('PUT', 'settings', limits));
+  return lastRequest;
+}
+
 async function saveLimits() {
   setText('settings-status', '');
   if (!minBattery.reportValidity() || !maxData.reportValidity()) return;
@@ -18,11 +26,12 @@ async function saveLimits() {
     max_mobile_bytes: maxData.value ? Math.round(maxData.valueAsNumber * BYTES_PER_MB) : null,
   };
   try {
-    await callApi('PUT', 'settings', limits);
+    // Stored first, so that a phone that restarts during the request still receives the limits.
     localStorage.setItem(LIMITS_KEY, JSON.stringify(limits));
+    await sendLimits(limits);
     setText('settings-status', 'Saved');
   } catch (error) {
-    setText('settings-status', `Not saved: ${error.message}`);
+    setText('settings-status', `Not applied: ${error.message}`);
   }
 }
 
@@ -38,7 +47,7 @@ async function openSettings() {
 /** Applies the fan's saved limits, which a restarted phone process has lost. */
 export async function restoreLimits() {
   const saved = localStorage.getItem(LIMITS_KEY);
-  if (saved) await callApi('PUT', 'settings', JSON.parse(saved));
+  if (saved) await sendLimits(JSON.parse(saved));
 }
 
 export function initialiseSettings() {
