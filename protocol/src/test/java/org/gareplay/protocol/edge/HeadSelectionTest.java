@@ -172,6 +172,16 @@ class HeadSelectionTest {
     network.assertAllSegmentsFull(3);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listDutyLimits")
+  void shouldRespectDutyLimitEvenWithoutOtherCandidates(String name, Consumer<TestPhone> limit) {
+    network.phones.forEach(limit);
+    network.streamSegments(2);
+
+    assertThat(network.listHeads()).as(name).isEmpty();
+    assertThat(edge.listHeadIds()).isEmpty();
+  }
+
   @Test
   void shouldRotateDutyWithoutGap() {
     network.streamSegments(60);

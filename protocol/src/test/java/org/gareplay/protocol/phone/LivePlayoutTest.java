@@ -138,6 +138,18 @@ class LivePlayoutTest {
   }
 
   @Test
+  void shouldResumeAfterCameraPauseWithoutTowerLink() {
+    playSegment();
+    phone.towerConnected = false;
+    network.runFor(5 * SEGMENT_US);
+    for (int count = 0; count < 8; count++) {
+      playSegment();
+    }
+
+    assertThat(phone.listOutcomes()).hasSize(9).endsWith(Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
   void shouldReportNothingAfterLastSegment() {
     phone.towerConnected = false;
     phone.receiveSegment(origin.captureSegment(LIVE_ID, 12_000, true), 0);

@@ -137,6 +137,18 @@ class ReplayTest {
   }
 
   @Test
+  void shouldDeliverClipOfNextMatchThatReusesSequence() {
+    origin.publishClip("first", origin.uploadSegments(1));
+    network.runFor(SECOND_US);
+    origin.publishNextMatch();
+    network.runFor(SECOND_US);
+    origin.publishClip("second", origin.uploadSegments(1));
+    network.runFor(SECOND_US);
+
+    assertThat(member.catalogueChanges).map(ClipEntry::name).containsExactly("first", "second");
+  }
+
+  @Test
   void shouldIgnoreClipOfEarlierMatch() {
     SignedRecord earlier = origin.publishClip("goal", origin.uploadSegments(1));
     origin.publishNextMatch();

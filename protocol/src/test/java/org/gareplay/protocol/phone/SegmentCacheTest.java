@@ -62,7 +62,13 @@ class SegmentCacheTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FLIPPED_BIT, true", "FLIPPED_BIT, false", "TRUNCATED, true", "LOST, false"})
+  @CsvSource({
+    "FLIPPED_BIT, true",
+    "FLIPPED_BIT, false",
+    "TRUNCATED, true",
+    "TRUNCATED, false",
+    "LOST, false"
+  })
   void shouldRefetchDamagedEntry(Damage damage, boolean restarted) {
     TestPhone phone = enrolPhone(1 << 20);
     long generationId = network.streamSegments(2).get(0).getGeneration(1).id();

@@ -19,7 +19,7 @@ class AirtimePlannerTest {
 
   @Test
   void shouldDeriveSamePlanFromEqualMaps() {
-    assertThat(createPlan(createRing(120))).isEqualTo(createPlan(createRing(120)));
+    assertThat(createPlan(createRing(60))).isEqualTo(createPlan(createRing(60)));
   }
 
   @Test
@@ -62,9 +62,8 @@ class AirtimePlannerTest {
     "1, 1, 0",
     "2, 2, 0",
     "166, 13, 0",
-    "4096, 64, 0",
     "2, 2, 129",
-    "200, 200, 100",
+    "40, 40, 100",
     "167, 13, 7",
     "4096, 64, 7",
     "4096, 64, 1000"

@@ -1,0 +1,81 @@
+package org.gareplay.protocol.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import org.gareplay.protocol.testing.TestEdge;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One head with a valid ticket sends false messages to its edge. */
+class FalseReportTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestEdge edge = network.edges.get(0);
+  private TestPhone head;
+
+  @BeforeEach
+  void enrolViewers() {
+    network.enrolViewers(10);
+    head = network.listHeads().get(0);
+  }
+
+  @Test
+  void shouldNotDissolveClusterOnFailbackFromPreferredEdge() {
+    head.sendToEdge(0, new UplinkMessage.Leave(true).toBytes());
+    network.runFor(SECOND_US);
+
+    assertThat(edge.removals).map(TestEdge.Removal::phoneId).containsExactly(head.id);
+  }
+
+  @Test
+  void shouldNotAcceptHeadAsItsOwnWitness() {
+    head.transmitFilter = frame -> null;
+    network.repeatTask(
+        100_000, () -> head.sendToEdge(0, new UplinkMessage.Witness(head.id).toBytes()));
+    network.runFor(SECOND_US);
+
+    assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
+  }
+
+  @Test
+  void shouldKeepPenaltyOfFailedHeadThatEnrolsAgain() {
+    head.transmitFilter = frame -> null;
+    head.batteryLevel = 1;
+    network.runFor(SECOND_US);
+    head.sendToEdge(0, new UplinkMessage.Leave(false).toBytes());
+    head.restartNode();
+    network.runFor(2 * SECOND_US);
+    head.clearTraffic();
+    network.listHeads().get(0).running = false;
+    network.runFor(SECOND_US);
+
+    assertThat(edge.removals).hasSize(2);
+    assertThat(head.listDownlink(DownlinkMessage.HeadAssignment.class)).isEmpty();
+  }
+
+  @Test
+  void shouldNotLowerRedundancyForSymbolsThatWereNeverStriped() {
+    double expected = edge.listClusters().get(0).redundancy();
+    head.uplinkFilter =
+        message ->
+            message instanceof UplinkMessage.Heartbeat heartbeat
+                ? new UplinkMessage.Heartbeat(
+                    heartbeat.sentAtUs(),
+                    heartbeat.receivedUpToUs(),
+                    0,
+                    0xffff,
+                    0,
+                    -1,
+                    0,
+                    heartbeat.peers())
+                : message;
+    network.streamSegments(2);
+
+    assertThat(edge.listClusters().get(0).redundancy()).isCloseTo(expected, within(0.05));
+  }
+}
