@@ -35,7 +35,7 @@ threads spent 65 % of their time in the kernel, the state machine's thread was h
 ## Decision
 
 Batching stays: by itself it saves 0.7 cores. It showed no gain in delay, and the differences between the
-collectors are within this machine's noise, so G1 stays too. **The throughput target is met; the 20 ms target
+collectors are within this machine's noise, so G1 stays too. **The throughput target is met over plain TCP; the 20 ms target
 was not met in any run.** It needs a run on idle cores before more tuning.
 
 ## Wrong guesses and failures
@@ -48,5 +48,8 @@ was not met in any run.** It needs a run on idle cores before more tuning.
 - The table is for plain TCP. With TLS, full load from the first second and a load average of 57 to 93, the edge
   fell 3 s behind during warm-up. It then served only 688 heads (1.21 Gbit/s, 2.4 cores, p99 49 to 76 ms) for the
   remaining 30 s. The likely cause, not confirmed, is that an edge that reads heartbeats late removes and
-  penalises healthy heads; the benchmark has no spare phones to appoint. The warm-up now raises the load in
-  steps, which avoids a cold overload in the benchmark but does not fix that behaviour.
+  penalises healthy heads; the benchmark has no spare phones to appoint. Raising the video load in steps did not
+  help (875 heads, 1.86 Gbit/s, p99 60 to 79 ms, then one starved interval at 5.4 s): the edge was already 2 s
+  behind at a tenth of the load, so the cost is in the 2,000 new connections, not the video. The penalty lasts
+  60 s, so the warm-up now lasts 80 s instead of 20; that variant has not been run. It does not fix the edge,
+  which should judge silence by when it last drained its sockets.

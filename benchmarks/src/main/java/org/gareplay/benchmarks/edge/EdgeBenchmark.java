@@ -42,6 +42,9 @@ public final class EdgeBenchmark {
   private static final int INTERVAL_S = 10;
   private static final int INTERVAL_COUNT = 3;
 
+  /** Outlasts the 60 s for which the edge excludes heads that it removed during its cold start. */
+  private static final int WARM_UP_INTERVAL_COUNT = 8;
+
   private final Path directory;
   private final KeyDirectory keys;
   private final double streamMbps;
@@ -95,13 +98,10 @@ public final class EdgeBenchmark {
     try {
       origin.awaitEdge();
       connectHeads(headLoops);
-      // At full load before JIT compilation, the edge falls behind and loses heads.
-      for (double loadShare : new double[] {0.1, 0.3, 0.6}) {
-        System.out.println("warm-up:    " + measureInterval(edge, generationBytes, loadShare));
-      }
-      for (int interval = 1; interval <= INTERVAL_COUNT; interval++) {
+      for (int interval = 1 - WARM_UP_INTERVAL_COUNT; interval <= INTERVAL_COUNT; interval++) {
         System.out.println(
-            "interval " + interval + ": " + measureInterval(edge, generationBytes, 1));
+            (interval < 1 ? "warm-up:    " : "interval " + interval + ": ")
+                + measureInterval(edge, generationBytes));
       }
     } finally {
       EventLoops.stopEventLoop(headLoops);
@@ -156,10 +156,10 @@ public final class EdgeBenchmark {
   }
 
   /** Sends generations on a fixed schedule, so that a slow edge does not lower the load. */
-  private String measureInterval(Process edge, int generationBytes, double loadShare) {
+  private String measureInterval(Process edge, int generationBytes) {
     long startNs = System.nanoTime();
     Duration startCpu = edge.info().totalCpuDuration().orElseThrow();
-    long periodNs = (long) (8e3 * generationBytes / (loadShare * streamMbps));
+    long periodNs = (long) (8e3 * generationBytes / streamMbps);
     for (long dueNs = periodNs; dueNs < TimeUnit.SECONDS.toNanos(INTERVAL_S); dueNs += periodNs) {
       origin.sendGeneration(generationBytes);
       while (System.nanoTime() - startNs < dueNs) {
