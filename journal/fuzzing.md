@@ -23,7 +23,7 @@ run fails on an exception, a timer livelock, wrong bytes or a wrong order.
 | The same three with random input and no instrumentation | 50 s in all | 1,905 | 0 |
 
 The finding: `WireReader.readString` accepted malformed UTF-8. Each bad byte became U+FFFD, so a string
-of at most 255 bytes grew to 339 and `WireWriter.writeString` threw.
+of at most 255 bytes grew to 339 and `WireWriter.writeString` threw. The reader now rejects it.
 
 Wrong guess: that coverage guidance would pay for itself on whole matches. On a loaded machine it ran 1
 to 14 matches per second, against 38 without instrumentation, which is too few for guidance to matter.

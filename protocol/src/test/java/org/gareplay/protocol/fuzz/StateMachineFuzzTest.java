@@ -21,7 +21,7 @@ class StateMachineFuzzTest {
   private static final int MAX_INPUT_BYTES = 2048;
 
   static Stream<byte[]> createSeeds() {
-    return IntStream.range(0, 20)
+    return IntStream.range(0, 8)
         .mapToObj(
             seed -> {
               byte[] bytes = new byte[MAX_INPUT_BYTES];

@@ -1,0 +1,62 @@
+# The random fault campaign
+
+## Problem
+
+The bundled scenarios use clusters of 100, one stream and mostly one fault at a time. They cannot show
+what happens when faults overlap, clusters are tiny or neighbours watch different streams.
+
+## Design
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| A seed generates an ordinary scenario file | Injecting faults inside the driver | A failure can be edited, and rerun by either driver. |
+| Log-uniform cluster sizes from 1 to 250 | Uniform | Uniform gives 3 % clusters of up to 8 phones, log-uniform 39 %. Most failover defects were there. |
+| Load within the channel's capacity | Any load | Otherwise the quiet phase could not demand full quality. |
+| Every phone decodes real bytes | Coefficient vectors only | Tried for speed and removed: without hashes the integrity checker fails every seed. |
+| At most one replica is wiped per run | Any | Losing two disks may legitimately lose data. |
+
+## Runs
+
+| Commit | Seeds | Passed |
+|---|---|---|
+| d4605fb | the first 155 to finish of 1 to 200 | 143 |
+| edab875 | the first 102 to finish of 201 to 400 | 91 |
+| df90f29 | the 23 that had failed above | 18 |
+| df90f29 | the first 107 to finish from 401 | 105 |
+
+No run broke integrity or durability. A seed that passes after a change does not prove its defect fixed,
+because any change to the protocol also changes which phones a fault selects. Seed 61 showed a late
+play in an early run, then hid it; the same symptom returned with seed 202.
+
+## What it found
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 202, 231 | A segment played up to 4.3 s after its deadline | A restarted phone without a tower round trip took an old signed manifest for the current time. |
+| 247, 300 | Failover of up to 4.5 s after `cut radio_tx` | Late copies of frames counted as proof that the head still transmits. |
+| 10, 35, 67, 102, 104, 208, 275 | Failover of 1.0 to 1.2 s | The only candidates had just restarted or reconnected; enrolment had up to 1 s of jitter. |
+| 40, 222 | A stream with few viewers stayed key-only; seed 40 needed no fault | Each cluster sent only its share, expecting the rest from neighbours that did not watch the stream. |
+| 40 | A clip never completed | Phones stayed 2 of 237 symbols short after 830 to 1,102 frames, which still counted as progress, so none asked the edge. |
+| 61 | 8 Mbit/s on the tower after the feed had ended | A failed head's work was resent with a new timestamp, overloaded its replacement, and never expired. |
+| 268 | The tower collapsed after its capacity dropped | The edges replaced lagging heads 190 times, and each replacement was another downloader. |
+| 87 | Failover of 3.8 s | One polluter among three heads caused 33 removals for pollution. |
+| 276 | Failover of 1.4 s | The replacement was a forger, which started only when it stopped forging. |
+
+The causes come from histories, counters and the code. Only the late-frame cause was isolated by an
+experiment.
+
+## Wrong guesses and errors of the campaign itself
+
+- **Slow failover after a radio cut was first blamed on too few witnesses.** `--shrink` reduced seed 247
+  from eight events and two clips to one event, which left only the settings as suspects. On six seeds,
+  failover then took 588 to 599 ms with `late_share` 0, and 581 to 4,012 ms with 0.02. Shrinking costs
+  one run per event and clip, so it is off by default.
+- **Outcomes alone miss runaway load.** An early run of seed 6 held the tower at 30 to 66 Mbit/s for the
+  rest of the run, with few lost segments. That prompted the check for an idle last second, which by
+  itself caught seed 61 at a `full_share` of 1.
+- **Seed 273 was a false alarm.** A head that was cut from the tower missed its removal, was hit by a
+  second fault and counted as lost again. A head now leaves one vacancy until it has started anew.
+- **Seed 285 was a false alarm.** Requiring `clip_complete_share` = 1 blamed the protocol for requests of
+  phones that had crashed permanently. The campaign now uses `pending_request_count`.
+- **The generator drew five replicas,** which the origin does not support. The scenario parser now
+  refuses that value by name.
