@@ -27,8 +27,11 @@ final class Cluster {
   private static final long EDGE_CHANGE_US = 2_000_000;
   private static final long REPLAY_LOOKAHEAD_US = 150_000;
 
-  /** Replays can wait for a repair round, which costs less airtime than proactive frames. */
-  private static final double REPLAY_REDUNDANCY_FACTOR = 0.85;
+  /** Every phone caches an uploaded clip, also those that send no feedback for it yet. */
+  private static final double CLIP_REDUNDANCY_FACTOR = 1.1;
+
+  /** Few phones lack a past live segment, and repair costs less airtime than proactive frames. */
+  private static final double CATCH_UP_REDUNDANCY_FACTOR = 0.85;
 
   private static final double BITS_PER_SYMBOL = 8.0 * GenerationInfo.CODED_BYTES_PER_FRAME;
 
@@ -317,7 +320,7 @@ final class Cluster {
           !holders.isEmpty() ? "replay_generations_cached" : "replay_generations_supplied");
       int frameCount =
           striper.stripeGeneration(
-              nowUs, item.entry(), plan, REPLAY_REDUNDANCY_FACTOR * controller.getLeanRedundancy(), false, holders);
+              nowUs, item.entry(), plan, (context.catalogue.getDirectory().getRank(item.entry().info.segment().streamId()) < 0 ? CLIP_REDUNDANCY_FACTOR : CATCH_UP_REDUNDANCY_FACTOR) * controller.getLeanRedundancy(), false, holders);
       addAirtime(
           nowUs,
           holders.isEmpty()

@@ -53,6 +53,7 @@ final class LivePlayout {
 
   private @Nullable String streamName;
   private int streamId;
+  private boolean clockKnown;
   private long subscribedAtUs;
   private long firstSubscribedAtUs = PhoneContext.FOREVER_US;
 
@@ -120,12 +121,16 @@ final class LivePlayout {
     if (resolvedId != streamId) {
       resumeNumbers.merge(streamId, nextNumber, Math::max);
       streamId = resolvedId;
-      nextNumber = -1;
-      awaitingFeed = true;
-      Manifest latest = records.findLatestManifest(streamId);
-      if (latest != null) {
-        onManifest(latest);
-      }
+      locateFeed();
+    }
+  }
+
+  private void locateFeed() {
+    nextNumber = -1;
+    awaitingFeed = true;
+    Manifest latest = records.findLatestManifest(streamId);
+    if (latest != null) {
+      onManifest(latest);
     }
   }
 
@@ -208,8 +213,12 @@ final class LivePlayout {
 
   void onTimer() {
     // Until a round trip bounds the clock, an old record cannot be told from a fresh one.
-    boolean clockKnown =
-        context.clock.hasRoundTrip() || context.isDue(firstSubscribedAtUs + CLOCK_WAIT_US);
+    if (!clockKnown && (context.clock.hasRoundTrip() || context.isDue(firstSubscribedAtUs + CLOCK_WAIT_US))) {
+      clockKnown = true;
+      if (!awaitingFeed && !isRecent(expectedAtMs)) {
+        locateFeed();
+      }
+    }
     while (clockKnown && !awaitingFeed && playNextSegment()) {
       directRequestDueUs = PhoneContext.NEVER_US;
       nextNumber++;
@@ -247,8 +256,8 @@ final class LivePlayout {
       return false;
     }
     expectedAtMs = manifest.capturedAtMs() + Manifest.NOMINAL_DURATION_MS;
-    awaitingFeed =
-        manifest.last() && cache.findSegment(new SegmentId(streamId, nextNumber + 1)) == null;
+    unpublishedAtMs = Math.max(unpublishedAtMs, manifest.deadlineMs() - records.getDirectory().playoutDelayMs());
+    awaitingFeed = manifest.last() && cache.findSegment(new SegmentId(streamId, nextNumber + 1)) == null;
 
     return true;
   }
