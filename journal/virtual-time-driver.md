@@ -73,3 +73,13 @@ phone is visited at most once per window, so its state is never in the cache.
 cluster.json for 3,600 s with `--payload sample` took 274 s on one thread. The heap after each of
 the last 20 full collections was between 343 and 375 MB; the upper value rose by 7 MB. Origin disks
 are temporary files, the history is streamed, and phones share verified bytes.
+
+Three hours with 10 phones at 0.5 Mbit/s and real bytes on all ran in a 600 MB heap, with every
+segment played in full.
+
+## The whole arena on 4 threads
+
+arena.json at commit 47d6052 reached 25.2 of its 30 s before a timeout of 1,000 s ended it, under a
+load average of up to 190. It had used 3,093 core-seconds and at most 6.5 GiB of resident memory.
+`--payload count` exists for tuning because it skips the rank computation; its gain on the arena
+has not been timed.

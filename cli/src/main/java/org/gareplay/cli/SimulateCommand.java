@@ -45,7 +45,7 @@ final class SimulateCommand implements Callable<Integer> {
       names = "--payload",
       paramLabel = "MODE",
       description =
-          "Which phones decode real bytes: all, sample (one per cluster), or auto (default: all up to 1,000 phones).")
+          "Which phones decode real bytes: all, sample (one per cluster), count (sample with approximate ranks), or auto (default: all up to 1,000 phones).")
   private SimulationOptions.PayloadMode payloadMode = SimulationOptions.PayloadMode.AUTO;
 
   @Option(

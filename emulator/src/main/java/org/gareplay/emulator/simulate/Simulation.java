@@ -81,7 +81,9 @@ public final class Simulation {
       double wallS = (System.nanoTime() - startNs) / 1e9;
       return harness.finishRun(
           new Measurements.Run("simulate", driver.getPayloadPhoneCount(), wallS),
-          List.of(),
+          options.payloadMode() == SimulationOptions.PayloadMode.COUNT
+              ? List.of("Payload mode count ignores linear dependence; results are optimistic.")
+              : List.of(),
           Map.of("wall_s_by_phase", simulation.timer.getSecondsByPhase()));
     }
   }

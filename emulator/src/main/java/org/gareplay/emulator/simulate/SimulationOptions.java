@@ -26,7 +26,13 @@ public record SimulationOptions(
     AUTO,
     ALL,
     /** One phone per cluster. */
-    SAMPLE;
+    SAMPLE,
+    /**
+     * Like {@link #SAMPLE}, but the other phones assume that seeded symbols are independent. It
+     * avoids the rank computation, up to 42 % of the arena's CPU time, and is slightly optimistic,
+     * so use it only for tuning. See journal/virtual-time-driver.md.
+     */
+    COUNT;
 
     boolean isExact(int phoneCount) {
       return this == ALL || (this == AUTO && phoneCount <= 1000);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.content.SharedContent;
 import org.gareplay.emulator.harness.Driver;
@@ -22,6 +23,7 @@ import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.tower.TowerListener;
 import org.gareplay.media.LayerChunk;
+import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.Origin;
@@ -75,6 +77,11 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
                     cluster.firstPhone() + Math.min(1, cluster.phoneCount())));
     boolean hasPolluters =
         scenario.events().stream().anyMatch(event -> event.action() instanceof Action.Pollute);
+    Supplier<ContentEngine> unhashedEngines =
+        () ->
+            options.payloadMode() == SimulationOptions.PayloadMode.COUNT
+                ? content.getCountingEngine(hasPolluters)
+                : content.getCoefficientEngine(hasPolluters);
     for (int first = 0; first < phoneCount; first += partitionSize) {
       partitions.add(
           new PhonePartition(
@@ -82,9 +89,7 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
               first,
               Math.min(partitionSize, phoneCount - first),
               phone ->
-                  payloadPhones.get(phone)
-                      ? content.getPayloadEngine()
-                      : content.getCoefficientEngine(hasPolluters)));
+                  payloadPhones.get(phone) ? content.getPayloadEngine() : unhashedEngines.get()));
     }
   }
 
