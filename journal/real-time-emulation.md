@@ -87,3 +87,7 @@ is about 50 ms longer in real time, where decoding, hashing and fsync take time.
 rejoin.json gave `full_share` 1 but `recovered_share` 0.944, and so 25 durability violations: wiped
 phones received one segment per 2.3 s and had not finished when the run ended. In virtual time,
 recovery took 39 of the 61 s available.
+
+goal-rush.json did not fit in 8 contended cores: 6.8 cores on average, a backlog of up to 6 s,
+`full_share` 0.892 with playout violations, `clip_start_p95_ms` 15,610 and `clip_complete_share` 1.
+Violations began at segment 3, before any clip, so the start-up backlog still returns under load.
