@@ -40,7 +40,8 @@ play in an early run, then hid it; the same symptom returned with seed 202.
 | 61 | 8 Mbit/s on the tower after the feed had ended | A failed head's work was resent with a new timestamp, overloaded its replacement, and never expired. |
 | 268 | The tower collapsed after its capacity dropped | The edges replaced lagging heads 190 times, and each replacement was another downloader. |
 | 87 | Failover of 3.8 s | One polluter among three heads caused 33 removals for pollution. |
-| 276 | Failover of 1.4 s | The replacement was a forger, which started only when it stopped forging. |
+| 276, 459 | Failover of 1.4 and 2.4 s | The replacement was a forger, which started only when it stopped forging. |
+| 80, 404 | Failover of 1.7 and 1.1 s | Not established. In both, some candidates had broken radios. |
 
 The causes come from histories, counters and the code. Only the late-frame cause was isolated by an
 experiment.
