@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge;
 
+import org.gareplay.protocol.record.ClipEntry;
 import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,9 +27,6 @@ final class Cluster {
 
   private static final long EDGE_CHANGE_US = 2_000_000;
   private static final long REPLAY_LOOKAHEAD_US = 150_000;
-
-  /** Every phone caches an uploaded clip, also those that send no feedback for it yet. */
-  private static final double CLIP_REDUNDANCY_FACTOR = 1.1;
 
   /** Few phones lack a past live segment, and repair costs less airtime than proactive frames. */
   private static final double CATCH_UP_REDUNDANCY_FACTOR = 0.85;
@@ -186,6 +184,10 @@ final class Cluster {
     }
   }
 
+  void pushClip(long nowUs, ClipEntry clip) {
+    replays.pushClip(nowUs, clip);
+  }
+
   void onWitness(long nowUs, UplinkMessage.Witness witness) {
     Head head = selector.findHead(witness.headId());
     if (head != null) {
@@ -320,7 +322,7 @@ final class Cluster {
           !holders.isEmpty() ? "replay_generations_cached" : "replay_generations_supplied");
       int frameCount =
           striper.stripeGeneration(
-              nowUs, item.entry(), plan, (context.catalogue.getDirectory().getRank(item.entry().info.segment().streamId()) < 0 ? CLIP_REDUNDANCY_FACTOR : CATCH_UP_REDUNDANCY_FACTOR) * controller.getLeanRedundancy(), false, holders);
+              nowUs, item.entry(), plan, (context.catalogue.getDirectory().getRank(item.entry().info.segment().streamId()) < 0 ? 1 : CATCH_UP_REDUNDANCY_FACTOR) * controller.getLeanRedundancy(), false, holders);
       addAirtime(
           nowUs,
           holders.isEmpty()
@@ -330,9 +332,9 @@ final class Cluster {
   }
 
   private void addAirtime(long nowUs, int frameCount) {
-    // Control frames and repair add about a tenth. Heads drop what is overdue, which bounds the
+    // Heads drop what is overdue, which bounds the
     // sum.
-    long durationUs = (long) (1.1e6 * frameCount / getFrameRate());
+    long durationUs = (long) (1e6 * frameCount / getFrameRate());
     busyUntilUs =
         Math.min(nowUs + GUARANTEED_REPLAY_INTERVAL_US, Math.max(nowUs, busyUntilUs) + durationUs);
   }

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge;
 
+import org.gareplay.protocol.record.ClipEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,6 +44,7 @@ public final class Edge implements EdgeNode {
   private final DirectDownloads directDownloads;
   private final Sector sector;
   private final Deque<LiveGeneration> liveWindow = new ArrayDeque<>();
+  private final ClipPopularity popularity = new ClipPopularity();
   private long liveSequence;
   private long nextTickUs;
   private long reviewedAtUs = Session.NEVER_US;
@@ -131,6 +133,10 @@ public final class Edge implements EdgeNode {
           session.connectionId, new DownlinkMessage.TimeReply(heartbeat.sentAtUs(), nowUs));
       cluster.onHeartbeat(nowUs, session, heartbeat);
     } else if (message instanceof UplinkMessage.RecordRequest request) {
+      ClipEntry popular = popularity.countRequest(session.phoneId, request.key());
+      if (popular != null) {
+        sector.getClusters().forEach(served -> served.pushClip(nowUs, popular));
+      }
       SignedRecord record = catalogue.findRecord(nowUs, request.key());
       if (record != null) {
         context.sendRecord(session, record, 0);
@@ -188,7 +194,9 @@ public final class Edge implements EdgeNode {
     if (!catalogue.addRecord(record)) {
       return;
     }
-    if (record.getBody() instanceof Manifest manifest) {
+    if (record.getBody() instanceof ClipEntry clip && catalogue.getDirectory().getRank(clip.firstSegment().streamId()) < 0) {
+      popularity.addUpload(clip);
+    } else if (record.getBody() instanceof Manifest manifest) {
       if (1000 * manifest.deadlineMs() < nowUs) {
         return;
       }

@@ -1,5 +1,11 @@
 package org.gareplay.protocol.edge;
 
+import org.gareplay.protocol.record.ClipEntry;
+import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -42,6 +48,8 @@ final class ReplayQueue {
   private final Map<SegmentId, Request> requests = new LinkedHashMap<>();
   private final Map<Long, Long> sentAtUsByGenerationId = new HashMap<>();
 
+  private final Set<SegmentId> requestedSegments = new LinkedHashSet<>();
+
   ReplayQueue(ContentCatalogue catalogue) {
     this.catalogue = catalogue;
   }
@@ -50,31 +58,46 @@ final class ReplayQueue {
     if (requests.size() < MAX_REQUEST_COUNT || requests.containsKey(message.segment())) {
       Request request = requests.computeIfAbsent(message.segment(), unused -> new Request());
       request.generationMask |= message.generationMask();
+      if (requestedSegments.add(message.segment()) && requestedSegments.size() > 4 * MAX_REQUEST_COUNT) {
+        requestedSegments.remove(requestedSegments.iterator().next());
+      }
       request.cachedMaskByPhoneId.put(phoneId, message.cachedMask());
       request.readyAtUs = Math.min(request.readyAtUs, nowUs + MERGE_DELAY_US);
     }
   }
 
+  /** Queues the segments of a popular clip that nobody in range has asked for yet. */
+  void pushClip(long nowUs, ClipEntry clip) {
+    for (int index = 0; index < clip.segmentHashes().size(); index++) {
+      if (!requestedSegments.contains(clip.getSegment(index))) {
+        addRequest(nowUs, -1, new UplinkMessage.StripeRequest(clip.getSegment(index), -1L, 0));
+      }
+    }
+  }
+
   /** Removes and returns the next generation whose content is available, or null. */
   @Nullable Item pollItem(long nowUs) {
-    for (Iterator<Map.Entry<SegmentId, Request>> iterator = requests.entrySet().iterator();
-        iterator.hasNext(); ) {
-      Map.Entry<SegmentId, Request> pending = iterator.next();
-      Request request = pending.getValue();
-      Item item =
-          catalogue.isDistributable(pending.getKey().streamId())
-              ? takeItem(nowUs, pending.getKey(), request)
-              : null;
-      request.blockedSinceUs =
-          item == null ? Math.min(nowUs, request.blockedSinceUs) : Long.MAX_VALUE;
+    for (SegmentId segment : listSegmentsInOrder()) {
+      Request request = Objects.requireNonNull(requests.get(segment));
+      Item item = catalogue.isDistributable(segment.streamId()) ? takeItem(nowUs, segment, request) : null;
+      request.blockedSinceUs = item == null ? Math.min(nowUs, request.blockedSinceUs) : Long.MAX_VALUE;
       if (item != null) {
         return item;
       }
       if (request.generationMask == 0 || nowUs - request.blockedSinceUs > LOAD_TIMEOUT_US) {
-        iterator.remove();
+        requests.remove(segment);
       }
     }
     return null;
+  }
+
+  /** Orders streams by their oldest request, and the segments of a stream as they are played. */
+  private List<SegmentId> listSegmentsInOrder() {
+    List<SegmentId> segments = new ArrayList<>(requests.keySet());
+    List<Integer> streamIds = new ArrayList<>();
+    segments.forEach(segment -> streamIds.add(segment.streamId()));
+    segments.sort(Comparator.<SegmentId>comparingInt(segment -> streamIds.indexOf(segment.streamId())).thenComparingInt(SegmentId::number));
+    return segments;
   }
 
   private @Nullable Item takeItem(long nowUs, SegmentId segment, Request request) {

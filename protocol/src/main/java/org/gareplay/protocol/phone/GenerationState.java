@@ -41,10 +41,14 @@ final class GenerationState {
   /** Whether this phone, as a head, received a live stripe of it. */
   boolean striped;
 
-  long stripedAtUs;
+  /** When this phone, as a head, last received tower symbols of it to relay. */
+  long suppliedAtUs = PhoneContext.NEVER_US;
 
   /** Whether its reception has been counted towards coverage and redundancy estimates. */
   boolean assessed;
+
+  /** The most symbols that a fetch has seen held; redundant symbols are no progress. */
+  int fetchedSymbolCount;
 
   int largestReportedDeficit;
   long directRequestAtUs = PhoneContext.NEVER_US;

@@ -136,7 +136,7 @@ final class HeadRole {
   void onStripe(GenerationState generation, DownlinkMessage.Stripe stripe) {
     if (assignment != null && (stripe.quota() > 0 || stripe.live())) {
       generation.striped |= stripe.live();
-      generation.stripedAtUs = context.nowUs;
+      generation.suppliedAtUs = stripe.symbols().size() < (stripe.live() ? 1 : 2) ? generation.suppliedAtUs : context.nowUs;
       symbols.addStripe(generation, stripe);
     }
   }
@@ -301,10 +301,7 @@ final class HeadRole {
     }
     long stallUs = 3 * context.getSymbolGapUs() + 250_000 + 120_000L * headIndex;
     for (GenerationState generation : cache.getActiveGenerations()) {
-      if (generation.striped
-          && !generation.complete
-          && context.nowUs - generation.activatedAtUs < 3_000_000
-          && context.nowUs - generation.stripedAtUs > stallUs
+      if (!generation.complete && context.nowUs - generation.suppliedAtUs < 3_000_000 && context.nowUs - generation.suppliedAtUs > (generation.striped ? stallUs : 2 * stallUs)
           && !symbols.hasQuota(generation)
           && context.nowUs - generation.directRequestAtUs > DIRECT_REQUEST_RETRY_US) {
         edge.sendMessage(generation.createDirectRequest(context.nowUs));

@@ -28,7 +28,7 @@ final class ReplayPlayout {
   private static final long MANIFEST_TIMEOUT_US = 3_000_000;
 
   /** Playback starts if the rest would arrive in time even at this multiple of the time so far. */
-  private static final double START_SAFETY_FACTOR = 1.25;
+  private static final double START_SAFETY_FACTOR = 1.35;
 
   private static final class ClipRequest {
     final String name;

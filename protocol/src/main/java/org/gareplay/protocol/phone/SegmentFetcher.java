@@ -128,11 +128,11 @@ final class SegmentFetcher {
     }
     long mask = 0;
     for (GenerationState generation : segment.generations) {
-      if (generation.headFrameCount > 0
-          && (generation.buffer != null || generation.complete)
-          && generation.directRequestAtUs == PhoneContext.NEVER_US) {
-        progressAtUs = Math.max(progressAtUs, generation.progressAtUs);
+      int heldCount = generation.symbolCount - generation.getDeficit();
+      if (heldCount > generation.fetchedSymbolCount && generation.headFrameCount > 0 && generation.directRequestAtUs == PhoneContext.NEVER_US) {
+        progressAtUs = context.nowUs;
       }
+      generation.fetchedSymbolCount = Math.max(generation.buffer == null ? 0 : generation.fetchedSymbolCount, heldCount);
       if (!generation.complete) {
         cache.activateGeneration(generation);
         boolean arriving =
