@@ -1,7 +1,7 @@
 // Checks a history.jsonl against the promises, and recomputes the main figures of its report.json.
 // The harness's own judgements (head_lost, failover_clock) are ignored.
 import {
-  DEADLINE_TOLERANCE_MS, FAILOVER_LIMIT_MS, getSegmentKey, groupItems, indexSegments, selectEvents,
+  DEADLINE_TOLERANCE_MS, DOCUMENTED_LIMIT, FAILOVER_LIMIT_MS, getSegmentKey, groupItems, indexSegments, selectEvents,
 } from "./common.js";
 
 const SEGMENT_MS = 2000;
@@ -75,13 +75,18 @@ function* checkIntegrity(events, scenario) {
 }
 
 function* checkPlayout(events, scenario) {
+  // Only a phone that can reach an edge can learn that a segment is not published yet.
+  const alwaysConnected = !/tower|edge|downlink/.test(JSON.stringify(scenario.events ?? []));
   for (const { key, publication, play, deadlineMs } of listScoredSegments(events, scenario)) {
     if (publication && !play) yield ["missing-outcome", `${key} has no outcome by ${deadlineMs} ms`];
+    if (alwaysConnected && play?.outcome === "skipped" && play.t_ms < publication?.t_ms) {
+      yield ["premature-skip", `${key} was skipped at ${play.t_ms} ms, before its publication`];
+    }
   }
   const publications = indexSegments(events, "published");
   const lastPlays = new Map();
-  // Only a phone that can reach an edge can learn that a segment is not published yet.
-  const alwaysConnected = !/tower|edge|downlink/.test(JSON.stringify(scenario.events ?? []));
+  // docs/promises.md exempts a phone that has never reached an edge from the deadline.
+  const uncoveredPhones = scenario.events?.[0]?.label === "uncovered" ? selectEvents(events, "fault")[0].nodes : [];
   for (const event of events) {
     if (event.event === "fault" && event.action === "crash") event.nodes.forEach((node) => lastPlays.delete(node));
     const previous = lastPlays.get(event.phone);
@@ -92,11 +97,9 @@ function* checkPlayout(events, scenario) {
     }
     lastPlays.set(event.phone, event);
     const deadlineMs = publications.get(getSegmentKey(event))?.t_ms + (scenario.playout_delay_ms ?? 2000);
-    if (alwaysConnected && event.outcome === "skipped" && event.t_ms < publications.get(getSegmentKey(event))?.t_ms) {
-      yield ["premature-skip", `${getDeliveryKey(event)} was skipped at ${event.t_ms} ms, before its publication`];
-    }
     if (event.outcome !== "skipped" && event.t_ms > deadlineMs + DEADLINE_TOLERANCE_MS) {
-      yield ["late-play", `${getDeliveryKey(event)} played ${Math.round(event.t_ms - deadlineMs)} ms after its deadline`];
+      const rule = uncoveredPhones.includes(event.phone) ? DOCUMENTED_LIMIT : "late-play";
+      yield [rule, `${getDeliveryKey(event)} played ${Math.round(event.t_ms - deadlineMs)} ms after its deadline`];
     }
   }
 }

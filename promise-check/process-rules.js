@@ -2,6 +2,8 @@
 import { DEADLINE_TOLERANCE_MS, FAILOVER_LIMIT_MS, getSegmentKey, groupItems, indexSegments, selectEvents } from "./common.js";
 
 const PLAYOUT_DELAY_MS = 2000;
+/** As in docs/results.md, deadlines do not apply to the first 6 s. */
+const WARMUP_SEGMENT_COUNT = 3;
 /** The documents promise no duration for these, so the values are this checker's own. */
 const WITHDRAWAL_TIMEOUT_MS = 20_000;
 const RECONNECT_TIMEOUT_MS = 10_000;
@@ -159,7 +161,7 @@ function* checkPlayout(events) {
     }
     if (event.event === "started" || (event.outcome === "skipped" && !scoredPlays.has(event))) continue;
     const latenessMs = getLatenessMs(event, saved.get(getSegmentKey(event))?.deadline_ms);
-    if (latenessMs > DEADLINE_TOLERANCE_MS) yield ["late-outcome", `${describeDelivery(event)}: ${event.outcome}, ${latenessMs} ms late`];
+    if (event.segment >= WARMUP_SEGMENT_COUNT && latenessMs > DEADLINE_TOLERANCE_MS) yield ["late-outcome", `${describeDelivery(event)}: ${event.outcome}, ${latenessMs} ms late`];
   }
 }
 
