@@ -46,6 +46,7 @@ final class Adversary {
   private long protocolTimeUs;
   private long nextForgeryUs = Long.MAX_VALUE;
   private double pollutedShare;
+  private boolean sameError;
   private Set<Action.ForgeKind> kinds = Set.of();
 
   Adversary(Ticket ticket, long seed) {
@@ -54,8 +55,9 @@ final class Adversary {
     clockBiasUs = random.nextInt(2_000, 15_000);
   }
 
-  void setPollutedShare(double share) {
+  void setPollution(double share, boolean sameError) {
     pollutedShare = share;
+    this.sameError = sameError;
   }
 
   void setForgeryKinds(long nowUs, Set<Action.ForgeKind> newKinds) {
@@ -190,8 +192,9 @@ final class Adversary {
   /** Alters one byte or many, in the second half of the symbol, which is always payload. */
   private FrameBody.Data polluteSymbol(FrameBody.Data data) {
     byte[] symbol = Arrays.copyOfRange(data.bytes(), data.offset(), data.offset() + data.length());
-    int first =
-        symbol.length - 1 - random.nextInt(Math.max(1, (symbol.length - Integer.BYTES) / 2));
+    // Errors that are confined to the last byte are multiples of each other.
+    int suffixLength = sameError ? 1 : Math.max(1, (symbol.length - Integer.BYTES) / 2);
+    int first = symbol.length - 1 - random.nextInt(suffixLength);
     int end = random.nextBoolean() ? first + 1 : symbol.length;
     for (int offset = first; offset < end; offset++) {
       symbol[offset] ^= (byte) random.nextInt(1, 256);

@@ -67,7 +67,7 @@ public final class EmulatedPhone implements PhoneNode {
       clock.setError(nowUs, error.offsetUs(), error.driftPpm());
       trueTimerUs = clock.toTrueUs(localTimerUs);
     } else if (command instanceof PhoneCommand.SetPollution pollution) {
-      ensureAdversary().setPollutedShare(pollution.share());
+      ensureAdversary().setPollution(pollution.share(), pollution.sameError());
     } else if (command instanceof PhoneCommand.SetForgery forgery) {
       ensureAdversary().setForgeryKinds(nowUs, forgery.kinds());
     }

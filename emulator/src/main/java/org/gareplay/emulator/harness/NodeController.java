@@ -126,11 +126,12 @@ final class NodeController {
   }
 
   private void reconcileAdversary(PhoneState phone) {
-    double share =
-        phone.findLatestAction(Action.Pollute.class).map(Action.Pollute::share).orElse(0.0);
+    Action.Pollute pollute =
+        phone.findLatestAction(Action.Pollute.class).orElse(new Action.Pollute(0, false));
     Set<Action.ForgeKind> kinds = EnumSet.noneOf(Action.ForgeKind.class);
     phone.findActions(Action.Forge.class).forEach(forge -> kinds.addAll(forge.kinds()));
-    context.driver.sendCommand(phone.index, new PhoneCommand.SetPollution(share));
+    context.driver.sendCommand(
+        phone.index, new PhoneCommand.SetPollution(pollute.share(), pollute.sameError()));
     context.driver.sendCommand(phone.index, new PhoneCommand.SetForgery(kinds));
   }
 

@@ -22,7 +22,7 @@ public sealed interface PhoneCommand {
   record SetClock(long offsetUs, double driftPpm) implements PhoneCommand {}
 
   /** Sets the share of coded packets that leave with a wrong payload. */
-  record SetPollution(double share) implements PhoneCommand {}
+  record SetPollution(double share, boolean sameError) implements PhoneCommand {}
 
   /** Sets what the phone forges; an empty set ends the attack. */
   record SetForgery(Set<Action.ForgeKind> kinds) implements PhoneCommand {}

@@ -52,8 +52,12 @@ public sealed interface Action {
   /** Starts a foreign transmitter. It has no target. */
   record Interfere(Interferer interferer) implements Action {}
 
-  /** Corrupts the payload of this share of the target's coded packets. */
-  record Pollute(double share) implements Action {}
+  /**
+   * Corrupts the payload of this share of the target's coded packets.
+   *
+   * @param sameError whether all errors are multiples of one, which parity checks cannot locate
+   */
+  record Pollute(double share, boolean sameError) implements Action {}
 
   /** Makes the target send false messages. */
   record Forge(Set<ForgeKind> kinds) implements Action {}

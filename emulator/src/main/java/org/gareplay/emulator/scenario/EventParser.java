@@ -38,7 +38,7 @@ final class EventParser {
     WALK("path_m speed_mps spread_m"),
     SUBSCRIBE("stream"),
     INTERFERE("x_m y_m power_dbm on_ms period_ms carrier_sense"),
-    POLLUTE("share"),
+    POLLUTE("share same_error"),
     FORGE("kinds"),
     SET("values");
 
@@ -133,7 +133,10 @@ final class EventParser {
           new Action.Subscribe(
               event.getMember("stream").getChoice(streams, StreamSettings::name).name());
       case INTERFERE -> new Action.Interfere(readInterferer(event));
-      case POLLUTE -> new Action.Pollute(Fields.readShare(event.getMember("share", 1)));
+      case POLLUTE ->
+          new Action.Pollute(
+              Fields.readShare(event.getMember("share", 1)),
+              event.getMember("same_error", false).getBoolean());
       case FORGE -> new Action.Forge(readEnumSet(event.getMember("kinds"), Action.ForgeKind.class));
       case SET -> new Action.SetValues(readValues(event.getMember("values"), role));
     };

@@ -143,7 +143,7 @@ class EventTest extends HarnessFixture {
         "streams=[{'name': 'live'}, {'name': 'other', 'audience': 0}]");
     advanceTo(3);
     assertThat(driver.commandsByPhone.get(0))
-        .contains(new PhoneCommand.SetPollution(0.5), new PhoneCommand.Subscribe("other"));
+        .contains(new PhoneCommand.SetPollution(0.5, false), new PhoneCommand.Subscribe("other"));
   }
 
   @Test
