@@ -20,15 +20,19 @@ final class CoefficientVector {
       elements[symbolId] = 1;
       return;
     }
-    long state = symbolId;
     for (int offset = 0; offset < symbolCount; offset += 8) {
-      state += 0x9e3779b97f4a7c15L;
-      long word = (state ^ (state >>> 30)) * 0xbf58476d1ce4e5b9L;
-      word = (word ^ (word >>> 27)) * 0x94d049bb133111ebL;
-      word ^= word >>> 31;
+      long word = computeSplitMix64(symbolId, offset >> 3);
       long nonZeroFlags = ((word & 0x7f7f7f7f7f7f7f7fL) + 0x7f7f7f7f7f7f7f7fL) | word;
       view.putLong(offset, word | ((~nonZeroFlags >>> 7) & 0x0101010101010101L));
     }
+  }
+
+  /** Returns output {@code index}, counted from 0, of SplitMix64 with {@code seed}. */
+  static long computeSplitMix64(long seed, int index) {
+    long state = seed + (index + 1L) * 0x9e3779b97f4a7c15L;
+    long word = (state ^ (state >>> 30)) * 0xbf58476d1ce4e5b9L;
+    word = (word ^ (word >>> 27)) * 0x94d049bb133111ebL;
+    return word ^ (word >>> 31);
   }
 
   void loadEncoded(byte[] symbol, int symbolCount) {

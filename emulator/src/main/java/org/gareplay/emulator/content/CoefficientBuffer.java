@@ -131,6 +131,22 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   }
 
   @Override
+  public boolean isRecovering() {
+    return payloadBuffer != null && payloadBuffer.isRecovering();
+  }
+
+  @Override
+  public boolean applyChecksums(long seed, byte[] checksums) {
+    if (payloadBuffer == null) {
+      payloadBuffer = createPayloadBuffer();
+      if (content != null) {
+        content = payloadBuffer.tryDecode();
+      }
+    }
+    return payloadBuffer.applyChecksums(seed, checksums);
+  }
+
+  @Override
   public int[] getPollutingSenders() {
     return payloadBuffer == null ? new int[0] : payloadBuffer.getPollutingSenders();
   }

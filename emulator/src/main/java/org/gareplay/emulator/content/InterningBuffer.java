@@ -45,6 +45,16 @@ final class InterningBuffer implements GenerationBuffer {
   }
 
   @Override
+  public boolean isRecovering() {
+    return delegate.isRecovering();
+  }
+
+  @Override
+  public boolean applyChecksums(long seed, byte[] checksums) {
+    return delegate.applyChecksums(seed, checksums);
+  }
+
+  @Override
   public int[] getPollutingSenders() {
     return delegate.getPollutingSenders();
   }

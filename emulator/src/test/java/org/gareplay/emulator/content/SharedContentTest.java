@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.gareplay.codec.Projection;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.GenerationBuffer;
 import org.gareplay.protocol.content.RlncContentEngine;
@@ -50,6 +51,14 @@ class SharedContentTest {
           .isEqualTo(expected.addSymbol(symbol, 0, symbol.length, senderId));
       assertThat(Arrays.equals(actual.tryDecode(), expected.tryDecode())).isTrue();
       assertThat(actual.isPolluted()).isEqualTo(expected.isPolluted());
+      assertThat(actual.isRecovering()).isEqualTo(expected.isRecovering());
+      if (polluting && random.nextInt(200) == 0) {
+        byte[] checksums =
+            new Projection(RlncContentEngine.createFormat(generation), seed)
+                .computeChecksums(content);
+        assertThat(actual.applyChecksums(seed, checksums)).isTrue();
+        assertThat(expected.applyChecksums(seed, checksums)).isTrue();
+      }
       if (step % 7 == 0) {
         boolean trustedOnly = random.nextBoolean();
         assertThat(actual.getDeficit()).isEqualTo(expected.getDeficit());

@@ -36,6 +36,17 @@ class ForgeryTest extends SimulationFixture {
             .formatted(role));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"member", "head"})
+  void sameErrorUnderSpoofedAddresses_isTolerated(String role) throws IOException {
+    runAttack(
+        """
+        {'at_s': 7, 'action': 'forge', 'kinds': ['address'], 'label': 'attacker',
+         'target': {'role': '%s', 'count': 1}},
+        {'at_s': 7, 'action': 'pollute', 'same_error': true, 'target': {'label': 'attacker'}}"""
+            .formatted(role));
+  }
+
   private void runAttack(String eventsJson) throws IOException {
     Report report =
         runScenario(createSmallScenario("streams.0.mbps=4", "events=[" + eventsJson + "]"));

@@ -13,6 +13,8 @@ public interface GenerationBuffer {
     ACCEPTED,
     /** A duplicate, a known linear dependency, or beyond the buffer's size limit. */
     REDUNDANT,
+    /** The payload contradicts the checksums from the edge. */
+    POLLUTED,
     MALFORMED
   }
 
@@ -41,6 +43,17 @@ public interface GenerationBuffer {
 
   /** Returns whether a full-rank decode has failed the hash check. */
   boolean isPolluted();
+
+  /** Returns whether decoding is blocked by wrong symbols that have not been located yet. */
+  boolean isRecovering();
+
+  /**
+   * Removes the held symbols that contradict {@code checksums}, and rejects such symbols from now
+   * on. Returns false, with no effect, if the length of {@code checksums} is wrong.
+   *
+   * @param seed the seed of the {@link org.gareplay.codec.Projection} that the edge applied
+   */
+  boolean applyChecksums(long seed, byte[] checksums);
 
   /**
    * After a successful decode, returns the sender of each symbol whose payload was wrong, one

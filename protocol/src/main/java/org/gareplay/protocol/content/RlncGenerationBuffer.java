@@ -1,14 +1,18 @@
 package org.gareplay.protocol.content;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.gareplay.codec.Decoder;
 import org.gareplay.codec.Encoder;
 import org.gareplay.codec.ErrorLocator;
+import org.gareplay.codec.Projection;
 import org.gareplay.codec.Recoder;
 import org.gareplay.codec.SymbolFormat;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -23,6 +27,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   private final SymbolFormat format;
   private final Decoder decoder;
   private final int[] senderIds;
+  private final List<Integer> rejectedSenderIds = new ArrayList<>();
 
   /** The low bits of each accepted identifier; spares most symbols the search for a duplicate. */
   private final BitSet idFilter = new BitSet(ID_FILTER_BITS);
@@ -34,6 +39,11 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   private boolean holdsRecodedSymbols;
   private boolean rankIsCurrent;
   private boolean polluted;
+
+  /** Whether a hash mismatch has occurred since checksums were last applied. */
+  private boolean holdsWrongSymbols;
+
+  private @Nullable Predicate<byte[]> checksumFilter;
   private byte @Nullable [] content;
 
   RlncGenerationBuffer(GenerationInfo generation) {
@@ -60,6 +70,12 @@ final class RlncGenerationBuffer implements GenerationBuffer {
       }
       return AddResult.REDUNDANT;
     }
+    if (checksumFilter != null
+        && senderId != TRUSTED_SENDER
+        && !checksumFilter.test(Arrays.copyOfRange(bytes, offset, offset + length))) {
+      recordRejection(senderId);
+      return AddResult.POLLUTED;
+    }
     if (decoder.getHeldCount() == decoder.getCapacity()) {
       evictSymbols();
     }
@@ -77,7 +93,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
     if (content != null) {
       return 0;
     }
-    if (polluted) {
+    if (holdsWrongSymbols) {
       int deficit = RecoverySchedule.computeDeficit(format.symbolCount(), getSurplusCount());
       return Math.max(1, Math.min(deficit, format.symbolCount() - trustedCount));
     }
@@ -92,7 +108,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
     if (content != null || pendingCount > 0) {
       return content;
     }
-    if (!polluted) {
+    if (!holdsWrongSymbols) {
       if (holdsRecodedSymbols) {
         updateRank(); // Recoded symbols are often dependent, and the rank costs less than a decode.
         if (pendingCount > 0) {
@@ -109,6 +125,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
         return content;
       }
       polluted = true;
+      holdsWrongSymbols = true;
     }
     pendingCount = RecoverySchedule.computeRetryInterval(getSurplusCount());
     content = getSurplusCount() > 0 ? recoverContent() : null;
@@ -132,14 +149,47 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   }
 
   @Override
+  public boolean isRecovering() {
+    return holdsWrongSymbols && content == null;
+  }
+
+  @Override
+  public boolean applyChecksums(long seed, byte[] checksums) {
+    if (checksums.length != Projection.CHECKSUM_BYTES * format.symbolCount()) {
+      return false;
+    }
+    Projection projection = new Projection(format, seed);
+    checksumFilter = symbol -> projection.verifySymbol(symbol, checksums);
+    for (int index = decoder.getHeldCount() - 1; index >= 0; index--) {
+      if (!isTrusted(index) && !checksumFilter.test(decoder.copySymbol(index))) {
+        recordRejection(senderIds[index]);
+        removeSymbol(index);
+      }
+    }
+    holdsWrongSymbols = false;
+    rankIsCurrent = false;
+    updateRank();
+    return true;
+  }
+
+  @Override
   public int[] getPollutingSenders() {
-    if (content == null || getSurplusCount() == 0) {
+    if (content == null) {
       return new int[0];
     }
+    IntStream rejected = rejectedSenderIds.stream().mapToInt(Integer::intValue);
+    if (getSurplusCount() == 0 || (checksumFilter != null && !holdsWrongSymbols)) {
+      return rejected.toArray();
+    }
     Encoder encoder = new Encoder(format, content);
-    return selectSymbols(index -> !encoder.verifySymbol(decoder.copySymbol(index))).stream()
-        .map(index -> senderIds[index])
-        .toArray();
+    BitSet wrong = selectSymbols(index -> !encoder.verifySymbol(decoder.copySymbol(index)));
+    return IntStream.concat(rejected, wrong.stream().map(index -> senderIds[index])).toArray();
+  }
+
+  private void recordRejection(int senderId) {
+    if (rejectedSenderIds.size() < decoder.getCapacity()) {
+      rejectedSenderIds.add(senderId);
+    }
   }
 
   /** Returns the index of an equal symbol or of a trusted one with the same vector, or -1. */
@@ -162,7 +212,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
     senderIds[index] = senderId;
     if (senderId == TRUSTED_SENDER) {
       trustedCount++;
-      if (polluted && trustedCount >= format.symbolCount()) {
+      if (holdsWrongSymbols && trustedCount >= format.symbolCount()) {
         pendingCount = 0;
       }
     }
@@ -181,7 +231,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
    */
   private void evictSymbols() {
     BitSet untrusted = selectSymbols(index -> !isTrusted(index));
-    if (polluted && !untrusted.isEmpty()) {
+    if (holdsWrongSymbols && !untrusted.isEmpty()) {
       removeSymbol(ExclusionHypotheses.groupBySender(senderIds, untrusted).get(0).nextSetBit(0));
       return;
     }

@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.gareplay.codec.Projection;
 import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.content.SymbolEncoder;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
@@ -36,6 +38,7 @@ final class ContentCatalogue {
   final class Entry {
     final GenerationInfo info;
     final SignedRecord record;
+    final Map<Long, byte[]> checksumsBySeed = new HashMap<>();
     private final byte[] content;
     private @Nullable SymbolEncoder encoder;
     private long usedAtUs;
@@ -45,6 +48,10 @@ final class ContentCatalogue {
       this.record = record;
       this.content = content;
       usedAtUs = nowUs;
+    }
+
+    byte[] computeChecksums(long seed) {
+      return new Projection(RlncContentEngine.createFormat(info), seed).computeChecksums(content);
     }
 
     byte[] encodeSymbol(int symbolId) {

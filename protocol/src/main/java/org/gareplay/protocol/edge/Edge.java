@@ -42,6 +42,7 @@ public final class Edge implements EdgeNode {
   private final EdgeContext context;
   private final ContentCatalogue catalogue;
   private final DirectDownloads directDownloads;
+  private final ChecksumService checksums;
   private final Sector sector;
   private final Deque<LiveGeneration> liveWindow = new ArrayDeque<>();
   private final ClipPopularity popularity = new ClipPopularity();
@@ -55,6 +56,7 @@ public final class Edge implements EdgeNode {
     context = new EdgeContext(config, host, engine);
     catalogue = context.catalogue;
     directDownloads = new DirectDownloads(context);
+    checksums = new ChecksumService(context, ticketSecret);
     sector = new Sector(config, context, directDownloads);
   }
 
@@ -148,6 +150,8 @@ public final class Edge implements EdgeNode {
       }
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
       directDownloads.serveRequest(nowUs, session, cluster.isHead(session), request);
+    } else if (message instanceof UplinkMessage.ChecksumRequest request) {
+      checksums.serveRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.StripeRequest request && cluster.isHead(session)) {
       cluster.onStripeRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.Witness witness && session.standbySinceUs != Session.NEVER_US) {

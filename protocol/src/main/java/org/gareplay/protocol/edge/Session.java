@@ -28,12 +28,16 @@ final class Session {
   /** Limits the work and the control bytes that this phone's messages can cause. */
   final TokenBucket messageAllowance;
 
+  /** Limits the content bytes for which this phone receives checksums. */
+  final TokenBucket checksumAllowance;
+
   /** Creates a session that continues the limits and the record of the phone's previous one. */
   Session(int connectionId, UplinkMessage.Status status, @Nullable Session previous) {
     penalisedUntilUs = previous == null ? NEVER_US : previous.penalisedUntilUs;
     headDutyUs = previous == null ? 0 : previous.headDutyUs;
     downloadAllowance = previous == null ? new TokenBucket() : previous.downloadAllowance;
     messageAllowance = previous == null ? new TokenBucket() : previous.messageAllowance;
+    checksumAllowance = previous == null ? new TokenBucket() : previous.checksumAllowance;
     this.connectionId = connectionId;
     this.status = status;
     phoneId = status.ticket().phoneId();

@@ -209,6 +209,8 @@ public final class Phone implements PhoneNode {
         stripe.symbols().forEach(symbol -> receiver.onTowerSymbol(generation, symbol));
         head.onStripe(generation, stripe);
       }
+    } else if (message instanceof DownlinkMessage.Checksums checksums) {
+      receiver.onChecksums(checksums);
     } else if (message instanceof DownlinkMessage.RecordDelivery delivery) {
       onRecord(delivery.record(), true);
       head.onRecordDelivery(delivery);
@@ -253,7 +255,7 @@ public final class Phone implements PhoneNode {
       head.recordDeficits(report);
     }
     relay.onTimer();
-    receiver.onTimer();
+    receiver.onTimer(edge::sendMessage);
     assessGenerations();
     cache.expireGenerations();
   }

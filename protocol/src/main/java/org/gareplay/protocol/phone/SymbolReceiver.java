@@ -2,7 +2,6 @@ package org.gareplay.protocol.phone;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +11,8 @@ import org.gareplay.protocol.content.GenerationBuffer;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds received symbols to their generations, and excludes senders that pollute them. */
@@ -27,6 +28,7 @@ final class SymbolReceiver {
   /** Honest heads spread pollution only until their quarantine starts, so in fewer generations. */
   private static final int HEAD_OFFENCE_THRESHOLD = 4;
 
+  private static final double MIN_BLAME_SHARE = 0.5;
   private static final long OFFENCE_TIMEOUT_US = 5_000_000;
   private static final int MAX_OFFENDER_COUNT = 64;
 
@@ -37,6 +39,7 @@ final class SymbolReceiver {
   private final PhoneContext context;
   private final SegmentCache cache;
   private final RecordRequests requests;
+  private final ChecksumRequests checksumRequests;
   private final Consumer<GenerationState> completionListener;
   private final Deque<UnknownSymbol> unknownSymbols = new ArrayDeque<>();
   private final Map<Integer, Offences> offencesBySenderId = new HashMap<>();
@@ -51,6 +54,7 @@ final class SymbolReceiver {
     this.context = context;
     this.cache = cache;
     this.requests = requests;
+    checksumRequests = new ChecksumRequests(context);
     this.completionListener = completionListener;
   }
 
@@ -58,7 +62,7 @@ final class SymbolReceiver {
     return context.nowUs - pollutedAtUs < QUARANTINE_US;
   }
 
-  /** Returns the sender that polluted most, if it did so in several generations; otherwise -1. */
+  /** Returns the sender of the majority of wrong symbols, if in several generations, or -1. */
   int getPolluterId() {
     return worstOffenderId;
   }
@@ -127,6 +131,20 @@ final class SymbolReceiver {
         GenerationBuffer.TRUSTED_SENDER);
   }
 
+  void onChecksums(DownlinkMessage.Checksums checksums) {
+    GenerationState generation = cache.findGeneration(checksums.generationId());
+    if (generation == null || generation.buffer == null) {
+      return;
+    }
+    GenerationBuffer buffer = generation.buffer;
+    if (buffer.applyChecksums(checksums.seed(), checksums.values())) {
+      checksumRequests.onChecksums(generation);
+      decodeGeneration(generation, buffer);
+    } else {
+      context.counters.increment("messages_malformed");
+    }
+  }
+
   private void addSymbol(GenerationState generation, FrameBody.Data data, int senderId) {
     if (generation.complete) {
       return;
@@ -147,7 +165,14 @@ final class SymbolReceiver {
     }
     generation.progressAtUs = context.nowUs;
     context.scheduleTimer(context.nowUs + context.getSymbolGapUs());
+    decodeGeneration(generation, buffer);
+  }
+
+  private void decodeGeneration(GenerationState generation, GenerationBuffer buffer) {
     byte[] content = buffer.tryDecode();
+    if (buffer.isRecovering()) {
+      checksumRequests.onRecoveryPending(generation, buffer);
+    }
     if (buffer.isPolluted()) {
       pollutedAtUs = context.nowUs;
     }
@@ -180,8 +205,9 @@ final class SymbolReceiver {
         });
   }
 
-  /** Expires held symbols and offences, and selects the head to exclude. */
-  void onTimer() {
+  /** Requests checksums, expires held symbols and offences, and selects the head to exclude. */
+  void onTimer(Consumer<UplinkMessage> sender) {
+    checksumRequests.onTimer(sender);
     while (!unknownSymbols.isEmpty()
         && context.nowUs - unknownSymbols.getFirst().receivedAtUs > UNKNOWN_SYMBOL_TIMEOUT_US) {
       unknownSymbols.removeFirst();
@@ -190,11 +216,15 @@ final class SymbolReceiver {
       offencesBySenderId
           .values()
           .removeIf(offences -> context.nowUs - offences.latestAtUs > OFFENCE_TIMEOUT_US);
+      // Wrong symbols that are spread over the heads' addresses identify none of the heads.
+      int wrongSymbolCount =
+          offencesBySenderId.values().stream().mapToInt(Offences::symbolCount).sum();
       worstOffenderId =
           offencesBySenderId.entrySet().stream()
               .filter(entry -> entry.getValue().generationCount >= HEAD_OFFENCE_THRESHOLD)
-              .max(Comparator.comparingInt(entry -> entry.getValue().symbolCount))
+              .filter(entry -> entry.getValue().symbolCount > wrongSymbolCount * MIN_BLAME_SHARE)
               .map(Map.Entry::getKey)
+              .findAny()
               .orElse(-1);
     }
   }

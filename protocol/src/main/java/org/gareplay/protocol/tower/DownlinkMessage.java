@@ -34,6 +34,8 @@ public sealed interface DownlinkMessage {
       case StatusRequest.TYPE_CODE -> new StatusRequest(reader.readInt64());
       case Redirect.TYPE_CODE -> new Redirect();
       case BeaconRequest.TYPE_CODE -> new BeaconRequest();
+      case Checksums.TYPE_CODE ->
+          new Checksums(reader.readInt64(), reader.readInt64(), reader.readBlob());
       default -> throw new UnknownTypeException("downlink message", typeCode);
     };
   }
@@ -184,6 +186,23 @@ public sealed interface DownlinkMessage {
           .writeBoolean(live)
           .writeInt16(quota)
           .writeList(symbols, (out, symbol) -> out.writeInt16(symbol.length).writeBytes(symbol))
+          .toByteArray();
+    }
+  }
+
+  /** The projection of each source symbol of a generation under the secret {@code seed}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Checksums(long generationId, long seed, byte[] values) implements DownlinkMessage {
+    public static final int HEADER_BYTES = 21;
+    static final int TYPE_CODE = 11;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter(HEADER_BYTES + values.length)
+          .writeInt8(TYPE_CODE)
+          .writeInt64(generationId)
+          .writeInt64(seed)
+          .writeBlob(values)
           .toByteArray();
     }
   }

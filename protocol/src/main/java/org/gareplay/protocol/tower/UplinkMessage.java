@@ -35,6 +35,8 @@ public sealed interface UplinkMessage {
       case Witness.TYPE_CODE -> new Witness(reader.readInt32());
       case Neighbourhood.TYPE_CODE -> new Neighbourhood(reader.readUint16(), reader.readUint16());
       case Leave.TYPE_CODE -> new Leave(reader.readBoolean());
+      case ChecksumRequest.TYPE_CODE ->
+          new ChecksumRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readBoolean());
       default -> throw new UnknownTypeException("uplink message", typeCode);
     };
   }
@@ -242,6 +244,25 @@ public sealed interface UplinkMessage {
       return segment
           .writeTo(new WireWriter().writeInt8(TYPE_CODE))
           .writeList(deficits, (out, deficit) -> deficit.writeTo(out))
+          .toByteArray();
+    }
+  }
+
+  /**
+   * Asks for the checksums of a polluted generation.
+   *
+   * @param personal whether to use a seed that no other phone receives
+   */
+  record ChecksumRequest(SegmentId segment, long generationId, boolean personal)
+      implements UplinkMessage {
+    static final int TYPE_CODE = 10;
+
+    @Override
+    public byte[] toBytes() {
+      return segment
+          .writeTo(new WireWriter().writeInt8(TYPE_CODE))
+          .writeInt64(generationId)
+          .writeBoolean(personal)
           .toByteArray();
     }
   }

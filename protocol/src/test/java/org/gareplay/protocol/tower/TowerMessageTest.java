@@ -51,6 +51,9 @@ class TowerMessageTest {
         arguments(
             new UplinkMessage.StripeRequest(SEGMENT, 6, 2),
             "06 0000004d 00000005 0000000000000006 0000000000000002"),
+        arguments(
+            new UplinkMessage.ChecksumRequest(SEGMENT, 9, true),
+            "0a 0000004d 00000005 0000000000000009 01"),
         arguments(new UplinkMessage.Leave(true), "07 01"),
         arguments(new UplinkMessage.Witness(9), "08 00000009"),
         arguments(new UplinkMessage.Neighbourhood(3, 0x8001), "09 0003 8001"));
@@ -75,6 +78,9 @@ class TowerMessageTest {
             new DownlinkMessage.Stripe(1, 2, true, 3, List.of(new byte[] {4, 5})),
             "07 0000000000000001 0000000000000002 01 0003 0001 0002 0405"),
         arguments(new DownlinkMessage.StatusRequest(9), "08 0000000000000009"),
+        arguments(
+            new DownlinkMessage.Checksums(1, 2, new byte[] {3, 4}),
+            "0b 0000000000000001 0000000000000002 00000002 0304"),
         arguments(new DownlinkMessage.Redirect(), "09"),
         arguments(new DownlinkMessage.BeaconRequest(), "0a"));
   }
