@@ -21,6 +21,8 @@ final class DirectDownloads {
   /** A request for more of a dependent layer than this would displace many smaller ones. */
   private static final int MAX_DEPENDENT_BYTES = 300_000;
 
+  private static final int MAX_HEAD_SYMBOL_COUNT = 100;
+
   private final EdgeContext context;
   private final TokenBucket bucket = new TokenBucket();
   private double bytesPerSecond;
@@ -43,7 +45,8 @@ final class DirectDownloads {
       return;
     }
     int sentBytes = serveLayer(nowUs, session, request, true);
-    if (sentBytes >= 0) {
+    // A long download would hold up the stripes that a head relays for everyone.
+    if (sentBytes >= 0 && !(head && request.deficits().stream().mapToInt(Deficit::symbolCount).sum() > MAX_HEAD_SYMBOL_COUNT)) {
       sentBytes += Math.max(0, serveLayer(nowUs, session, request, false));
     }
     if (sentBytes <= 0) {

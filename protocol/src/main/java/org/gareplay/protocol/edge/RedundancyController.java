@@ -32,7 +32,7 @@ final class RedundancyController {
   private static final double OVERLOAD_REDUNDANCY = 1.45;
 
   /** How far, in segment durations, the heads may fall behind and still meet deadlines. */
-  private static final double MAX_BACKLOG_SEGMENTS = 0.5;
+  private static final double MAX_BACKLOG_SEGMENTS = 0.3;
 
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 
