@@ -8,7 +8,9 @@ import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.RecordKey;
 import org.jspecify.annotations.Nullable;
 
-/** Detects the uploaded clips that several phones ask for. Cuts of live video are cached already. */
+/**
+ * Detects the uploaded clips that several phones ask for. Cuts of live video are cached already.
+ */
 final class ClipPopularity {
   private static final int POPULAR_PHONE_COUNT = 3;
   private static final int MAX_CLIP_COUNT = 16;
@@ -18,7 +20,8 @@ final class ClipPopularity {
   private final Map<RecordKey, Upload> uploadsByFirstManifest = new LinkedHashMap<>();
 
   void addUpload(ClipEntry clip) {
-    uploadsByFirstManifest.put(RecordKey.forManifest(clip.firstSegment()), new Upload(clip, new HashSet<>()));
+    uploadsByFirstManifest.put(
+        RecordKey.forManifest(clip.firstSegment()), new Upload(clip, new HashSet<>()));
     if (uploadsByFirstManifest.size() > MAX_CLIP_COUNT) {
       uploadsByFirstManifest.remove(uploadsByFirstManifest.keySet().iterator().next());
     }
@@ -27,7 +30,9 @@ final class ClipPopularity {
   /** Counts a phone's record request, and returns the clip that it makes popular, if any. */
   @Nullable ClipEntry countRequest(int phoneId, RecordKey key) {
     Upload upload = uploadsByFirstManifest.get(key);
-    if (upload == null || !upload.phoneIds.add(phoneId) || upload.phoneIds.size() < POPULAR_PHONE_COUNT) {
+    if (upload == null
+        || !upload.phoneIds.add(phoneId)
+        || upload.phoneIds.size() < POPULAR_PHONE_COUNT) {
       return null;
     }
     uploadsByFirstManifest.remove(key);

@@ -1,16 +1,16 @@
 package org.gareplay.protocol.edge;
 
-import org.gareplay.protocol.record.ClipEntry;
-import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -155,7 +155,10 @@ final class Cluster {
     // A head has one vote per symbol striped, so a liar cannot outweigh the others.
     int symbolCount = (int) Math.min(heartbeat.sourceSymbolCount(), head.unreportedSymbolCount);
     head.unreportedSymbolCount -= symbolCount;
-    controller.recordDeficits(symbolCount, Math.min(heartbeat.deficitSymbolCount(), symbolCount / 4), plan.getTurn().cycleUs());
+    controller.recordDeficits(
+        symbolCount,
+        Math.min(heartbeat.deficitSymbolCount(), symbolCount / 4),
+        plan.getTurn().cycleUs());
     for (UplinkMessage.PeerReport report : heartbeat.peers()) {
       long heardAtUs = nowUs - 1000L * report.ageMs();
 
@@ -199,12 +202,16 @@ final class Cluster {
     replays.addRequest(nowUs, session.phoneId, request);
   }
 
-  /** Returns whether another edge's downloads for this cluster may still count against the sector. */
+  /**
+   * Returns whether another edge's downloads for this cluster may still count against the sector.
+   */
   boolean isChangingEdges(long nowUs) {
     return nowUs - edgeChangedAtUs < EDGE_CHANGE_US;
   }
 
-  /** Discards evidence against heads after another edge served the cluster, or this one was paused. */
+  /**
+   * Discards evidence against heads after another edge served the cluster, or this one was paused.
+   */
   void onEdgeChanged(long nowUs) {
     edgeChangedAtUs = nowUs;
     resetEvidence(nowUs);
@@ -322,7 +329,15 @@ final class Cluster {
           !holders.isEmpty() ? "replay_generations_cached" : "replay_generations_supplied");
       int frameCount =
           striper.stripeGeneration(
-              nowUs, item.entry(), plan, (context.catalogue.getDirectory().getRank(item.entry().info.segment().streamId()) < 0 ? 1 : CATCH_UP_REDUNDANCY_FACTOR) * controller.getLeanRedundancy(), false, holders);
+              nowUs,
+              item.entry(),
+              plan,
+              (context.catalogue.getDirectory().getRank(item.entry().info.segment().streamId()) < 0
+                      ? 1
+                      : CATCH_UP_REDUNDANCY_FACTOR)
+                  * controller.getLeanRedundancy(),
+              false,
+              holders);
       addAirtime(
           nowUs,
           holders.isEmpty()

@@ -38,7 +38,7 @@ final class DirectDownloads {
   /** Serves the key layer of a request, then the dependent layer; each wholly or not at all. */
   void serveRequest(
       long nowUs, Session session, boolean head, UplinkMessage.SymbolRequest request) {
-    
+
     if (!context.downloaders.canAdmitOptional(session.phoneId)
         || session.heardAtUs < session.statusRequestedAtUs) {
       context.counters.increment("direct_downloads_refused");
@@ -46,7 +46,10 @@ final class DirectDownloads {
     }
     int sentBytes = serveLayer(nowUs, session, request, true);
     // A long download would hold up the stripes that a head relays for everyone.
-    if (sentBytes >= 0 && !(head && request.deficits().stream().mapToInt(Deficit::symbolCount).sum() > MAX_HEAD_SYMBOL_COUNT)) {
+    if (sentBytes >= 0
+        && !(head
+            && request.deficits().stream().mapToInt(Deficit::symbolCount).sum()
+                > MAX_HEAD_SYMBOL_COUNT)) {
       sentBytes += Math.max(0, serveLayer(nowUs, session, request, false));
     }
     if (sentBytes <= 0) {

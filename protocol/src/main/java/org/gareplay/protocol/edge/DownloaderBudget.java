@@ -1,8 +1,8 @@
 package org.gareplay.protocol.edge;
 
-import org.gareplay.protocol.tower.DownlinkMessage;
 import java.util.HashMap;
 import java.util.Map;
+import org.gareplay.protocol.tower.DownlinkMessage;
 
 /**
  * Keeps the number of phones that download video within this edge's share of the sector's limit.
@@ -21,7 +21,8 @@ final class DownloaderBudget {
   /** Sets the limit, and the part of it from which downloads that can wait are admitted. */
   void setLimits(int limit, int settledLimit) {
     this.limit = limit;
-    int failoverReserve = Math.max(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, settledLimit / 12);
+    int failoverReserve =
+        Math.max(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, settledLimit / 12);
     optionalLimit = settledLimit - failoverReserve;
   }
 

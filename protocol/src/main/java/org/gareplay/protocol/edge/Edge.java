@@ -1,6 +1,5 @@
 package org.gareplay.protocol.edge;
 
-import org.gareplay.protocol.record.ClipEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -154,12 +154,16 @@ public final class Edge implements EdgeNode {
       checksums.serveRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.StripeRequest request && cluster.isHead(session)) {
       cluster.onStripeRequest(nowUs, session, request);
-    } else if (message instanceof UplinkMessage.Witness witness && session.standbySinceUs != Session.NEVER_US) {
+    } else if (message instanceof UplinkMessage.Witness witness
+        && session.standbySinceUs != Session.NEVER_US) {
       cluster.onWitness(nowUs, witness);
     } else if (message instanceof UplinkMessage.Neighbourhood neighbourhood) {
       cluster.onNeighbourhood(session, neighbourhood);
     } else if (message instanceof UplinkMessage.Leave leave) {
-      boolean wholeCluster = leave.failback() && cluster.isHead(session) && !sector.isPreferredEdge(session.status.block());
+      boolean wholeCluster =
+          leave.failback()
+              && cluster.isHead(session)
+              && !sector.isPreferredEdge(session.status.block());
       for (Session leaving :
           wholeCluster
               ? new ArrayList<>(cluster.getSessions())
@@ -198,7 +202,8 @@ public final class Edge implements EdgeNode {
     if (!catalogue.addRecord(record)) {
       return;
     }
-    if (record.getBody() instanceof ClipEntry clip && catalogue.getDirectory().getRank(clip.firstSegment().streamId()) < 0) {
+    if (record.getBody() instanceof ClipEntry clip
+        && catalogue.getDirectory().getRank(clip.firstSegment().streamId()) < 0) {
       popularity.addUpload(clip);
     } else if (record.getBody() instanceof Manifest manifest) {
       if (1000 * manifest.deadlineMs() < nowUs) {

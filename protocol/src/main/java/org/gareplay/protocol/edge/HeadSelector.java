@@ -64,10 +64,13 @@ final class HeadSelector {
               previousHeads,
               cycleUs,
               previousHeads.size() == 1 && pool.hasEstablishedStandby(nowUs));
-      if (head.witnessedAtUs > head.appointedAtUs && nowUs - head.witnessedAtUs < POLL_INTERVAL_US) {
+      if (head.witnessedAtUs > head.appointedAtUs
+          && nowUs - head.witnessedAtUs < POLL_INTERVAL_US) {
         muteHeadCount = 0;
       }
-      if (HeadHealth.NOT_TRANSMITTING.equals(fault) && muteHeadCount++ >= MAX_MUTE_HEAD_COUNT && muteHeadCount % MAX_MUTE_HEAD_COUNT != 0) {
+      if (HeadHealth.NOT_TRANSMITTING.equals(fault)
+          && muteHeadCount++ >= MAX_MUTE_HEAD_COUNT
+          && muteHeadCount % MAX_MUTE_HEAD_COUNT != 0) {
         // Replacements are mute too, so the channel is at fault. Churn would only load the tower.
         head.witnessedAtUs = nowUs - POLL_INTERVAL_US;
         head.heardPeerAtUs = nowUs;

@@ -118,7 +118,10 @@ final class RedundancyController {
     if (share < 0.5) {
       return share > 0 && segment.number() % (long) Math.ceil(1 / share) == 0;
     }
-    double backlogPerSegment = (OVERLOAD_REDUNDANCY - affordable) * catalogue.getLoad(segment.streamId()).dependentSymbolRate() / receivedFrameRate;
+    double backlogPerSegment =
+        (OVERLOAD_REDUNDANCY - affordable)
+            * catalogue.getLoad(segment.streamId()).dependentSymbolRate()
+            / receivedFrameRate;
     int runLength = (int) Math.max(1, MAX_BACKLOG_SEGMENTS / backlogPerSegment);
     return segment.number() % (runLength + 1) != 1;
   }

@@ -1,17 +1,16 @@
 package org.gareplay.protocol.edge;
 
-import org.gareplay.protocol.record.ClipEntry;
-import java.util.LinkedHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
-import java.util.Objects;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
@@ -58,7 +57,8 @@ final class ReplayQueue {
     if (requests.size() < MAX_REQUEST_COUNT || requests.containsKey(message.segment())) {
       Request request = requests.computeIfAbsent(message.segment(), unused -> new Request());
       request.generationMask |= message.generationMask();
-      if (requestedSegments.add(message.segment()) && requestedSegments.size() > 4 * MAX_REQUEST_COUNT) {
+      if (requestedSegments.add(message.segment())
+          && requestedSegments.size() > 4 * MAX_REQUEST_COUNT) {
         requestedSegments.remove(requestedSegments.iterator().next());
       }
       request.cachedMaskByPhoneId.put(phoneId, message.cachedMask());
@@ -79,8 +79,10 @@ final class ReplayQueue {
   @Nullable Item pollItem(long nowUs) {
     for (SegmentId segment : listSegmentsInOrder()) {
       Request request = Objects.requireNonNull(requests.get(segment));
-      Item item = catalogue.isDistributable(segment.streamId()) ? takeItem(nowUs, segment, request) : null;
-      request.blockedSinceUs = item == null ? Math.min(nowUs, request.blockedSinceUs) : Long.MAX_VALUE;
+      Item item =
+          catalogue.isDistributable(segment.streamId()) ? takeItem(nowUs, segment, request) : null;
+      request.blockedSinceUs =
+          item == null ? Math.min(nowUs, request.blockedSinceUs) : Long.MAX_VALUE;
       if (item != null) {
         return item;
       }
@@ -96,7 +98,9 @@ final class ReplayQueue {
     List<SegmentId> segments = new ArrayList<>(requests.keySet());
     List<Integer> streamIds = new ArrayList<>();
     segments.forEach(segment -> streamIds.add(segment.streamId()));
-    segments.sort(Comparator.<SegmentId>comparingInt(segment -> streamIds.indexOf(segment.streamId())).thenComparingInt(SegmentId::number));
+    segments.sort(
+        Comparator.<SegmentId>comparingInt(segment -> streamIds.indexOf(segment.streamId()))
+            .thenComparingInt(SegmentId::number));
     return segments;
   }
 
@@ -117,7 +121,9 @@ final class ReplayQueue {
         request.generationMask &= ~bit;
         sentAtUsByGenerationId.put(generation.id(), nowUs);
         Set<Integer> lackingIds = new HashSet<>(request.cachedMaskByPhoneId.keySet());
-        boolean cached = lackingIds.removeIf(phoneId -> (request.cachedMaskByPhoneId.getOrDefault(phoneId, 0L) & bit) != 0);
+        boolean cached =
+            lackingIds.removeIf(
+                phoneId -> (request.cachedMaskByPhoneId.getOrDefault(phoneId, 0L) & bit) != 0);
         return new Item(entry, cached, lackingIds);
       }
       request.generationMask &= ~bit;

@@ -33,9 +33,10 @@ final class Sector {
   private final Map<Integer, Cluster> clusters = new TreeMap<>();
   private final Map<Integer, LinkAdapter> linksByZone = new TreeMap<>();
   private final Map<Integer, Session> sessionsByConnectionId = new LinkedHashMap<>();
-  
+
   /** Includes ended sessions until they time out, so that leaving resets no limit or penalty. */
   private final Map<Integer, Session> sessionsByPhoneId = new HashMap<>();
+
   private List<BlockPlan> plans;
 
   Sector(EdgeConfig config, EdgeContext context, DirectDownloads directDownloads) {
@@ -96,7 +97,7 @@ final class Sector {
     Cluster cluster = getCluster(session);
     cluster.removeSession(nowUs, session, planned);
     sessionsByConnectionId.remove(session.connectionId);
-    
+
     if (cluster.getSessions().isEmpty()) {
       clusters.remove(session.status.block());
     }
@@ -119,11 +120,16 @@ final class Sector {
 
   /** Each edge takes the share of the sector's limits that matches the blocks that it serves. */
   private void updateBudgets(long nowUs) {
-    int changingCount = (int) clusters.values().stream().filter(cluster -> cluster.isChangingEdges(nowUs)).count();
+    int changingCount =
+        (int) clusters.values().stream().filter(cluster -> cluster.isChangingEdges(nowUs)).count();
     int settledCount = clusters.size() - changingCount;
     double limitPerBlock = 0.97 * context.capacity.sectorDownloaderLimit() / blockCount;
-    context.downloaders.setLimits((int) (limitPerBlock * (settledCount + changingCount / 2.0)), (int) (limitPerBlock * settledCount));
-    directDownloads.setBudget(clusters.size(), DIRECT_BANDWIDTH_SHARE * clusters.size() / blockCount * context.capacity.sectorMbps());
+    context.downloaders.setLimits(
+        (int) (limitPerBlock * (settledCount + changingCount / 2.0)),
+        (int) (limitPerBlock * settledCount));
+    directDownloads.setBudget(
+        clusters.size(),
+        DIRECT_BANDWIDTH_SHARE * clusters.size() / blockCount * context.capacity.sectorMbps());
   }
 
   void updateHeads(long nowUs) {
@@ -149,7 +155,9 @@ final class Sector {
         removeSession(nowUs, session, false);
       }
     }
-    sessionsByPhoneId.values().removeIf(session -> nowUs - session.heardAtUs > 2 * SESSION_TIMEOUT_US);
+    sessionsByPhoneId
+        .values()
+        .removeIf(session -> nowUs - session.heardAtUs > 2 * SESSION_TIMEOUT_US);
     clusters.values().forEach(Cluster::invalidateDemand);
     linksByZone.forEach(
         (zone, link) -> {

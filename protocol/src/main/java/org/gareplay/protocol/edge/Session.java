@@ -1,7 +1,7 @@
 package org.gareplay.protocol.edge;
 
-import org.jspecify.annotations.Nullable;
 import org.gareplay.protocol.tower.UplinkMessage;
+import org.jspecify.annotations.Nullable;
 
 /** The soft state that an edge holds about one enrolled phone. */
 final class Session {

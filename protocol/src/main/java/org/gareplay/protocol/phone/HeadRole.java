@@ -1,6 +1,5 @@
 package org.gareplay.protocol.phone;
 
-import org.gareplay.protocol.record.RecordKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.TreeMap;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -136,7 +136,10 @@ final class HeadRole {
   void onStripe(GenerationState generation, DownlinkMessage.Stripe stripe) {
     if (assignment != null && (stripe.quota() > 0 || stripe.live())) {
       generation.striped |= stripe.live();
-      generation.suppliedAtUs = stripe.symbols().size() < (stripe.live() ? 1 : 2) ? generation.suppliedAtUs : context.nowUs;
+      generation.suppliedAtUs =
+          stripe.symbols().size() < (stripe.live() ? 1 : 2)
+              ? generation.suppliedAtUs
+              : context.nowUs;
       symbols.addStripe(generation, stripe);
     }
   }
@@ -301,7 +304,9 @@ final class HeadRole {
     }
     long stallUs = 3 * context.getSymbolGapUs() + 250_000 + 120_000L * headIndex;
     for (GenerationState generation : cache.getActiveGenerations()) {
-      if (!generation.complete && context.nowUs - generation.suppliedAtUs < 3_000_000 && context.nowUs - generation.suppliedAtUs > (generation.striped ? stallUs : 2 * stallUs)
+      if (!generation.complete
+          && context.nowUs - generation.suppliedAtUs < 3_000_000
+          && context.nowUs - generation.suppliedAtUs > (generation.striped ? stallUs : 2 * stallUs)
           && !symbols.hasQuota(generation)
           && context.nowUs - generation.directRequestAtUs > DIRECT_REQUEST_RETRY_US) {
         edge.sendMessage(generation.createDirectRequest(context.nowUs));

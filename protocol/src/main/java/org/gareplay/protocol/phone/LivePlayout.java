@@ -164,7 +164,10 @@ final class LivePlayout {
     int leadCount = nextNumber - manifest.segment().number();
     if (leadCount > 0) {
       // Skips inferred while the camera paused ran ahead of the feed; wait for it to catch up.
-      expectedAtMs = Math.max(expectedAtMs, manifest.capturedAtMs() + (long) Manifest.NOMINAL_DURATION_MS * leadCount);
+      expectedAtMs =
+          Math.max(
+              expectedAtMs,
+              manifest.capturedAtMs() + (long) Manifest.NOMINAL_DURATION_MS * leadCount);
     }
     if (awaitingFeed
         && manifest.segment().number() >= nextNumber
@@ -174,7 +177,8 @@ final class LivePlayout {
       boolean watched =
           context.clock.getEarliestLocalUs(manifest.capturedAtMs() - manifest.durationMs() / 2)
               > subscribedAtUs;
-      if (!context.clock.isStale() && (watched || (held && getDeadlineUs(manifest) > context.nowUs))) {
+      if (!context.clock.isStale()
+          && (watched || (held && getDeadlineUs(manifest) > context.nowUs))) {
         startFeed(manifest.segment().number(), manifest.capturedAtMs());
       } else if (!manifest.last()) {
         startFeed(
@@ -213,7 +217,8 @@ final class LivePlayout {
 
   void onTimer() {
     // Until a round trip bounds the clock, an old record cannot be told from a fresh one.
-    if (!clockKnown && (context.clock.hasRoundTrip() || context.isDue(firstSubscribedAtUs + CLOCK_WAIT_US))) {
+    if (!clockKnown
+        && (context.clock.hasRoundTrip() || context.isDue(firstSubscribedAtUs + CLOCK_WAIT_US))) {
       clockKnown = true;
       if (!awaitingFeed && !isRecent(expectedAtMs)) {
         locateFeed();
@@ -227,10 +232,18 @@ final class LivePlayout {
       return;
     }
     if (streamId == 0) {
-      requests.requestRecord(new RecordKey(RecordKey.Kind.DIRECTORY, records.getDirectory().version()), 1_200_000, PhoneContext.FOREVER_US, REQUEST_LIFETIME_US);
+      requests.requestRecord(
+          new RecordKey(RecordKey.Kind.DIRECTORY, records.getDirectory().version()),
+          1_200_000,
+          PhoneContext.FOREVER_US,
+          REQUEST_LIFETIME_US);
     } else {
       // Repeating this request also keeps the heads relaying the stream.
-      requests.requestRecord(new RecordKey(RecordKey.Kind.LATEST_MANIFEST, streamId), awaitingFeed ? 200_000 : 1_000_000, PhoneContext.FOREVER_US, 1_100_000);
+      requests.requestRecord(
+          new RecordKey(RecordKey.Kind.LATEST_MANIFEST, streamId),
+          awaitingFeed ? 200_000 : 1_000_000,
+          PhoneContext.FOREVER_US,
+          1_100_000);
     }
   }
 
@@ -256,8 +269,10 @@ final class LivePlayout {
       return false;
     }
     expectedAtMs = manifest.capturedAtMs() + Manifest.NOMINAL_DURATION_MS;
-    unpublishedAtMs = Math.max(unpublishedAtMs, manifest.deadlineMs() - records.getDirectory().playoutDelayMs());
-    awaitingFeed = manifest.last() && cache.findSegment(new SegmentId(streamId, nextNumber + 1)) == null;
+    unpublishedAtMs =
+        Math.max(unpublishedAtMs, manifest.deadlineMs() - records.getDirectory().playoutDelayMs());
+    awaitingFeed =
+        manifest.last() && cache.findSegment(new SegmentId(streamId, nextNumber + 1)) == null;
 
     return true;
   }

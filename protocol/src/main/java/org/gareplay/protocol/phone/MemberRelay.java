@@ -87,7 +87,9 @@ final class MemberRelay {
       GenerationState generation = findServable(deficit);
       // Saved video waits while other members transmit: anyone can name any number of members.
       boolean othersRelaying = context.nowUs - memberHeardAtUs < OFFER_WINDOW_US;
-      if (generation != null && (generation.getUrgency(context) != Urgency.REPLAY || (!othersRelaying && !symbols.hasWork()))) {
+      if (generation != null
+          && (generation.getUrgency(context) != Urgency.REPLAY
+              || (!othersRelaying && !symbols.hasWork()))) {
         symbols.addRepair(generation, deficit.symbolCount(), 1);
       }
     }

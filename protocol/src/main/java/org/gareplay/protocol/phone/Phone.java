@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 public final class Phone implements PhoneNode {
   private static final long MAX_TIMER_INTERVAL_US = 500_000;
 
-  
   private static final int DENSE_SAMPLING_INTERVAL = 7;
 
   private final PhoneContext context;

@@ -113,7 +113,9 @@ final class ProtocolClock {
 
   /** Returns whether the clock rests on signed records alone, and heads say that those are old. */
   boolean isStale() {
-    return !hasRoundTrip() && headClockOffsetUs != 0 && headClockOffsetUs - (int) getTowerOffsetUs() > MAX_FRAME_AGE_US;
+    return !hasRoundTrip()
+        && headClockOffsetUs != 0
+        && headClockOffsetUs - (int) getTowerOffsetUs() > MAX_FRAME_AGE_US;
   }
 
   boolean hasRoundTrip() {

@@ -66,7 +66,8 @@ final class RadioSurvey {
     }
     List<VenueMap.Block> blocks = context.config.venue().blocks();
     if (frame.block() < blocks.size()
-        && lossDb < NEARBY_LOSS_DB && (frame.block() == context.getBlock() || lossDbByBlock.size() < MAX_BLOCK_COUNT)) {
+        && lossDb < NEARBY_LOSS_DB
+        && (frame.block() == context.getBlock() || lossDbByBlock.size() < MAX_BLOCK_COUNT)) {
       lossDbByBlock
           .computeIfAbsent(frame.block(), unused -> new Mean())
           .addSample(lossDb, Integer.MAX_VALUE);
@@ -109,7 +110,8 @@ final class RadioSurvey {
     // A count, not a mean: forged weak frames must not outweigh the real heads.
     if (own == null || own.count < MIN_BLOCK_SAMPLE_COUNT) {
       for (Map.Entry<Integer, Mean> entry : lossDbByBlock.entrySet()) {
-        if (entry.getValue().count >= MIN_BLOCK_SAMPLE_COUNT && entry.getValue().value < lowestLossDb) {
+        if (entry.getValue().count >= MIN_BLOCK_SAMPLE_COUNT
+            && entry.getValue().value < lowestLossDb) {
           lowestLossDb = entry.getValue().value;
           block = entry.getKey();
         }

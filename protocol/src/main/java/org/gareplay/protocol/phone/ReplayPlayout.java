@@ -18,7 +18,7 @@ final class ReplayPlayout {
   private static final long POLL_INTERVAL_US = 100_000;
   private static final int MAX_CLIP_FETCH_COUNT = 4;
   private static final int MAX_CATCH_UP_FETCH_COUNT = 3;
-  
+
   /** Missed segments beyond the fetch window that are kept and repaired if others fetch them. */
   private static final int MAX_RETAINED_SEGMENT_COUNT = 40;
 
@@ -190,7 +190,8 @@ final class ReplayPlayout {
       SegmentId id = new SegmentId(stream.streamId(), missed.number);
       SegmentState segment = cache.findSegment(id);
       byte[] bytes = segment == null ? null : cache.assembleSegment(segment, false);
-      entry.setValue(remainingCount > 0 ? Math.min(entry.getValue(), context.nowUs) : PhoneContext.FOREVER_US);
+      entry.setValue(
+          remainingCount > 0 ? Math.min(entry.getValue(), context.nowUs) : PhoneContext.FOREVER_US);
       if (bytes != null) {
         iterator.remove();
         context.listener.onSegmentFetched(missed.stream, missed.number, bytes);

@@ -193,7 +193,9 @@ final class SegmentCache {
    */
   byte @Nullable [] loadContent(GenerationState generation) {
     byte[] content = store.getContent(generation.info.id());
-    if (content != null && content.length == generation.info.length() && (generation.verified || generation.info.matchesContent(content))) {
+    if (content != null
+        && content.length == generation.info.length()
+        && (generation.verified || generation.info.matchesContent(content))) {
       generation.verified = true;
       return content;
     }

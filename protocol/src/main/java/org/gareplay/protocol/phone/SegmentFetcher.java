@@ -68,9 +68,14 @@ final class SegmentFetcher {
   }
 
   void onReplayRequest(FrameBody.ReplayRequest request) {
-    overheard.merge(request.segment(), new OverheardRequest(request.generationMask(), context.nowUs),
-        (previous, latest) -> context.nowUs - previous.heardAtUs < REQUEST_RETRY_US / 2
-            ? new OverheardRequest(previous.generationMask | latest.generationMask, previous.heardAtUs) : latest);
+    overheard.merge(
+        request.segment(),
+        new OverheardRequest(request.generationMask(), context.nowUs),
+        (previous, latest) ->
+            context.nowUs - previous.heardAtUs < REQUEST_RETRY_US / 2
+                ? new OverheardRequest(
+                    previous.generationMask | latest.generationMask, previous.heardAtUs)
+                : latest);
     if (overheard.size() > MAX_OVERHEARD_COUNT) {
       overheard.remove(overheard.keySet().iterator().next());
     }
@@ -129,10 +134,13 @@ final class SegmentFetcher {
     long mask = 0;
     for (GenerationState generation : segment.generations) {
       int heldCount = generation.symbolCount - generation.getDeficit();
-      if (heldCount > generation.fetchedSymbolCount && generation.headFrameCount > 0 && generation.directRequestAtUs == PhoneContext.NEVER_US) {
+      if (heldCount > generation.fetchedSymbolCount
+          && generation.headFrameCount > 0
+          && generation.directRequestAtUs == PhoneContext.NEVER_US) {
         progressAtUs = context.nowUs;
       }
-      generation.fetchedSymbolCount = Math.max(generation.buffer == null ? 0 : generation.fetchedSymbolCount, heldCount);
+      generation.fetchedSymbolCount =
+          Math.max(generation.buffer == null ? 0 : generation.fetchedSymbolCount, heldCount);
       if (!generation.complete) {
         cache.activateGeneration(generation);
         boolean arriving =
