@@ -56,7 +56,46 @@ polluter sends wrong source symbols first, the honest copies are the dependent o
 took 83 honest symbols instead of under 72. Eviction now affects only the sender with the most
 removable symbols.
 
-The last row is unsolved. Many errors of rank 1 without a usable address are syndrome decoding of a
-random code. The buffer stays bounded at 0.2 ms per received symbol and accepts nothing wrong. It
-decodes once the pollution stops or the edge has sent `k` symbols. Solving it needs authenticated
-data frames.
+The last row has no local solution. Many errors of rank 1 without a usable address are syndrome
+decoding of a random code. The buffer stays bounded at 0.2 ms per received symbol and accepts
+nothing wrong, but does not decode.
+
+## Checksums from the edge
+
+The edge is trusted and has a private link to each phone, so it can supply a secret linear check
+(a null key) for the last row.
+
+| Option | Assessment |
+|---|---|
+| Checksums in the signed announcement | The polluter knows the projection and picks errors in its null space. |
+| A hash per source symbol | Does not cover coded symbols. |
+| One seed per phone | Edge computation grows with the number of listeners. |
+| 16 seeds per generation | Bounded computation, but the polluter can still stall the sixteenth of the phones that share its seed. |
+| 16 seeds, then a personal one after a further mismatch | Chosen. It also covers an error that passes by chance, so 2 bytes per symbol suffice. |
+
+One phone forges `address` and runs `pollute` with `same_error` on all its symbols from 7 s. Runs
+use a disc of 10 m and seed 1: 50 phones for 40 s at 4 Mbit/s, otherwise 30 phones for 24 s. Cells
+are `full_share`, `tower_copies`, and heads replaced as polluters.
+
+| Mbit/s | Attacker | Local recovery | With checksums | And majority blame |
+|---|---|---|---|---|
+| 4 | member | 1, 1.04, 1 | 1, 1.03, 1 | 1, 1.03, 0 |
+| 4 | head | 1, 1.12, 1 | 1, 1.05, 2 | 1, 1.05, 0 |
+| 8 | member | 0.91, 1.19, 4 | 1, 1.09, 4 | 1, 1.03, 0 |
+| 8 | head | 0.97, 1.25, 5 | 1, 1.07, 4 | 1, 1.04, 0 |
+| 12 | member | 0.24, 1.28, 2 | not run | 1, 1.05, 0 |
+| 12 | head | 0.24, 1.32, 5 | not run | 1, 1.08, 0 |
+
+Without an attacker, `tower_copies` is 1.03 at 8 Mbit/s and 1.04 at 12. Each run with an attacking
+head also replaces one head as not transmitting; the attacker never uses its own address.
+
+- **A wrong guess:** I expected a stall at any bit rate. At 4 Mbit/s the attack only raised the
+  99th percentile of the wait, to 1,112 ms for a head (284 ms now). The first scenario test used
+  that rate and would have passed without checksums. It now uses 10 Mbit/s.
+- **Checksums alone still replaced honest heads,** because the most blamed address was excluded
+  however small its lead. An address now needs more than half of all wrong symbols. A polluter that
+  forges a single head's address still reaches that.
+- `pollution.json` with seeds 1 to 3 keeps `full_share` 1. Its 99th percentile wait went from 216,
+  442 and 500 ms to 217, 325 and 321 ms. `tower_copies` rose by at most 0.002, and air bytes by 3.4,
+  0.0 and 0.3 %.
+- The personal seed is covered by a unit test only; the emulator's attacker does not request seeds.

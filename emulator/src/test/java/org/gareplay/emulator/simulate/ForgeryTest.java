@@ -2,6 +2,7 @@ package org.gareplay.emulator.simulate;
 
 import java.io.IOException;
 import org.gareplay.emulator.report.Report;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,15 +37,17 @@ class ForgeryTest extends SimulationFixture {
             .formatted(role));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"member", "head"})
-  void sameErrorUnderSpoofedAddresses_isTolerated(String role) throws IOException {
-    runAttack(
+  /** At this bit rate there is too little spare airtime to recover without checksums. */
+  @Test
+  void sameErrorUnderSpoofedAddresses_isTolerated() throws IOException {
+    String events =
         """
-        {'at_s': 7, 'action': 'forge', 'kinds': ['address'], 'label': 'attacker',
-         'target': {'role': '%s', 'count': 1}},
-        {'at_s': 7, 'action': 'pollute', 'same_error': true, 'target': {'label': 'attacker'}}"""
-            .formatted(role));
+        events=[{'at_s': 7, 'action': 'forge', 'kinds': ['address'], 'label': 'attacker',
+         'target': {'role': 'member', 'count': 1}},
+        {'at_s': 7, 'action': 'pollute', 'same_error': true, 'target': {'label': 'attacker'}}]""";
+    Report report = runScenario(createSmallScenario("streams.0.mbps=10", events));
+    assertAtLeast(report, "full_share", 0.99);
+    assertAtMost(report, "tower_copies", 1.5);
   }
 
   private void runAttack(String eventsJson) throws IOException {
