@@ -34,6 +34,7 @@ final class RealTimeDriver implements Driver {
       new HashMap<>();
   private final Map<Integer, Message.SetOriginFaults> originFaults = new HashMap<>();
   private final Set<NodeId> startedNodes = new HashSet<>();
+  private final Set<Integer> previouslyStartedPhones = new HashSet<>();
   private ProtocolKind protocol;
 
   RealTimeDriver(
@@ -101,7 +102,10 @@ final class RealTimeDriver implements Driver {
   @Override
   public void startPhone(PhoneSetup setup, boolean wipe) {
     int phone = setup.config().ticket().phoneId();
-    edgeConnections.resetPhone(phone);
+    // The first start uses the connections that were opened before time 0.
+    if (!previouslyStartedPhones.add(phone)) {
+      edgeConnections.resetPhone(phone);
+    }
     registry.sendMessage(
         startNode(NodeId.ofPhone(phone), wipe),
         new Message.StartPhone(
