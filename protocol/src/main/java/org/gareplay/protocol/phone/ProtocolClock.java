@@ -104,11 +104,11 @@ final class ProtocolClock {
 
   /** Notes a head's clock, and returns whether it is close to this one. */
   boolean checkFrameTime(long receivedAtUs, int clockUs) {
-    long leadUs = clockUs - (int) getTowerTimeUs(receivedAtUs);
+    int leadUs = clockUs - (int) getTowerTimeUs(receivedAtUs);
     if (leadUs > -MAX_FRAME_AGE_US) {
       headClockOffsetUs = clockUs - (int) receivedAtUs;
     }
-    return Math.abs(leadUs) < MAX_FRAME_AGE_US;
+    return Math.abs((long) leadUs) < MAX_FRAME_AGE_US;
   }
 
   /** Returns whether the clock rests on signed records alone, and heads say that those are old. */

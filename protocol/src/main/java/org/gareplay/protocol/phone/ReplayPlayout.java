@@ -30,6 +30,9 @@ final class ReplayPlayout {
   /** Playback starts if the rest would arrive in time even at this multiple of the time so far. */
   private static final double START_SAFETY_FACTOR = 1.35;
 
+  /** Segments, with fractions, to hold before playback starts; arrival is uneven. */
+  private static final double MIN_START_PROGRESS = 1.7;
+
   private static final class ClipRequest {
     final String name;
     final long requestedAtUs;
@@ -160,7 +163,9 @@ final class ReplayPlayout {
             * (segmentCount - 1)
             * (progress - request.initialProgress);
     while (request.deliveredCount < segmentCount
-        && (request.deliveredCount > 0 || requiredUs <= availableUs)) {
+        && (request.deliveredCount > 0
+            || (requiredUs <= availableUs
+                && progress >= Math.min(segmentCount, MIN_START_PROGRESS)))) {
       SegmentState segment = cache.findSegment(clip.getSegment(request.deliveredCount));
       Manifest manifest = segment == null ? null : segment.getManifest();
       boolean listed =

@@ -38,12 +38,12 @@ final class SegmentState {
     return manifestRecord != null;
   }
 
-  /** Returns the share of the segment's generations that are complete, or 0 without a manifest. */
+  /** Returns the share of the segment's symbols that are held, or 0 without a manifest. */
   double getCompleteShare() {
+    double symbolCount = generations.stream().mapToInt(generation -> generation.symbolCount).sum();
     return manifestRecord == null
         ? 0
-        : (double) generations.stream().filter(generation -> generation.complete).count()
-            / generations.size();
+        : 1 - generations.stream().mapToInt(GenerationState::getDeficit).sum() / symbolCount;
   }
 
   List<Deficit> listDeficits() {
