@@ -56,6 +56,9 @@ public final class Emulation implements AutoCloseable {
   private static final int POLL_INTERVAL_MS = 20;
   private static final int STARTUP_TIMEOUT_S = 600;
   private static final int FINISH_TIMEOUT_S = 5;
+  private static final double WARM_UP_S_PER_PHONE = 0.03;
+  private static final double WARM_UP_S_PER_PROCESS = 0.2;
+  private static final int MAX_WARM_UP_S = 30;
 
   private final Scenario scenario;
   private final EmulationOptions options;
@@ -69,7 +72,6 @@ public final class Emulation implements AutoCloseable {
   private final RadioServer radio;
   private final ProcessRegistry registry;
   private final VenueFile venue;
-  private final RealTimeDriver driver;
   private final Medium medium;
   private final CompletableFuture<Boolean> ended;
 
@@ -102,34 +104,14 @@ public final class Emulation implements AutoCloseable {
         placements, new Address(network.address().host(), control.getPort()), workDirectory);
     awaitEmpty("hosts to connect", registry::listMissingHosts);
     venue = createVenue();
-    EdgeConnections edges =
-        resources.addResource(
-            new EdgeConnections(
-                venue, network.keys(), data -> loop.execute(() -> router.onEdgeMessage(data))));
-    Map<String, PublisherClient> publishers = new HashMap<>();
-    driver =
-        new RealTimeDriver(registry, edges, publishers, router::getTimeUs, scenario.protocol());
-    Harness harness = resources.addResource(new Harness(scenario, driver, createHarnessOptions()));
     runOnLoop(() -> registry.launchProcesses(this::createConfiguration));
     if (options.warmUp()) {
       WarmUp.runWarmUp(0, workDirectory);
+      if (!options.interactive()) {
+        runRealTimeWarmUp(workDirectory.resolve("warm-up"));
+      }
     }
-    awaitEmpty("processes to start", () -> listProcesses(process -> !process.ready));
-    publishers.putAll(startPublishers(workDirectory));
-    edges.connectPhones(harness.getVenue());
-    awaitEmpty(
-        "an election",
-        () ->
-            listProcesses(process -> process.leader).isEmpty()
-                ? List.of("origin leader")
-                : List.of());
-    MediumServices services =
-        new MediumServices(loop, radio, registry, edges, network.mediumDelayUs());
-    medium =
-        callOnLoop(
-            () ->
-                router.medium = new Medium(scenario, harness, services, driver, System.nanoTime()));
-    resources.addResource(() -> runOnLoop(medium::stopRun));
+    medium = createMedium(scenario, options.outputDirectory(), workDirectory, resources);
     ended = callOnLoop(medium::startRun);
     LOGGER.info("the run has started");
   }
@@ -197,6 +179,64 @@ public final class Emulation implements AutoCloseable {
   @Override
   public void close() {
     resources.close();
+  }
+
+  /**
+   * Runs the start of the scenario without its events, then discards the state of all nodes. Only
+   * the compiled code remains. See journal/multi-machine-runs.md.
+   */
+  private void runRealTimeWarmUp(Path directory) throws IOException {
+    double durationS =
+        WARM_UP_S_PER_PHONE * scenario.getPhoneCount()
+            + WARM_UP_S_PER_PROCESS * callOnLoop(() -> registry.getProcesses().size());
+    try (ResourceStack runResources = resources.addResource(new ResourceStack())) {
+      Medium warmUpMedium =
+          createMedium(
+              scenario.withValues(Map.of("events", "[]")), directory, directory, runResources);
+      LOGGER.info("warming up");
+      CompletableFuture<Boolean> warmUpEnded = callOnLoop(warmUpMedium::startRun);
+      waitUntil(warmUpEnded::isDone, (int) Math.min(MAX_WARM_UP_S, Math.ceil(durationS)));
+    }
+    runOnLoop(
+        () -> {
+          router.medium = null;
+          registry.resetProcesses();
+        });
+    System.gc();
+  }
+
+  /** Waits until all nodes are ready, and returns a medium whose time 0 is now. */
+  private Medium createMedium(
+      Scenario runScenario, Path outputDirectory, Path workDirectory, ResourceStack runResources)
+      throws IOException {
+    EdgeConnections edges =
+        runResources.addResource(
+            new EdgeConnections(
+                venue, network.keys(), data -> loop.execute(() -> router.onEdgeMessage(data))));
+    Map<String, PublisherClient> publishers = new HashMap<>();
+    RealTimeDriver driver =
+        new RealTimeDriver(registry, edges, publishers, router::getTimeUs, scenario.protocol());
+    Harness harness =
+        runResources.addResource(
+            new Harness(runScenario, driver, createHarnessOptions(outputDirectory)));
+    awaitEmpty("processes to start", () -> listProcesses(process -> !process.ready));
+    publishers.putAll(startPublishers(workDirectory, runResources));
+    edges.connectPhones(harness.getVenue());
+    awaitEmpty(
+        "an election",
+        () ->
+            listProcesses(process -> process.leader).isEmpty()
+                ? List.of("origin leader")
+                : List.of());
+    MediumServices services =
+        new MediumServices(loop, radio, registry, edges, network.mediumDelayUs());
+    Medium newMedium =
+        callOnLoop(
+            () ->
+                router.medium =
+                    new Medium(runScenario, harness, services, driver, System.nanoTime()));
+    runResources.addResource(() -> runOnLoop(newMedium::stopRun));
+    return newMedium;
   }
 
   private static EmulationOptions.Network createLoopbackNetwork(Path keyDirectory)
@@ -274,9 +314,9 @@ public final class Emulation implements AutoCloseable {
         });
   }
 
-  private Harness.Options createHarnessOptions() throws IOException {
+  private Harness.Options createHarnessOptions(Path outputDirectory) throws IOException {
     return new Harness.Options(
-        options.outputDirectory(),
+        outputDirectory,
         HexFormat.of().formatHex(network.keys().readTicketSecret()),
         HexFormat.of().formatHex(network.keys().readSigningKey()),
         Medium.WINDOW_US,
@@ -293,20 +333,21 @@ public final class Emulation implements AutoCloseable {
         radio.getPort(),
         profile,
         venue,
-        driver.getProtocol(),
+        router.medium == null ? scenario.protocol() : router.medium.getProtocol(),
         scenario.playoutDelayMs(),
         serverClockOffsetUs,
         process.wipe,
-        options.warmUp() && router.medium == null);
+        options.warmUp() && router.medium == null && !process.wipe);
   }
 
-  private Map<String, PublisherClient> startPublishers(Path workDirectory) throws IOException {
+  private Map<String, PublisherClient> startPublishers(
+      Path workDirectory, ResourceStack runResources) throws IOException {
     Map<String, PublisherClient> publishers = new HashMap<>();
     for (StreamSettings stream :
         options.interactive() ? List.<StreamSettings>of() : scenario.streams()) {
       publishers.put(
           stream.name(),
-          resources.addResource(
+          runResources.addResource(
               PublisherClient.start(
                   venue,
                   network.keys(),

@@ -89,6 +89,10 @@ final class Medium implements TowerListener {
     return monitor;
   }
 
+  ProtocolKind getProtocol() {
+    return driver.getProtocol();
+  }
+
   RadioProfile getRadioProfile() {
     return radioProfile;
   }

@@ -91,6 +91,18 @@ final class ProcessRegistry {
     processes.values().forEach(this::startIfReady);
   }
 
+  /** Makes each running process repeat its start-up in the same JVM, with an empty disk. */
+  void resetProcesses() {
+    start = null;
+    for (RemoteProcess process : processes.values()) {
+      control.sendMessage(process.connection, new Message.Reset());
+      radio.closeSession(Objects.requireNonNull(process.session));
+    }
+    radio.discardInput();
+    processes.replaceAll(
+        (id, process) -> new RemoteProcess(process.placement, process.incarnation, true));
+  }
+
   void finishHosts() {
     hosts.values().forEach(host -> control.sendMessage(host.connection, new Message.Finish()));
   }
@@ -138,6 +150,9 @@ final class ProcessRegistry {
   }
 
   void onNodeHello(Connection connection, RemoteProcess process, Message.NodeHello hello) {
+    if (hello.ready() && process.session == null) {
+      return; // Sent before the process received Reset.
+    }
     process.connection = connection;
     process.pid = hello.pid();
     process.ready = hello.ready();

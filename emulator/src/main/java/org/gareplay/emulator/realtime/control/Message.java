@@ -60,6 +60,9 @@ public sealed interface Message {
       boolean warmUp)
       implements Message {}
 
+  /** To a node process: close all nodes and await a new {@link Configure}. */
+  record Reset() implements Message {}
+
   /** To a ready node process. {@code epochNs} is time 0 on the medium's monotonic clock. */
   record Start(long epochNs) implements Message {}
 

@@ -109,7 +109,12 @@ public final class NodeProcess implements Closeable {
   public void close() throws IOException {
     client.close();
     EventLoops.stopEventLoop(loop);
+    closeNode();
+  }
+
+  private void closeNode() throws IOException {
     Node current = node;
+    node = null;
     if (current != null) {
       current.service.close();
       current.context.radio.close();
@@ -170,6 +175,10 @@ public final class NodeProcess implements Closeable {
       statusSender = new StatusSender(current.context, current.service);
     } else if (message instanceof Message.Acknowledge acknowledge) {
       Objects.requireNonNull(statusSender).onAcknowledge(acknowledge.eventCount());
+    } else if (message instanceof Message.Reset) {
+      closeNode();
+      statusSender = null;
+      configured = false;
     } else if (message instanceof Message.Finish) {
       Objects.requireNonNull(statusSender).sendStatus(true);
     } else {
@@ -184,6 +193,9 @@ public final class NodeProcess implements Closeable {
       }
       if (configuration.warmUp()) {
         WarmUp.runWarmUp(configuration.session().phoneCount(), options.dataDirectory());
+      }
+      if (options.incarnation() == 0) {
+        System.gc(); // Keeps the warm-up's garbage from causing a full collection during the run.
       }
       NodeContext context =
           new NodeContext(

@@ -40,6 +40,5 @@ public final class WarmUp {
       MessageCodec.decodeMessage(
           MessageCodec.encodeMessage(new Message.TowerData(index, 0, new byte[index % 1500])));
     }
-    System.gc();
   }
 }

@@ -91,6 +91,12 @@ public final class RadioServer implements Closeable {
         peersByPhone, session.firstPhone(), session.firstPhone() + session.phoneCount(), null);
   }
 
+  /** Discards the queued frames and the count of lost datagrams. */
+  public void discardInput() {
+    sentFrames.clear();
+    lostDatagramCount.set(0);
+  }
+
   @Nullable SentFrame pollFrame() {
     return sentFrames.poll();
   }
