@@ -2,7 +2,15 @@
 // --self-test needs a run with a head fault and served recovery requests.
 import { basename } from "node:path";
 import process from "node:process";
-import { checkMutations, DOCUMENTED_LIMIT, groupItems, printViolations, readJson, readJsonLines, removeEvents } from "./common.js";
+import {
+  checkMutations,
+  DOCUMENTED_LIMIT,
+  groupItems,
+  printViolations,
+  readJson,
+  readJsonLines,
+  removeEvents,
+} from "./common.js";
 import { checkHistory, computeFigures, getMaxFailoverMs, listScoredSegments } from "./history-rules.js";
 
 const findPlay = (events) => events.findLast((event) => event.outcome === "full");
@@ -25,13 +33,15 @@ const MUTATIONS = [
 
 /** Formats one character per captured segment: "#" if all played in full, else the full share in tenths. */
 function formatTimeline(scored) {
-  return [...groupItems(scored, ({ capture }) => capture.stream)].map(([stream, items]) => {
-    const digits = [...groupItems(items, ({ capture }) => capture.segment).values()].map((group) => {
-      const fullCount = group.filter(({ play }) => play?.outcome === "full").length;
-      return fullCount === group.length ? "#" : Math.floor((10 * fullCount) / group.length);
-    });
-    return `${stream} ${digits.join("")}`;
-  }).join(", ");
+  return [...groupItems(scored, ({ capture }) => capture.stream)]
+    .map(([stream, items]) => {
+      const digits = [...groupItems(items, ({ capture }) => capture.segment).values()].map((group) => {
+        const fullCount = group.filter(({ play }) => play?.outcome === "full").length;
+        return fullCount === group.length ? "#" : Math.floor((10 * fullCount) / group.length);
+      });
+      return `${stream} ${digits.join("")}`;
+    })
+    .join(", ");
 }
 
 const [scenarioFile, runDirectory, option] = process.argv.slice(2);
@@ -50,7 +60,10 @@ const ownViolations = checkEvents(events);
 const violations = [
   ...ownViolations,
   // The product's own verdict is added if it counted more violations than this checker.
-  ...(report.violations.length > ownViolations.length ? report.violations : []).map(({ message }) => ["reported", message]),
+  ...(report.violations.length > ownViolations.length ? report.violations : []).map(({ message }) => [
+    "reported",
+    message,
+  ]),
   ...(option === "--self-test" ? checkMutations(events, MUTATIONS, checkEvents) : []),
 ];
 printViolations(violations);

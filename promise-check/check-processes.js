@@ -19,7 +19,15 @@ const MUTATIONS = [
   ["stale-read", (events) => (findEvent(events, { event: "listed" }).count = 1)],
   ["read-own-write", (events) => (findEvent(events, { event: "cut", status: 200 }).read_status = 404)],
   ["lost-clip", (events) => (findEvent(events, { state: "withdrawn" }).state = "published")],
-  ["withdrawn-play", (events) => events.push({ ...findEvent(events, { event: "withdrawn", status: 200 }), event: "fetched", t_ms: events.at(-1).t_ms })],
+  [
+    "withdrawn-play",
+    (events) =>
+      events.push({
+        ...findEvent(events, { event: "withdrawn", status: 200 }),
+        event: "fetched",
+        t_ms: events.at(-1).t_ms,
+      }),
+  ],
   ["catalogue", (events) => removeEvents(events, ({ withdrawn }) => withdrawn)],
   ["recovery", (events) => removeEvents(events, ({ event }) => event === "fetched")],
   ["missing-outcome", (events) => (findEvent(events, FULL).event = "removed")],
@@ -35,10 +43,26 @@ function formatCounts(items, getKey) {
 }
 
 const events = readJsonLines(process.argv[2]).sort((left, right) => left.t_ms - right.t_ms);
-const operations = selectEvents(events, "fault", "saved", "served", "cut", "withdrawn", "rotated", "requested", "fetched");
-console.log(`processes: ${formatCounts(operations, ({ event, status }) => (status === undefined ? event : `${event} (${status})`))}`);
+const operations = selectEvents(
+  events,
+  "fault",
+  "saved",
+  "served",
+  "cut",
+  "withdrawn",
+  "rotated",
+  "requested",
+  "fetched",
+);
+console.log(
+  `processes: ${formatCounts(operations, ({ event, status }) => (status === undefined ? event : `${event} (${status})`))}`,
+);
 console.log(`  scored: ${formatCounts(listScoredSegments(events), ({ play }) => play?.outcome ?? "missing")}`);
-console.log(`  failover: ${listFailovers(events).map(({ count, durationMs }) => `${count} in ${durationMs} ms`).join(", ")}`);
+console.log(
+  `  failover: ${listFailovers(events)
+    .map(({ count, durationMs }) => `${count} in ${durationMs} ms`)
+    .join(", ")}`,
+);
 const peakLoad = Math.max(0, ...selectEvents(events, "load").map((event) => event.load_per_core));
 const drainMs = findEvent(events, { event: "fetched" }).t_ms - findEvent(events, { event: "faults_ended" }).t_ms;
 console.log(`  last request served ${drainMs} ms after the faults; peak load ${peakLoad.toFixed(1)} per core`);

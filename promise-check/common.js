@@ -11,7 +11,10 @@ export function readJson(path) {
 }
 
 export function readJsonLines(path) {
-  return readFileSync(path, "utf8").split("\n").filter(Boolean).map((line) => JSON.parse(line));
+  return readFileSync(path, "utf8")
+    .split("\n")
+    .filter(Boolean)
+    .map((line) => JSON.parse(line));
 }
 
 export function selectEvents(events, ...types) {
@@ -35,7 +38,11 @@ export function getSegmentKey(event) {
 
 /** Maps each segment key to the first event of `type` for that segment. */
 export function indexSegments(events, type) {
-  return new Map(selectEvents(events, type).reverse().map((event) => [getSegmentKey(event), event]));
+  return new Map(
+    selectEvents(events, type)
+      .reverse()
+      .map((event) => [getSegmentKey(event), event]),
+  );
 }
 
 /** Prints the count and the first three messages of each rule in `violations`, a list of [rule, message]. */

@@ -82,26 +82,46 @@ execFileSync(gareplay, ["keygen", "--tickets", "tickets.csv"]);
 writeFileSync("venue.properties", execFileSync(gareplay, ["profile"]));
 const venue = readJson("venue.json");
 const adminToken = readFileSync("keys/admin.token", "utf8").trim();
-const tickets = readFileSync("tickets.csv", "utf8").split("\n").slice(1, PHONE_COUNT + 1).map((row) => row.split(",")[2]);
+const tickets = readFileSync("tickets.csv", "utf8")
+  .split("\n")
+  .slice(1, PHONE_COUNT + 1)
+  .map((row) => row.split(",")[2]);
 
-export const origins = [0, 1, 2]
-  .map((id) => new NodeProcess(`origin-${id}`, [gareplay, "origin", "--id", id, "--data", `origin-${id}`]));
+export const origins = [0, 1, 2].map(
+  (id) => new NodeProcess(`origin-${id}`, [gareplay, "origin", "--id", id, "--data", `origin-${id}`]),
+);
 export const edges = [0, 1].map((id) => new NodeProcess(`edge-${id}`, [gareplay, "edge", "--id", id]));
 export const publisher = new NodeProcess("publisher", [gareplay, "publish", "--built-in", "--spool", "publisher"]);
-export const phones = tickets.map((ticket, id) => new NodeProcess(`phone-${id}`, [
-  "java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-Xmx256m",
-  "-cp", `classes:${productHome}/lib/*`, "PhoneProbe", "venue.properties", ticket, RADIO_URI, `phone-${id}`,
-]));
+export const phones = tickets.map(
+  (ticket, id) =>
+    new NodeProcess(`phone-${id}`, [
+      "java",
+      "-XX:+UseSerialGC",
+      "-XX:TieredStopAtLevel=1",
+      "-XX:-UsePerfData",
+      "-Xmx256m",
+      "-cp",
+      `classes:${productHome}/lib/*`,
+      "PhoneProbe",
+      "venue.properties",
+      ticket,
+      RADIO_URI,
+      `phone-${id}`,
+    ]),
+);
 
 /** Sends a GET, or a POST if `body` is given. The status is 0 if there was no response. */
 export async function callApi(origin, path, body) {
   try {
-    const response = await fetch(`http://127.0.0.1:${venue.origins[origins.indexOf(origin)].http_port}/api/v1/${path}`, {
-      method: body ? "POST" : "GET",
-      headers: { Authorization: `Bearer ${adminToken}` },
-      body: JSON.stringify(body),
-      signal: AbortSignal.timeout(12_000),
-    });
+    const response = await fetch(
+      `http://127.0.0.1:${venue.origins[origins.indexOf(origin)].http_port}/api/v1/${path}`,
+      {
+        method: body ? "POST" : "GET",
+        headers: { Authorization: `Bearer ${adminToken}` },
+        body: JSON.stringify(body),
+        signal: AbortSignal.timeout(12_000),
+      },
+    );
     const bytes = Buffer.from(await response.arrayBuffer());
     const json = response.headers.get("content-type")?.includes("json") ? JSON.parse(bytes) : {};
     return { status: response.status, bytes, json };

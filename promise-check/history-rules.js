@@ -1,7 +1,13 @@
 // Checks a history.jsonl against the promises, and recomputes the main figures of its report.json.
 // The harness's own judgements (head_lost, failover_clock) are ignored.
 import {
-  DEADLINE_TOLERANCE_MS, DOCUMENTED_LIMIT, FAILOVER_LIMIT_MS, getSegmentKey, groupItems, indexSegments, selectEvents,
+  DEADLINE_TOLERANCE_MS,
+  DOCUMENTED_LIMIT,
+  FAILOVER_LIMIT_MS,
+  getSegmentKey,
+  groupItems,
+  indexSegments,
+  selectEvents,
 } from "./common.js";
 
 const SEGMENT_MS = 2000;
@@ -107,8 +113,10 @@ function* checkPlayout(events, scenario) {
 /** Lists the first request of each phone for each segment, and whether it was served. */
 function listRequests(events) {
   const fetchedKeys = new Set(selectEvents(events, "fetched").map(getDeliveryKey));
-  return [...groupItems(selectEvents(events, "requested"), getDeliveryKey)]
-    .map(([key, [request]]) => ({ ...request, served: fetchedKeys.has(key) }));
+  return [...groupItems(selectEvents(events, "requested"), getDeliveryKey)].map(([key, [request]]) => ({
+    ...request,
+    served: fetchedKeys.has(key),
+  }));
 }
 
 function* checkDurability(events) {
@@ -125,16 +133,21 @@ function* checkDurability(events) {
 
 /** Pairs each head that the scenario disables with the next unpaired head_started of its cluster. */
 function listFailovers(events, scenario) {
-  const headFaults = (scenario.events ?? [])
-    .filter(({ action, target }) => target?.role === "head" && ["crash", "pause", "cut"].includes(action));
+  const headFaults = (scenario.events ?? []).filter(
+    ({ action, target }) => target?.role === "head" && ["crash", "pause", "cut"].includes(action),
+  );
   const headClusters = new Map();
   const failovers = [];
   for (const event of selectEvents(events, "fault", "head_started")) {
     if (event.event === "head_started") {
       headClusters.set(event.phone, event.cluster);
-      const failover = failovers.find(({ cluster, durationMs }) => cluster === event.cluster && durationMs === Infinity);
+      const failover = failovers.find(
+        ({ cluster, durationMs }) => cluster === event.cluster && durationMs === Infinity,
+      );
       if (failover) failover.durationMs = event.t_ms - failover.fault.t_ms;
-    } else if (headFaults.some(({ at_s, action }) => action === event.action && Math.abs(1000 * at_s - event.t_ms) < 100)) {
+    } else if (
+      headFaults.some(({ at_s, action }) => action === event.action && Math.abs(1000 * at_s - event.t_ms) < 100)
+    ) {
       for (const phone of event.nodes.filter((node) => headClusters.has(node))) {
         failovers.push({ phone, cluster: headClusters.get(phone), fault: event, durationMs: Infinity });
         headClusters.delete(phone);
@@ -148,7 +161,10 @@ function* checkFailover(events, scenario) {
   for (const { phone, fault, durationMs } of listFailovers(events, scenario)) {
     if (durationMs > FAILOVER_LIMIT_MS) {
       const cause = [fault.action, ...(fault.links ?? [])].join(" ");
-      yield ["failover", `head ${phone} (${cause} at ${fault.t_ms} ms) was replaced after ${Math.round(durationMs)} ms`];
+      yield [
+        "failover",
+        `head ${phone} (${cause} at ${fault.t_ms} ms) was replaced after ${Math.round(durationMs)} ms`,
+      ];
     }
   }
 }
@@ -176,8 +192,14 @@ export function computeFigures(events, scenario) {
     wait_p50_ms: getPercentile(waitsMs, 0.5),
     wait_p99_ms: getPercentile(waitsMs, 0.99),
     publish_lag_p99_ms: getPercentile(lagsMs, 0.99),
-    recovered_share: getShare(requests.filter(({ stream }) => stream), ({ served }) => served),
-    clip_complete_share: getShare(requests.filter(({ clip }) => clip), ({ served }) => served),
+    recovered_share: getShare(
+      requests.filter(({ stream }) => stream),
+      ({ served }) => served,
+    ),
+    clip_complete_share: getShare(
+      requests.filter(({ clip }) => clip),
+      ({ served }) => served,
+    ),
   };
 }
 
@@ -195,6 +217,7 @@ function* checkReport(events, scenario, report) {
 
 /** Returns all violations as [rule, message]. */
 export function checkHistory(events, scenario, report) {
-  return [checkIntegrity, checkPlayout, checkDurability, checkFailover, checkReport]
-    .flatMap((checkRule) => [...checkRule(events, scenario, report)]);
+  return [checkIntegrity, checkPlayout, checkDurability, checkFailover, checkReport].flatMap((checkRule) => [
+    ...checkRule(events, scenario, report),
+  ]);
 }

@@ -1,5 +1,12 @@
 // Checks the record of a run of real processes. All times are from the one host's wall clock.
-import { DEADLINE_TOLERANCE_MS, FAILOVER_LIMIT_MS, getSegmentKey, groupItems, indexSegments, selectEvents } from "./common.js";
+import {
+  DEADLINE_TOLERANCE_MS,
+  FAILOVER_LIMIT_MS,
+  getSegmentKey,
+  groupItems,
+  indexSegments,
+  selectEvents,
+} from "./common.js";
 
 const PLAYOUT_DELAY_MS = 2000;
 /** As in docs/results.md, deadlines do not apply to the first 6 s. */
@@ -18,7 +25,9 @@ function selectAcknowledged(events, type) {
 
 /** Returns the time of the first fault of `node` after `timeMs`, or else the end of the record. */
 function getNextFaultMs(events, node, timeMs) {
-  return (events.find((event) => event.event === "fault" && event.node === node && event.t_ms >= timeMs) ?? events.at(-1)).t_ms;
+  return (
+    events.find((event) => event.event === "fault" && event.node === node && event.t_ms >= timeMs) ?? events.at(-1)
+  ).t_ms;
 }
 
 function* checkCompletion(events) {
@@ -31,11 +40,15 @@ function* checkIntegrity(events) {
   // A killed publisher may miss an acknowledgement; then the first download is the reference.
   const served = indexSegments(selectAcknowledged(events, "served"), "served");
   const cuts = new Map(selectEvents(events, "cut").map((cut) => [cut.clip, cut]));
-  for (const event of [...selectEvents(events, "saved", "played", "fetched"), ...selectAcknowledged(events, "served")]) {
+  for (const event of [
+    ...selectEvents(events, "saved", "played", "fetched"),
+    ...selectAcknowledged(events, "served"),
+  ]) {
     const key = `live/${event.segment + (event.clip ? cuts.get(event.clip).first : 0)}`;
     if (event.outcome === "skipped" || (event.outcome === "key_only" && !saved.has(key) && served.has(key))) continue;
     const expected = (saved.get(key) ?? served.get(key))?.[event.outcome === "key_only" ? "key_sha256" : "sha256"];
-    if (event.sha256 !== expected) yield ["integrity", `${describeDelivery(event)}: sha256 ${event.sha256}, expected ${expected}`];
+    if (event.sha256 !== expected)
+      yield ["integrity", `${describeDelivery(event)}: sha256 ${event.sha256}, expected ${expected}`];
   }
 }
 
@@ -49,7 +62,10 @@ function* checkSegmentDurability(events) {
     let expected = first.sequences.at(-1) + 1;
     for (const event of rest) {
       if (![expected, first.sequences[0]].includes(event.sequences[0])) {
-        yield ["continuity", `${describeDelivery(event)} starts with fragment ${event.sequences[0]}, expected ${expected}`];
+        yield [
+          "continuity",
+          `${describeDelivery(event)} starts with fragment ${event.sequences[0]}, expected ${expected}`,
+        ];
       }
       expected = event.sequences.at(-1) + 1;
     }
@@ -69,7 +85,10 @@ function* checkCatchUp(events) {
 function* checkClips(events) {
   const withdrawals = new Map(selectEvents(events, "withdrawn").map((event) => [event.clip, event]));
   const audits = groupItems(selectEvents(events, "audited"), ({ clip }) => clip);
-  for (const [type, state] of [["cut", "published"], ["withdrawn", "withdrawn"]]) {
+  for (const [type, state] of [
+    ["cut", "published"],
+    ["withdrawn", "withdrawn"],
+  ]) {
     for (const { node, clip, read_status, read_state } of selectAcknowledged(events, type)) {
       if (read_status === 404 || (read_status === 200 && read_state !== state)) {
         yield ["read-own-write", `${node} shows ${clip} as ${read_state}, expected ${state}`];
@@ -82,7 +101,8 @@ function* checkClips(events) {
     let expected = audits.get(clip)?.[0].state;
     if ((withdrawal?.status ?? status) === 200) expected = withdrawal ? "withdrawn" : "published";
     for (const { node, state, intact } of audits.get(clip) ?? []) {
-      if (state !== expected || intact === false) yield ["lost-clip", `${node} has ${clip} as ${state} (intact: ${intact}), expected ${expected}`];
+      if (state !== expected || intact === false)
+        yield ["lost-clip", `${node} has ${clip} as ${state} (intact: ${intact}), expected ${expected}`];
     }
   }
   for (const event of selectEvents(events, "fetched")) {
@@ -117,51 +137,67 @@ export function listPendingRequests(events) {
   const kills = events.filter(({ signal }) => signal === "SIGKILL");
   return selectEvents(events, "requested").filter((request) => {
     const followsRequest = ({ node, t_ms }) => node === request.node && t_ms >= request.t_ms;
-    return !withdrawnClips.has(request.clip) && !kills.some(followsRequest) && !fetches.get(getSegmentKey(request))?.some(followsRequest);
+    return (
+      !withdrawnClips.has(request.clip) &&
+      !kills.some(followsRequest) &&
+      !fetches.get(getSegmentKey(request))?.some(followsRequest)
+    );
   });
 }
 
 function* checkRecovery(events) {
-  for (const request of listPendingRequests(events)) yield ["recovery", `${describeDelivery(request)} was never served`];
+  for (const request of listPendingRequests(events))
+    yield ["recovery", `${describeDelivery(request)} was never served`];
 }
 
 /** Lists the segments from whose capture start to whose deadline a phone ran without a fault. */
 export function listScoredSegments(events) {
   const plays = groupItems(selectEvents(events, "played"), getSegmentKey);
   const segments = [...indexSegments(events, "saved").values()];
-  return selectEvents(events, "subscribed", "resumed").filter(({ node }) => node.startsWith("phone")).flatMap(({ node, t_ms }) => {
-    const endMs = getNextFaultMs(events, node, t_ms) - DEADLINE_TOLERANCE_MS;
-    return segments
-      .filter((saved) => saved.captured_at_ms - saved.duration_ms >= t_ms && saved.deadline_ms <= endMs)
-      .map((saved) => ({ node, saved, play: plays.get(getSegmentKey(saved))?.find((play) => play.node === node) }));
-  });
+  return selectEvents(events, "subscribed", "resumed")
+    .filter(({ node }) => node.startsWith("phone"))
+    .flatMap(({ node, t_ms }) => {
+      const endMs = getNextFaultMs(events, node, t_ms) - DEADLINE_TOLERANCE_MS;
+      return segments
+        .filter((saved) => saved.captured_at_ms - saved.duration_ms >= t_ms && saved.deadline_ms <= endMs)
+        .map((saved) => ({ node, saved, play: plays.get(getSegmentKey(saved))?.find((play) => play.node === node) }));
+    });
 }
 
 function* checkPlayout(events) {
   const saved = indexSegments(events, "saved");
   const stalls = groupItems(selectEvents(events, "stalled"), ({ node }) => node);
   // Time after the deadline in which the operating system did not run the phone is not counted.
-  const getLatenessMs = (play, deadlineMs) => (stalls.get(play.node) ?? []).reduce(
-    (latenessMs, { t_ms, duration_ms }) => latenessMs - Math.max(0, Math.min(t_ms, play.t_ms) - Math.max(t_ms - duration_ms, deadlineMs)),
-    play.t_ms - deadlineMs,
-  );
+  const getLatenessMs = (play, deadlineMs) =>
+    (stalls.get(play.node) ?? []).reduce(
+      (latenessMs, { t_ms, duration_ms }) =>
+        latenessMs - Math.max(0, Math.min(t_ms, play.t_ms) - Math.max(t_ms - duration_ms, deadlineMs)),
+      play.t_ms - deadlineMs,
+    );
   const scored = listScoredSegments(events);
   const scoredPlays = new Set(scored.map(({ play }) => play));
   const steadyMs = selectEvents(events, "faults_ended")[0]?.t_ms + RECONNECT_TIMEOUT_MS;
-  for (const { node, saved: { segment, t_ms }, play } of scored) {
+  for (const {
+    node,
+    saved: { segment, t_ms },
+    play,
+  } of scored) {
     if (!play) yield ["missing-outcome", `${node} has no outcome for segment ${segment}`];
-    if (t_ms > steadyMs && play?.outcome !== "full") yield ["steady-state", `${node} segment ${segment} is ${play?.outcome} without a fault`];
+    if (t_ms > steadyMs && play?.outcome !== "full")
+      yield ["steady-state", `${node} segment ${segment} is ${play?.outcome} without a fault`];
   }
   const lastSegments = new Map();
   for (const event of selectEvents(events, "started", "played")) {
-    if (lastSegments.get(event.node) >= event.segment) yield ["order", `${describeDelivery(event)} follows ${lastSegments.get(event.node)}`];
+    if (lastSegments.get(event.node) >= event.segment)
+      yield ["order", `${describeDelivery(event)} follows ${lastSegments.get(event.node)}`];
     lastSegments.set(event.node, event.segment);
     if (event.outcome === "skipped" && event.t_ms < saved.get(getSegmentKey(event))?.deadline_ms - PLAYOUT_DELAY_MS) {
       yield ["premature-skip", `${describeDelivery(event)}: skipped before its publication`];
     }
     if (event.event === "started" || (event.outcome === "skipped" && !scoredPlays.has(event))) continue;
     const latenessMs = getLatenessMs(event, saved.get(getSegmentKey(event))?.deadline_ms);
-    if (event.segment >= WARMUP_SEGMENT_COUNT && latenessMs > DEADLINE_TOLERANCE_MS) yield ["late-outcome", `${describeDelivery(event)}: ${event.outcome}, ${latenessMs} ms late`];
+    if (event.segment >= WARMUP_SEGMENT_COUNT && latenessMs > DEADLINE_TOLERANCE_MS)
+      yield ["late-outcome", `${describeDelivery(event)}: ${event.outcome}, ${latenessMs} ms late`];
   }
 }
 
@@ -169,22 +205,35 @@ function* checkPlayout(events) {
 export function listFailovers(events) {
   const transmissions = selectEvents(events, "transmitted");
   return selectEvents(events, "heads_interrupted").map((fault) => {
-    const oldHeads = new Set(transmissions.filter(({ t_ms }) => t_ms > fault.t_ms - 1000 && t_ms <= fault.t_ms).map(({ node }) => node));
-    const replacements = groupItems(transmissions.filter(({ node, t_ms }) => t_ms > fault.t_ms && !oldHeads.has(node)), ({ node }) => node);
+    const oldHeads = new Set(
+      transmissions.filter(({ t_ms }) => t_ms > fault.t_ms - 1000 && t_ms <= fault.t_ms).map(({ node }) => node),
+    );
+    const replacements = groupItems(
+      transmissions.filter(({ node, t_ms }) => t_ms > fault.t_ms && !oldHeads.has(node)),
+      ({ node }) => node,
+    );
     return { ...fault, durationMs: ([...replacements.values()][fault.count - 1]?.[0].t_ms ?? Infinity) - fault.t_ms };
   });
 }
 
 function* checkFailover(events) {
   for (const { count, mode, t_ms, durationMs } of listFailovers(events)) {
-    if (durationMs > FAILOVER_LIMIT_MS) yield ["failover", `${count} heads (${mode} at ${t_ms}) were replaced after ${durationMs} ms`];
+    if (durationMs > FAILOVER_LIMIT_MS)
+      yield ["failover", `${count} heads (${mode} at ${t_ms}) were replaced after ${durationMs} ms`];
   }
 }
 
 /** Returns all violations as [rule, message]. */
 export function checkRecord(events) {
   return [
-    checkCompletion, checkIntegrity, checkSegmentDurability, checkCatchUp, checkClips, checkCatalogues,
-    checkRecovery, checkPlayout, checkFailover,
+    checkCompletion,
+    checkIntegrity,
+    checkSegmentDurability,
+    checkCatchUp,
+    checkClips,
+    checkCatalogues,
+    checkRecovery,
+    checkPlayout,
+    checkFailover,
   ].flatMap((checkRule) => [...checkRule(events)]);
 }

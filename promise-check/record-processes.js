@@ -7,7 +7,13 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { callApi, edges, events, origins, phones, publisher, recordEvent } from "./deployment.js";
 import { listPendingRequests } from "./process-rules.js";
 import {
-  auditReplica, cutClip, getSavedCount, pickRandom, readReplica, requestClip, requestMissedSegments,
+  auditReplica,
+  cutClip,
+  getSavedCount,
+  pickRandom,
+  readReplica,
+  requestClip,
+  requestMissedSegments,
 } from "./workload.js";
 
 async function waitUntil(description, getResult) {
@@ -35,9 +41,16 @@ async function waitForOrigin() {
   const savedCount = getSavedCount();
   await waitUntil("a new saved segment", () => getSavedCount() > savedCount);
   return waitUntil("one leader and two followers", async () => {
-    const roles = await Promise.all(origins.map(async (origin) => (await callApi(origin, "status")).json.replica?.role));
+    const roles = await Promise.all(
+      origins.map(async (origin) => (await callApi(origin, "status")).json.replica?.role),
+    );
     const leader = origins[roles.indexOf("LEADER")];
-    return roles.toSorted().join() === "FOLLOWER,FOLLOWER,LEADER" && [leader, ...origins.filter((origin) => origin !== leader)];
+    return (
+      roles.toSorted().join() === "FOLLOWER,FOLLOWER,LEADER" && [
+        leader,
+        ...origins.filter((origin) => origin !== leader),
+      ]
+    );
   });
 }
 
@@ -77,7 +90,8 @@ const SERVER_STEPS = [
 ];
 
 function listPhones(head) {
-  const isHead = ({ name }) => events.some(({ event, node, t_ms }) => event === "transmitted" && node === name && t_ms > Date.now() - 1000);
+  const isHead = ({ name }) =>
+    events.some(({ event, node, t_ms }) => event === "transmitted" && node === name && t_ms > Date.now() - 1000);
   return phones.filter((phone) => phone.state === "running" && isHead(phone) === head);
 }
 
@@ -111,11 +125,21 @@ async function injectFaults() {
   // A restart takes about 2 s, so all three return about 59 s after their fault.
   await waitUntil("three members", () => listPhones(false).length >= 3);
   const members = listPhones(false);
-  const rejoins = [["pause", 59_000], ["same", 57_000], ["empty", 57_000]]
-    .map(([mode, durationMs], index) => interruptPhone(members[index], mode, durationMs));
-  rejoins.push(sleep(58_000).then(() => Promise.all(listPhones(true).map((head) => interruptPhone(head, "empty", 5000)))));
+  const rejoins = [
+    ["pause", 59_000],
+    ["same", 57_000],
+    ["empty", 57_000],
+  ].map(([mode, durationMs], index) => interruptPhone(members[index], mode, durationMs));
+  rejoins.push(
+    sleep(58_000).then(() => Promise.all(listPhones(true).map((head) => interruptPhone(head, "empty", 5000)))),
+  );
   // Failover is timed only here, while the servers supply video.
-  for (const [count, mode] of [[3, "pause"], [5, "pause"], [1, "pause"], [3, "same"]]) {
+  for (const [count, mode] of [
+    [3, "pause"],
+    [5, "pause"],
+    [1, "pause"],
+    [3, "same"],
+  ]) {
     await interruptHeads(count, mode, 2500);
     await sleep(randomInt(2500, 3500));
   }

@@ -30,7 +30,11 @@ async function readSegment(origin, segment, final) {
   const { status, bytes } = await callApi(origin, `streams/live/segments/${segment}`);
   const fragments = listFragments(bytes);
   recordEvent("served", {
-    node: origin.name, stream: "live", segment, status, final,
+    node: origin.name,
+    stream: "live",
+    segment,
+    status,
+    final,
     sha256: createHash("sha256").update(bytes).digest("hex"),
     sequences: fragments.map(({ sequence }) => sequence),
   });
@@ -51,7 +55,12 @@ async function writeClip(event, origin, path, body, fields) {
   const { status } = await callApi(origin, path, body);
   const readBack = status === 200 ? await callApi(origin, `clips/${fields.clip}`) : undefined;
   recordEvent(event, {
-    ...fields, node: origin.name, sent_ms: sentMs, status, read_status: readBack?.status, read_state: readBack?.json.state,
+    ...fields,
+    node: origin.name,
+    sent_ms: sentMs,
+    status,
+    read_status: readBack?.status,
+    read_state: readBack?.json.state,
   });
   return status;
 }
@@ -61,7 +70,13 @@ export async function cutClip() {
   const last = Math.max(0, getSavedCount() - 1 - randomInt(6));
   const range = { first: Math.max(0, last - randomInt(2)), last };
   const clip = `clip-${clipCount++}`;
-  const status = await writeClip("cut", pickRandom(origins), "clips", { stream: "live", name: clip, ...range }, { clip, ...range });
+  const status = await writeClip(
+    "cut",
+    pickRandom(origins),
+    "clips",
+    { stream: "live", name: clip, ...range },
+    { clip, ...range },
+  );
   if (status === 200 && randomInt(3) === 0) {
     await sleep(randomInt(3000));
     await writeClip("withdrawn", pickRandom(origins), `clips/${clip}/withdraw`, {}, { clip });
@@ -79,9 +94,11 @@ export function requestClip() {
 
 /** Requests each segment of the last 60 s that `phone` has not received in full. */
 export function requestMissedSegments(phone) {
-  const receivedSegments = new Set(selectEvents(events, "played", "fetched")
-    .filter(({ node, stream, outcome }) => node === phone.name && stream && (outcome ?? "full") === "full")
-    .map(({ segment }) => segment));
+  const receivedSegments = new Set(
+    selectEvents(events, "played", "fetched")
+      .filter(({ node, stream, outcome }) => node === phone.name && stream && (outcome ?? "full") === "full")
+      .map(({ segment }) => segment),
+  );
   for (const { stream, segment, t_ms } of selectEvents(events, "saved")) {
     if (receivedSegments.has(segment) || t_ms < Date.now() - 60_000) continue;
     recordEvent("requested", { node: phone.name, stream, segment });
@@ -94,7 +111,10 @@ export async function auditReplica(origin) {
   const segments = [];
   for (let segment = 0; segment < getSavedCount(); segment++) segments.push(await readSegment(origin, segment, true));
   for (const { clip, first, last } of selectEvents(events, "cut")) {
-    const { status, json: { state } } = await callApi(origin, `clips/${clip}`);
+    const {
+      status,
+      json: { state },
+    } = await callApi(origin, `clips/${clip}`);
     const preview = state === "published" ? await callApi(origin, `clips/${clip}/preview`) : undefined;
     const intact = preview && segments.slice(first, last + 1).every((media) => preview.bytes.includes(media));
     recordEvent("audited", { node: origin.name, clip, status, state, intact });
