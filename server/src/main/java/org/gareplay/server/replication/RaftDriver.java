@@ -173,6 +173,9 @@ final class RaftDriver implements Transport, StateMachine {
       node.toFollower(getTerm());
     }
     scheduler.runDueTasks();
+    if (getLeaderId() >= 0) {
+      scheduler.resetElectionBackoff();
+    }
     knownCommitIndex = Math.max(knownCommitIndex, getCommitIndex());
     if (isLeader() && getCommitIndex() > sentCommitIndex) {
       // The local fsync finished last, after MicroRaft had already announced the commit.

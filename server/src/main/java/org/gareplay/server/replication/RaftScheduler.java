@@ -17,12 +17,16 @@ import java.util.concurrent.TimeUnit;
 final class RaftScheduler implements RaftNodeExecutor {
   static final int CLOCK_RATE = 10;
 
+  /** Each consecutive election doubles the random part of its timeout, at most this many times. */
+  private static final int MAX_BACKOFF_EXPONENT = 3;
+
   private record Task(long dueUs, long sequence, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::dueUs).thenComparingLong(Task::sequence));
   private final ReplicaContext context;
   private long nextSequence;
+  private int nextBackoffExponent;
 
   RaftScheduler(ReplicaContext context) {
     this.context = context;
@@ -48,11 +52,25 @@ final class RaftScheduler implements RaftNodeExecutor {
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     long delayUs = unit.toMicros(delay) / CLOCK_RATE;
+    int backoffExponent = 0;
     if (task instanceof LeaderElectionTimeoutTask) {
-      // Candidate and voter each wait for a running fsync and then for their own.
-      delayUs += 5 * context.getSyncDurationUs();
+      // MicroRaft does not bind this timeout to a term, so an older one would abort this election.
+      tasks.removeIf(pending -> pending.action instanceof LeaderElectionTimeoutTask);
+      delayUs += getVoteDurationUs();
+      backoffExponent = nextBackoffExponent;
+      nextBackoffExponent = Math.min(MAX_BACKOFF_EXPONENT, backoffExponent + 1);
     }
-    scheduleTask(task, delayUs + context.getRandom().nextLong(delayUs / 4 + 1));
+    long maxJitterUs = (delayUs / 4) << backoffExponent;
+    scheduleTask(task, delayUs + context.getRandom().nextLong(maxJitterUs + 1));
+  }
+
+  /** Bounds a vote: candidate and voter each wait for a running fsync and then for their own. */
+  long getVoteDurationUs() {
+    return 5 * context.getSyncDurationUs();
+  }
+
+  void resetElectionBackoff() {
+    nextBackoffExponent = 0;
   }
 
   private void scheduleTask(Runnable task, long delayUs) {

@@ -71,6 +71,34 @@ class OriginFaultTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 120, 200, 300})
+  void shouldElectLeaderSoonAfterAllReplicasRestart(int fsyncMs) {
+    for (int seed = 0; seed < 100; seed++) {
+      try (VirtualCluster cluster = new VirtualCluster(3, seed)) {
+        cluster.advanceMs(2500);
+        for (int id = 0; id < 3; id++) {
+          cluster.crashNode(id);
+          cluster.nodes.get(id).fsyncUs = 1000L * fsyncMs;
+        }
+        cluster.advanceMs(2000);
+        // This order and spacing cancel the offsets between the replicas' first elections.
+        for (int id = 2; id >= 0; id--) {
+          cluster.advanceMs(cluster.random.nextInt(300));
+          cluster.startNode(id);
+        }
+        long restartUs = cluster.nowUs;
+        while (cluster.edge.manifests.size() < 2 && cluster.nowUs - restartUs < 60_000_000) {
+          cluster.runNextEvent();
+        }
+        // Publication needs six fsyncs; the rest allows for two split votes.
+        assertThat((cluster.nowUs - restartUs) / 1000)
+            .as("seed %d", seed)
+            .isLessThan(1000 + 20L * fsyncMs);
+      }
+    }
+  }
+
   /** The publisher and one replica never return, so only a true majority keeps the segment. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
