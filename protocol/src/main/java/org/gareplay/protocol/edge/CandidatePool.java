@@ -20,6 +20,11 @@ final class CandidatePool {
   private static final double SCORE_PER_DUTY_SECOND = 1.0 / 240;
   private static final double FAILURE_PENALTY = 10;
 
+  /** Exceeds every failure penalty: a phone that has restarted is better than a mute one. */
+  private static final double UNFIT_PENALTY = 100;
+
+  private static final long RADIO_FAILURE_TIMEOUT_US = 30_000_000;
+
   private final EdgeContext context;
   private final List<Session> sessions = new ArrayList<>();
   private double meanSpreadDb;
@@ -44,6 +49,14 @@ final class CandidatePool {
             : 0);
   }
 
+  /** Scores a member. One with a failed radio, or that claims to be a head, is the last resort. */
+  double getCandidateScore(long nowUs, Session session) {
+    boolean unfit =
+        nowUs - session.radioFailedAtUs < RADIO_FAILURE_TIMEOUT_US
+            || session.status.claim() != null;
+    return getScore(nowUs, session) - (unfit ? UNFIT_PENALTY : 0);
+  }
+
   /** Returns the best phone that is known to be alive and that the tower budget admits. */
   @Nullable Session findCandidate(long nowUs, Predicate<Session> isHead) {
     Session best = null;
@@ -53,7 +66,7 @@ final class CandidatePool {
           && session.status.headDutyAllowed()
           && !isHead.test(session)
           && context.downloaders.canAdmit(session.phoneId)
-          && (best == null || getScore(nowUs, session) > getScore(nowUs, best))) {
+          && (best == null || getCandidateScore(nowUs, session) > getCandidateScore(nowUs, best))) {
         best = session;
       }
     }
@@ -95,9 +108,12 @@ final class CandidatePool {
 
   /** Asks the best members for proof of life; none of them is a candidate until it answers. */
   void pollMembers(long nowUs, Predicate<Session> isHead) {
-    rankMembers(nowUs, isHead).stream()
-        .limit(POLL_COUNT)
-        .forEach(session -> requestStatus(nowUs, session));
+    listBestMembers(nowUs, isHead).forEach(session -> requestStatus(nowUs, session));
+  }
+
+  List<Session> listBestMembers(long nowUs, Predicate<Session> isHead) {
+    List<Session> ranked = rankMembers(nowUs, isHead);
+    return ranked.subList(0, Math.min(POLL_COUNT, ranked.size()));
   }
 
   void requestStatus(long nowUs, Session session) {
@@ -118,7 +134,7 @@ final class CandidatePool {
         ranked.add(session);
       }
     }
-    ranked.sort(Comparator.comparingDouble(session -> -getScore(nowUs, session)));
+    ranked.sort(Comparator.comparingDouble(session -> -getCandidateScore(nowUs, session)));
     return ranked;
   }
 }

@@ -198,6 +198,10 @@ final class Cluster {
     }
   }
 
+  void onRadioCheckReport(long nowUs, Session session, UplinkMessage.RadioCheckReport report) {
+    selector.onRadioCheckReport(nowUs, session, report.heardIds());
+  }
+
   void onStripeRequest(long nowUs, Session session, UplinkMessage.StripeRequest request) {
     replays.addRequest(nowUs, session.phoneId, request);
   }
@@ -237,6 +241,10 @@ final class Cluster {
     }
     if (nowUs >= readyAtUs) {
       selector.updateHeads(nowUs, headCount, plan.getTurn().cycleUs(), striper::onHeadFailed);
+      // Under spatial reuse, one check would take more airtime than the cluster's whole turn.
+      if (!plan.spatialReuse()) {
+        selector.checkCandidateRadios(nowUs, plan.getTurn().cycleUs());
+      }
     }
     controller.setCapacity(
         getFrameRate() * plan.coverage(),

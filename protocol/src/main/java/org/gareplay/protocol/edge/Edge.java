@@ -157,6 +157,8 @@ public final class Edge implements EdgeNode {
     } else if (message instanceof UplinkMessage.Witness witness
         && session.standbySinceUs != Session.NEVER_US) {
       cluster.onWitness(nowUs, witness);
+    } else if (message instanceof UplinkMessage.RadioCheckReport report) {
+      cluster.onRadioCheckReport(nowUs, session, report);
     } else if (message instanceof UplinkMessage.Neighbourhood neighbourhood) {
       cluster.onNeighbourhood(session, neighbourhood);
     } else if (message instanceof UplinkMessage.Leave leave) {

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** Judges heads by their output: heartbeats, downlink progress, and what other heads hear. */
 final class HeadHealth {
   static final String NOT_TRANSMITTING = "not_transmitting";
+  static final String NOT_RECEIVING = "not_receiving";
+  static final String POLLUTING = "polluting";
 
   private static final long MAX_DOWNLINK_LAG_US = 600_000;
   private static final long MIN_SUSPICION_US = 220_000;
@@ -21,6 +23,13 @@ final class HeadHealth {
   /** Returns how long a head may go unheard before the edge probes it. */
   static long getSuspicionUs(int cycleUs) {
     return Math.max(MIN_SUSPICION_US, Math.min(MAX_SUSPICION_US, cycleUs + REPORT_DELAY_US));
+  }
+
+  /** Returns whether {@code head} is alive, but has been unheard or deaf for {@code suspicionUs}. */
+  static boolean isRadioSuspected(long nowUs, Head head, int headCount, long suspicionUs) {
+    return nowUs - head.session.heardAtUs < REPORT_DELAY_US
+        && (nowUs - head.witnessedAtUs > suspicionUs
+            || (headCount > 1 && nowUs - head.heardPeerAtUs > suspicionUs));
   }
 
   /** Returns the name of the fault that {@code head} shows, or null if it is healthy. */
@@ -47,16 +56,13 @@ final class HeadHealth {
     if (lagUs > MAX_DOWNLINK_LAG_US && lagUs > 3 * lowestLagUs) {
       return "slow";
     }
-    if (accuserCount >= Math.max(1, Math.min(2, heads.size() - 1))) {
-      return "polluting";
-    }
     if ((witnessCount > 0 || (heads.size() == 1 && standbyListening))
         && nowUs - head.witnessedAtUs > radioTimeoutUs) {
       return NOT_TRANSMITTING;
     }
     if (audiblePeerCount > 0 && nowUs - head.heardPeerAtUs > radioTimeoutUs) {
-      return "not_receiving";
+      return NOT_RECEIVING;
     }
-    return null;
+    return accuserCount >= Math.max(1, Math.min(2, heads.size() - 1)) ? POLLUTING : null;
   }
 }

@@ -23,6 +23,7 @@ final class HeadSelector {
 
   private final EdgeContext context;
   private final CandidatePool pool;
+  private final RadioCheck radioCheck;
   private final List<Head> heads = new ArrayList<>();
   private long reviewedAtUs = Session.NEVER_US;
   private long polledAtUs = Session.NEVER_US;
@@ -33,6 +34,7 @@ final class HeadSelector {
   HeadSelector(EdgeContext context, CandidatePool pool) {
     this.context = context;
     this.pool = pool;
+    radioCheck = new RadioCheck(context);
   }
 
   List<Head> getHeads() {
@@ -54,6 +56,7 @@ final class HeadSelector {
 
   /** Removes faulty heads, passing each to {@code failureListener}, and fills the vacancies. */
   void updateHeads(long nowUs, int targetCount, int cycleUs, Consumer<Head> failureListener) {
+    radioCheck.finishDueCheck(nowUs);
     boolean pollNeeded = false;
     List<Head> previousHeads = new ArrayList<>(heads);
     for (Head head : previousHeads) {
@@ -74,9 +77,12 @@ final class HeadSelector {
         // Replacements are mute too, so the channel is at fault. Churn would only load the tower.
         head.witnessedAtUs = nowUs - POLL_INTERVAL_US;
         head.heardPeerAtUs = nowUs;
-      } else if (fault != null) {
+      } else if (fault != null && isRemovable(nowUs, fault)) {
         context.counters.increment("head_failures_" + fault);
         head.session.penalisedUntilUs = nowUs + PENALTY_US;
+        if (fault.equals(HeadHealth.NOT_TRANSMITTING) || fault.equals(HeadHealth.NOT_RECEIVING)) {
+          head.session.radioFailedAtUs = nowUs;
+        }
         removeHead(nowUs, head, false);
         if (head.isSilent(nowUs)) {
           context.downloaders.abandonDownload(nowUs, head.session.phoneId);
@@ -105,6 +111,31 @@ final class HeadSelector {
     }
   }
 
+  /** Without a replacement, an accused head would only be reappointed and accused again. */
+  private boolean isRemovable(long nowUs, String fault) {
+    return !fault.equals(HeadHealth.POLLUTING) || pool.findCandidate(nowUs, this::isHead) != null;
+  }
+
+  /** Tests the candidates' radios if the radio of any head is suspected. */
+  void checkCandidateRadios(long nowUs, int cycleUs) {
+    long suspicionUs = HeadHealth.getSuspicionUs(cycleUs);
+    if (heads.stream()
+        .anyMatch(head -> HeadHealth.isRadioSuspected(nowUs, head, heads.size(), suspicionUs))) {
+      radioCheck.requestCheck(nowUs, heads, () -> pool.listBestMembers(nowUs, this::isHead));
+    }
+  }
+
+  /** Lets the participants of a check vouch for heads, whose usual witnesses may be deaf. */
+  void onRadioCheckReport(long nowUs, Session reporter, List<Integer> heardIds) {
+    if (radioCheck.acceptReport(reporter, heardIds)) {
+      for (Head head : heads) {
+        if (head.session != reporter && heardIds.contains(head.session.phoneId)) {
+          head.witnessedAtUs = nowUs;
+        }
+      }
+    }
+  }
+
   /** Requests beacons from each unheard head, and from a peer of each head that hears nothing. */
   private void probeHeads(long nowUs, long suspicionUs) {
     for (int index = 0; index < heads.size() && pool.getSessions().size() > 1; index++) {
@@ -127,7 +158,7 @@ final class HeadSelector {
     if (heads.size() <= targetCount
         && candidate != null
         && context.downloaders.canAdmitOptional(candidate.phoneId)
-        && pool.getScore(nowUs, candidate) > getScore(nowUs, worst) + HYSTERESIS) {
+        && pool.getCandidateScore(nowUs, candidate) > getScore(nowUs, worst) + HYSTERESIS) {
       addHead(nowUs, candidate);
       removeHead(nowUs, worst, true);
     } else if (heads.size() > targetCount || !worst.session.status.headDutyAllowed()) {

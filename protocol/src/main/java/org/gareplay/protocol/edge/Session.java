@@ -20,6 +20,9 @@ final class Session {
   /** The phone failed as a head, and is a last resort until this time. */
   long penalisedUntilUs;
 
+  /** When the phone's radio last failed, or {@link #NEVER_US} if it has passed a check since. */
+  long radioFailedAtUs;
+
   long headDutyUs;
 
   /** Keeps one phone from using up the direct-download budget of the others. */
@@ -34,6 +37,7 @@ final class Session {
   /** Creates a session that continues the limits and the record of the phone's previous one. */
   Session(int connectionId, UplinkMessage.Status status, @Nullable Session previous) {
     penalisedUntilUs = previous == null ? NEVER_US : previous.penalisedUntilUs;
+    radioFailedAtUs = previous == null ? NEVER_US : previous.radioFailedAtUs;
     headDutyUs = previous == null ? 0 : previous.headDutyUs;
     downloadAllowance = previous == null ? new TokenBucket() : previous.downloadAllowance;
     messageAllowance = previous == null ? new TokenBucket() : previous.messageAllowance;

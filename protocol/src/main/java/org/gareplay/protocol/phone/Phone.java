@@ -32,6 +32,7 @@ public final class Phone implements PhoneNode {
   private final ReplayPlayout replays;
   private final FeedbackSender feedback;
   private final StatusReporter reporter;
+  private final RadioCheckResponder radioCheck;
   private boolean ticketRejected;
   private int controlFrameCount;
 
@@ -57,6 +58,7 @@ public final class Phone implements PhoneNode {
     replays = new ReplayPlayout(context, cache, records, requests, fetcher);
     feedback = new FeedbackSender(context, cache, requests, heads, this::getNeed);
     reporter = new StatusReporter(context, edge, records, survey, heads, live, head);
+    radioCheck = new RadioCheckResponder(context, edge, records, reporter);
   }
 
   private boolean isNeeded(SegmentId segment) {
@@ -113,6 +115,7 @@ public final class Phone implements PhoneNode {
     if (frame.fromHead() && (sampled || head.isActive() || reporter.isStandby())) {
       onHeadFrame(frame, receivedAtUs);
     }
+    radioCheck.onFrame(frame, receivedAtUs);
     if (frame.body() instanceof FrameBody.Data data) {
       onDataFrame(frame, data, snrDb);
     } else {
@@ -225,6 +228,8 @@ public final class Phone implements PhoneNode {
       reporter.onStatusRequest(request);
     } else if (message instanceof DownlinkMessage.BeaconRequest) {
       head.sendProbeBeacon();
+    } else if (message instanceof DownlinkMessage.RadioCheckRequest) {
+      radioCheck.startCheck();
     } else if (message instanceof DownlinkMessage.Redirect) {
       edge.selectPreferredEdge();
     } else if (message instanceof DownlinkMessage.TicketRejected && !ticketRejected) {
@@ -247,6 +252,7 @@ public final class Phone implements PhoneNode {
     edge.onTimer();
     live.onTimer();
     replays.onTimer();
+    radioCheck.onTimer();
     reporter.onTimer();
     requests.onTimer(edge::sendMessage);
     FrameBody.Feedback report = feedback.onTimer();

@@ -31,6 +31,7 @@ public sealed interface DownlinkMessage {
       case NotPublished.TYPE_CODE ->
           new NotPublished(SegmentId.readFrom(reader), reader.readInt64());
       case Stripe.TYPE_CODE -> Stripe.readFrom(reader);
+      case RadioCheckRequest.TYPE_CODE -> new RadioCheckRequest();
       case StatusRequest.TYPE_CODE -> new StatusRequest(reader.readInt64());
       case Redirect.TYPE_CODE -> new Redirect();
       case BeaconRequest.TYPE_CODE -> new BeaconRequest();
@@ -214,6 +215,16 @@ public sealed interface DownlinkMessage {
     @Override
     public byte[] toBytes() {
       return new WireWriter().writeInt8(TYPE_CODE).writeInt64(edgeTimeUs).toByteArray();
+    }
+  }
+
+  /** Asks a phone to send beacons, and to report which phones it hears meanwhile. */
+  record RadioCheckRequest() implements DownlinkMessage {
+    static final int TYPE_CODE = 12;
+
+    @Override
+    public byte[] toBytes() {
+      return new byte[] {TYPE_CODE};
     }
   }
 

@@ -33,6 +33,9 @@ public sealed interface UplinkMessage {
       case StripeRequest.TYPE_CODE ->
           new StripeRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readInt64());
       case Witness.TYPE_CODE -> new Witness(reader.readInt32());
+      case RadioCheckReport.TYPE_CODE ->
+          new RadioCheckReport(
+              reader.readList(RadioCheckReport.MAX_PHONE_COUNT, WireReader::readInt32));
       case Neighbourhood.TYPE_CODE -> new Neighbourhood(reader.readUint16(), reader.readUint16());
       case Leave.TYPE_CODE -> new Leave(reader.readBoolean());
       case ChecksumRequest.TYPE_CODE ->
@@ -190,6 +193,20 @@ public sealed interface UplinkMessage {
           .writeInt32(polluterId)
           .writeInt16(silenceMs)
           .writeList(peers, (out, peer) -> out.writeInt32(peer.phoneId).writeInt16(peer.ageMs))
+          .toByteArray();
+    }
+  }
+
+  /** The phones of its own block that a phone heard during a radio check. */
+  record RadioCheckReport(List<Integer> heardIds) implements UplinkMessage {
+    public static final int MAX_PHONE_COUNT = 48;
+    static final int TYPE_CODE = 11;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeList(heardIds, WireWriter::writeInt32)
           .toByteArray();
     }
   }

@@ -43,6 +43,35 @@ class FalseReportTest {
   }
 
   @Test
+  void shouldNotAppointMemberThatClaimsToBeHead() {
+    TestPhone forger =
+        network.phones.stream().filter(phone -> !phone.getStatus().head()).findFirst().orElseThrow();
+    forger.uplinkFilter =
+        message ->
+            message instanceof UplinkMessage.Status status
+                ? new UplinkMessage.Status(
+                    status.sentAtUs(),
+                    status.requestedAtUs(),
+                    status.ticket(),
+                    status.block(),
+                    status.streamId(),
+                    100,
+                    true,
+                    status.versions(),
+                    status.radio(),
+                    status.outcomeCounts(),
+                    new UplinkMessage.HeadClaim(0, 0))
+                : message;
+    network.runFor(5 * SECOND_US);
+    head.running = false;
+    network.runFor(SECOND_US);
+
+    assertThat(edge.listHeadIds())
+        .hasSize(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT)
+        .doesNotContain(head.id, forger.id);
+  }
+
+  @Test
   void shouldKeepPenaltyOfFailedHeadThatEnrolsAgain() {
     head.transmitFilter = frame -> null;
     head.batteryLevel = 1;

@@ -100,6 +100,46 @@ class HeadSelectionTest {
     assertThat(countTransmittingReplacements()).isPositive();
   }
 
+  static Stream<Arguments> listRadioFaults() {
+    return Stream.of(
+        createCase("mute", phone -> phone.transmitFilter = frame -> null),
+        createCase("deaf", phone -> phone.receiveFilter = frame -> false));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listRadioFaults")
+  void shouldAppointOnlyCandidateWithWorkingRadio(String name, Consumer<TestPhone> fault) {
+    List<TestPhone> members = listMembers();
+    TestPhone expected = members.get(0);
+    expected.batteryLevel = 0.3;
+    network.streamSegments(2);
+    members.stream().skip(1).forEach(fault);
+    fault.accept(head);
+    network.runFor(SECOND_US);
+
+    assertThat(network.listHeads()).as(name).contains(expected);
+    assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
+  }
+
+  @Test
+  void shouldKeepHealthyHeadWhosePeersAreDeaf() {
+    initialHeads.stream().skip(1).forEach(phone -> phone.receiveFilter = frame -> false);
+    network.runFor(SECOND_US);
+
+    assertThat(edge.removals)
+        .map(TestEdge.Removal::phoneId)
+        .hasSize(HEAD_COUNT - 1)
+        .doesNotContain(head.id);
+  }
+
+  @Test
+  void shouldLimitRadioChecksOnJammedChannel() {
+    network.radioLossShare = 1;
+    network.runFor(10 * SECOND_US);
+
+    assertThat(edge.getCounter("radio_checks")).isBetween(1L, 8L);
+  }
+
   @Test
   void shouldRemoveHeadImmediatelyWhenConnectionCloses() {
     edge.node.onPhoneDisconnected(network.getNowUs(), head.id);
@@ -110,6 +150,23 @@ class HeadSelectionTest {
 
   @Test
   void shouldRemoveOnlyThePollutingHead() {
+    streamWithPollutingHead();
+
+    assertThat(edge.getCounter("head_failures_polluting")).isOne();
+    assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
+  }
+
+  @Test
+  void shouldNotRemoveAndReappointPollutingHeadWithoutReplacement() {
+    listMembers().forEach(phone -> phone.running = false);
+    streamWithPollutingHead();
+
+    assertThat(initialHeads.get(1).listUplink(UplinkMessage.Heartbeat.class))
+        .anyMatch(heartbeat -> heartbeat.polluterId() == head.id);
+    assertThat(edge.removals).isEmpty();
+  }
+
+  private void streamWithPollutingHead() {
     SplittableRandom random = new SplittableRandom(1);
     head.transmitFilter =
         frame -> {
@@ -125,9 +182,6 @@ class HeadSelectionTest {
       network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 200_000, false));
       network.runFor(SEGMENT_US);
     }
-
-    assertThat(edge.getCounter("head_failures_polluting")).isOne();
-    assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
   }
 
   @Test
@@ -199,6 +253,10 @@ class HeadSelectionTest {
         ? new UplinkMessage.Heartbeat(
             heartbeat.sentAtUs(), 0, 0, 0, 0, -1, heartbeat.silenceMs(), heartbeat.peers())
         : message;
+  }
+
+  private List<TestPhone> listMembers() {
+    return network.phones.stream().filter(phone -> !initialHeads.contains(phone)).toList();
   }
 
   private long countTransmittingReplacements() {

@@ -55,6 +55,7 @@ class TowerMessageTest {
             new UplinkMessage.ChecksumRequest(SEGMENT, 9, true),
             "0a 0000004d 00000005 0000000000000009 01"),
         arguments(new UplinkMessage.Leave(true), "07 01"),
+        arguments(new UplinkMessage.RadioCheckReport(List.of(9)), "0b 0001 00000009"),
         arguments(new UplinkMessage.Witness(9), "08 00000009"),
         arguments(new UplinkMessage.Neighbourhood(3, 0x8001), "09 0003 8001"));
   }
@@ -81,6 +82,7 @@ class TowerMessageTest {
         arguments(
             new DownlinkMessage.Checksums(1, 2, new byte[] {3, 4}),
             "0b 0000000000000001 0000000000000002 00000002 0304"),
+        arguments(new DownlinkMessage.RadioCheckRequest(), "0c"),
         arguments(new DownlinkMessage.Redirect(), "09"),
         arguments(new DownlinkMessage.BeaconRequest(), "0a"));
   }

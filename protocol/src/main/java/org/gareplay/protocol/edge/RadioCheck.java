@@ -1,0 +1,82 @@
+package org.gareplay.protocol.edge;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.gareplay.protocol.tower.DownlinkMessage;
+
+/**
+ * Tests the radios of a cluster's best candidates at once, while a suspected head is being probed.
+ * Finding a broken radio by appointing its phone would cost another radio timeout per attempt.
+ */
+final class RadioCheck {
+  /** Covers the phones' listening time and a tower round trip, and ends before the probe does. */
+  private static final long TIMEOUT_US = 240_000;
+
+  private static final double CHECKS_PER_SECOND = 0.5;
+  private static final int MAX_CHECK_BURST = 3;
+
+  private final EdgeContext context;
+  private final TokenBucket allowance = new TokenBucket();
+  private final List<Session> candidates = new ArrayList<>();
+  private final Set<Integer> pendingReporterIds = new HashSet<>();
+  private final Set<Integer> transmittingIds = new HashSet<>();
+  private final Set<Integer> receivingIds = new HashSet<>();
+  private long startedAtUs = Session.NEVER_US;
+
+  RadioCheck(EdgeContext context) {
+    this.context = context;
+  }
+
+  /** Starts a check, unless one is recent or the rate limit, which bounds the airtime, forbids it. */
+  void requestCheck(long nowUs, List<Head> heads, Supplier<List<Session>> candidateSupplier) {
+    if (nowUs - startedAtUs < 2 * TIMEOUT_US) {
+      return;
+    }
+    List<Session> participants = new ArrayList<>(candidateSupplier.get());
+    if (participants.isEmpty()
+        || !allowance.tryTake(nowUs, 1, CHECKS_PER_SECOND, MAX_CHECK_BURST)) {
+      return;
+    }
+    context.counters.increment("radio_checks");
+    startedAtUs = nowUs;
+    candidates.addAll(participants);
+    heads.forEach(head -> participants.add(head.session));
+    for (Session session : participants) {
+      pendingReporterIds.add(session.phoneId);
+      context.sendMessage(session.connectionId, new DownlinkMessage.RadioCheckRequest());
+    }
+  }
+
+  /** Records the phones that {@code reporter} heard. Returns false if no report was expected. */
+  boolean acceptReport(Session reporter, List<Integer> heardIds) {
+    if (!pendingReporterIds.remove(reporter.phoneId)) {
+      return false;
+    }
+    for (int phoneId : heardIds) {
+      if (phoneId != reporter.phoneId) {
+        transmittingIds.add(phoneId);
+        receivingIds.add(reporter.phoneId);
+      }
+    }
+    return true;
+  }
+
+  /** Ends a check that is due. A candidate passes if it heard another phone and was heard by one. */
+  void finishDueCheck(long nowUs) {
+    if (candidates.isEmpty() || nowUs - startedAtUs < TIMEOUT_US) {
+      return;
+    }
+    for (Session session : candidates) {
+      boolean passed =
+          transmittingIds.contains(session.phoneId) && receivingIds.contains(session.phoneId);
+      session.radioFailedAtUs = passed ? Session.NEVER_US : nowUs;
+    }
+    candidates.clear();
+    pendingReporterIds.clear();
+    transmittingIds.clear();
+    receivingIds.clear();
+  }
+}
