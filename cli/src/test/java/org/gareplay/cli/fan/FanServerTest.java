@@ -80,10 +80,20 @@ class FanServerTest {
     client.playSegment(3, FULL, segments.get(3));
     client.playSegment(4, FULL, restartedSegments.get(0));
     client.playSegment(5, FULL, restartedSegments.get(1));
-    // ffmpeg ignores EXT-X-DISCONTINUITY, and hides one fragment when timestamps step back.
-    assertThat(hashLiveFrames(120))
-        .startsWith(hashSourceFrames(segments.get(3)).toArray(String[]::new))
-        .containsSequence(hashSourceFrames(restartedSegments.get(0)).subList(6, 60));
+    List<LayerChunk> played =
+        List.of(segments.get(3), restartedSegments.get(0), restartedSegments.get(1));
+    List<String> allFrames = new ArrayList<>();
+    for (LayerChunk segment : played) {
+      allFrames.addAll(hashSourceFrames(segment));
+    }
+    // ffmpeg 5.1 ignores EXT-X-DISCONTINUITY, and drops one fragment when timestamps step back.
+    List<String> withoutFragment = new ArrayList<>(allFrames);
+    withoutFragment.subList(60, 66).clear();
+    assertThat(List.of(allFrames.subList(0, 120), withoutFragment.subList(0, 120)))
+        .contains(hashLiveFrames(120));
+    assertThat(fetchLiveBytes())
+        .as("the dropped fragment is served")
+        .containsSequence(ScriptedClient.joinChunk(restartedSegments.get(0)));
     assertThat(fetchText("/live/index.m3u8").body()).containsOnlyOnce("#EXT-X-DISCONTINUITY\n");
   }
 
@@ -91,15 +101,7 @@ class FanServerTest {
   void lateJoinerReceivesSourceBytes() throws Exception {
     client.playSegment(2, SKIPPED, segments.get(2));
     client.playSegment(3, FULL, segments.get(3));
-    ByteArrayOutputStream actual = new ByteArrayOutputStream();
-    String playlist = fetchText("/live/index.m3u8").body();
-    for (MatchResult path :
-        Pattern.compile("\\w+/\\d+\\.\\w+").matcher(playlist).results().toList()) {
-      actual.writeBytes(
-          HTTP.send(createRequest("/live/" + path.group()).build(), BodyHandlers.ofByteArray())
-              .body());
-    }
-    assertThat(actual.toByteArray()).isEqualTo(ScriptedClient.joinChunk(segments.get(3)));
+    assertThat(fetchLiveBytes()).isEqualTo(ScriptedClient.joinChunk(segments.get(3)));
   }
 
   @Test
@@ -187,6 +189,19 @@ class FanServerTest {
     assertThatThrownBy(() -> client.startServer(server.getPort(), null))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(":" + server.getPort());
+  }
+
+  /** Concatenates the init segments and fragments of the live playlist. */
+  private byte[] fetchLiveBytes() throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    String playlist = fetchText("/live/index.m3u8").body();
+    for (MatchResult path :
+        Pattern.compile("\\w+/\\d+\\.\\w+").matcher(playlist).results().toList()) {
+      bytes.writeBytes(
+          HTTP.send(createRequest("/live/" + path.group()).build(), BodyHandlers.ofByteArray())
+              .body());
+    }
+    return bytes.toByteArray();
   }
 
   private List<String> hashLiveFrames(int frameCount) throws Exception {

@@ -3,7 +3,6 @@ package org.gareplay.emulator.history;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,6 +21,9 @@ import org.gareplay.emulator.history.HistoryEvent.RunStarted;
 public final class FailoverTimer implements HistoryAnalyser {
   private static final Set<String> DISABLING_ACTIONS = Set.of("crash", "pause", "cut");
 
+  /** A lost head learns of its removal, or steps down, within this time after its fault ends. */
+  private static final long STALE_ROLE_US = 1_000_000;
+
   /**
    * One lost head.
    *
@@ -36,6 +38,15 @@ public final class FailoverTimer implements HistoryAnalyser {
     boolean running = true;
     long clockUs;
     long updatedAtUs;
+    private long matchedAtUs;
+    private int matchedCount;
+
+    /** Returns whether an earlier pending loss remains that an unstarted head was to replace. */
+    boolean matchLostReplacement(long nowUs) {
+      matchedCount = nowUs == matchedAtUs ? matchedCount + 1 : 1;
+      matchedAtUs = nowUs;
+      return matchedCount <= losses.stream().filter(pending -> pending.loss.timeUs() < nowUs).count();
+    }
 
     long advanceClock(long nowUs) {
       clockUs += running ? nowUs - updatedAtUs : 0;
@@ -47,7 +58,10 @@ public final class FailoverTimer implements HistoryAnalyser {
   private final Consumer<Failover> sink;
   private final Map<Integer, ClusterState> clusters = new TreeMap<>();
   private final Map<Integer, Integer> clusterByHead = new HashMap<>();
-  private final Set<Integer> lostHeads = new HashSet<>();
+  
+  /** For each head that has not started since its loss, when its lost term is certainly over. */
+  private final Map<Integer, Long> termEndUsByLostHead = new HashMap<>();
+
   private boolean hasExplicitLosses;
 
   public FailoverTimer(Consumer<Failover> sink) {
@@ -62,15 +76,18 @@ public final class FailoverTimer implements HistoryAnalyser {
       addLoss(loss);
     } else if (event instanceof HeadStarted head) {
       clusterByHead.put(head.phone(), head.cluster());
-      lostHeads.remove(head.phone());
+      termEndUsByLostHead.remove(head.phone());
       completeOldestLoss(getCluster(head.cluster()), head.timeUs(), true);
     } else if (event instanceof FailoverClock clock) {
       ClusterState cluster = getCluster(clock.cluster());
       cluster.advanceClock(clock.timeUs());
       cluster.running = clock.running();
+    } else if (event instanceof Fault fault && fault.undo()) {
+      for (int phone : fault.phones()) {
+        termEndUsByLostHead.replace(phone, fault.timeUs() + STALE_ROLE_US);
+      }
     } else if (!hasExplicitLosses
         && event instanceof Fault fault
-        && !fault.undo()
         && DISABLING_ACTIONS.contains(fault.action())) {
       for (int phone : fault.phones()) {
         Integer cluster = clusterByHead.get(phone);
@@ -90,17 +107,13 @@ public final class FailoverTimer implements HistoryAnalyser {
     }
   }
 
-  /**
-   * A head that has not started leaves no second vacancy if it was already lost, or if an earlier
-   * loss, which it was appointed to replace, is still pending.
-   */
+  /** A head that has not started leaves no second vacancy within the term that it already lost. */
   private void addLoss(HeadLost loss) {
     ClusterState cluster = getCluster(loss.cluster());
     boolean hadStarted = clusterByHead.remove(loss.phone()) != null;
-    boolean wasAlreadyLost = !lostHeads.add(loss.phone());
-    boolean wasReplacement =
-        !cluster.losses.isEmpty() && cluster.losses.element().loss.timeUs() < loss.timeUs();
-    if (hadStarted || !(wasAlreadyLost || wasReplacement)) {
+    Long termEndUs = termEndUsByLostHead.put(loss.phone(), Long.MAX_VALUE);
+    boolean wasAlreadyLost = termEndUs != null && loss.timeUs() <= termEndUs;
+    if (hadStarted || !(wasAlreadyLost || cluster.matchLostReplacement(loss.timeUs()))) {
       cluster.losses.add(new PendingLoss(loss, cluster.advanceClock(loss.timeUs())));
     }
   }

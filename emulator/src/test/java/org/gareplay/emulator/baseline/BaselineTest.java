@@ -29,8 +29,9 @@ class BaselineTest {
             "radio.rician_k_db=null",
             "radio.shadowing_db=0");
     assertThat(report.getNumber("full_share")).isEqualTo(1);
-    // No code beats 1 / (1 - loss) at 30 % loss; the worst run of a tuned NORM needs 1.67.
-    assertThat(report.getNumber("air_bytes_per_source_byte")).isBetween(1 / 0.7, 1.67);
+    // For the worst of 99 receivers at 10 to 30 % loss, an ideal code with 256-symbol generations
+    // needs 1.49 frames per symbol, and headers add over 1 %. A tuned NORM needs up to 1.67.
+    assertThat(report.getNumber("air_bytes_per_source_byte")).isBetween(1.5, 1.67);
     assertThat(report.getNumber("tower_copies")).isLessThan(1.05);
     assertThat(report.getNumber("control_airtime_share")).isLessThan(0.02);
   }

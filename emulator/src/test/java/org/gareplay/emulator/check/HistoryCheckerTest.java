@@ -191,6 +191,28 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void headThatIsLostInALaterTermNeedsASecondReplacement() {
+    history
+        .addEvent(new HeadLost(1_000_000, 5, 0))
+        .addEvent(new HeadStarted(1_200_000, 0, 0))
+        .addRestart(1500, 5)
+        .addEvent(new HeadLost(3_000_000, 5, 0));
+    assertBroken(Promise.FAILOVER, "never replaced");
+  }
+
+  @Test
+  void pendingLossAccountsForOnlyOneOfTwoUnstartedHeads() {
+    history
+        .addEvent(new HeadLost(3_000_000, 5, 0))
+        .addEvent(new HeadLost(3_200_000, 6, 0))
+        .addEvent(new HeadLost(3_200_000, 7, 0))
+        .addEvent(new HeadStarted(3_400_000, 0, 0));
+    assertBroken(Promise.FAILOVER, "never replaced");
+    history.addEvent(new HeadStarted(3_400_000, 1, 0));
+    assertHeld();
+  }
+
+  @Test
   void losingAReplacementBeforeItStartsDoesNotRestartTheClock() {
     history
         .addEvent(new HeadLost(3_000_000, 5, 0))

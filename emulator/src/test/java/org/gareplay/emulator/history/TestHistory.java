@@ -110,6 +110,10 @@ public final class TestHistory {
     return addEvent(new Fault(1000 * timeMs, "crash", false, List.of(phone), List.of(), List.of()));
   }
 
+  public TestHistory addRestart(long timeMs, int phone) {
+    return addEvent(new Fault(1000 * timeMs, "crash", true, List.of(phone), List.of(), List.of()));
+  }
+
   public TestHistory removePlayed(int phone, int segment) {
     events.removeIf(
         event ->

@@ -135,6 +135,13 @@ class RunRecorderTest {
   }
 
   @Test
+  void requestOfARestartedPhoneIsPending() throws IOException {
+    history.addRequest(7000, 1, GOAL, 0).addCrash(7100, 1).addRestart(7200, 1);
+
+    assertFigures("clip_complete_share=0 pending_request_count=1");
+  }
+
+  @Test
   void failoverIsZeroWithoutFaultsAndNullWithoutAReplacement() throws IOException {
     assertFigures("failover_p50_ms=0 failover_max_ms=0");
     history
