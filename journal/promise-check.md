@@ -1,0 +1,98 @@
+# Independent promise check
+
+## Problem
+
+The harness that runs a scenario also writes the history that `check` judges, so a shared misreading
+would go unnoticed. It also starts phones with an instant tower connection and cameras that never
+restart. `promise-check/` records and judges with separate code.
+
+```sh
+promise-check/run                    # all three parts; exit code 1 after a violation
+SEED=77 promise-check/run simulate   # or processes, or emulate
+```
+
+## Promises and the rules that check them
+
+| Source | Promise | Rules |
+|---|---|---|
+| Integrity | Only bytes with the source's hash are played, fetched or served, and only once published. | `integrity`, `unpublished` |
+| Durability | No acknowledged segment is lost. A restarted publisher leaves no gap or duplicate in what it spooled. | `lost-segment`, `lost-capture`, `continuity` |
+| Durability, client API | A phone that returns within 60 s recovers; requests are retried until delivered. | `recovery` |
+| Playout | One outcome per segment, in order, by the deadline. | `missing-outcome`, `order`, `late-play`, `late-outcome` |
+| Failover | A replacement transmits within 1 s of the fault. | `failover` |
+| Tower | Phones never collapse it. | `tower` |
+| Robustness | A replica with an old or empty disk catches up before it answers. | `stale-read` |
+| Robustness | A fault costs only time: no process exits, playback returns to full, and a connected phone skips no unpublished segment. | `failure`, `steady-state`, `premature-skip` |
+| HTTP API | An acknowledged change is durable, and visible on the replica that answered. A withdrawal is final. | `lost-clip`, `read-own-write`, `withdrawn-play`, `catalogue` |
+| Results | `report.json` follows its definitions. | `report` |
+
+## Method
+
+**Real processes.** `keygen`, three `origin`, two `edge` and a 4 Mbit/s `publish` run in a private network
+namespace. Sixteen phone processes use the public client library on loopback multicast and drop 20 % of
+their frames. HTTP clients read segments and cut and withdraw clips on random replicas, and phones
+request those clips. Meanwhile there are 50 to 60 signals:
+
+- SIGKILL or SIGSTOP of the leader, a follower, two replicas or all three, timed to fall near a commit;
+  of one or both edges; and of the publisher. One leader dies just after a key rotation.
+- Restarts with the same, an empty or an old disk, with and without `--restored`.
+- The same for random heads and members. Three phones return after about 59 s, as all heads die.
+
+At the end, every segment and clip is downloaded from every replica.
+
+**Scenarios.** Twenty-two new scenarios run in `simulate`, and one in `emulate`. The checker derives
+deadlines and lost heads itself, and ignores `deadline_ms`, `head_lost` and `failover_clock`. It
+recomputes nine figures of the report.
+
+**The checkers can fail.** Each run corrupts a real history in 12 ways and the process record in 18, and
+fails unless the intended rule reports each one.
+
+## Findings
+
+No run showed a wrong byte, a lost acknowledged segment or clip, a stale read or an outcome out of order.
+The nine report figures agreed in every run.
+
+| | Found by | Defect | Status |
+|---|---|---|---|
+| 1 | `repeated-head-loss` | Failover took 1.5 s when all heads and then their replacements crashed: dead phones held 24 of the 25 downloader slots. | Fixed: 0.6 s |
+| 2 | `edge-flapping` | The tower collapsed when the radio was jammed and one edge paused for 1.1 s. | Fixed |
+| 3 | `no-coverage` | A phone without a tower link got no video and no outcome for a stream that no neighbour watched. | Fixed |
+| 4 | Processes | A restarted phone took a neighbour's replay for the live position before its first round trip. It reported 46 skips, ran ahead of the feed and lost 9 playable segments. | Fixed; not seen again |
+| 5 | Processes, `origin-outage` | After an origin outage, connected phones skipped the backlog before its publication. | Fixed |
+| 6 | `origin-outage` | With a 120 ms fsync, a full restart elected no leader for 10 s, or with seed 77 in the remaining 113 s. A voter began its own pre-vote before its vote reached the winner. | Open at 47a94ee |
+| 7 | Processes | A phone paused for more than 64 catalogue entries kept one withdrawn clip listed, and reported another as withdrawn and then as published. | Open at 47a94ee |
+| 8 | `no-coverage` | A restarted phone without a tower link played a segment 3.3 s late, during an origin stall with delayed frames. | Open; stated in `docs/promises.md` and printed as `documented-limit` |
+
+`check` accepts the histories of findings 2, 5 and 6, because none of its four rules is broken. For finding 6,
+stale election timers were the first guess; cancelling them in a scratch copy did not help. Suppressing
+pre-votes for 500 ms plus two fsyncs after a granted vote elected a leader at the first attempt in 9 of 9 runs.
+
+Within the promises, but weak:
+
+- With a 400 ms playout delay, the crash of three heads just before a segment's end costs every phone that
+  segment's full quality.
+- Failover takes 0.92 s in `head-and-server-faults`, close to the limit.
+- A segment whose commit is interrupted keeps its old signed deadline, so every phone may skip it.
+
+## Mistakes of the check itself
+
+- It first demanded each recovery within 30 s, which nothing promises. With 16 phones requesting
+  different segments on an overloaded host, 57 requests took longer. It now waits for all of them and
+  prints the time. The wait includes up to 60 s without live video.
+- A failover of 9.8 s came from pausing phones that had just stopped being heads. The recorder now waits
+  for exactly five senders before a timed fault.
+- The probe hashed a segment before it took the timestamp, and deadlines were applied to the warm-up.
+  With cold JVMs, segment 0 is delivered up to 138 ms after its signed deadline.
+- The first scenario for finding 5 passed: with a 5 ms fsync, all manifests of the backlog arrive before
+  the first segment plays. It needs a slow disk and a fault during a commit.
+
+## Not checked
+
+- With real processes, the reference hash is the one that `publish` prints. The camera's own bytes are
+  the reference only in the scenarios. `continuity` cannot see a loss just before a camera restart.
+- SIGKILL keeps unsynced writes. Power loss and partitions occur only in the scenarios.
+- Histories and `tower_collapses` still come from the harness. Tower, airtime and battery figures cannot
+  be recomputed from a history.
+- TLS, uploads by fans, the fan page, and more than 120 phones.
+- Real-time rules need an idle host. At a load of 4 to 5 per core, 41 of about 1,300 outcomes were 103 to
+  350 ms late. The check prints the peak load and still fails on such a run.
