@@ -99,3 +99,7 @@ head also replaces one head as not transmitting; the attacker never uses its own
   442 and 500 ms to 217, 325 and 321 ms. `tower_copies` rose by at most 0.002, and air bytes by 3.4,
   0.0 and 0.3 %.
 - The personal seed is covered by a unit test only; the emulator's attacker does not request seeds.
+- On `stand.json` with 20 phones per cluster for 20 s, an attacking member leaves `full_share` at 1
+  and raises `tower_copies` from 0.15 to 0.17. The edges served 3,183 requests and refused none.
+  They also replaced 10 heads as not transmitting, against 6 under address forgery alone and none
+  without an attacker. The cause is unknown. No larger venue was run under this attack.
