@@ -59,12 +59,12 @@ The nine report figures agreed in every run.
 | 3 | `no-coverage` | A phone without a tower link got no video and no outcome for a stream that no neighbour watched. | Fixed |
 | 4 | Processes | A restarted phone took a neighbour's replay for the live position before its first round trip. It reported 46 skips, ran ahead of the feed and lost 9 playable segments. | Fixed; not seen again |
 | 5 | Processes, `origin-outage` | After an origin outage, connected phones skipped the backlog before its publication. | Fixed |
-| 6 | `origin-outage` | With a 120 ms fsync, a full restart elected no leader for 10 s, or with seed 77 in the remaining 113 s. A voter began its own pre-vote before its vote reached the winner. | Open at 47a94ee |
-| 7 | Processes | A phone paused for more than 64 catalogue entries kept one withdrawn clip listed, and reported another as withdrawn and then as published. | Open at 47a94ee |
+| 6 | `origin-outage` | With a 120 ms fsync, a full restart elected no leader for 10 s, or with seed 77 in the remaining 113 s. A voter began its own pre-vote before its vote reached the winner. | Open at 0cd66fd |
+| 7 | Processes | A phone paused for more than 64 catalogue entries kept one withdrawn clip listed, and reported another as withdrawn and then as published. | Open at 0cd66fd |
 | 8 | `no-coverage` | A restarted phone without a tower link played a segment 3.3 s late, during an origin stall with delayed frames. | Open; stated in `docs/promises.md` and printed as `documented-limit` |
 
 `check` accepts the histories of findings 2, 5 and 6, because none of its four rules is broken. For finding 6,
-stale election timers were the first guess; cancelling them in a scratch copy did not help. Suppressing
+stale election timers were the first guess; cancelling them (0cd66fd) did not help seed 77. Suppressing
 pre-votes for 500 ms plus two fsyncs after a granted vote elected a leader at the first attempt in 9 of 9 runs.
 
 Within the promises, but weak:
