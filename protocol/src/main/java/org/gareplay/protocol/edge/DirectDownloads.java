@@ -21,7 +21,7 @@ final class DirectDownloads {
   /** A request for more of a dependent layer than this would displace many smaller ones. */
   private static final int MAX_DEPENDENT_BYTES = 300_000;
 
-  private static final int MAX_HEAD_SYMBOL_COUNT = 100;
+  private static final int MAX_HEAD_SYMBOL_COUNT = 60;
 
   private final EdgeContext context;
   private final TokenBucket bucket = new TokenBucket();

@@ -1,5 +1,7 @@
 package org.gareplay.protocol.phone;
 
+import java.util.ArrayList;
+import java.util.function.Consumer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,19 +39,24 @@ final class ClipCatalogue {
     return recentRecords.get(entrySequence);
   }
 
-  /** Old entries are accepted only from the edge: on the radio, one could undo a withdrawal. */
-  boolean isNew(ClipEntry clip, boolean fromEdge) {
+  /** Old entries are accepted only as the answer to a lookup: any other could undo a withdrawal. */
+  boolean isNew(ClipEntry clip, boolean lookedUp) {
     return !recentRecords.containsKey(clip.sequence())
-        && (clip.sequence() > sequence || (fromEdge && !clipsByName.containsKey(clip.name())));
+        && (clip.sequence() > sequence || (lookedUp && !clipsByName.containsKey(clip.name())));
   }
 
   /** Adds a verified entry, and returns whether it is the current one for its name. */
-  boolean addEntry(ClipEntry clip, SignedRecord record) {
+  boolean addEntry(ClipEntry clip, SignedRecord record, Consumer<ClipEntry> delistingListener) {
     recentRecords.put(clip.sequence(), record);
     int oldestExcluded = recentRecords.lastKey() - ClipEntry.SYNCHRONISED_COUNT;
     if (sequence < oldestExcluded) {
       // The skipped entries may have withdrawn any older clip.
-      clipsByName.values().removeIf(older -> older.sequence() <= oldestExcluded);
+      for (ClipEntry older : new ArrayList<>(clipsByName.values())) {
+        if (!older.withdrawn() && older.sequence() <= oldestExcluded) {
+          clipsByName.remove(older.name());
+          delistingListener.accept(new ClipEntry(older.matchId(), older.sequence(), older.name(), older.title(), true, older.durationMs(), older.firstSegment(), older.segmentHashes()));
+        }
+      }
       sequence = oldestExcluded;
     }
     recentRecords.headMap(oldestExcluded, true).clear();

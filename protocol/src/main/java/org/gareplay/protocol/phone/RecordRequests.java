@@ -52,6 +52,10 @@ final class RecordRequests {
     return context.backoff.drawDelayUs(context.nowUs, 2 * context.getSymbolGapUs(), 10);
   }
 
+  boolean isPending(RecordKey key) {
+    return requests.containsKey(key);
+  }
+
   void cancelRequest(RecordKey key) {
     requests.remove(key);
   }
