@@ -34,6 +34,7 @@ final class RedundancyController {
   /** How far, in segment durations, the heads may fall behind and still meet deadlines. */
   private static final double MAX_BACKLOG_SEGMENTS = 0.3;
 
+  private static final double OPTIONAL_AIRTIME_SHARE = 0.87;
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 
   private final ContentCatalogue catalogue;
@@ -94,6 +95,8 @@ final class RedundancyController {
         Math.max(
             SHEDDING_REDUNDANCY,
             getAffordableRedundancy(generation.segment().streamId(), streamIds));
+    // Redundancy above the initial value only shortens the wait, so it must not build a queue.
+    redundancy = Math.min(redundancy, Math.max(INITIAL_REDUNDANCY, OPTIONAL_AIRTIME_SHARE * affordable));
     return generation.keyLayer()
         ? KEY_LAYER_FACTOR * Math.min(redundancy, Math.max(INITIAL_REDUNDANCY, affordable))
         : Math.min(redundancy, affordable > SHEDDING_REDUNDANCY ? affordable : OVERLOAD_REDUNDANCY);

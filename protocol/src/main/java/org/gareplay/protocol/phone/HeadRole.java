@@ -187,20 +187,25 @@ final class HeadRole {
         (assignment == null ? 1 : assignment.headIds().size()) * context.getRepairingBlockCount();
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = cache.findGeneration(deficit.generationId());
-      // A partial holder helps if it holds more than the requester, or symbols that only it
-      // received.
       if (generation != null
           && feedback.relayId() < 0
           && !records.getDirectory().isStopped(generation.segment.id.streamId())
-          && (generation.complete
-              || (!context.isDense()
-                  && (generation.striped || generation.getDeficit() < deficit.symbolCount())))) {
+          && canReduce(generation, deficit.symbolCount())) {
         symbols.addRepair(
             generation, deficit.symbolCount(), Math.min(1, REPAIR_SHARE_FACTOR / headCount));
       }
     }
     recordDeficits(feedback);
     context.scheduleTimer(context.nowUs);
+  }
+
+  /**
+   * A partial holder helps if it holds more than the requester, or symbols that only it received.
+   * In a dense venue many other heads can send without a vector, unless the generation has stalled.
+   */
+  private boolean canReduce(GenerationState generation, int deficit) {
+    boolean stalled = context.nowUs - generation.activatedAtUs > 5 * context.getSymbolGapUs();
+    return generation.complete || ((stalled || !context.isDense()) && (generation.striped || generation.getDeficit() < deficit));
   }
 
   /** Keeps the largest deficit that remained after this head had sent its quota. */
