@@ -13,6 +13,7 @@ import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.persistence.RestoredRaftState;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
@@ -53,8 +54,11 @@ final class RaftDriver implements Transport, StateMachine {
   private final RaftScheduler scheduler;
   private final RaftNodeImpl node;
 
-  /** Replicas that start together would otherwise split their first vote. */
-  private final long firstElectionUs;
+  /**
+   * This replica starts no election before this time. Replicas that start together would otherwise
+   * split their first vote, and a voter would depose the candidate that it has just elected.
+   */
+  private long earliestElectionUs;
 
   /** An index that is committed; MicroRaft itself forgets its commit index in a restart. */
   private long knownCommitIndex;
@@ -77,7 +81,7 @@ final class RaftDriver implements Transport, StateMachine {
     this.peers = peers;
     this.blobs = blobs;
     scheduler = new RaftScheduler(context);
-    firstElectionUs =
+    earliestElectionUs =
         context.getNowUs() + context.getConfig().replicaId() * ELECTION_TIMEOUT_MS * 1000;
     knownCommitIndex =
         store.getEntries().stream()
@@ -277,6 +281,10 @@ final class RaftDriver implements Transport, StateMachine {
     if (!isSupportable(message) || (message instanceof PreVoteRequest && !mayStartElection())) {
       return;
     }
+    if (message instanceof VoteResponse response && response.isGranted()) {
+      earliestElectionUs =
+          context.getNowUs() + ELECTION_TIMEOUT_MS * 1000 + scheduler.getVoteDurationUs();
+    }
     if (message instanceof AppendEntriesSuccessResponse && !store.isDurable()) {
       // Acknowledges nothing, but keeps a slow disk from looking like a lost connection.
       sendNow(target, RaftCodec.createAppendSuccess(message.getSender(), message.getTerm(), 0, 0));
@@ -285,7 +293,7 @@ final class RaftDriver implements Transport, StateMachine {
   }
 
   private boolean mayStartElection() {
-    return context.getNowUs() >= firstElectionUs && !peers.shouldAvoidLeadership();
+    return context.getNowUs() >= earliestElectionUs && !peers.shouldAvoidLeadership();
   }
 
   private void sendNow(RaftEndpoint target, RaftMessage message) {

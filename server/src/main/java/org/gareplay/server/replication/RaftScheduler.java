@@ -57,6 +57,8 @@ final class RaftScheduler implements RaftNodeExecutor {
       // MicroRaft does not bind this timeout to a term, so an older one would abort this election.
       tasks.removeIf(pending -> pending.action instanceof LeaderElectionTimeoutTask);
       delayUs += getVoteDurationUs();
+      // Candidates that retry within one fsync of each other split the vote again.
+      delayUs += 2 * context.getSyncDurationUs() * context.getConfig().replicaId();
       backoffExponent = nextBackoffExponent;
       nextBackoffExponent = Math.min(MAX_BACKOFF_EXPONENT, backoffExponent + 1);
     }

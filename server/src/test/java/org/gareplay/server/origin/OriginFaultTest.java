@@ -80,6 +80,8 @@ class OriginFaultTest {
         for (int id = 0; id < 3; id++) {
           cluster.crashNode(id);
           cluster.nodes.get(id).fsyncUs = 1000L * fsyncMs;
+          // With unequal delays, a voter's pre-vote can finish before the winner's first heartbeat.
+          cluster.nodes.get(id).sendDelayUs = cluster.random.nextInt(1000, 3000);
         }
         cluster.advanceMs(2000);
         // This order and spacing cancel the offsets between the replicas' first elections.

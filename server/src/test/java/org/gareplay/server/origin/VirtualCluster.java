@@ -45,6 +45,7 @@ final class VirtualCluster implements AutoCloseable {
     SimulatedDisk disk = new SimulatedDisk();
     Origin origin;
     long fsyncUs = 5000;
+    long sendDelayUs = 1000;
     long pausedUntilUs;
     boolean running;
     int incarnation;
@@ -380,7 +381,7 @@ final class VirtualCluster implements AutoCloseable {
       return;
     }
     receiver.scheduleCall(
-        nowUs + 1000,
+        nowUs + sender.sendDelayUs,
         () -> {
           if (receiver.id == PUBLISHER) {
             publisher.onMessage(nowUs, sender.id, message);
