@@ -155,6 +155,7 @@ public final class Harness implements TransmitListener, Closeable {
   public void applyAction(List<NodeId> nodes, Action action, long sinceUs) {
     context.detectionDelayUs = context.getNowUs() - sinceUs;
     eventRunner.applyAction(action, nodes.stream().map(context::getNode).toList());
+    headMonitor.stopClocksOfDisabledClusters();
     context.detectionDelayUs = 0;
   }
 

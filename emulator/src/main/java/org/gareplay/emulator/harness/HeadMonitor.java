@@ -101,6 +101,21 @@ final class HeadMonitor {
     }
   }
 
+  /**
+   * Stops the failover clock of each cluster that has no operational phone left, as of the time of
+   * the current action, which may have been detected seconds later.
+   */
+  void stopClocksOfDisabledClusters() {
+    for (int cluster : unreplacedCountByCluster.keySet()) {
+      if (!stoppedClocks.get(cluster)
+          && context.getClusterPhones(cluster).stream().noneMatch(PhoneState::isOperational)) {
+        stoppedClocks.set(cluster);
+        context.history.accept(
+            new HistoryEvent.FailoverClock(context.getActionTimeUs(), cluster, false));
+      }
+    }
+  }
+
   private boolean isBeingRemoved(int phone, long timeUs) {
     return timeUs < removedAtUs[phone] + REMOVAL_LATENCY_US;
   }
