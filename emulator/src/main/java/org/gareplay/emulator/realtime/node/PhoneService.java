@@ -60,7 +60,7 @@ final class PhoneService implements NodeService {
     this.context = context;
     this.embeddedPhone = embeddedPhone;
     phoneCount = context.configuration.session().phoneCount();
-    int threadLimit = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
+    int threadLimit = Runtime.getRuntime().availableProcessors();
     int receiverThreadCount =
         phoneCount == 1
             ? 0
