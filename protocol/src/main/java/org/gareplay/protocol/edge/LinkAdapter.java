@@ -10,7 +10,9 @@ import org.gareplay.protocol.tower.UplinkMessage;
 /** Corrects the planned rate and power of one zone with what its phones have measured. */
 final class LinkAdapter {
   /** The rate serves the phone at this quantile; weaker phones rely on repair. */
-  private static final double SERVED_QUANTILE = 0.015;
+  private static final double SERVED_QUANTILE = 0.06;
+
+  private static final int MAX_WEAKER_PHONE_COUNT = 6;
 
   private static final double HYSTERESIS = 1.04;
   private static final int MAX_POWER_REDUCTION_DB = 12;
@@ -64,6 +66,6 @@ final class LinkAdapter {
     int index = Arrays.asList(Rate.values()).indexOf(rate);
     int[] percents =
         reports.stream().mapToInt(report -> report.successPercents().get(index)).sorted().toArray();
-    return Math.max(1, percents[(int) (SERVED_QUANTILE * percents.length)]) / 100.0;
+    return Math.max(1, percents[Math.min(MAX_WEAKER_PHONE_COUNT, (int) (SERVED_QUANTILE * percents.length))]) / 100.0;
   }
 }

@@ -10,7 +10,7 @@ import org.gareplay.protocol.record.SegmentId;
  */
 final class RedundancyController {
   /** Frames that must reach a phone per source symbol: 30 % base loss plus binomial spread. */
-  private static final double INITIAL_REDUNDANCY = 1.65;
+  private static final double INITIAL_REDUNDANCY = 1.55;
 
   private static final double MIN_REDUNDANCY = 1.2;
   private static final double MAX_REDUNDANCY = 3.2;
