@@ -12,6 +12,7 @@ final class DeliveryStatistics {
   private final Recorder delaysUs = new Recorder(3);
   private final LongAdder byteCount = new LongAdder();
   private final LongAdder disconnectionCount = new LongAdder();
+  private final LongAdder removalCount = new LongAdder();
   private final Set<Integer> headIds = ConcurrentHashMap.newKeySet();
 
   void recordStripe(int phoneId, int sizeBytes, long delayUs) {
@@ -24,18 +25,24 @@ final class DeliveryStatistics {
     disconnectionCount.increment();
   }
 
+  void recordRemoval() {
+    removalCount.increment();
+  }
+
   String takeSummary(double elapsedS) {
     Histogram delays = delaysUs.getIntervalHistogram();
     int headCount = headIds.size();
     headIds.clear();
     return String.format(
         Locale.ROOT,
-        "%d heads, %.2f Gbit/s, delay p50 %.1f ms, p99 %.1f ms, max %.1f ms, %d disconnections",
+        "%d heads, %.2f Gbit/s, delay p50 %.1f ms, p99 %.1f ms, max %.1f ms, %d removals,"
+            + " %d disconnections",
         headCount,
         8e-9 * byteCount.sumThenReset() / elapsedS,
         delays.getValueAtPercentile(50) / 1e3,
         delays.getValueAtPercentile(99) / 1e3,
         delays.getMaxValue() / 1e3,
+        removalCount.sumThenReset(),
         disconnectionCount.sumThenReset());
   }
 }

@@ -42,8 +42,8 @@ public final class EdgeBenchmark {
   private static final int INTERVAL_S = 10;
   private static final int INTERVAL_COUNT = 3;
 
-  /** Outlasts the 60 s for which the edge excludes heads that it removed during its cold start. */
-  private static final int WARM_UP_INTERVAL_COUNT = 8;
+  /** Covers the handshakes, JIT compilation and heap growth. These intervals are printed too. */
+  private static final int WARM_UP_INTERVAL_COUNT = 4;
 
   private final Path directory;
   private final KeyDirectory keys;

@@ -23,6 +23,10 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
   private static final byte STRIPE_TYPE_CODE =
       new DownlinkMessage.Stripe(0, 0, false, 0, List.of()).toBytes()[0];
   private static final byte ASSIGNMENT_TYPE_CODE = 4;
+  private static final byte DISMISSAL_TYPE_CODE =
+      new DownlinkMessage.MemberAssignment(false).toBytes()[0];
+  private static final byte STATUS_REQUEST_TYPE_CODE =
+      new DownlinkMessage.StatusRequest(0).toBytes()[0];
 
   private final Ticket ticket;
   private final SyntheticOrigin origin;
@@ -49,32 +53,41 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void sendReport(ChannelHandlerContext context) {
     long nowUs = ServerClock.getNowUs();
-    UplinkMessage message =
+    sendMessage(
+        context,
         peers.isEmpty()
-            ? new UplinkMessage.Status(
-                nowUs,
-                nowUs,
-                ticket,
-                ticket.block(),
-                SyntheticOrigin.STREAM_ID,
-                100,
-                true,
-                new UplinkMessage.RecordVersions(0, 1, 0, 0),
-                new UplinkMessage.RadioReport(0, 0, List.of()),
-                List.of(),
-                null)
-            : new UplinkMessage.Heartbeat(nowUs, nowUs, 0, 0, 0, -1, 0, peers);
+            ? createStatus(nowUs)
+            : new UplinkMessage.Heartbeat(nowUs, nowUs, 0, 0, 0, -1, 0, peers));
+  }
+
+  private UplinkMessage createStatus(long nowUs) {
+    return new UplinkMessage.Status(
+        nowUs,
+        nowUs,
+        ticket,
+        ticket.block(),
+        SyntheticOrigin.STREAM_ID,
+        100,
+        true,
+        new UplinkMessage.RecordVersions(0, 1, 0, 0),
+        new UplinkMessage.RadioReport(0, 0, List.of()),
+        List.of(),
+        null);
+  }
+
+  private static void sendMessage(ChannelHandlerContext context, UplinkMessage message) {
     byte[] bytes = message.toBytes();
     context.writeAndFlush(context.alloc().buffer().writeInt(bytes.length).writeBytes(bytes));
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
-    if (message.getByte(0) == STRIPE_TYPE_CODE && message.getBoolean(LIVE_FLAG_OFFSET)) {
+    byte typeCode = message.getByte(0);
+    if (typeCode == STRIPE_TYPE_CODE && message.getBoolean(LIVE_FLAG_OFFSET)) {
       long delayUs =
           ServerClock.getNowUs() - origin.getSentAtUs(message.getLong(GENERATION_ID_OFFSET));
       statistics.recordStripe(ticket.phoneId(), message.readableBytes(), delayUs);
-    } else if (message.getByte(0) == ASSIGNMENT_TYPE_CODE) {
+    } else if (typeCode == ASSIGNMENT_TYPE_CODE) {
       DownlinkMessage.HeadAssignment assignment =
           (DownlinkMessage.HeadAssignment)
               DownlinkMessage.parseMessage(ByteBufUtil.getBytes(message));
@@ -82,6 +95,11 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
           assignment.headIds().stream()
               .map(phoneId -> new UplinkMessage.PeerReport(phoneId, 0))
               .toList();
+    } else if (typeCode == DISMISSAL_TYPE_CODE && !peers.isEmpty()) {
+      peers = List.of();
+      statistics.recordRemoval();
+    } else if (typeCode == STATUS_REQUEST_TYPE_CODE) {
+      sendMessage(context, createStatus(ServerClock.getNowUs()));
     }
   }
 
