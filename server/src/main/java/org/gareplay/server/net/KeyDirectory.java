@@ -91,6 +91,16 @@ public record KeyDirectory(Path path) {
 
   SSLContext createServerTlsContext(String host) throws IOException {
     try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(createKeyManagerFactory(host).getKeyManagers(), null, null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot create a TLS context for " + host + ": " + e.getMessage(), e);
+    }
+  }
+
+  KeyManagerFactory createKeyManagerFactory(String host) throws IOException {
+    try {
       char[] password = new char[0];
       KeyStore store = createKeyStore();
       store.setKeyEntry(
@@ -100,9 +110,7 @@ public record KeyDirectory(Path path) {
           readCertificates(getHostFile(host, "crt")));
       KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
       factory.init(store, password);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(factory.getKeyManagers(), null, null);
-      return context;
+      return factory;
     } catch (GeneralSecurityException e) {
       throw new IOException(
           getHostFile(host, "crt") + ": invalid certificate: " + e.getMessage(), e);

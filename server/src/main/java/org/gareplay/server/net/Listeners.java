@@ -7,12 +7,11 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 
 /** Opens listening sockets, with TLS where the address requires it. */
 final class Listeners {
@@ -29,7 +28,10 @@ final class Listeners {
       KeyDirectory keys,
       Consumer<Channel> initializer)
       throws IOException {
-    SSLContext tlsContext = address.usesTls() ? keys.createServerTlsContext(address.host()) : null;
+    SslContext tlsContext =
+        address.usesTls()
+            ? SslContextBuilder.forServer(keys.createKeyManagerFactory(address.host())).build()
+            : null;
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loop, workers)
@@ -39,9 +41,7 @@ final class Listeners {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (tlsContext != null) {
-                      SSLEngine engine = tlsContext.createSSLEngine();
-                      engine.setUseClientMode(false);
-                      channel.pipeline().addLast(new SslHandler(engine));
+                      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
                     }
                     initializer.accept(channel);
                   }
