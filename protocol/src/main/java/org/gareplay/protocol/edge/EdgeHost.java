@@ -10,6 +10,11 @@ public interface EdgeHost {
   /** Asks the origin for a saved segment. The answer may never come; the edge retries. */
   void fetchSegment(SegmentId segment);
 
+  /** Returns how long a phone's message may have waited on this machine without being handled. */
+  default long getInputLagUs() {
+    return 0;
+  }
+
   /** Reports that a head lost its role, in a planned handover or because it appeared to fail. */
   default void onHeadRemoved(int phoneId, boolean planned) {}
 }

@@ -59,10 +59,12 @@ final class HeadSelector {
     radioCheck.finishDueCheck(nowUs);
     boolean pollNeeded = false;
     List<Head> previousHeads = new ArrayList<>(heads);
+    // Heartbeats that an overloaded edge has not read yet must not count as missing.
+    long evidenceUpToUs = nowUs - context.host.getInputLagUs();
     for (Head head : previousHeads) {
       String fault =
           HeadHealth.findFault(
-              nowUs,
+              evidenceUpToUs,
               head,
               previousHeads,
               cycleUs,

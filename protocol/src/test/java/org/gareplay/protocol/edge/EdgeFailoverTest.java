@@ -79,6 +79,18 @@ class EdgeFailoverTest {
   }
 
   @Test
+  void shouldExtendSilenceTimeoutByOwnInputLag() {
+    TestPhone head = network.listHeads().get(0);
+    preferred.inputLagUs = SECOND_US;
+    head.running = false;
+    network.runFor(SECOND_US);
+    assertThat(preferred.removals).isEmpty();
+
+    network.runFor(SECOND_US / 2);
+    assertThat(preferred.removals).containsExactly(new TestEdge.Removal(head.id, false));
+  }
+
+  @Test
   void shouldNotRemoveHeadsAfterOwnPause() {
     network.edges.forEach(edge -> edge.running = false);
     network.runFor(170_000);

@@ -23,6 +23,9 @@ public final class TestEdge implements EdgeHost {
   /** While false, the edge gets no timers and no messages from phones. */
   public boolean running = true;
 
+  /** The input lag that the host reports; it does not delay any message. */
+  public long inputLagUs;
+
   private final TestNetwork network;
   private final int id;
 
@@ -84,6 +87,11 @@ public final class TestEdge implements EdgeHost {
           1000,
           () -> node.onStoredSegment(network.getNowUs(), segment.record(), segment.contents()));
     }
+  }
+
+  @Override
+  public long getInputLagUs() {
+    return inputLagUs;
   }
 
   @Override

@@ -229,6 +229,12 @@ public final class EdgeServer implements AutoCloseable {
     }
 
     @Override
+    public long getInputLagUs() {
+      PhoneServer server = phones;
+      return server == null ? 0 : server.getInputLagUs();
+    }
+
+    @Override
     public void fetchSegment(SegmentId segment) {
       feed.fetchSegment(segment);
     }

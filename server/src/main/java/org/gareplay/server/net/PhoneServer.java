@@ -64,6 +64,7 @@ public final class PhoneServer implements AutoCloseable {
   private final MessageHandler handler;
   private final MeterRegistry registry;
   private final EventLoopGroup workers;
+  private final InputLagMonitor lagMonitor;
   private final Channel listener;
   private final AtomicInteger lastConnectionId = new AtomicInteger();
   private final Map<Integer, Channel> channelsById = new ConcurrentHashMap<>();
@@ -88,6 +89,7 @@ public final class PhoneServer implements AutoCloseable {
     workers =
         EventLoops.createGroup(
             "phone-io", Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1)));
+    lagMonitor = new InputLagMonitor(loop, workers);
     try {
       listener =
           Listeners.bindListener(
@@ -100,6 +102,11 @@ public final class PhoneServer implements AutoCloseable {
 
   public int getPort() {
     return Listeners.getPort(listener);
+  }
+
+  /** Returns how long an unhandled message may have waited. Call it on the event loop. */
+  public long getInputLagUs() {
+    return lagMonitor.getLagUs();
   }
 
   /** Sends a message from the event loop; it is lost silently if the connection is closed. */

@@ -65,6 +65,11 @@ final class EdgeService implements NodeService {
     }
 
     @Override
+    public long getInputLagUs() {
+      return host.getInputLagUs();
+    }
+
+    @Override
     public void onHeadRemoved(int phoneId, boolean planned) {
       context.addEvent(new NodeEvent.HeadRemoved(context.getTrueTimeUs(), phoneId, planned));
     }
