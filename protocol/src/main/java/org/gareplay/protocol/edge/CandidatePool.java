@@ -16,6 +16,9 @@ final class CandidatePool {
   private static final long LIVENESS_US =
       DownlinkMessage.MemberAssignment.STANDBY_STATUS_INTERVAL_US + 100_000;
 
+  /** A phone heard within this time has outlived a head that is found silent now. */
+  private static final long STRICT_LIVENESS_US = 80_000;
+
   private static final double SCORE_PER_SPREAD_DB = 0.08;
   private static final double SCORE_PER_DUTY_SECOND = 1.0 / 240;
   private static final double FAILURE_PENALTY = 10;
@@ -59,9 +62,19 @@ final class CandidatePool {
 
   /** Returns the best phone that is known to be alive and that the tower budget admits. */
   @Nullable Session findCandidate(long nowUs, Predicate<Session> isHead) {
+    return findBestMember(nowUs, isHead, LIVENESS_US);
+  }
+
+  /** Returns a candidate for a vacancy. A dead one would hold a downloader slot for a second. */
+  @Nullable Session findReplacement(long nowUs, Predicate<Session> isHead) {
+    return findBestMember(
+        nowUs, isHead, context.downloaders.isNearLimit() ? STRICT_LIVENESS_US : LIVENESS_US);
+  }
+
+  private @Nullable Session findBestMember(long nowUs, Predicate<Session> isHead, long livenessUs) {
     Session best = null;
     for (Session session : sessions) {
-      if (nowUs - session.heardAtUs < LIVENESS_US
+      if (nowUs - session.heardAtUs < livenessUs
           && session.heardAtUs >= session.statusRequestedAtUs
           && session.status.headDutyAllowed()
           && !isHead.test(session)

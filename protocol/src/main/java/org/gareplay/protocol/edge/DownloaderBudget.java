@@ -13,7 +13,13 @@ final class DownloaderBudget {
   /** How long a download may last if the phone never confirms its end. */
   private static final long TRANSFER_TIMEOUT_US = 5_000_000;
 
+  private static final long PROMPT_ROUND_TRIP_US = 300_000;
+
   private final Map<Integer, Long> expiryByPhoneId = new HashMap<>();
+  
+  /** When each head was removed for silence, until it answers or its slot is released. */
+  private final Map<Integer, Long> removedAtUsBySilentId = new HashMap<>();
+
   private int limit;
 
   private int optionalLimit;
@@ -28,11 +34,17 @@ final class DownloaderBudget {
 
   void expireDownloaders(long nowUs) {
     expiryByPhoneId.values().removeIf(expiryUs -> expiryUs <= nowUs);
+    removedAtUsBySilentId.keySet().retainAll(expiryByPhoneId.keySet());
   }
 
   /** Returns whether the phone may replace a failed head. */
   boolean canAdmit(int phoneId) {
     return expiryByPhoneId.containsKey(phoneId) || expiryByPhoneId.size() < limit;
+  }
+
+  /** Returns whether appointing dead standbys could leave too few slots for live ones. */
+  boolean isNearLimit() {
+    return limit - expiryByPhoneId.size() < 2 * DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
   }
 
   /** Returns whether the phone may download directly or take over in a planned handover. */
@@ -43,16 +55,47 @@ final class DownloaderBudget {
   /** Counts the phone until {@link #endDownload}. */
   void beginDownload(int phoneId) {
     expiryByPhoneId.put(phoneId, Long.MAX_VALUE);
+    removedAtUsBySilentId.remove(phoneId);
   }
 
   /** Records that the last video for the phone has been queued. */
   void endDownload(long nowUs, int phoneId) {
     expiryByPhoneId.put(phoneId, nowUs + TRANSFER_TIMEOUT_US + WINDOW_US);
+    removedAtUsBySilentId.remove(phoneId);
   }
 
-  /** Records that the phone has fallen silent, and so downloads nothing more. */
+  /** Records that a phone whose download has ended is silent: gone, or behind a slow uplink. */
   void abandonDownload(long nowUs, int phoneId) {
-    expiryByPhoneId.put(phoneId, nowUs + WINDOW_US);
+    removedAtUsBySilentId.put(phoneId, nowUs);
+  }
+
+  /**
+   * Records an answer to what the edge sent at {@code requestedAtUs}. If it is prompt, neither the
+   * tower nor the edge is congested, so the phones that were silent before are presumed gone.
+   */
+  void recordRoundTrip(long nowUs, long requestedAtUs) {
+    if (nowUs - requestedAtUs < PROMPT_ROUND_TRIP_US) {
+      removedAtUsBySilentId.forEach(
+          (phoneId, removedAtUs) -> {
+            if (removedAtUs <= requestedAtUs) {
+              expiryByPhoneId.replace(phoneId, removedAtUs + WINDOW_US);
+            }
+          });
+    }
+  }
+
+  /** Holds the slot of an abandoned phone that proves to be alive; returns whether it was one. */
+  boolean resumeDownload(long nowUs, int phoneId) {
+    boolean abandoned = removedAtUsBySilentId.containsKey(phoneId);
+    if (abandoned) {
+      endDownload(nowUs, phoneId);
+    }
+    return abandoned;
+  }
+
+  /** Returns whether a round trip with any phone could release a downloader slot. */
+  boolean hasSilentDownloader() {
+    return !removedAtUsBySilentId.isEmpty();
   }
 
   /** Records that the phone has received everything that was queued up to {@code confirmedUs}. */

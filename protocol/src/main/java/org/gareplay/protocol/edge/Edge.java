@@ -78,12 +78,20 @@ public final class Edge implements EdgeNode {
       context.counters.increment("messages_over_rate");
     } else if (message instanceof UplinkMessage.Ping ping) {
       context.sendMessage(connectionId, new DownlinkMessage.TimeReply(ping.sentAtUs(), nowUs));
+      resumeDownload(nowUs, session);
     } else if (message instanceof UplinkMessage.Status status) {
       onStatus(nowUs, connectionId, session, status);
     } else if (session != null) {
       onSessionMessage(nowUs, session, message);
     } else if (!(message instanceof UplinkMessage.Leave)) {
       context.sendMessage(connectionId, new DownlinkMessage.StatusRequest(nowUs));
+    }
+  }
+
+  /** A removed head that still pings or sends heartbeats may have video queued in the tower. */
+  private void resumeDownload(long nowUs, @Nullable Session session) {
+    if (session != null && context.downloaders.resumeDownload(nowUs, session.phoneId)) {
+      context.sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
     }
   }
 
@@ -114,6 +122,7 @@ public final class Edge implements EdgeNode {
     } else if (session.status.streamId() != status.streamId()) {
       sector.getCluster(session).invalidateDemand();
     }
+    context.downloaders.recordRoundTrip(nowUs, status.requestedAtUs());
     context.downloaders.confirmDownload(nowUs, session.phoneId, status.requestedAtUs());
     session.status = status;
     session.heardAtUs = nowUs;
@@ -133,6 +142,8 @@ public final class Edge implements EdgeNode {
       session.heardAtUs = cluster.isHead(session) ? nowUs : session.heardAtUs;
       context.sendMessage(
           session.connectionId, new DownlinkMessage.TimeReply(heartbeat.sentAtUs(), nowUs));
+      resumeDownload(nowUs, session);
+      context.downloaders.recordRoundTrip(nowUs, heartbeat.receivedUpToUs());
       cluster.onHeartbeat(nowUs, session, heartbeat);
     } else if (message instanceof UplinkMessage.RecordRequest request) {
       ClipEntry popular = popularity.countRequest(session.phoneId, request.key());

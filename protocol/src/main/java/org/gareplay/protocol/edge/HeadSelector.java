@@ -95,9 +95,9 @@ final class HeadSelector {
     }
     probeHeads(nowUs, HeadHealth.getSuspicionUs(cycleUs));
     while (!pollNeeded && heads.size() < targetCount) {
-      Session candidate = pool.findCandidate(nowUs, this::isHead);
+      Session candidate = pool.findReplacement(nowUs, this::isHead);
       if (candidate == null) {
-        pollNeeded = context.downloaders.canAdmit(-1) && pool.hasWillingMember(nowUs, this::isHead);
+        pollNeeded = (context.downloaders.canAdmit(-1) || context.downloaders.hasSilentDownloader()) && pool.hasWillingMember(nowUs, this::isHead);
         break;
       }
       addHead(nowUs, candidate);
