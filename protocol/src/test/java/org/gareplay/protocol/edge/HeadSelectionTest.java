@@ -100,6 +100,22 @@ class HeadSelectionTest {
     assertThat(countTransmittingReplacements()).isPositive();
   }
 
+  @Test
+  void shouldNotSpendLastDownloaderSlotsOnDeadStandbys() {
+    edge.setCapacity(TestNetwork.RADIO, 100, 2 * HEAD_COUNT + 1);
+    network.runFor(SECOND_US);
+    List<TestPhone> standbys =
+        listMembers().stream()
+            .filter(phone -> phone.listUplink(UplinkMessage.Status.class).size() > 2)
+            .toList();
+    assertThat(standbys).hasSize(HEAD_COUNT);
+    Stream.concat(initialHeads.stream(), standbys.stream()).forEach(phone -> phone.running = false);
+    network.runFor(SECOND_US);
+
+    assertThat(countTransmittingReplacements()).isEqualTo(2);
+    assertThat(edge.removals).hasSize(HEAD_COUNT);
+  }
+
   static Stream<Arguments> listRadioFaults() {
     return Stream.of(
         createCase("mute", phone -> phone.transmitFilter = frame -> null),
