@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class CandidatePool {
   private static final int STANDBY_COUNT = 5;
   private static final int POLL_COUNT = 24;
+  private static final long POLL_TIMEOUT_US = 120_000;
 
   /** A phone heard within this time is presumed alive. */
   private static final long LIVENESS_US =
@@ -54,10 +55,12 @@ final class CandidatePool {
 
   /** Scores a member. One with a failed radio, or that claims to be a head, is the last resort. */
   double getCandidateScore(long nowUs, Session session) {
-    boolean unfit =
-        nowUs - session.radioFailedAtUs < RADIO_FAILURE_TIMEOUT_US
-            || session.status.claim() != null;
-    return getScore(nowUs, session) - (unfit ? UNFIT_PENALTY : 0);
+    return getScore(nowUs, session) - (isUnfit(nowUs, session) ? UNFIT_PENALTY : 0);
+  }
+
+  private static boolean isUnfit(long nowUs, Session session) {
+    return nowUs - session.radioFailedAtUs < RADIO_FAILURE_TIMEOUT_US
+        || session.status.claim() != null;
   }
 
   /** Returns the best phone that is known to be alive and that the tower budget admits. */
@@ -67,8 +70,23 @@ final class CandidatePool {
 
   /** Returns a candidate for a vacancy. A dead one would hold a downloader slot for a second. */
   @Nullable Session findReplacement(long nowUs, Predicate<Session> isHead) {
-    return findBestMember(
-        nowUs, isHead, context.downloaders.isNearLimit() ? STRICT_LIVENESS_US : LIVENESS_US);
+    Session best =
+        findBestMember(
+            nowUs, isHead, context.downloaders.isNearLimit() ? STRICT_LIVENESS_US : LIVENESS_US);
+    return best != null && isUnfit(nowUs, best) && mayHaveFitMember(nowUs, isHead) ? null : best;
+  }
+
+  /** Returns whether a fit member exists that has not left a status request unanswered. */
+  private boolean mayHaveFitMember(long nowUs, Predicate<Session> isHead) {
+    return sessions.stream()
+        .anyMatch(
+            session ->
+                session.status.headDutyAllowed()
+                    && !isHead.test(session)
+                    && !isUnfit(nowUs, session)
+                    && context.downloaders.canAdmit(session.phoneId)
+                    && (session.heardAtUs >= session.statusRequestedAtUs
+                        || nowUs - session.statusRequestedAtUs < POLL_TIMEOUT_US));
   }
 
   private @Nullable Session findBestMember(long nowUs, Predicate<Session> isHead, long livenessUs) {
@@ -138,6 +156,7 @@ final class CandidatePool {
     List<Session> ranked = new ArrayList<>();
     for (Session session : sessions) {
       if (session.standbySinceUs != Session.NEVER_US
+          && session.heardAtUs >= session.statusRequestedAtUs
           && nowUs - Math.max(session.standbySinceUs, session.heardAtUs) > LIVENESS_US) {
         session.statusRequestedAtUs = nowUs;
       }

@@ -21,12 +21,16 @@ final class HeadSelector {
   /** A head that fails this soon after its appointment suggests that the standbys failed too. */
   private static final long EARLY_FAILURE_US = 500_000;
 
+  /** Failures come in bursts, so rotation leaves them the downloader slots for this long. */
+  private static final long ROTATION_DELAY_US = 3_000_000;
+
   private final EdgeContext context;
   private final CandidatePool pool;
   private final RadioCheck radioCheck;
   private final List<Head> heads = new ArrayList<>();
   private long reviewedAtUs = Session.NEVER_US;
   private long polledAtUs = Session.NEVER_US;
+  private long headFailedAtUs = Session.NEVER_US;
 
   /** Heads found mute since any head was last heard. */
   private int muteHeadCount;
@@ -89,6 +93,7 @@ final class HeadSelector {
         if (head.isSilent(nowUs)) {
           context.downloaders.abandonDownload(nowUs, head.session.phoneId);
         }
+        headFailedAtUs = nowUs;
         failureListener.accept(head);
         pollNeeded |= nowUs - head.appointedAtUs < EARLY_FAILURE_US;
       }
@@ -159,6 +164,7 @@ final class HeadSelector {
     Session candidate = pool.findCandidate(nowUs, this::isHead);
     if (heads.size() <= targetCount
         && candidate != null
+        && nowUs - headFailedAtUs > ROTATION_DELAY_US
         && context.downloaders.canAdmitOptional(candidate.phoneId)
         && pool.getCandidateScore(nowUs, candidate) > getScore(nowUs, worst) + HYSTERESIS) {
       addHead(nowUs, candidate);
