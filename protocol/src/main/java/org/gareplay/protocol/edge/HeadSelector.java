@@ -113,7 +113,7 @@ final class HeadSelector {
     } else if (nowUs - reviewedAtUs >= REVIEW_INTERVAL_US
         && nowUs - polledAtUs >= POLL_INTERVAL_US) {
       reviewedAtUs = nowUs;
-      rotateHead(nowUs, targetCount);
+      rotateHead(nowUs, targetCount, HeadHealth.getSuspicionUs(cycleUs));
       pool.updateStandbys(nowUs, this::isHead);
     }
   }
@@ -156,13 +156,15 @@ final class HeadSelector {
   }
 
   /** Hands over the duty of the lowest-scoring head, if it is surplus or a candidate is better. */
-  private void rotateHead(long nowUs, int targetCount) {
+  private void rotateHead(long nowUs, int targetCount, long suspicionUs) {
     if (heads.isEmpty()) {
       return;
     }
     Head worst = Collections.min(heads, Comparator.comparingDouble(head -> getScore(nowUs, head)));
     Session candidate = pool.findCandidate(nowUs, this::isHead);
+    // A suspected head that left in a handover would escape its penalty and be reappointed.
     if (heads.size() <= targetCount
+        && !HeadHealth.isRadioSuspected(nowUs, worst, heads.size(), suspicionUs)
         && candidate != null
         && nowUs - headFailedAtUs > ROTATION_DELAY_US
         && context.downloaders.canAdmitOptional(candidate.phoneId)
