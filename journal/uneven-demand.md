@@ -19,3 +19,13 @@ requester hears contributes. At first the edge supplied tower symbols if any hea
 generation (rejoin.json: 190 generations supplied, 51 cached, 1.85 tower copies). Letting only the
 holders send, together with no longer counting replays towards a phone's head coverage, gave 0, 245
 and 1.04.
+
+## Clip start (goal-rush.json, p95)
+
+| Step | Result |
+|---|---|
+| Replay redundancy lowered by 15 % to speed up recovery | 4.4 s, from 0.9 s. I blamed the redundancy, restored it for clips, and still got 5.0 s. |
+| A stream's segments leave the edge in playback order, not request order | 1.2 to 1.4 s, but up to 2.6 % of plays stalled |
+| Playback waits for 1.7 segments, counted in symbols | 1.5 to 1.6 s, no stall |
+| Other seeds | 7 to 8 s. Probably one edge's clusters had missed a request, so half a generation was sent and no head could complete it. |
+| A head treats feedback for a replay that it was never supplied with as a request | 1.2 to 1.8 s on six seeds, no stall |

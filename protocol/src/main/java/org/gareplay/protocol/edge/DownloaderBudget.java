@@ -16,7 +16,7 @@ final class DownloaderBudget {
   private static final long PROMPT_ROUND_TRIP_US = 300_000;
 
   private final Map<Integer, Long> expiryByPhoneId = new HashMap<>();
-  
+
   /** When each head was removed for silence, until it answers or its slot is released. */
   private final Map<Integer, Long> removedAtUsBySilentId = new HashMap<>();
 

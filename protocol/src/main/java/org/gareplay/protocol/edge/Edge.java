@@ -16,7 +16,6 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.MalformedMessageException;
-import org.gareplay.protocol.wire.UnknownTypeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,8 +68,7 @@ public final class Edge implements EdgeNode {
     try {
       message = UplinkMessage.parseMessage(bytes);
     } catch (MalformedMessageException e) {
-      context.counters.increment(
-          e instanceof UnknownTypeException ? "messages_unknown" : "messages_malformed");
+      context.counters.countDrop("messages", e);
       return;
     }
     Session session = sector.findSession(connectionId);

@@ -25,7 +25,9 @@ final class HeadHealth {
     return Math.max(MIN_SUSPICION_US, Math.min(MAX_SUSPICION_US, cycleUs + REPORT_DELAY_US));
   }
 
-  /** Returns whether {@code head} is alive, but has been unheard or deaf for {@code suspicionUs}. */
+  /**
+   * Returns whether {@code head} is alive, but has been unheard or deaf for {@code suspicionUs}.
+   */
   static boolean isRadioSuspected(long nowUs, Head head, int headCount, long suspicionUs) {
     return nowUs - head.session.heardAtUs < REPORT_DELAY_US
         && (nowUs - head.witnessedAtUs > suspicionUs

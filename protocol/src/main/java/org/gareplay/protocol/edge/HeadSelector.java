@@ -102,7 +102,9 @@ final class HeadSelector {
     while (!pollNeeded && heads.size() < targetCount) {
       Session candidate = pool.findReplacement(nowUs, this::isHead);
       if (candidate == null) {
-        pollNeeded = (context.downloaders.canAdmit(-1) || context.downloaders.hasSilentDownloader()) && pool.hasWillingMember(nowUs, this::isHead);
+        pollNeeded =
+            (context.downloaders.canAdmit(-1) || context.downloaders.hasSilentDownloader())
+                && pool.hasWillingMember(nowUs, this::isHead);
         break;
       }
       addHead(nowUs, candidate);

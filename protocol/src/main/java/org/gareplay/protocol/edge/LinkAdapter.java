@@ -66,6 +66,9 @@ final class LinkAdapter {
     int index = Arrays.asList(Rate.values()).indexOf(rate);
     int[] percents =
         reports.stream().mapToInt(report -> report.successPercents().get(index)).sorted().toArray();
-    return Math.max(1, percents[Math.min(MAX_WEAKER_PHONE_COUNT, (int) (SERVED_QUANTILE * percents.length))]) / 100.0;
+    return Math.max(
+            1,
+            percents[Math.min(MAX_WEAKER_PHONE_COUNT, (int) (SERVED_QUANTILE * percents.length))])
+        / 100.0;
   }
 }

@@ -30,7 +30,9 @@ final class RadioCheck {
     this.context = context;
   }
 
-  /** Starts a check, unless one is recent or the rate limit, which bounds the airtime, forbids it. */
+  /**
+   * Starts a check, unless one is recent or the rate limit, which bounds the airtime, forbids it.
+   */
   void requestCheck(long nowUs, List<Head> heads, Supplier<List<Session>> candidateSupplier) {
     if (nowUs - startedAtUs < 2 * TIMEOUT_US) {
       return;
@@ -64,7 +66,9 @@ final class RadioCheck {
     return true;
   }
 
-  /** Ends a check that is due. A candidate passes if it heard another phone and was heard by one. */
+  /**
+   * Ends a check that is due. A candidate passes if it heard another phone and was heard by one.
+   */
   void finishDueCheck(long nowUs) {
     if (candidates.isEmpty() || nowUs - startedAtUs < TIMEOUT_US) {
       return;

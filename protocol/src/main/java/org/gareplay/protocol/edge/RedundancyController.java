@@ -96,7 +96,8 @@ final class RedundancyController {
             SHEDDING_REDUNDANCY,
             getAffordableRedundancy(generation.segment().streamId(), streamIds));
     // Redundancy above the initial value only shortens the wait, so it must not build a queue.
-    redundancy = Math.min(redundancy, Math.max(INITIAL_REDUNDANCY, OPTIONAL_AIRTIME_SHARE * affordable));
+    redundancy =
+        Math.min(redundancy, Math.max(INITIAL_REDUNDANCY, OPTIONAL_AIRTIME_SHARE * affordable));
     return generation.keyLayer()
         ? KEY_LAYER_FACTOR * Math.min(redundancy, Math.max(INITIAL_REDUNDANCY, affordable))
         : Math.min(redundancy, affordable > SHEDDING_REDUNDANCY ? affordable : OVERLOAD_REDUNDANCY);

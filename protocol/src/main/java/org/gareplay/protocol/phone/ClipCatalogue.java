@@ -1,11 +1,11 @@
 package org.gareplay.protocol.phone;
 
 import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SignedRecord;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,16 @@ final class ClipCatalogue {
       for (ClipEntry older : new ArrayList<>(clipsByName.values())) {
         if (!older.withdrawn() && older.sequence() <= oldestExcluded) {
           clipsByName.remove(older.name());
-          delistingListener.accept(new ClipEntry(older.matchId(), older.sequence(), older.name(), older.title(), true, older.durationMs(), older.firstSegment(), older.segmentHashes()));
+          delistingListener.accept(
+              new ClipEntry(
+                  older.matchId(),
+                  older.sequence(),
+                  older.name(),
+                  older.title(),
+                  true,
+                  older.durationMs(),
+                  older.firstSegment(),
+                  older.segmentHashes()));
         }
       }
       sequence = oldestExcluded;

@@ -27,6 +27,7 @@ final class HeadRole {
 
   private static final int PROBE_MARGIN_DB = 3;
   private static final long DIRECT_REQUEST_RETRY_US = 300_000;
+  private static final long REPLAY_RESUPPLY_US = 3_000_000;
   private static final long REPLAY_FORWARD_INTERVAL_US = 10_000;
 
   /** One generation raises the redundancy by at most this share, whatever is reported. */
@@ -188,6 +189,14 @@ final class HeadRole {
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = cache.findGeneration(deficit.generationId());
       if (generation != null
+          && !generation.complete
+          && generation.getUrgency(context) == Urgency.REPLAY
+          && context.nowUs - generation.suppliedAtUs > REPLAY_RESUPPLY_US) {
+        // This cluster missed the request, so its share of the generation never reached the air.
+        onReplayRequest(
+            new FrameBody.ReplayRequest(generation.segment.id, 1L << generation.info.index()));
+      }
+      if (generation != null
           && feedback.relayId() < 0
           && !records.getDirectory().isStopped(generation.segment.id.streamId())
           && canReduce(generation, deficit.symbolCount())) {
@@ -205,7 +214,9 @@ final class HeadRole {
    */
   private boolean canReduce(GenerationState generation, int deficit) {
     boolean stalled = context.nowUs - generation.activatedAtUs > 5 * context.getSymbolGapUs();
-    return generation.complete || ((stalled || !context.isDense()) && (generation.striped || generation.getDeficit() < deficit));
+    return generation.complete
+        || ((stalled || !context.isDense())
+            && (generation.striped || generation.getDeficit() < deficit));
   }
 
   /** Keeps the largest deficit that remained after this head had sent its quota. */

@@ -7,7 +7,6 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.wire.MalformedMessageException;
-import org.gareplay.protocol.wire.UnknownTypeException;
 import org.jspecify.annotations.Nullable;
 
 /** The GaReplay phone: routes frames, tower messages and timers to the parts of the protocol. */
@@ -100,8 +99,7 @@ public final class Phone implements PhoneNode {
     try {
       frame = Frame.parseFrame(bytes);
     } catch (MalformedMessageException e) {
-      context.counters.increment(
-          e instanceof UnknownTypeException ? "frames_unknown" : "frames_malformed");
+      context.counters.countDrop("frames", e);
       return;
     }
     float snrDb = rssiDbm - context.getNoiseDbm();
@@ -190,8 +188,7 @@ public final class Phone implements PhoneNode {
     try {
       message = DownlinkMessage.parseMessage(bytes);
     } catch (MalformedMessageException e) {
-      context.counters.increment(
-          e instanceof UnknownTypeException ? "messages_unknown" : "messages_malformed");
+      context.counters.countDrop("messages", e);
       return;
     }
     if (message instanceof DownlinkMessage.TimeReply reply) {

@@ -31,7 +31,10 @@ public interface PhoneListener {
 
   default void onDirectoryChanged(Directory directory) {}
 
-  /** Reports a new or withdrawn clip. A phone that missed more catalogue entries than it synchronises reports all older clips as withdrawn; requesting one by name looks it up again. */
+  /**
+   * Reports a new or withdrawn clip. A phone that missed more catalogue entries than it
+   * synchronises reports all older clips as withdrawn; requesting one by name looks it up again.
+   */
   default void onCatalogueChanged(ClipEntry clip) {}
 
   default void onFailure(Failure failure) {}

@@ -121,7 +121,8 @@ final class RecordStore {
       directory = update;
       directoryRecord = record;
       context.listener.onDirectoryChanged(update);
-    } else if (body instanceof ClipEntry clip && catalogue.addEntry(clip, record, context.listener::onCatalogueChanged)) {
+    } else if (body instanceof ClipEntry clip
+        && catalogue.addEntry(clip, record, context.listener::onCatalogueChanged)) {
       requests.cancelRequest(RecordKey.forClipName(clip.name()));
       removeWithdrawnUpload(clip);
       context.listener.onCatalogueChanged(clip);
@@ -153,7 +154,9 @@ final class RecordStore {
       return update.version() > directory.version();
     }
     if (body instanceof ClipEntry clip) {
-      return clip.matchId() == directory.matchId() && catalogue.isNew(clip, fromEdge && requests.isPending(RecordKey.forClipName(clip.name())));
+      return clip.matchId() == directory.matchId()
+          && catalogue.isNew(
+              clip, fromEdge && requests.isPending(RecordKey.forClipName(clip.name())));
     }
     return record.getKeyIndex() >= keys.getRotations().size();
   }

@@ -12,6 +12,11 @@ public final class Counters {
     add(name, 1);
   }
 
+  /** Counts dropped input as {@code KIND_unknown} or {@code KIND_malformed}. */
+  public void countDrop(String kind, MalformedMessageException cause) {
+    increment(kind + (cause instanceof UnknownTypeException ? "_unknown" : "_malformed"));
+  }
+
   public void add(String name, long amount) {
     counts.computeIfAbsent(name, unused -> new long[1])[0] += amount;
   }
