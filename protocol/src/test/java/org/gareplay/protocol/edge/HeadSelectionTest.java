@@ -137,6 +137,38 @@ class HeadSelectionTest {
     assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100_000, 200_000})
+  void shouldNotRotateSuspectedHead(long reviewPhaseUs) {
+    listMembers().forEach(phone -> phone.batteryLevel = 1);
+    network.runFor(15 * SECOND_US + reviewPhaseUs);
+    head.receiveFilter = frame -> false;
+    network.runFor(230_000);
+    lowerHeadScore();
+    network.runFor(SECOND_US);
+
+    assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
+  }
+
+  @Test
+  void shouldDelayRotationAfterFailure() {
+    listMembers().forEach(phone -> phone.batteryLevel = 1);
+    network.runFor(15 * SECOND_US);
+    initialHeads.get(1).running = false;
+    network.runFor(300_000);
+    lowerHeadScore();
+    network.runFor(2 * SECOND_US);
+    assertThat(edge.listHeadIds()).contains(head.id);
+
+    network.runFor(2 * SECOND_US);
+    assertThat(edge.removals).contains(new TestEdge.Removal(head.id, true));
+  }
+
+  private void lowerHeadScore() {
+    head.batteryLevel = 0.21;
+    head.receiveTowerMessage(0, new DownlinkMessage.StatusRequest(network.getNowUs()).toBytes());
+  }
+
   @Test
   void shouldKeepHealthyHeadWhosePeersAreDeaf() {
     initialHeads.stream().skip(1).forEach(phone -> phone.receiveFilter = frame -> false);
