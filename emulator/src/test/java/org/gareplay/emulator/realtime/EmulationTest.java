@@ -12,6 +12,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.gareplay.client.GaReplayClient;
+import org.gareplay.emulator.harness.Histories;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.realtime.radio.LagCounter;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.Scenario;
@@ -54,6 +56,20 @@ class EmulationTest {
     assertThat(report.json().at("/real_time/medium_windows/count").asLong()).isPositive();
     assertThat(directory.toFile().list())
         .containsExactlyInAnyOrder("history.jsonl", "report.json", "report.html", "logs");
+  }
+
+  @Test
+  void warmUpLeavesNoSegmentsInTheRun() throws IOException {
+    try (Emulation emulation =
+        Emulation.start(
+            parseScenario("layout.0.phones=50"),
+            new EmulationOptions(directory, 50, true, false, null))) {
+      assertThat(emulation.awaitReport(timeS -> {}).formatViolations()).isEmpty();
+    }
+
+    assertThat(Histories.readEvents(directory, HistoryEvent.Published.class))
+        .extracting(HistoryEvent.Published::segment)
+        .startsWith(0);
   }
 
   @Test

@@ -1,0 +1,28 @@
+package org.gareplay.emulator.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.gareplay.emulator.scenario.Action;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LateDetectionTest extends HarnessFixture {
+  @ParameterizedTest
+  @CsvSource({"10, 0", "9, 1"})
+  void unreplacedHeadIsAViolationOnlyIfACandidateRemains(
+      int lostPhoneCount, int expectedViolationCount) throws IOException {
+    startRun("");
+    transmitAsHead(4, 0, 100);
+    advanceTo(7);
+
+    harness.applyAction(
+        IntStream.range(0, lostPhoneCount).mapToObj(NodeId::ofPhone).toList(),
+        new Action.Crash(false, true),
+        5_000_000);
+
+    assertThat(finishRun().json().at("/violation_counts/failover").asInt(-1))
+        .isEqualTo(expectedViolationCount);
+  }
+}
