@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PhoneService implements NodeService {
   private static final int PHONES_PER_RECEIVER_THREAD = 34;
-  private static final int PHONES_PER_SENDER_THREAD = 400;
+  private static final int PHONES_PER_SENDER_THREAD = 125;
+  private static final int MAX_SENDER_THREAD_COUNT = 3;
   private static final int MAX_RECEIVER_THREAD_COUNT = 12;
   private static final long CLOCK_SAMPLE_RESOLUTION_US = 10;
 
@@ -67,7 +68,9 @@ final class PhoneService implements NodeService {
             : Math.min(
                 threadLimit,
                 Math.min(MAX_RECEIVER_THREAD_COUNT, 1 + phoneCount / PHONES_PER_RECEIVER_THREAD));
-    loops = new EventLoopGroup(1 + phoneCount / PHONES_PER_SENDER_THREAD, receiverThreadCount);
+    int senderThreadCount =
+        Math.min(MAX_SENDER_THREAD_COUNT, 1 + phoneCount / PHONES_PER_SENDER_THREAD);
+    loops = new EventLoopGroup(senderThreadCount, receiverThreadCount);
   }
 
   @Override
