@@ -1,0 +1,137 @@
+# Runs on separate machines
+
+## Method
+
+The machines were AMD EPYC (family 26) virtual machines with 4 GiB per vCPU and OpenJDK 17.0.15. Their
+network had an MTU of 1,500 and a round trip of about 3 ms, through tunnels that use the machines' own
+CPUs. Equal machines differed in speed, and other tenants took up to 1.4 of 8 vCPUs. Each row is one run,
+and the protocol changed between commits, so small differences mean nothing. All runs are listed.
+
+Distributed runs used the commands of docs/emulate.md on seven machines: the medium (8 vCPUs), the origin
+replicas (2), the edges (2) and four phone hosts (4 or 8 each). `--delay-us` was 5000. The first run
+used 2500, and a third of its frames arrived late. Peak CPU and memory are those of the whole machine,
+sampled from /proc each second. Mean cores are the sum of the report's `cpu_cores`.
+
+**Every report says `kept_up: false`.** Even in passing runs, 9 to 31 % of receptions on seven machines,
+and 58 to 88 % on one, waited over 20 ms. `collision_share` was 0.04 to 0.11 in those runs.
+
+## stand.json on seven machines
+
+Targets: `full_share` >= 0.999, `tower_copies` <= 0.3, `control_airtime_share` <= 0.05, no violation.
+With faults, one host gets SIGKILL at about 24 s, while all phones watch, and stays down. Another is
+partitioned at the same time for 15 s. Phones are unscored while their host is silent.
+
+| Commit, seed | Host vCPUs | Faults | Full | Tower | Control | Violations | False takeovers |
+|---|---|---|---|---|---|---|---|
+| eca630a, 1 | 4 | no | **0.719** | 0.182 | 0.018 | **1,142** | 751 |
+| f497566, 1 | 4 | no | **0.640** | 0.185 | 0.017 | **4,343** | 856 |
+| 936de7e, 1 (fix 1) | 4 | no | 1 | 0.172 | 0.016 | 0 | 189 |
+| 936de7e and fix 2, 1 | 4 | no | 1 | 0.161 | 0.015 | 0 | 0 |
+| cdccf14, 2 | 4 | no | 1 | 0.162 | 0.017 | 0 | 0 |
+| 6b41276, 3 | 4 | no | 1 | 0.162 | 0.019 | 0 | 0 |
+| b589832, 1 | 4 | yes | **0.973** | 0.227 | 0.014 | **473** | 60 |
+| 6cabd3f and fixes 3 and 4, 1 | 4 | yes | **0.975** | 0.252 | 0.016 | **391** | 67 |
+| 217a69d, 1 | 8 | yes | 0.99994 | 0.221 | 0.018 | 0 | 176 |
+| 6b41276, 2 | 8 | yes | **0.9986** | 0.224 | 0.019 | **24** | 173 |
+| 6b41276 with a larger heap limit, 2 | 8 | yes | 1 | 0.226 | 0.020 | 0 | 88 |
+| 6b41276 and fix 5, 2 | 8 | yes | 1 | 0.217 | 0.023 | 0 | 46 |
+| 6b41276 and fix 5, 1 | 4; partitioned host 8 | at 28 s | 1 | 0.212 | 0.016 | 0 | 47 |
+
+1. **Reconnection at time 0.** No video left the edges for 6 s. Each phone's first start closed the
+   connections that had been opened for it, so the run began with 1,000 TLS handshakes. Loopback uses
+   no TLS, and the namespace test has only 60 phones. The slow edge also removed 972 heads as silent,
+   and replacing them collapsed the tower; 64a1d78 and c3faf07 address that.
+2. **Wrong warm-up.** After the simulated warm-up, C2 was busy for another 20 s in the phone process.
+   The JVMs now also run up to 30 s of the real scenario, and then discard all nodes and disks. That
+   adds about 30 s to a run of 1,000 phones.
+3. **Failover accounting.** Twenty violations were heads of clusters that had lost every phone. The loss
+   was dated to the host's last report, but the failover clock stopped only at the detection, 2 s later.
+   Both now have the same date. A cluster with one phone left is timed as before: at most 597 ms here.
+4. **Recovery needs CPU.** After the partition, 250 phones fetch eight segments each beside the live
+   stream. Their host went from 1.6 to 3.6 of 4 vCPUs and fell 4.6 s behind; in that run, no other host's
+   phone missed a segment. A fourth member thread, aligned rows and 10 instead of 6 MB of heap per phone
+   did not fix it. This is not solved: the later runs give that host 8 vCPUs.
+5. **One sender thread.** On 8 vCPUs, senders' timers still ran 1.0 to 1.6 s late in runs with recovery. My
+   first guess was garbage collection. The run with a larger heap limit passed, but by chance: its log shows
+   180 MB live and one full collection of 107 ms, so the change was reverted. A host of 250 phones had one
+   sender thread, which probably waited for the locks of decoding phones. With three, the worst delay was
+   70 and 151 ms, and `recovered_share` rose from 0.88-0.98 to 0.99-1. The runs end 17 to 21 s after the
+   partition, less than the 30 s after which an unanswered request is a violation.
+
+## 1,000 phones on one machine with 8 vCPUs
+
+stand.json. The limit is 8 cores and 16 GiB. Every run used all 8 vCPUs in its busiest second.
+
+| Commit, seed | Full | Tower | Control | Violations | Mean cores | Peak GiB |
+|---|---|---|---|---|---|---|
+| eca630a, 1 | **0.598** | 0.259 | 0.015 | **7,602** | 7.1 | 8.2 |
+| f497566, 1 | **0.610** | **0.361** | 0.014 | **9,214** | 7.5 | 8.2 |
+| f497566, 1 | **0.729** | 0.201 | 0.014 | **4,374** | 6.4 | 8.3 |
+| 936de7e and fix 2, 1 | 1 | 0.163 | 0.017 | 0 | 6.7 | 8.2 |
+| Same, generations of 105 kB\* | 1 | 0.166 | 0.014 | 0 | 6.4 | 10.3 |
+| Same, objects aligned to 64 bytes\* | 1 | 0.162 | 0.018 | 0 | 5.6 | 10.2 |
+| Same, C2 only for codec, hashes and queues\* | 0.99996 | 0.168 | 0.033 | 0 | 7.0 | 10.3 |
+| b589832, 1, aligned | 1 | 0.162 | 0.015 | 0 | 6.3 | 8.0 |
+| b589832, 1, profiled | 1 | 0.166 | 0.014 | 0 | 6.7 | 8.2 |
+| b589832, 1 | 1 | 0.162 | 0.017 | 0 | 6.0 | 8.1 |
+| 217a69d, 1 | 1 | 0.162 | 0.023 | 0 | 6.7 | 12.0 |
+| cdccf14, 1 | 1 | 0.162 | 0.021 | 0 | 6.8 | 12.1 |
+| cdccf14, 2 | **0.978** | 0.169 | 0.021 | **470** | 7.1 | 12.1 |
+| cdccf14, 3 | 1 | 0.163 | 0.025 | 0 | 5.7 | 12.1 |
+| 6b41276, 2 | 1 | 0.163 | 0.019 | 0 | 6.9 | 12.1 |
+| 6b41276, 4 | 1 | 0.162 | 0.017 | 0 | 6.4 | 11.9 |
+| 6b41276, 5 | 1 | 0.164 | 0.020 | 0 | 6.7 | 12.0 |
+
+\* With the servers' heaps touched in advance, which was not kept. One more run of f497566 was only profiled.
+
+There is almost no CPU headroom: on the slowest machine, one run built up a backlog from 34 s on. Alignment
+saved 0.3 phone cores on each of two machines and was kept.
+
+Wrong guess: Java Flight Recorder attributed 65 % of the phones' samples to decoding, so halving the
+generations should have saved 1.5 cores. It saved about 0.3. That profiler omits JVM stubs. In goal-rush,
+async-profiler gives decoding 41 %, SHA-256 13 %, rank 8 %, garbage collection 7 % and CRC 3 %.
+
+## goal-rush.json
+
+Targets: full >= 0.999, clip start p95 <= 2,000 ms, stalls <= 0.01, complete = 1, tower <= 0.4.
+
+| Machines | Commit, seed | Full | Start, ms | Stalls | Complete | Tower | Violations | Peak GiB |
+|---|---|---|---|---|---|---|---|---|
+| 1 | eca630a, 1 | 0.105 | infinite | 0.122 | 0.563 | 0.390 | 19,121 | 8.6 |
+| 1 | 936de7e and fix 2, 1 | 0.832 | 10,443 | 0.096 | 1 | 0.223 | 3,830 | 10.5 |
+| 1 | Same, generations of 105 kB | 0.665 | 20,555 | 0.177 | 1 | 0.256 | 7,565 | 10.5 |
+| 1 | b589832, 1, aligned | 0.493 | 29,810 | 0.228 | 0.974 | 0.272 | 11,581 | 8.3 |
+| 1 | b589832, 1, profiled | 0.860 | 13,094 | 0.105 | 1 | 0.220 | 3,152 | 8.4 |
+| 1 | cdccf14, 1 | 0.442 | 58,182 | 0.026 | 0.975 | 0.324 | 12,638 | 12.3 |
+| 1 | cdccf14, 2 | 0.973 | 5,010 | 0.097 | 1 | 0.179 | 545 | 12.3 |
+| 1 | cdccf14, 3 | 0.415 | 46,342 | 0.291 | 0.968 | 0.376 | 13,238 | 12.3 |
+| 7 | 6cabd3f and fixes 3 and 4, 1 | 1 | 2,730 | 0 | 1 | 0.163 | 0 | |
+
+It does not fit in 8 vCPUs: the backlog starts with the first replay. On four 8-vCPU hosts the phones used
+11.4 cores on average, and only the start time missed. That miss is not caused by lag alone: `simulate
+--payload sample` gave 7,636 ms at 217a69d. A second distributed run was cancelled before time 0.
+
+head-churn.json with one process per phone also misses. On one 8-vCPU machine (b589832) it gave full 0.365,
+tower 1.70, failover 911 ms and no violation. On four 4-vCPU hosts (217a69d) it gave 0.914, 1.62, 434 ms
+and 10 violations, with stalls of up to 4 s that were not diagnosed.
+
+## Power cuts at the origin
+
+Three replicas ran on three 2-vCPU machines, and four `publish --built-in` streams of 4 Mbit/s on a fourth.
+A power cut killed the process without closing its connections and discarded its unsynced writes. It did
+not tear blocks, and any fsync also saved directory entries, so it cannot reveal a missing directory sync.
+Replicas restarted after 3 to 5 s, and partitions lasted 7 s. At the end of each match, a separate script
+downloaded every segment that `publish` had printed from each replica, and hashed the bytes.
+
+| Commit | Cuts: follower, leader, all | Partitions: follower, leader | Acknowledged | Missing or different |
+|---|---|---|---|---|
+| eca630a | 2, 3, 4 | 1, 3 (1 one-way) | 607 | 0 |
+| b589832, disks limited to 150 IOPS | 0, 0, 3 | | 180 | 0 |
+| cdccf14 | 2, 2, 2 | 0, 2 | 299 | 0 |
+
+One cut of all replicas came 3 s into the restart after the previous one, and one 1 s after a partition
+ended. Segment numbers were consecutive in every stream.
+
+The comparison can fail. It reported both an altered hash and an invented segment number in a copy of the
+log. With `fsync` replaced by a no-op through `LD_PRELOAD`, it found 6 of 6 segments before a cut of all
+replicas, and 0 of 6 after it.
