@@ -25,7 +25,12 @@ layout. All figures are single `simulate` runs of 14 to 60 s.
 
 The first run gave 2.58 and looked like a fault in repair. The cause was the channel: NORM's figure
 has neither bursts nor fading. The test first required 1.60 to 1.67; larger generations made the
-baseline better than that, so its lower bound is now the physical floor.
+baseline better than that, so its lower bound became 1 / 0.7.
+
+An independent review agreed that 1.60 was wrong: it is NORM's best result, not a limit. But 1.43 is the
+floor for one receiver, and would have accepted air bytes undercounted by 8 %. For the worst of 99
+receivers at 10 to 30 % loss, a Monte Carlo run of an ideal code needs 1.53 frames per symbol with 128
+symbols and 1.49 with 256. With headers, the bound is now 1.50; the baseline measures 1.57.
 
 `full_share` at 8 Mbit/s over 24 s was 0.01, 0.73, 1 and 0.996 at rates 18, 24, 36 and 54. At
 7 Mbit/s and rate 36, repair factors 1 and 1.3 gave 2.29 and 2.38 air bytes and a p99 wait of 412

@@ -23,6 +23,8 @@ what happens when faults overlap, clusters are tiny or neighbours watch differen
 | edab875 | the first 102 to finish of 201 to 400 | 91 |
 | df90f29 | the 23 that had failed above | 18 |
 | df90f29 | the first 107 to finish from 401 | 105 |
+| 3f0b5d1 | 715 to 1000 | 283 of 286 |
+| 3f0b5d1 | the 15 that had failed while seeds 1 to 714 ran on successive commits | 10 |
 
 No run broke integrity or durability. A seed that passes after a change does not prove its defect fixed,
 because any change to the protocol also changes which phones a fault selects. Seed 61 showed a late
@@ -39,12 +41,31 @@ play in an early run, then hid it; the same symptom returned with seed 202.
 | 40 | A clip never completed | Phones stayed 2 of 237 symbols short after 830 to 1,102 frames, which still counted as progress, so none asked the edge. |
 | 61 | 8 Mbit/s on the tower after the feed had ended | A failed head's work was resent with a new timestamp, overloaded its replacement, and never expired. |
 | 268 | The tower collapsed after its capacity dropped | The edges replaced lagging heads 190 times, and each replacement was another downloader. |
-| 87 | Failover of 3.8 s | One polluter among three heads caused 33 removals for pollution. |
-| 276, 459 | Failover of 1.4 and 2.4 s | The replacement was a forger, which started only when it stopped forging. |
-| 80, 404 | Failover of 1.7 and 1.1 s | Not established. In both, some candidates had broken radios. |
+| 53, 87 | Failover of up to 4.4 s | Without another candidate, an accused head was removed and reappointed 35 to 42 times. It now stays until a replacement exists. |
+| 276, 459 | Failover of 1.4 and 2.4 s | The replacement was a forger, which started only when it stopped forging. A member with a false head claim is now the last resort. |
+| 80, 404 | Failover of 1.7 and 1.1 s | Each appointment of a phone with a broken radio cost another 520 ms. See the radio check in head-selection.md. |
+| 404 | Failover of 1.1 s, later | A deaf head left in a planned handover just before its timeout, had no penalty, and was reappointed. |
+| 337 | Failover of 1.2 s | Dead standbys took the last downloader slots. Polling them first near the limit gave 236 ms. |
 
-The causes come from histories, counters and the code. Only the late-frame cause was isolated by an
-experiment.
+The causes come from histories, counters and the code. The late-frame cause was isolated by an
+experiment. Each of the last five rows has a test that fails when its fix is disabled.
+
+## Known misses at 3f0b5d1
+
+| Seeds | Symptom | Reason |
+|---|---|---|
+| 67, 349 | Failover of 1.6 to 4.3 s | The only phones left are below their battery limit. The protocol respects the limit; the failover clock runs for any phone with a working radio and tower link. |
+| 459, on some commits | Failover of 2.4 s | The only phone left is a forger that withholds all video. No protocol can replace the head. |
+| 336, 611, 707, 899, 919, 973; 324 and 631 on some commits | `full_share` of 0.49 to 0.96 after the faults; 336 also leaves 4 requests pending | **Open defect.** |
+
+The failover clock was deliberately left as specified.
+
+All eight seeds of the last row have two discs 32 to 88 m apart, and in seven some phones walk from one
+to the other. In seed 324 the walkers ended 69 m from every head: the heads stayed at 24 Mbit/s with
+about 6 % mean airtime, because a phone that heads do not cover has no say in their rate, and the edge
+refused 188 direct downloads. The others were not traced to a cause. I suspected the move between two
+sectors, but four of them degraded with one sector too. Untried: letting uncovered phones lower the
+rate while airtime is spare, and measuring a cluster's coverage instead of planning it.
 
 ## Wrong guesses and errors of the campaign itself
 
@@ -61,3 +82,14 @@ experiment.
   phones that had crashed permanently. The campaign now uses `pending_request_count`.
 - **The generator drew five replicas,** which the origin does not support. The scenario parser now
   refuses that value by name.
+- **Seed 87 was read as honest heads removed in a chain.** Ending the reappointment loop alone fixed it.
+
+## Independent review of the two relaxed checks
+
+- **Seed 273: the old check was wrong, and the new one was too lenient.** One term leaves one vacancy.
+  But the exemption never expired, so it covered a loss in a later term, and one pending loss excused
+  any number of unstarted heads. It now ends 1 s after the phone's fault, and each pending loss excuses
+  one head per fault.
+- **Seed 285: the old check was wrong, and the new one is stricter.** It exempts only phones that are
+  still crashed at the end, and it also covers recovery of live segments. A new test shows that a
+  restarted phone's request still counts.

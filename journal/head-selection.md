@@ -36,6 +36,22 @@ First run of head-churn.json: failover median 194 ms, maximum 229 ms, no false t
   continue during a search, and a removed head counts as a downloader until it confirms, or for 6 s.
 - **Enrolment jitter** of 1 s delayed failover to 1.0-1.6 s when the only candidates had just
   restarted. Small venues now use 330 ms.
+- **A silent head's downloader slot was freed after 1 s,** although behind a congested tower the head
+  is alive and its video is queued. With the sector at 0.05, 0.15 or 0.25 Mbit/s for 4 s, it collapsed
+  when the capacity returned (`full_share` 0.14). Waiting for any other phone's round trip did not
+  prevent that. The slot is now freed only after a round trip of under 300 ms, and held again if the
+  head pings: no collapse, `full_share` 0.72 to 0.85. At 0.4 Mbit/s, which never collapsed, 0.85 fell to 0.83.
+- **Rotation between two bursts of failures** took slots that the second burst needed: 1,242 ms in
+  repeated-head-loss.json, and 661 ms once rotation waited 3 s after a failure.
+
+## Candidates with broken radios
+
+A status proves only the tower link, and two radio timeouts in a row exceed 1 s. Periodic beacons from
+standbys would cost airtime always and cover only five phones; appointing spare heads would cost
+downloader slots. Neither was built. Instead the edge tests 24 members at once during the 300 ms in which
+it probes a suspected head. The reports also vouch for a healthy head whose peers are deaf. A check costs
+up to 58 beacons, and a cluster gets one per 2 s after a burst of three. That is more than a cluster's
+turn in the bowl, so zones with spatial reuse still find a broken radio by appointing it.
 
 ## Score
 

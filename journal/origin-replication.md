@@ -54,3 +54,23 @@ Only the chosen design was built; the others were rejected by reasoning.
   their first vote. Replica *i* now starts no election for *i* timeouts.
 - Holding back the commit index had a cost. If the leader's fsync finished last, followers learned of
   the commit only with the next heartbeat. See origin-api-speed.md.
+
+## Election livelock on slow disks
+
+After all replicas restarted with an fsync of 120 ms, some runs elected no leader for over 100 s. The
+first guess, a timeout shorter than a vote's fsyncs, was wrong. The table shows the worst time from the
+restart to a publication over 100 seeds; each row adds one change.
+
+| Change | Link delays | fsync 200 ms | fsync 300 ms |
+|---|---|---|---|
+| None | equal | 7.7 s | 17.1 s |
+| Cancel older election timeouts, which MicroRaft does not bind to a term | equal | 6.6 s | 3.1 s |
+| Randomised exponential backoff | equal | 3.9 s | 3.1 s |
+| The same | 1 to 3 ms | over 60 s | over 60 s |
+| A voter starts no election for one timeout | 1 to 3 ms | at least 5.2 s | at least 8.0 s |
+| Replica *i* retries 2*i* fsyncs later | 1 to 3 ms | under 5 s | under 7 s |
+
+The main cause is the fifth row. MicroRaft does not reset a voter's election timer, so its pre-vote
+can finish before the winner's first heartbeat and depose it, in every term. With equal delays the
+heartbeat always wins: the change showed no gain, and was wrongly dropped until another seed of
+origin-outage.json failed. That scenario now elects a leader in term 2.

@@ -28,6 +28,8 @@ The box parser is our own, about 300 lines. It needs only sample positions, on A
 
 Full segments reach the player unchanged, timestamps included. After a camera restart the timestamps step back, which the playlist marks as a discontinuity. hls.js plays through it. ffmpeg 5.1 ignores the tag and hides the first fragment (6 frames); our first test expected no loss there. Rewriting timestamps on the phone would avoid it, but the player would no longer receive the source's bytes. Parameter sets are repeated in each key frame, so that ffmpeg follows a change of resolution although it reads only the first init segment.
 
+An independent review of that test agreed that the loss is the player's, but the relaxed test left six of its 120 frames unchecked and did not show that the fragment is served. It now accepts exactly two frame sequences, with and without the fragment, and checks the served bytes.
+
 ## The built-in video
 
 The demo must run without ffmpeg. A Maven artifact with ffmpeg binaries is about 30 MB per platform. Two committed 16 s clips are 1.3 MB. 16 s is a whole number of both segments and AAC frames, so the loop only shifts timestamps. The clips have about 0.3 Mbit/s, which would put almost no load on the channel, so frames are padded with filler NAL units.

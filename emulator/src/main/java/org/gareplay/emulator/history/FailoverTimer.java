@@ -45,7 +45,8 @@ public final class FailoverTimer implements HistoryAnalyser {
     boolean matchLostReplacement(long nowUs) {
       matchedCount = nowUs == matchedAtUs ? matchedCount + 1 : 1;
       matchedAtUs = nowUs;
-      return matchedCount <= losses.stream().filter(pending -> pending.loss.timeUs() < nowUs).count();
+      return matchedCount
+          <= losses.stream().filter(pending -> pending.loss.timeUs() < nowUs).count();
     }
 
     long advanceClock(long nowUs) {
@@ -58,7 +59,7 @@ public final class FailoverTimer implements HistoryAnalyser {
   private final Consumer<Failover> sink;
   private final Map<Integer, ClusterState> clusters = new TreeMap<>();
   private final Map<Integer, Integer> clusterByHead = new HashMap<>();
-  
+
   /** For each head that has not started since its loss, when its lost term is certainly over. */
   private final Map<Integer, Long> termEndUsByLostHead = new HashMap<>();
 

@@ -45,7 +45,10 @@ class FalseReportTest {
   @Test
   void shouldNotAppointMemberThatClaimsToBeHead() {
     TestPhone forger =
-        network.phones.stream().filter(phone -> !phone.getStatus().head()).findFirst().orElseThrow();
+        network.phones.stream()
+            .filter(phone -> !phone.getStatus().head())
+            .findFirst()
+            .orElseThrow();
     forger.uplinkFilter =
         message ->
             message instanceof UplinkMessage.Status status
