@@ -1,0 +1,108 @@
+package org.gareplay.protocol.phone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A phone lists the clip "goal", then misses more catalogue entries than it synchronises. */
+class CatalogueGapTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestOrigin origin = network.origin;
+  private final TestPhone member = network.addMember();
+  private List<TestSegment> segments;
+  private SignedRecord publication;
+
+  @BeforeEach
+  void publishCachedClip() {
+    network.enrolViewers(5);
+    segments = network.streamSegments(1);
+    publication = origin.publishClip("goal", segments);
+    network.runFor(SECOND_US);
+  }
+
+  @Test
+  void shouldReportMissedWithdrawalAndNotPlayClip() {
+    member.running = false;
+    origin.publishWithdrawal("goal", segments);
+    resumeAfterCatalogueGap();
+    assertThat(listWithdrawnFlags("goal")).containsExactly(false, true);
+
+    member.requestClip("goal");
+    network.runFor(1000);
+    member.receiveRecord(publication); // Arrives by radio while the lookup is pending.
+    network.runFor(SECOND_US);
+
+    assertThat(listWithdrawnFlags("goal")).containsOnlyOnce(false);
+    assertThat(member.fetchedClipIndexes).isEmpty();
+  }
+
+  @Test
+  void shouldIgnoreUnrequestedPublicationAfterMissedWithdrawal() {
+    member.running = false;
+    origin.publishWithdrawal("goal", segments);
+    resumeAfterCatalogueGap();
+    deliverPublicationFromEdge();
+
+    assertThat(listWithdrawnFlags("goal")).containsExactly(false, true);
+  }
+
+  @Test
+  void shouldKeepWithdrawalReceivedBeforeGap() {
+    origin.publishWithdrawal("goal", segments);
+    network.runFor(SECOND_US);
+    member.running = false;
+    resumeAfterCatalogueGap();
+    member.requestClip("goal");
+    network.runFor(1000);
+    deliverPublicationFromEdge();
+    network.runFor(SECOND_US);
+
+    assertThat(listWithdrawnFlags("goal")).containsExactly(false, true);
+    assertThat(member.fetchedClipIndexes).isEmpty();
+  }
+
+  @Test
+  void shouldReportPublishedClipAsWithdrawnUntilRequestedByName() {
+    member.running = false;
+    resumeAfterCatalogueGap();
+    assertThat(listWithdrawnFlags("goal")).containsExactly(false, true);
+
+    member.requestClip("goal");
+    network.runFor(SECOND_US);
+
+    assertThat(listWithdrawnFlags("goal")).containsExactly(false, true, false);
+    assertThat(member.fetchedClipIndexes).containsExactly(0);
+  }
+
+  /** Publishes {@code SYNCHRONISED_COUNT + 1} entries, then lets {@code member} synchronise. */
+  private void resumeAfterCatalogueGap() {
+    for (int index = 0; index < ClipEntry.SYNCHRONISED_COUNT; index++) {
+      origin.publishClip("clip-" + index, segments);
+    }
+    origin.publishClip("newest", segments);
+    network.runFor(12 * SECOND_US);
+    member.running = true;
+    network.runUntil(() -> !listWithdrawnFlags("newest").isEmpty(), SECOND_US);
+  }
+
+  private void deliverPublicationFromEdge() {
+    member.receiveTowerMessage(0, new DownlinkMessage.RecordDelivery(publication, 0).toBytes());
+  }
+
+  private List<Boolean> listWithdrawnFlags(String clipName) {
+    return member.catalogueChanges.stream()
+        .filter(clip -> clip.name().equals(clipName))
+        .map(ClipEntry::withdrawn)
+        .toList();
+  }
+}
