@@ -2,15 +2,7 @@
 // --self-test needs a run with a head fault and served recovery requests.
 import { basename } from "node:path";
 import process from "node:process";
-import {
-  checkMutations,
-  DOCUMENTED_LIMIT,
-  groupItems,
-  printViolations,
-  readJson,
-  readJsonLines,
-  removeEvents,
-} from "./common.js";
+import { checkMutations, groupItems, printViolations, readJson, readJsonLines, removeEvents } from "./common.js";
 import { checkHistory, computeFigures, getMaxFailoverMs, listScoredSegments } from "./history-rules.js";
 
 const findPlay = (events) => events.findLast((event) => event.outcome === "full");
@@ -67,4 +59,4 @@ const violations = [
   ...(option === "--self-test" ? checkMutations(events, MUTATIONS, checkEvents) : []),
 ];
 printViolations(violations);
-process.exitCode = violations.some(([rule]) => rule !== DOCUMENTED_LIMIT) ? 1 : 0;
+process.exitCode = violations.length > 0 ? 1 : 0;

@@ -3,8 +3,6 @@ import { readFileSync } from "node:fs";
 
 export const DEADLINE_TOLERANCE_MS = 100;
 export const FAILOVER_LIMIT_MS = 1000;
-/** The rule of violations that docs/promises.md admits. They are printed, but do not fail the check. */
-export const DOCUMENTED_LIMIT = "documented-limit";
 
 export function readJson(path) {
   return JSON.parse(readFileSync(path, "utf8"));

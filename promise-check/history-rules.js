@@ -2,7 +2,6 @@
 // The harness's own judgements (head_lost, failover_clock) are ignored.
 import {
   DEADLINE_TOLERANCE_MS,
-  DOCUMENTED_LIMIT,
   FAILOVER_LIMIT_MS,
   getSegmentKey,
   groupItems,
@@ -91,8 +90,6 @@ function* checkPlayout(events, scenario) {
   }
   const publications = indexSegments(events, "published");
   const lastPlays = new Map();
-  // docs/promises.md exempts a phone that has never reached an edge from the deadline.
-  const uncoveredPhones = scenario.events?.[0]?.label === "uncovered" ? selectEvents(events, "fault")[0].nodes : [];
   for (const event of events) {
     if (event.event === "fault" && event.action === "crash") event.nodes.forEach((node) => lastPlays.delete(node));
     const previous = lastPlays.get(event.phone);
@@ -104,8 +101,8 @@ function* checkPlayout(events, scenario) {
     lastPlays.set(event.phone, event);
     const deadlineMs = publications.get(getSegmentKey(event))?.t_ms + (scenario.playout_delay_ms ?? 2000);
     if (event.outcome !== "skipped" && event.t_ms > deadlineMs + DEADLINE_TOLERANCE_MS) {
-      const rule = uncoveredPhones.includes(event.phone) ? DOCUMENTED_LIMIT : "late-play";
-      yield [rule, `${getDeliveryKey(event)} played ${Math.round(event.t_ms - deadlineMs)} ms after its deadline`];
+      const latenessMs = Math.round(event.t_ms - deadlineMs);
+      yield ["late-play", `${getDeliveryKey(event)} played ${latenessMs} ms after its deadline`];
     }
   }
 }
