@@ -58,6 +58,26 @@ partitioned at the same time for 15 s. Phones are unscored while their host is s
    70 and 151 ms, and `recovered_share` rose from 0.88-0.98 to 0.99-1. The runs end 17 to 21 s after the
    partition, less than the 30 s after which an unanswered request is a violation.
 
+### Independent review of fix 3
+
+Fix 3 (71acd6a) changed a measurement after a failed run, so it was reviewed separately.
+
+**Verdict: it is a correction, not a relaxation, but it is too lenient in one other case.** By definition, the
+failover clock runs only while the cluster has a phone with a working radio and tower link. When one action
+takes a whole cluster, no such phone exists from the time of the loss; the 2 s were the harness's detection
+delay. The limit is unchanged, and a cluster with one working phone is still timed from the fault
+(`LateDetectionTest`).
+
+- The stop takes the date of the current action, even if the cluster's last candidate failed later and was
+  recorded first. In a `HarnessFixture` run, nine phones including the head were lost at 5 s and detected at 7 s,
+  and the tenth at 6.5 s. The report gave 0 ms and no violation; with immediate detection it gave one violation.
+  The stop should take the latest time at which any phone of the cluster stopped working. This is open. It
+  needs a loss from outside the scenario, so `simulate` is unaffected.
+- The runs above lost two hosts at about the same time. With 250 phones per host, clusters 2 and 7 each span two
+  hosts. If both hosts of such a cluster were lost, its failover time can be short by the interval between the
+  losses. Their histories were not examined for this.
+- The heads of a wholly lost cluster are no evidence of failover. Only clusters that keep a phone are.
+
 ## 1,000 phones on one machine with 8 vCPUs
 
 stand.json. The limit is 8 cores and 16 GiB. Every run used all 8 vCPUs in its busiest second.

@@ -59,11 +59,14 @@ The nine report figures agreed in every run.
 | 3 | `no-coverage` | A phone without a tower link got no video and no outcome for a stream that no neighbour watched. | Fixed |
 | 4 | Processes | A restarted phone took a neighbour's replay for the live position before its first round trip. It reported 46 skips, ran ahead of the feed and lost 9 playable segments. | Fixed; not seen again |
 | 5 | Processes, `origin-outage` | After an origin outage, connected phones skipped the backlog before its publication. | Fixed |
-| 6 | `origin-outage` | With a 120 ms fsync, a full restart elected no leader for 10 s, or with seed 77 in the remaining 113 s. A voter began its own pre-vote before its vote reached the winner. | Open at 0cd66fd |
-| 7 | Processes | A phone paused for more than 64 catalogue entries kept one withdrawn clip listed, and reported another as withdrawn and then as published. | Open at 0cd66fd |
-| 8 | `no-coverage` | A restarted phone without a tower link played a segment 3.3 s late, during an origin stall with delayed frames. | Open; stated in `docs/promises.md` and printed as `documented-limit` |
+| 6 | `origin-outage` | With a 120 ms fsync, a full restart elected no leader for 10 s, or with seed 77 in the remaining 113 s. A voter began its own pre-vote before its vote reached the winner. | Fixed by 3dce677, which caused finding 10 |
+| 7 | Processes | A phone paused for more than 64 catalogue entries kept one withdrawn clip listed, and reported another as withdrawn and then as published. | Fixed; `CatalogueGapTest` |
+| 8 | `no-coverage` | A restarted phone without a tower link played a segment 3.3 s late, during an origin stall with delayed frames. | Fixed for this scenario; the general case remains, as `docs/promises.md` states |
+| 9 | Review | The failover clock can stop too early if a cluster is lost in two steps ([review](multi-machine-runs.md#independent-review-of-fix-3)). | Open at 748af7c |
+| 10 | `origin-faults` | Three running replicas had no leader for 30 s after an earlier pause of two of them. | Open at 748af7c |
+| 11 | `short-delay` | Three connected phones skipped a segment 148 ms before its publication. | Open at 748af7c |
 
-`check` accepts the histories of findings 2, 5 and 6, because none of its four rules is broken. For finding 6,
+`check` accepts the histories of findings 2, 5, 6 and 10, because none of its four rules is broken. For finding 6,
 stale election timers were the first guess; cancelling them (0cd66fd) did not help seed 77. Suppressing
 pre-votes for 500 ms plus two fsyncs after a granted vote elected a leader at the first attempt in 9 of 9 runs.
 
@@ -71,8 +74,54 @@ Within the promises, but weak:
 
 - With a 400 ms playout delay, the crash of three heads just before a segment's end costs every phone that
   segment's full quality.
-- Failover takes 0.92 s in `head-and-server-faults`, close to the limit.
+- Failover took 0.92 s in `head-and-server-faults`, close to the limit (0.62 s at 748af7c).
 - A segment whose commit is interrupted keeps its old signed deadline, so every phone may skip it.
+
+## Repeat at 748af7c
+
+One run of all three parts, with unchanged limits, workload and seeds, **exited with 1** after 289 s.
+Batch jobs shared the host: the load was 49 to 82 on 32 cores.
+
+| Part | Result |
+|---|---|
+| Processes | No violation in 52 faults. 796 full, 23 key-only and 15 skipped outcomes; failover at most 189 ms; the last request was served 34 s after the faults. |
+| `simulate` | 20 of 22 scenarios passed; failover at most 661 ms. `origin-faults` had 7 `lost-capture` violations, and `short-delay` 3 `premature-skip`. |
+| `emulate` | No violation; all 336 outcomes full; failover 244 ms. |
+| Self-tests | 18 of 18 and 12 of 12 mutations detected. |
+
+**Finding 6** is fixed: with seed 77, the restarted replicas elect a leader in term 2, and all outcomes are full.
+
+**Finding 7** is fixed. One phone process had a catalogue gap, and no withdrawal was undone. The cost is that
+this phone also reported 17 published clips as withdrawn. `CatalogueGapTest` is deterministic, and fails
+under each of four mutations: dropping withdrawn entries, not reporting dropped clips, accepting an
+unrequested old entry from the edge, and accepting a lookup's answer from the radio.
+
+**Finding 8** no longer occurs in `no-coverage`, so the check's exemption is removed; the stored histories give
+the same verdicts without it. The fix relies on heads' clocks, however. With the protocol fixtures, a phone
+that had reached no edge played a segment 3.0 s late when its first records came from a member, or in delayed
+frames of a head. With a head's current frames it did not.
+
+**Finding 10** is a regression from 3dce677; the scenario passes with the election code from before that commit.
+A voter starts no election for five times its sync duration. Two replicas were paused for 7 s during an fsync
+and voted on resuming at 35 s, so both were blocked until 70 s. At about 40 s the leader gave up its role
+because of its slow disk. No data is lost: with `duration_s=180`, publication resumed at 70.4 s and all 88
+segments were published. In a separate copy, clearing `earliestElectionUs` once a leader is known passed
+`origin-faults`, `origin-outage` with seeds 6, 77 and 9120, and the 235 origin tests. That leaves the long delay
+in place if the candidate fails before its first heartbeat.
+
+**Finding 11** needs a short playout delay, a slow link and a late publication. With a 400 ms delay, the phones
+asked their edge for the manifest 210 to 220 ms after the capture. Their round trips took 156 to 166 ms, so
+NotPublished arrived just after the skip. The skips are explicit and in order, so the four promises hold.
+The request time should allow for the measured round trip.
+
+**Documentation.** The byte layouts in `docs/wire-format.md` agree with the parsers. These statements in
+`docs/protocol.md` and `docs/promises.md` were corrected:
+
+- The planner gives `arena.json` 80 slots, a 322 ms cycle and 5 senders, not 67, 270 ms and 6.
+- Forged clocks were said to move turns by about 1 ms. `ProtocolClock` moved 1.2 ms at a head's rate of round
+  trips, 2.0 ms at a standby's and 14 ms at a member's, from which a new head can start.
+- The rule for changing blocks was out of date. The descriptions of replay priority, direct downloads,
+  downloader counting and old records omitted conditions.
 
 ## Mistakes of the check itself
 
