@@ -31,6 +31,7 @@ final class LivePlayout {
 
   private static final int MAX_INFERRED_SKIP_COUNT = 64;
   private static final long CLOCK_WAIT_US = 1_800_000;
+  private static final long MANIFEST_LOOKUP_US = 400_000;
   private static final long DIRECT_RETRY_US = 250_000;
   private static final long DIRECT_ROUND_TRIP_US = 70_000;
   private static final long REQUEST_LIFETIME_US = 4_000_000;
@@ -293,11 +294,10 @@ final class LivePlayout {
     }
     RecordKey key = RecordKey.forManifest(id);
     if (!context.isDue(publishedAtUs + playoutDelayUs - DEADLINE_MARGIN_US)) {
+      // The radio is asked first only during time that the edge's answer does not need.
+      long slackUs = Math.max(0, playoutDelayUs - MANIFEST_LOOKUP_US);
       requests.requestRecord(
-          key,
-          0,
-          playoutDelayUs / 10 + context.drawDelayUs(playoutDelayUs / 6),
-          REQUEST_LIFETIME_US);
+          key, 0, slackUs / 8 + context.drawDelayUs(5 * slackUs / 24), REQUEST_LIFETIME_US);
       return false;
     }
     requests.cancelRequest(key);
