@@ -71,7 +71,7 @@ delay. The limit is unchanged, and a cluster with one working phone is still tim
 - The stop takes the date of the current action, even if the cluster's last candidate failed later and was
   recorded first. In a `HarnessFixture` run, nine phones including the head were lost at 5 s and detected at 7 s,
   and the tenth at 6.5 s. The report gave 0 ms and no violation; with immediate detection it gave one violation.
-  The stop should take the latest time at which any phone of the cluster stopped working. This is open. It
+  The stop now takes the latest time at which any phone of the cluster stopped working. The case
   needs a loss from outside the scenario, so `simulate` is unaffected.
 - The runs above lost two hosts at about the same time. With 250 phones per host, clusters 2 and 7 each span two
   hosts. If both hosts of such a cluster were lost, its failover time can be short by the interval between the

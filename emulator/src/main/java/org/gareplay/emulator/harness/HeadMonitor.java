@@ -31,6 +31,10 @@ final class HeadMonitor {
   private final BitSet operationalPhones = new BitSet();
   private final BitSet stoppedClocks = new BitSet();
   private final long[] removedAtUs;
+
+  /** When each phone last stopped being operational. */
+  private final long[] disabledAtUs;
+
   private final long[] degradedUntilUs;
   private final Map<Integer, Integer> unreplacedCountByCluster = new TreeMap<>();
   private int falseTakeoverCount;
@@ -38,6 +42,7 @@ final class HeadMonitor {
   HeadMonitor(RunContext context, Predicate<PhoneState> hasVideoToReceive) {
     this.context = context;
     this.hasVideoToReceive = hasVideoToReceive;
+    disabledAtUs = new long[context.phones.size()];
     removedAtUs = new long[context.phones.size()];
     Arrays.fill(removedAtUs, NEVER_US);
     degradedUntilUs = removedAtUs.clone();
@@ -63,6 +68,9 @@ final class HeadMonitor {
     long nowUs = context.getActionTimeUs();
     if (!phone.isOperational()) {
       startedHeads.clear(phone.index);
+      if (operationalPhones.get(phone.index)) {
+        disabledAtUs[phone.index] = nowUs;
+      }
       if (headSample != null && operationalPhones.get(phone.index)) {
         context.history.accept(new HistoryEvent.HeadLost(nowUs, phone.index, headSample.cluster()));
         unreplacedCountByCluster.merge(headSample.cluster(), 1, Integer::sum);
@@ -102,16 +110,19 @@ final class HeadMonitor {
   }
 
   /**
-   * Stops the failover clock of each cluster that has no operational phone left, as of the time of
-   * the current action, which may have been detected seconds later.
+   * Stops the failover clock of each cluster that has no operational phone left, as of the loss of
+   * its last phone, which may have been detected seconds later.
    */
   void stopClocksOfDisabledClusters() {
     for (int cluster : unreplacedCountByCluster.keySet()) {
       if (!stoppedClocks.get(cluster)
           && context.getClusterPhones(cluster).stream().noneMatch(PhoneState::isOperational)) {
         stoppedClocks.set(cluster);
-        context.history.accept(
-            new HistoryEvent.FailoverClock(context.getActionTimeUs(), cluster, false));
+        long stopUs =
+            context.getClusterPhones(cluster).stream()
+                .mapToLong(phone -> disabledAtUs[phone.index])
+                .reduce(context.getActionTimeUs(), Math::max);
+        context.history.accept(new HistoryEvent.FailoverClock(stopUs, cluster, false));
       }
     }
   }

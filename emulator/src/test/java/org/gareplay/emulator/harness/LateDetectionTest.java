@@ -3,8 +3,10 @@ package org.gareplay.emulator.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.scenario.Action;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,5 +26,18 @@ class LateDetectionTest extends HarnessFixture {
 
     assertThat(finishRun().json().at("/violation_counts/failover").asInt(-1))
         .isEqualTo(expectedViolationCount);
+  }
+
+  @Test
+  void clockRunsUntilTheLastCandidateIsLostEvenIfThatIsDetectedFirst() throws IOException {
+    startRun("");
+    transmitAsHead(4, 0, 100);
+    advanceTo(7);
+    Action crash = new Action.Crash(false, true);
+
+    harness.applyAction(List.of(NodeId.ofPhone(9)), crash, 6_500_000);
+    harness.applyAction(IntStream.range(0, 9).mapToObj(NodeId::ofPhone).toList(), crash, 5_000_000);
+
+    assertThat(finishRun().json().at("/violation_counts/failover").asInt(-1)).isEqualTo(1);
   }
 }
