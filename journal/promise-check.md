@@ -62,9 +62,10 @@ The nine report figures agreed in every run.
 | 6 | `origin-outage` | With a 120 ms fsync, a full restart elected no leader for 10 s, or with seed 77 in the remaining 113 s. A voter began its own pre-vote before its vote reached the winner. | Fixed by 3dce677, which caused finding 10 |
 | 7 | Processes | A phone paused for more than 64 catalogue entries kept one withdrawn clip listed, and reported another as withdrawn and then as published. | Fixed; `CatalogueGapTest` |
 | 8 | `no-coverage` | A restarted phone without a tower link played a segment 3.3 s late, during an origin stall with delayed frames. | Fixed for this scenario; the general case remains, as `docs/promises.md` states |
-| 9 | Review | The failover clock can stop too early if a cluster is lost in two steps ([review](multi-machine-runs.md#independent-review-of-fix-3)). | Open at 748af7c |
-| 10 | `origin-faults` | Three running replicas had no leader for 30 s after an earlier pause of two of them. | Open at 748af7c |
-| 11 | `short-delay` | Three connected phones skipped a segment 148 ms before its publication. | Open at 748af7c |
+| 9 | Review | The failover clock can stop too early if a cluster is lost in two steps ([review](multi-machine-runs.md#independent-review-of-fix-3)). | Fixed by 1e6ec0e; `LateDetectionTest` |
+| 10 | `origin-faults` | Three running replicas had no leader for 30 s after an earlier pause of two of them. | Fixed by d06f3f5, unless the candidate fails before its first heartbeat |
+| 11 | `short-delay` | Three connected phones skipped a segment 148 ms before its publication. | Fixed for this scenario by 1963bf7 |
+| 12 | Processes | Two phones that restarted while a segment was overdue skipped it 1.6 and 3.3 s before its publication. | Open at 1e6ec0e |
 
 `check` accepts the histories of findings 2, 5, 6 and 10, because none of its four rules is broken. For finding 6,
 stale election timers were the first guess; cancelling them (0cd66fd) did not help seed 77. Suppressing
@@ -122,6 +123,44 @@ The request time should allow for the measured round trip.
   trips, 2.0 ms at a standby's and 14 ms at a member's, from which a new head can start.
 - The rule for changing blocks was out of date. The descriptions of replay priority, direct downloads,
   downloader counting and old records omitted conditions.
+
+## Repeat at 1e6ec0e
+
+One run of all three parts, with the check unchanged, **exited with 1** after 278 s. Other jobs, including the
+experiments for this review, shared the host: the load was 36 to 65 on 32 cores.
+
+| Part | Result |
+|---|---|
+| Processes | 2 `premature-skip` violations in 52 faults (finding 12), and no other. 786 full and 17 skipped outcomes; failover at most 189 ms; the last request was served 38 s after the faults. |
+| `simulate` | 22 of 22 scenarios passed; failover at most 661 ms. |
+| `emulate` | No violation; all 336 outcomes full; failover 231 ms. |
+| Self-tests | 18 of 18 and 12 of 12 mutations detected. |
+
+**Finding 9** is fixed, and the measurement is at least as strict as before. The clock stops at the maximum of
+the former stop time and the times at which the cluster's phones were lost, so it never stops earlier. The limit and the
+two existing cases of `LateDetectionTest` are unchanged. The new case passes, and fails with the former `HeadMonitor`.
+
+**Finding 10** is fixed for `origin-faults`. The change affects only when a pre-vote may start, not who may
+vote. From the code, the inflated delay remains if the candidate fails before its first heartbeat.
+
+**Finding 11** is fixed for `short-delay`. The request time is unchanged at the default playout delay of 2 s. At
+400 ms or less, phones ask the edge without jitter. With 1,000 phones, a 400 ms delay and a leader crash, that raised
+the uplink messages from 38,669 to 42,292, without a collapse. The allowance is a constant, not the measured round
+trip, so at that delay a round trip above about 250 ms is still too slow. The fixes for 10 and 11 added no unit test.
+
+**Finding 12** is open. Two restarted phones subscribed while the next segment was overdue, once because two
+replicas were down and once because the publisher was. They skipped it 403 and 544 ms after subscribing, at its
+earliest possible deadline, which was 3.3 and 1.6 s before its publication. Other phones played it in full. The skips
+are explicit and in order, so the four promises hold.
+
+- It needs no host load. In `simulate` with 60 phones and seed 1, crash 20 members from 11 to 13.6 s and all replicas
+  from 11.9 to 16.9 s: 14 of the 20 skip segment 5, 3 s before its publication.
+- It is not a regression from the fix for finding 11: the history is identical without that fix.
+- `skipWithoutManifest` waits 200 to 533 ms before it asks the edge, however little time remains. In a separate copy,
+  deriving that wait from the remaining time cut the 14 skips to 4, so this is probably only part of the cause. The full
+  share of that run also fell from 0.85 to 0.67, which was not examined.
+- The scenario checker accepts that history, because it applies `premature-skip` only to scored segments. The process
+  checker applies it to every outcome.
 
 ## Mistakes of the check itself
 
