@@ -36,7 +36,7 @@ threads spent 65 % of their time in the kernel, the state machine's thread was h
 
 Batching stays: by itself it saves 0.7 cores. It showed no gain in delay, and the differences between the
 collectors are within this machine's noise, so G1 stays too. **The throughput target is met over plain TCP; the 20 ms target
-was not met in any run.** It needs a run on idle cores before more tuning.
+was not met in any run.** The last section has the later results on idle cores.
 
 ## Wrong guesses and failures
 
@@ -53,3 +53,27 @@ was not met in any run.** It needs a run on idle cores before more tuning.
   behind at a tenth of the load, so the cost is in the 2,000 new connections, not the video. The penalty lasts
   60 s, so the warm-up now lasts 80 s instead of 20; that variant has not been run. It does not fix the edge,
   which should judge silence by when it last drained its sockets.
+
+## On idle cores
+
+[quiet-machine-timings.md](quiet-machine-timings.md) lists the runs. Plain TCP met the target unchanged, with a p99
+of 15 ms. TLS, which every real deployment uses, gave 35 ms and up to 7,459 removals of healthy heads at the start.
+
+| Change | Gain by itself |
+|---|---|
+| `InputLagMonitor`: heads are judged at the time up to which all I/O threads have read their sockets | Removals fall from 253 to 7,459 per start to 0, with the edge still 2 to 5 s behind. No change in delay. |
+| BoringSSL instead of the JDK's TLS | p99 35.4 to 24.7 ms, 0.4 cores less, and a start-up delay of 0.25 s instead of 1.8 s or more. It adds 6 MB of native libraries. |
+| ZGC (rejected) | None, although G1 pauses for 6 to 12 ms. |
+| Four I/O threads instead of three (rejected, one run) | None. |
+| No reply to any heartbeat, as a bound (rejected, one run) | 0.65 cores less, but no lower delay. |
+
+Discarding all evidence while the edge lags, as after a pause, was the alternative to the first change. An edge
+that lagged permanently would then never remove a dead head; now detection is late only by the lag.
+
+**TLS still misses the 20 ms target, by 3 to 6 ms.** Neither more threads nor fewer small writes help, so the
+remaining limit is not identified. The delay includes the load generator's decryption by the JDK, which was not
+separated. Netty's epoll transport and AES-128 were not tried.
+
+Two guesses above were wrong. Heartbeat replies cost CPU time, but not delay. And the 60 s penalty was not why
+heads stayed away: the synthetic heads ignored dismissals and status requests, which real phones answer. The
+warm-up is now 40 s.
