@@ -87,3 +87,13 @@ Estimated and not built: senders in the middle rings only (+4 to 6 %, measured a
 for explicit vectors (+4 %); low-power member relays in the gaps between senders (one or two per gap,
 +10 to 17 % for the edge rings, -4 % for all). Together they might carry two segments of three. The worst
 1 % need about 40 % more.
+
+## Wide blocks
+
+The planner assumed that a block's phones are 5 m apart. For blocks 25 to 85 m apart it then let all
+transmit at once at 6 to 10 dBm, which does not cover a 25 m cluster. Ten clusters 25 m apart at 40 MHz
+gave a full_share of 0.06, and most failing campaign seeds had two discs. I first suspected the tower
+supply and raised it in two ways; neither helped. The planner now derives the block size from the
+spacing on the map, and discounts plans whose senders mostly defer (not measured apart): 1.0 for the
+ten clusters, and 0.83 to 0.997 for seed 336. At 20 MHz, where the stream does not fit either way, the
+ten clusters fell from 0.75 to 0.66. The plans for the stand, the tier and the bowl are unchanged.

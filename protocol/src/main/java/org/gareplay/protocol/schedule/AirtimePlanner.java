@@ -26,11 +26,15 @@ public final class AirtimePlanner {
   /** The share of a transmission that one deferral wastes. */
   private static final double DEFERRAL_COST = 0.5;
 
+  /** Above this share of deferrals the senders of a slot contend, and turns lose their effect. */
+  private static final double MAX_DEFERRAL_SHARE = 0.3;
+
   private static final int MAX_SAMPLE_COUNT = 400;
   private static final Rate[] PLANNED_RATES = {Rate.MBPS_18, Rate.MBPS_24};
 
   private final List<VenueMap.Block> blocks;
   private final RadioProfile radio;
+  private final double spreadM;
 
   private record Candidate(
       int slotCount,
@@ -43,6 +47,7 @@ public final class AirtimePlanner {
   private AirtimePlanner(List<VenueMap.Block> blocks, RadioProfile radio) {
     this.blocks = blocks;
     this.radio = radio;
+    spreadM = PlanningModel.estimateSpreadM(blocks);
   }
 
   /** Returns the plan of each block of {@code venue}. */
@@ -147,7 +152,7 @@ public final class AirtimePlanner {
       double[] slotSnrs = new double[slotCount];
       for (int sender = 0; sender < snrs.length; sender++) {
         snrs[sender] =
-            referenceSnr * PlanningModel.getGain(blocks.get(listener), blocks.get(sender));
+            referenceSnr * PlanningModel.getGain(blocks.get(listener), blocks.get(sender), spreadM);
         slotSnrs[slots.get(sender)] += snrs[sender];
       }
       for (int sender = 0; sender < snrs.length; sender++) {
@@ -166,6 +171,14 @@ public final class AirtimePlanner {
     // A sender that senses another sender of its slot defers, and overruns the next turn.
     double framesPerSecond =
         radio.getFramesPerSecond(rate) * (1 - DEFERRAL_COST * deferralShare) * coverage / slotCount;
-    return new Candidate(slotCount, slots, rate, powerDbm, coverage, framesPerSecond);
+    return new Candidate(
+        slotCount,
+        slots,
+        rate,
+        powerDbm,
+        coverage,
+        deferralShare > MAX_DEFERRAL_SHARE
+            ? framesPerSecond * (1 - deferralShare)
+            : framesPerSecond);
   }
 }

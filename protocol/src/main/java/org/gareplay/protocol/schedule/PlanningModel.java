@@ -1,5 +1,6 @@
 package org.gareplay.protocol.schedule;
 
+import java.util.List;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.venue.VenueMap;
 
@@ -17,13 +18,38 @@ public final class PlanningModel {
   /** The typical distance between two phones of one block. */
   private static final double BLOCK_SPREAD_M = 5;
 
+  private static final double MAX_BLOCK_SPREAD_M = 16;
+
   private PlanningModel() {}
 
   /** Returns the median power ratio between phones of two blocks: path-loss exponent 3. */
   public static double getGain(VenueMap.Block first, VenueMap.Block second) {
+    return getGain(first, second, BLOCK_SPREAD_M);
+  }
+
+  /**
+   * Estimates the distance between phones of one block, which may extend to its nearest neighbour.
+   */
+  static double estimateSpreadM(List<VenueMap.Block> blocks) {
+    double[] spacingsM =
+        blocks.stream()
+            .mapToDouble(
+                block ->
+                    blocks.stream()
+                        .mapToDouble(block::getDistanceM)
+                        .filter(distanceM -> distanceM > 0)
+                        .min()
+                        .orElse(0))
+            .sorted()
+            .toArray();
+    return Math.max(
+        BLOCK_SPREAD_M, Math.min(MAX_BLOCK_SPREAD_M, 0.55 * spacingsM[spacingsM.length / 2]));
+  }
+
+  static double getGain(VenueMap.Block first, VenueMap.Block second, double spreadM) {
     double deltaX = first.xM() - second.xM();
     double deltaY = first.yM() - second.yM();
-    double squaredDistance = deltaX * deltaX + deltaY * deltaY + BLOCK_SPREAD_M * BLOCK_SPREAD_M;
+    double squaredDistance = deltaX * deltaX + deltaY * deltaY + spreadM * spreadM;
     return 1 / (squaredDistance * Math.sqrt(squaredDistance));
   }
 
