@@ -29,3 +29,4 @@ and 1.04.
 | Playback waits for 1.7 segments, counted in symbols | 1.5 to 1.6 s, no stall |
 | Other seeds | 7 to 8 s. Probably one edge's clusters had missed a request, so half a generation was sent and no head could complete it. |
 | A head treats feedback for a replay that it was never supplied with as a request | 1.2 to 1.8 s on six seeds, no stall |
+| The same, for uploads only | For past live video it made holders resend whole generations: rejoin.json used 1.07 to 1.22 tower copies, and now uses 1.03 to 1.07. |

@@ -190,9 +190,10 @@ final class HeadRole {
       GenerationState generation = cache.findGeneration(deficit.generationId());
       if (generation != null
           && !generation.complete
-          && generation.getUrgency(context) == Urgency.REPLAY
+          && records.getDirectory().getRank(generation.segment.id.streamId()) < 0
           && context.nowUs - generation.suppliedAtUs > REPLAY_RESUPPLY_US) {
-        // This cluster missed the request, so its share of the generation never reached the air.
+        // This cluster missed the request for an upload, so its share never reached the air. Past
+        // live video is excluded: other heads hold it, and would send all of it again.
         onReplayRequest(
             new FrameBody.ReplayRequest(generation.segment.id, 1L << generation.info.index()));
       }
