@@ -81,6 +81,21 @@ In batch A, `simulate` of seed 1 at `fbf4d87` took 36.7, 36.0 and 38.5 s.
 | `748af7c` | 2 | **0.996** | 0 | 1.13 | 557 | false |
 | `748af7c` | 3 | **0.996** | 0 | 1.25 | 685 | true |
 
+In `simulate --payload sample`, seeds 1 and 3 recover everything at `748af7c` and at the parent of `cd4ca72`, but
+`tower_copies` of seed 1 rises between them from 1.04 to 1.23. `c5d9270` came after these runs.
+
+## goal-rush.json
+
+`emulate` of `7214bcb` with default processes on 24 vCPUs. **Both runs fail.** The phone process used 9.6 cores
+on average, handled over 75 % of receptions late, by up to 3.1 s, and inputs were dropped. The first violations
+came at 48 and 52 s. The cause of the backlog was not profiled.
+
+| Seed | `full_share` | `tower_copies` | `clip_start_p95_ms` | `clip_stall_share` | `clip_complete_share` | Violations | Dropped inputs |
+|---|---|---|---|---|---|---|---|
+| Target | 0.999 | 0.4 | 2,000 | 0.01 | 1 | 0 | |
+| 1, steal 16 s | 0.525 | 0.82 | 59,623 | 0.64 | 0.83 | 43 | 81,694 |
+| 2 | 0.632 | 0.68 | 45,930 | 0.25 | 1 | 351 | 53,491 |
+
 ## Edge
 
 `benchmarks/run edge`: four cores for the edge and eight for the load, 2,000 heads and 2.02 Gbit/s. Median and
@@ -108,14 +123,15 @@ load generator of `c3faf07`. With its own, which never returned a removed head, 
 
 `benchmarks/run codec` and `receive-path` on two cores each. Each value is the median of one run's rounds.
 
-| Figure | Target | `fbf4d87` | `748af7c`, steal 274 s |
-|---|---|---|---|
-| Dense encode / `gf_vect_mad` | 0.6 | 0.81, 0.76, 0.78 | 1.02 |
-| Dense encode / `ec_encode_data` | | 0.53, 0.55, 0.54 | 0.51 |
-| Decode / ISA-L, inverting only the erased columns | 0.5 | 0.79, 0.88, 0.85 | 0.80 |
-| Decode / ISA-L, inverting the whole matrix | 0.5 | 11.8, 13.7, 12.2 | 12.3 |
-| Receive path, cache on disk, % of a core | 0.5 | 0.45, 0.37, 0.39 | **1.27, 0.54, 0.55** |
-| Receive path, cache in memory, % of a core | 0.5 | 0.35, 0.31, 0.31 | **1.41**, 0.41, 0.42 |
-| Live heap, MB | 32 | 0.3 | 0.4 |
+| Figure | Target | `fbf4d87` | `748af7c`, steal 274 s | `7214bcb` |
+|---|---|---|---|---|
+| Dense encode / `gf_vect_mad` | 0.6 | 0.81, 0.76, 0.78 | 1.02 | 0.74, 0.69 |
+| Dense encode / `ec_encode_data` | | 0.53, 0.55, 0.54 | 0.51 | 0.49, 0.53 |
+| Decode / ISA-L, inverting only the erased columns | 0.5 | 0.79, 0.88, 0.85 | 0.80 | 0.82, 0.88 |
+| Decode / ISA-L, inverting the whole matrix | 0.5 | 11.8, 13.7, 12.2 | 12.3 | 12.0, 13.7 |
+| Receive path, cache on disk, % of a core | 0.5 | 0.45, 0.37, 0.39 | **1.27, 0.54, 0.55** | **1.76**, 0.38 |
+| Receive path, cache in memory, % of a core | 0.5 | 0.35, 0.31, 0.31 | **1.41**, 0.41, 0.42 | **1.49**, 0.30 |
+| Live heap, MB | 32 | 0.3 | 0.4 | 0.4 |
 
 Two of the three concurrent codec runs of `748af7c` printed nothing, probably because of JMH's lock file.
+Two of the five new receive-path runs were about four times slower in most rounds; the cause is unknown.
