@@ -12,7 +12,7 @@ const SERIES = [
 const PANELS = [
   { key: "full_share", maximum: 1 },
   { key: "tower_copies", maximum: 1.2 },
-  { key: "control_airtime_share", maximum: 0.4 },
+  { key: "control_airtime_share", maximum: 0.06 },
 ];
 const PANEL_WIDTH = 310;
 

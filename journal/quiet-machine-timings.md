@@ -135,3 +135,10 @@ load generator of `c3faf07`. With its own, which never returned a removed head, 
 
 Two of the three concurrent codec runs of `748af7c` printed nothing, probably because of JMH's lock file.
 Two of the five new receive-path runs were about four times slower in most rounds; the cause is unknown.
+
+## Follow-up at c5d9270, on the loaded development machine
+
+- rejoin.json, seeds 1 and 2, after heads stopped treating feedback for past live video as a request:
+  `recovered_share` 1, `full_share` 1, `tower_copies` 1.04 and 1.06, no violation.
+- goal-rush.json with `--phones-per-process 250` met every target in one run. The machine and the process size
+  both differ from the failing runs, so which of them matters is not known.
