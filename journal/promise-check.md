@@ -65,7 +65,7 @@ The nine report figures agreed in every run.
 | 9 | Review | The failover clock can stop too early if a cluster is lost in two steps ([review](multi-machine-runs.md#independent-review-of-fix-3)). | Fixed by 1e6ec0e; `LateDetectionTest` |
 | 10 | `origin-faults` | Three running replicas had no leader for 30 s after an earlier pause of two of them. | Fixed by d06f3f5, unless the candidate fails before its first heartbeat |
 | 11 | `short-delay` | Three connected phones skipped a segment 148 ms before its publication. | Fixed for this scenario by 1963bf7 |
-| 12 | Processes | Two phones that restarted while a segment was overdue skipped it 1.6 and 3.3 s before its publication. | Open at 58f44ab, as `docs/promises.md` states |
+| 12 | Processes | Two phones that restarted while a segment was overdue skipped it 1.6 and 3.3 s before its publication. | Open at c5d9270, as `docs/promises.md` states |
 
 `check` accepts the histories of findings 2, 5, 6 and 10, because none of its four rules is broken. For finding 6,
 stale election timers were the first guess; cancelling them (0cd66fd) did not help seed 77. Suppressing
@@ -177,6 +177,22 @@ unchanged, **exited with 0** after 278 s. Other jobs shared the host: the load w
 There is no new finding. **Finding 12** did not occur in this run, but it is not fixed; `docs/promises.md` now
 states it as a condition. The remaining cases of findings 8, 10 and 11 are also unchanged. No scenario was added
 for the planner change, so this run checks for regressions, not for that change's benefit.
+
+## Repeat at c5d9270
+
+This repeat follows the change that treats feedback as a request for uploads only. It ran at 3da907a, which differs
+from c5d9270 only in the journal. One run of all three parts, with the check unchanged, **exited with 0** after 271 s.
+Other jobs shared the host: the load was 34 to 54 on 32 cores.
+
+| Part | Result |
+|---|---|
+| Processes | No violation in 52 faults. 813 full and 15 key-only outcomes; failover at most 223 ms; the last request was served 3.5 s after the faults. |
+| `simulate` | 22 of 22 scenarios passed; failover at most 659 ms. |
+| `emulate` | No violation; all 336 outcomes full; failover 249 ms. |
+| Self-tests | 18 of 18 and 12 of 12 mutations detected. |
+
+There is no new finding. **Finding 12** did not occur in this run, but is still open, as are the remaining cases of
+findings 8, 10 and 11. The commit added no test or scenario, so this run checks for regressions, not for the fix itself.
 
 ## Mistakes of the check itself
 
