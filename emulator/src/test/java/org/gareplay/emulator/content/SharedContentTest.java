@@ -66,6 +66,8 @@ class SharedContentTest {
             .isEqualTo(expected.recodeSymbol(new SplittableRandom(step), trustedOnly));
       }
     }
+    // Checksums in the last step can complete the generation without a further symbol.
+    assertThat(actual.tryDecode()).isEqualTo(content);
     assertThat(actual.getPollutingSenders()).isEqualTo(expected.getPollutingSenders());
   }
 
