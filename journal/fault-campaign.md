@@ -93,3 +93,14 @@ rate while airtime is spare, and measuring a cluster's coverage instead of plann
 - **Seed 285: the old check was wrong, and the new one is stricter.** It exempts only phones that are
   still crashed at the end, and it also covers recovery of live segments. A new test shows that a
   restarted phone's request still counts.
+
+## Seeds 1 to 1,000 at 58f44ab: 991 pass
+
+No seed broke integrity, durability or playout.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 67, 349 | Failover of 1.7 and 4.2 s | Only phones with a low battery are left, and they decline duty. |
+| 196 | Tower collapse, at 29 downloaders against 28.8 | An edge crashed while the sector ran at 8 Mbit/s. Not traced. |
+| 611, 707, 899, 973 | `full_share` of 0.77 to 0.99 in the quiet phase | Two distant blocks. Probably phones that walked far from both centres. |
+| 918, 977 | The channel is still busy at the end; 918 has six requests pending | Not traced. |
