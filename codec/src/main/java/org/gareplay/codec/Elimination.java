@@ -50,15 +50,15 @@ final class Elimination {
     for (int row = pivotCount - 1; row > 0; row--) {
       matrix.eliminateColumn(row, pivotColumns[row], 0, freeColumns[0] >> 3, wordCount);
     }
-    byte[][] basis = new byte[missingCount - pivotCount][knownCount + missingCount];
-    for (int index = 0; index < basis.length; index++) {
-      basis[index][missingColumns[freeColumns[index]]] = 1;
+    NullSpace nullSpace =
+        new NullSpace(Arrays.copyOf(missingColumns, missingCount), missingCount - pivotCount);
+    for (int index = 0; index < nullSpace.getDimension(); index++) {
+      nullSpace.setElement(index, freeColumns[index], 1);
       for (int row = 0; row < pivotCount; row++) {
-        basis[index][missingColumns[pivotColumns[row]]] =
-            (byte) matrix.getElement(row, freeColumns[index]);
+        nullSpace.setElement(index, pivotColumns[row], matrix.getElement(row, freeColumns[index]));
       }
     }
-    return new NullSpace(basis);
+    return nullSpace;
   }
 
   /**

@@ -95,6 +95,48 @@ final class Matrix {
     }
   }
 
+  /**
+   * Sets the first {@code wordCount} words of {@code targetRow} to a linear combination of the rows
+   * above it, in which row i has the factor {@code elements[indices[i]]}.
+   */
+  void storeCombination(int targetRow, byte[] elements, int[] indices, int wordCount) {
+    int firstRow = targetRow;
+    int endRow = 0;
+    for (int row = 0; row < targetRow; row++) {
+      factors[row] = elements[indices[row]];
+      if (factors[row] != 0) {
+        firstRow = Math.min(firstRow, row);
+        endRow = row + 1;
+      }
+    }
+    // Words whose factors share a nibble are summed first, and each sum is multiplied once.
+    long[] low = lowMultiples;
+    long[] high = highMultiples;
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      Arrays.fill(low, 0);
+      Arrays.fill(high, 0);
+      for (int row = firstRow; row < endRow; row++) {
+        long word = getWord(row, wordIndex);
+        low[factors[row] & (low.length - 1)] ^= word;
+        high[(factors[row] >> 4) & (high.length - 1)] ^= word;
+      }
+      setWord(targetRow, wordIndex, foldNibble(foldNibble(0, high), low));
+    }
+  }
+
+  /** Returns 16 times {@code word} plus i times each {@code sums[i]}. Overwrites {@code sums}. */
+  private static long foldNibble(long word, long[] sums) {
+    long result = word;
+    for (int bit = 8; bit > 0; bit >>= 1) {
+      result = Gf256.doubleWord(result);
+      for (int index = 0; index < bit; index++) {
+        result ^= sums[bit + index];
+        sums[index] ^= sums[bit + index];
+      }
+    }
+    return result;
+  }
+
   private void addMultiples(long word, int base, int firstRow) {
     tabulateNibble(tabulateNibble(word, lowMultiples), highMultiples);
     // Masking with the length removes both bounds checks from the loop.

@@ -3,14 +3,28 @@ package org.gareplay.codec;
 /**
  * A basis of the vectors that are orthogonal to each held coefficient vector. Its dimension is the
  * rank deficit, and a further symbol updates it in time proportional to that deficit.
+ *
+ * <p>Each basis vector is a matrix column, so that one word operation updates eight of them.
  */
 final class NullSpace {
-  private final byte[][] basis;
+  /** The coordinates at which a basis vector can be non-zero, one per matrix row. */
+  private final int[] coordinates;
+
+  /** Has one further row, for the inner products with a constraint. */
+  private final Matrix basis = new Matrix();
+
   private int dimension;
 
-  NullSpace(byte[][] basis) {
-    this.basis = basis;
-    dimension = basis.length;
+  /** Creates {@code dimension} zero vectors, which {@link #setElement} must make independent. */
+  NullSpace(int[] coordinates, int dimension) {
+    this.coordinates = coordinates;
+    this.dimension = dimension;
+    basis.resetSize(coordinates.length + 1, Gf256.countWords(dimension));
+  }
+
+  /** Sets the element at {@code coordinates[coordinateIndex]}, which must still be zero. */
+  void setElement(int vectorIndex, int coordinateIndex, int element) {
+    basis.addElement(coordinateIndex, vectorIndex, element);
   }
 
   int getDimension() {
@@ -19,35 +33,25 @@ final class NullSpace {
 
   /** Restricts the space to the vectors that are also orthogonal to {@code coefficients}. */
   void addConstraint(byte[] coefficients) {
-    byte[] pivot = null;
-    int pivotInverse = 0;
-    for (int row = dimension - 1; row >= 0; row--) {
-      int product = computeInnerProduct(basis[row], coefficients);
-      if (product == 0) {
-        continue;
-      }
-      if (pivot == null) {
-        pivot = basis[row];
-        pivotInverse = Gf256.invertElement(product);
-        basis[row] = basis[--dimension];
-      } else {
-        addMultiple(basis[row], pivot, Gf256.multiplyElements(product, pivotInverse));
+    int productRow = coordinates.length;
+    int wordCount = Gf256.countWords(dimension);
+    basis.storeCombination(productRow, coefficients, coordinates, wordCount);
+    for (int column = dimension - 1; column >= 0; column--) {
+      if (basis.getElement(productRow, column) != 0) {
+        basis.eliminateColumn(productRow, column, 0, 0, wordCount);
+        removeZeroVector(column);
+        return;
       }
     }
   }
 
-  private static int computeInnerProduct(byte[] vector, byte[] coefficients) {
-    int sum = 0;
-    for (int index = 0; index < vector.length; index++) {
-      sum ^= Gf256.multiplyElements(vector[index] & 0xff, coefficients[index] & 0xff);
-    }
-    return sum;
-  }
-
-  private static void addMultiple(byte[] target, byte[] source, int factor) {
-    byte[] products = Gf256.getProducts(factor);
-    for (int index = 0; index < target.length; index++) {
-      target[index] ^= products[source[index] & 0xff];
+  /** Moves the last basis vector into {@code column}. */
+  private void removeZeroVector(int column) {
+    dimension--;
+    for (int row = 0; column != dimension && row < coordinates.length; row++) {
+      int element = basis.getElement(row, dimension);
+      basis.addElement(row, column, element);
+      basis.addElement(row, dimension, element);
     }
   }
 }
