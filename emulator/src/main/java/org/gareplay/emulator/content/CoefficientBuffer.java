@@ -208,7 +208,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   }
 
   private GenerationBuffer createPayloadBuffer() {
-    GenerationBuffer buffer = new InterningBuffer(generation, registry);
+    GenerationBuffer buffer = new RlncContentEngine(registry).createBuffer(generation);
     for (int index = 0; index < heldCount; index++) {
       int key = getKey(index);
       ByteBuffer symbol =

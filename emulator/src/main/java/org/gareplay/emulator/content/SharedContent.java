@@ -1,5 +1,6 @@
 package org.gareplay.emulator.content;
 
+import org.gareplay.protocol.record.Sha256;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.ByteBuffer;
@@ -20,8 +21,13 @@ import org.jspecify.annotations.Nullable;
 public final class SharedContent {
   private static final int SIGNATURE_CACHE_SIZE = 8192;
 
-  private final RlncContentEngine productionEngine = new RlncContentEngine();
+  /** A manifest and its shared content arrays, which are compared by identity. */
+  private record SegmentParts(Manifest manifest, List<byte[]> contents) {}
+
   private final ContentRegistry registry = new ContentRegistry();
+  private final RlncContentEngine productionEngine = new RlncContentEngine(registry);
+  private final Cache<SegmentParts, byte[]> joinedSegments =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
   private final SymbolVerifier symbolVerifier = new SymbolVerifier();
   private final Cache<List<ByteBuffer>, Boolean> signatureResults =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(SIGNATURE_CACHE_SIZE).build();
@@ -70,7 +76,7 @@ public final class SharedContent {
   private class PayloadEngine implements ContentEngine {
     @Override
     public GenerationBuffer createBuffer(GenerationInfo generation) {
-      return new InterningBuffer(generation, registry);
+      return productionEngine.createBuffer(generation);
     }
 
     @Override
@@ -81,7 +87,12 @@ public final class SharedContent {
 
     @Override
     public byte @Nullable [] assembleSegment(Manifest manifest, List<byte[]> contents) {
-      return productionEngine.assembleSegment(manifest, contents);
+      // Phones share the concatenation of the contents that they share, but each hashes it.
+      byte[] segment =
+          joinedSegments.get(
+              new SegmentParts(manifest, List.copyOf(contents)),
+              parts -> RlncContentEngine.joinContents(manifest, contents));
+      return Sha256.hashBytes(segment).equals(manifest.sha256()) ? segment : null;
     }
 
     @Override

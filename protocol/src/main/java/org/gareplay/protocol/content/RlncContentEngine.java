@@ -12,8 +12,25 @@ import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The production engine, which codes and hashes real bytes. Stateless and thread-safe. */
+/** The production engine, which codes and hashes real bytes. Thread-safe if its pool is. */
 public final class RlncContentEngine implements ContentEngine {
+  private final ContentPool pool;
+
+  public RlncContentEngine() {
+    this(new ContentPool() {});
+  }
+
+  public RlncContentEngine(ContentPool pool) {
+    this.pool = pool;
+  }
+
+  /** Returns the segment that {@code contents} form, without checking its hash. */
+  public static byte[] joinContents(Manifest manifest, List<byte[]> contents) {
+    return Layers.joinLayers(
+        concatenateContents(selectLayer(manifest, contents, true)),
+        concatenateContents(selectLayer(manifest, contents, false)));
+  }
+
   /** Returns the codec dimensions of {@code generation}. */
   public static SymbolFormat createFormat(GenerationInfo generation) {
     return new SymbolFormat(generation.getSymbolCount(), generation.getSymbolBytes());
@@ -21,7 +38,7 @@ public final class RlncContentEngine implements ContentEngine {
 
   @Override
   public GenerationBuffer createBuffer(GenerationInfo generation) {
-    return new RlncGenerationBuffer(generation);
+    return new RlncGenerationBuffer(generation, pool);
   }
 
   @Override
@@ -31,10 +48,7 @@ public final class RlncContentEngine implements ContentEngine {
 
   @Override
   public byte @Nullable [] assembleSegment(Manifest manifest, List<byte[]> contents) {
-    byte[] segment =
-        Layers.joinLayers(
-            concatenateContents(selectLayer(manifest, contents, true)),
-            concatenateContents(selectLayer(manifest, contents, false)));
+    byte[] segment = joinContents(manifest, contents);
     return Sha256.hashBytes(segment).equals(manifest.sha256()) ? segment : null;
   }
 

@@ -24,6 +24,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   private static final int ID_FILTER_BITS = 1024;
 
   private final GenerationInfo generation;
+  private final ContentPool pool;
   private final SymbolFormat format;
   private final Decoder decoder;
   private final int[] senderIds;
@@ -46,7 +47,8 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   private @Nullable Predicate<byte[]> checksumFilter;
   private byte @Nullable [] content;
 
-  RlncGenerationBuffer(GenerationInfo generation) {
+  RlncGenerationBuffer(GenerationInfo generation, ContentPool pool) {
+ this.pool = pool;
     this.generation = generation;
     format = RlncContentEngine.createFormat(generation);
     decoder = new Decoder(format);
@@ -115,13 +117,13 @@ final class RlncGenerationBuffer implements GenerationBuffer {
           return null;
         }
       }
-      byte[] candidate = new byte[generation.length()];
+      byte[] candidate = pool.allocateContent(generation.length());
       if (!decoder.decodeContent(candidate)) {
         updateRank();
         return null;
       }
       if (generation.matchesContent(candidate)) {
-        content = candidate;
+        content = pool.exchangeContent(generation, candidate);
         return content;
       }
       polluted = true;
@@ -257,10 +259,10 @@ final class RlncGenerationBuffer implements GenerationBuffer {
     }
     exclusions.addAll(findConsistentExclusions());
     for (int index = 0; index < Math.min(exclusions.size(), MAX_DECODES_PER_ATTEMPT); index++) {
-      byte[] candidate = new byte[generation.length()];
+      byte[] candidate = pool.allocateContent(generation.length());
       if (decoder.decodeContent(candidate, exclusions.get(index))
           && generation.matchesContent(candidate)) {
-        return candidate;
+        return pool.exchangeContent(generation, candidate);
       }
     }
     return null;
