@@ -1,10 +1,10 @@
 package org.gareplay.client.runtime;
 
-import java.util.Arrays;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,89 +19,79 @@ public final class EventLoop implements Executor, AutoCloseable {
   private record Timer(long dueNs, Runnable task) {}
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final Worker[] workers;
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>((left, right) -> Long.signum(left.dueNs - right.dueNs));
+  private final long tickOriginNs = ThreadLocalRandom.current().nextInt();
+  private final Thread thread;
+  private volatile boolean parked;
   private volatile boolean closed;
 
   /** Creates a loop with one thread, whose tasks never overlap. */
   public EventLoop(String name) {
-    this(name, 1, Thread.NORM_PRIORITY);
+    this(name, Thread.NORM_PRIORITY);
   }
 
-  /** Creates a loop whose threads share its tasks. */
   @SuppressWarnings("ThreadPriorityCheck") // Priority affects only latency.
-  EventLoop(String name, int threadCount, int priority) {
-    workers = new Worker[threadCount];
-    Arrays.setAll(workers, index -> new Worker("gareplay-" + name));
-    for (Worker worker : workers) {
-      worker.setDaemon(true);
-      worker.setPriority(priority);
-      worker.start();
-    }
+  EventLoop(String name, int priority) {
+    thread = new Thread(this::runLoop, "gareplay-" + name);
+    thread.setDaemon(true);
+    thread.setPriority(priority);
+    thread.start();
   }
 
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
-    for (Worker worker : workers) {
-      if (worker.parked) {
-        worker.parked = false;
-        LockSupport.unpark(worker);
-        return;
-      }
+    if (parked) {
+      parked = false;
+      LockSupport.unpark(thread);
     }
   }
 
   /** Runs {@code task} once {@link System#nanoTime} reaches {@code dueNs}. */
   public void scheduleTask(long dueNs, Runnable task) {
     if (isCurrentThread()) {
-      ((Worker) Thread.currentThread()).timers.add(new Timer(dueNs, task));
+      timers.add(new Timer(dueNs, task));
     } else {
       execute(() -> scheduleTask(dueNs, task));
     }
   }
 
-  /** Stops the threads after their current tasks, and discards the others. */
+  /** Stops the thread after its current task, and discards the others. */
   @Override
   public void close() {
     closed = true;
-    Arrays.stream(workers).forEach(LockSupport::unpark);
+    LockSupport.unpark(thread);
   }
 
   boolean isCurrentThread() {
-    return Thread.currentThread() instanceof Worker worker && worker.getLoop() == this;
+    return Thread.currentThread() == thread;
   }
 
-  private final class Worker extends Thread {
-    final PriorityQueue<Timer> timers =
-        new PriorityQueue<>((left, right) -> Long.signum(left.dueNs - right.dueNs));
-    volatile boolean parked;
+  /**
+   * Returns the time from {@code nowNs} to the next tick. Periodic tasks of one loop thereby share
+   * a wakeup, while different loops wake at different times.
+   */
+  long getTickDelayNs(long nowNs, long intervalNs) {
+    return intervalNs - Math.floorMod(nowNs - tickOriginNs, intervalNs);
+  }
 
-    Worker(String name) {
-      super(name);
-    }
-
-    EventLoop getLoop() {
-      return EventLoop.this;
-    }
-
-    @Override
-    public void run() {
-      while (!closed) {
-        long nowNs = System.nanoTime();
-        while (!timers.isEmpty() && timers.element().dueNs - nowNs <= 0) {
-          tasks.add(timers.remove().task);
-        }
-        Runnable task = tasks.poll();
-        if (task != null) {
-          runTask(task);
-          continue;
-        }
-        parked = true;
-        if (tasks.isEmpty()) {
-          LockSupport.parkNanos(timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueNs - nowNs);
-        }
-        parked = false;
+  private void runLoop() {
+    while (!closed) {
+      long nowNs = System.nanoTime();
+      while (!timers.isEmpty() && timers.element().dueNs - nowNs <= 0) {
+        tasks.add(timers.remove().task);
       }
+      Runnable task = tasks.poll();
+      if (task != null) {
+        runTask(task);
+        continue;
+      }
+      parked = true;
+      if (tasks.isEmpty()) {
+        LockSupport.parkNanos(timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueNs - nowNs);
+      }
+      parked = false;
     }
   }
 

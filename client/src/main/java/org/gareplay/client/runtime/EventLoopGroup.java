@@ -1,30 +1,60 @@
 package org.gareplay.client.runtime;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
 /**
- * The event loops that the phones of one process share. All phones complete a generation at nearly
- * the same time, so a phone that is transmitting moves to the sender loop, where its turns do not
- * wait for the decoding of a hundred others.
+ * The event loops that the phones of one process share. A phone stays on one member loop, so that
+ * its state stays in one core's cache. All phones complete a generation at nearly the same time, so
+ * a phone that is transmitting moves to a sender loop, where its turns do not wait for the decoding
+ * of a hundred others.
  */
 public final class EventLoopGroup implements AutoCloseable {
-  private final EventLoop senderLoop;
-  private final EventLoop receiverLoop;
+  private static final class Pool {
+    final List<EventLoop> loops = new ArrayList<>();
+    final AtomicInteger selectionCount = new AtomicInteger();
 
-  /** With a {@code receiverThreadCount} of 0, all phones stay on the sender loop. */
-  public EventLoopGroup(int senderThreadCount, int receiverThreadCount) {
-    senderLoop = new EventLoop("sender", senderThreadCount, Thread.NORM_PRIORITY);
-    receiverLoop =
-        receiverThreadCount == 0
-            ? senderLoop
-            : new EventLoop("member", receiverThreadCount, Thread.MIN_PRIORITY);
+    Pool(String name, int loopCount, int priority) {
+      while (loops.size() < loopCount) {
+        loops.add(new EventLoop(name, priority));
+      }
+    }
+
+    EventLoop selectLoop() {
+      return loops.get(Math.floorMod(selectionCount.getAndIncrement(), loops.size()));
+    }
   }
 
-  EventLoop selectLoop(boolean sender) {
-    return sender ? senderLoop : receiverLoop;
+  private final Pool senderPool;
+  private final Pool memberPool;
+  private final Pool towerPool;
+
+  /** With a {@code memberLoopCount} of 0, everything runs on the sender loops. */
+  public EventLoopGroup(int senderLoopCount, int memberLoopCount) {
+    senderPool = new Pool("sender", senderLoopCount, Thread.NORM_PRIORITY);
+    boolean shared = memberLoopCount == 0;
+    memberPool = shared ? senderPool : new Pool("member", memberLoopCount, Thread.MIN_PRIORITY);
+    towerPool = shared ? senderPool : new Pool("member-tower", 1, Thread.NORM_PRIORITY);
+  }
+
+  EventLoop selectSenderLoop() {
+    return senderPool.selectLoop();
+  }
+
+  EventLoop selectMemberLoop() {
+    return memberPool.selectLoop();
+  }
+
+  /** Returns the loop for the tower messages of members. */
+  EventLoop selectTowerLoop() {
+    return towerPool.selectLoop();
   }
 
   @Override
   public void close() {
-    senderLoop.close();
-    receiverLoop.close();
+    for (Pool pool : new Pool[] {senderPool, memberPool, towerPool}) {
+      pool.loops.forEach(EventLoop::close);
+    }
   }
 }

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link PhoneNode} in real time. Input from any thread passes through a bounded inbox, and
- * the driver's monitor serialises the event loops that drain it.
+ * the driver's monitor serialises the event loops that drain it. The frames of a {@link
+ * PolledRadio} bypass the inbox.
  */
 public final class PhoneDriver implements AutoCloseable {
   /** A call on the node, made on an event loop. */
@@ -43,6 +44,7 @@ public final class PhoneDriver implements AutoCloseable {
   private static final int INPUT_OVERHEAD_BYTES = 64;
   private static final int MAX_BATCH_SIZE = 4096;
   private static final long MAX_TIMER_DELAY_US = 1_000_000;
+  private static final long POLL_INTERVAL_NS = 4_000_000;
   private static final long EXCEPTION_BACKOFF_US = 50_000;
 
   /** Each send adds this much time on a sender loop, up to {@link #MAX_SENDER_CREDIT_US}. */
@@ -52,7 +54,9 @@ public final class PhoneDriver implements AutoCloseable {
 
   private final EventLoopGroup loops;
 
+  private final EventLoop memberLoop;
   private final Device device;
+  private final @Nullable PolledRadio polledRadio;
   private final Monitor monitor;
   private final PhoneNode node;
   private final Queue<Command> inbox = new ConcurrentLinkedQueue<>();
@@ -67,6 +71,7 @@ public final class PhoneDriver implements AutoCloseable {
   private long nowUs = Long.MIN_VALUE;
   private long senderUntilUs = Long.MIN_VALUE;
   private long timerBlockedUntilUs = Long.MIN_VALUE;
+  private long scheduledTimerUs = Long.MAX_VALUE;
   private @Nullable Wakeup wakeup;
 
   /** Creates and starts the node. The driver owns the device's radio and tower link. */
@@ -79,12 +84,14 @@ public final class PhoneDriver implements AutoCloseable {
     this.device = device;
     this.monitor = monitor;
 
-    loop = loops.selectLoop(false);
+    polledRadio = device.radio() instanceof PolledRadio radio ? radio : null;
+    memberLoop = loops.selectMemberLoop();
+    loop = memberLoop;
     node = nodeFactory.apply(new Host());
     synchronized (this) {
       submitCommand(PhoneNode::start);
       device.tower().start(this::onTowerMessage);
-      device.radio().start(this::onRadioFrame);
+      device.radio().start(polledRadio == null ? this::enqueueFrame : this::handleFrame);
     }
   }
 
@@ -97,6 +104,9 @@ public final class PhoneDriver implements AutoCloseable {
 
   /** Freezes or resumes the node. A frozen node loses radio frames and keeps tower messages. */
   public synchronized void setPaused(boolean paused) {
+    if (this.paused && polledRadio != null) {
+      polledRadio.discardFrames();
+    }
     this.paused = paused;
     scheduleDrain();
   }
@@ -111,17 +121,21 @@ public final class PhoneDriver implements AutoCloseable {
     device.tower().close();
   }
 
-  private void onRadioFrame(byte[] frame, float rssiDbm, long receivedAtNs) {
+  private void enqueueFrame(byte[] frame, float rssiDbm, long receivedAtNs) {
     if (paused || !reserveInboxBytes(frame)) {
       return;
     }
     submitCommand(
         (target, timeUs) -> {
           releaseInboxBytes(frame);
-          long receivedAtUs = Math.min(timeUs, device.clock().applyAsLong(receivedAtNs));
-          monitor.onFrame(timeUs - receivedAtUs);
-          target.onRadioFrame(timeUs, receivedAtUs, frame, rssiDbm);
+          handleFrame(frame, rssiDbm, receivedAtNs);
         });
+  }
+
+  private void handleFrame(byte[] frame, float rssiDbm, long receivedAtNs) {
+    long receivedAtUs = Math.min(readClockUs(), device.clock().applyAsLong(receivedAtNs));
+    monitor.onFrame(nowUs - receivedAtUs);
+    node.onRadioFrame(nowUs, receivedAtUs, frame, rssiDbm);
   }
 
   /** Tower messages overtake frames: they time round trips and appoint heads. */
@@ -132,7 +146,9 @@ public final class PhoneDriver implements AutoCloseable {
             releaseInboxBytes(message);
             target.onTowerMessage(timeUs, edgeId, message);
           });
-      loops.selectLoop(true).execute(this::onTowerMessageDue);
+      EventLoop currentLoop = loop;
+      (currentLoop == memberLoop ? loops.selectTowerLoop() : currentLoop)
+          .execute(this::onTowerMessageDue);
     }
   }
 
@@ -155,7 +171,7 @@ public final class PhoneDriver implements AutoCloseable {
     }
   }
 
-  /** Leaves a member's frames to its own loop, which keeps the sender loop free. */
+  /** Leaves a member's frames to its own loop, which keeps the tower loop free. */
   private synchronized void onTowerMessageDue() {
     if (closed || paused) {
       return;
@@ -204,10 +220,16 @@ public final class PhoneDriver implements AutoCloseable {
     if (closed || paused) {
       return;
     }
+    if (isSender() && scheduledTimerUs <= readClockUs()) {
+      monitor.onSenderTimer(nowUs - scheduledTimerUs);
+    }
     try {
       drainUrgentInbox();
       for (int count = 0; count < MAX_BATCH_SIZE && !inbox.isEmpty(); count++) {
         inbox.remove().applyTo(node, readClockUs());
+      }
+      if (polledRadio != null) {
+        polledRadio.pollFrames();
       }
       if (getTimerDueUs() <= readClockUs()) {
         node.onTimer(nowUs);
@@ -216,7 +238,7 @@ public final class PhoneDriver implements AutoCloseable {
       onNodeException(e);
     }
     readClockUs();
-    EventLoop selectedLoop = loops.selectLoop(isSender());
+    EventLoop selectedLoop = selectLoop();
     if (selectedLoop != loop) {
       loop = selectedLoop;
       drainScheduled.set(false);
@@ -228,13 +250,25 @@ public final class PhoneDriver implements AutoCloseable {
     }
   }
 
+  private EventLoop selectLoop() {
+    if (!isSender()) {
+      return memberLoop;
+    }
+    return loop == memberLoop ? loops.selectSenderLoop() : loop;
+  }
+
   /** Keeps a wakeup that is early, which is cheaper than moving it after each frame. */
   private void scheduleWakeup() {
+    long nowNs = System.nanoTime();
     long dueUs = Math.max(nowUs, Math.min(getTimerDueUs(), nowUs + MAX_TIMER_DELAY_US));
-    if (wakeup == null || dueUs < wakeup.dueUs) {
-      long nowNs = System.nanoTime();
-      wakeup = new Wakeup(dueUs);
-      loop.scheduleTask(nowNs + 1000 * (dueUs - device.clock().applyAsLong(nowNs)), wakeup);
+    long dueNs = nowNs + 1000 * (dueUs - device.clock().applyAsLong(nowNs));
+    if (polledRadio != null) {
+      dueNs = nowNs + Math.min(dueNs - nowNs, loop.getTickDelayNs(nowNs, POLL_INTERVAL_NS));
+    }
+    scheduledTimerUs = dueUs;
+    if (wakeup == null || dueNs - wakeup.dueNs < 0) {
+      wakeup = new Wakeup(dueNs);
+      loop.scheduleTask(dueNs, wakeup);
     }
   }
 
@@ -253,10 +287,10 @@ public final class PhoneDriver implements AutoCloseable {
   }
 
   private final class Wakeup implements Runnable {
-    final long dueUs;
+    final long dueNs;
 
-    Wakeup(long dueUs) {
-      this.dueUs = dueUs;
+    Wakeup(long dueNs) {
+      this.dueNs = dueNs;
     }
 
     @Override
@@ -266,10 +300,6 @@ public final class PhoneDriver implements AutoCloseable {
           return;
         }
         wakeup = null;
-        readClockUs();
-        if (isSender()) {
-          monitor.onSenderTimer(Math.max(0, nowUs - dueUs));
-        }
         runNode();
       }
     }

@@ -1,10 +1,10 @@
 package org.gareplay.emulator.content;
 
-import java.util.Arrays;
-import org.gareplay.protocol.content.ContentPool;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.gareplay.protocol.content.ContentPool;
 import org.gareplay.protocol.record.GenerationInfo;
 
 /** Maps each generation to one shared copy of its verified content, for as long as it is in use. */

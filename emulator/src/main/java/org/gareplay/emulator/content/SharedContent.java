@@ -1,6 +1,5 @@
 package org.gareplay.emulator.content;
 
-import org.gareplay.protocol.record.Sha256;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.content.SymbolEncoder;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.jspecify.annotations.Nullable;
 

@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.content.GenerationBuffer.TRUSTED_SENDER;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.gareplay.codec.Projection;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.Layers;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.GenerationBuffer;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.content.SymbolEncoder;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +89,41 @@ class SharedContentTest {
     byte[] correct = encoder.encodeSymbol(0);
     buffer.addSymbol(correct, 0, correct.length, 2);
     assertThat(buffer.tryDecode()).isSameAs(content);
+  }
+
+  @Test
+  void reusedArrayIsZeroedAndIsNeverTheSharedCopy() {
+    ContentRegistry registry = new ContentRegistry();
+    byte[] first = createContent(1001, 1);
+    byte[] second = first.clone();
+    GenerationInfo generation = describeContent(first);
+    assertThat(registry.exchangeContent(generation, first)).isSameAs(first);
+    assertThat(registry.allocateContent(1001)).isNotSameAs(first);
+    assertThat(registry.exchangeContent(generation, second)).isSameAs(first);
+    assertThat(registry.allocateContent(1001)).isSameAs(second).containsOnly(0);
+    assertThat(registry.allocateContent(1001)).isNotSameAs(second);
+  }
+
+  @Test
+  void eachPhoneHashesTheSharedSegment() {
+    byte[] source = createContent(1000, 1);
+    LayerChunk chunk = Layers.createChunk(source, source.length, 2000, true);
+    Manifest manifest =
+        new Manifest(
+            new SegmentId(1, 2),
+            2000,
+            0,
+            0,
+            false,
+            Sha256.hashBytes(source),
+            Sha256.hashBytes(chunk.keyBytes()),
+            List.of(describeContent(chunk.keyBytes())));
+    List<byte[]> contents = List.of(chunk.keyBytes());
+    byte[] segment = shared.getPayloadEngine().assembleSegment(manifest, contents);
+    assertThat(segment).isEqualTo(source);
+    assertThat(shared.getPayloadEngine().assembleSegment(manifest, contents)).isSameAs(segment);
+    segment[0] ^= 1;
+    assertThat(shared.getPayloadEngine().assembleSegment(manifest, contents)).isNull();
   }
 
   @Test

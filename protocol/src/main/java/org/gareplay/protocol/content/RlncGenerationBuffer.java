@@ -48,7 +48,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   private byte @Nullable [] content;
 
   RlncGenerationBuffer(GenerationInfo generation, ContentPool pool) {
- this.pool = pool;
+    this.pool = pool;
     this.generation = generation;
     format = RlncContentEngine.createFormat(generation);
     decoder = new Decoder(format);

@@ -30,10 +30,8 @@ import org.jspecify.annotations.Nullable;
  * on disk; several keep theirs on the heap, where they share the bytes that each has verified.
  */
 final class PhoneService implements NodeService {
-  private static final int PHONES_PER_RECEIVER_THREAD = 34;
-  private static final int PHONES_PER_SENDER_THREAD = 125;
-  private static final int MAX_SENDER_THREAD_COUNT = 3;
-  private static final int MAX_RECEIVER_THREAD_COUNT = 12;
+  private static final int PHONES_PER_MEMBER_LOOP = 34;
+  private static final int PHONES_PER_SENDER_LOOP = 125;
   private static final long CLOCK_SAMPLE_RESOLUTION_US = 10;
 
   /** One phone, across its restarts. */
@@ -61,16 +59,10 @@ final class PhoneService implements NodeService {
     this.context = context;
     this.embeddedPhone = embeddedPhone;
     phoneCount = context.configuration.session().phoneCount();
-    int threadLimit = Runtime.getRuntime().availableProcessors();
-    int receiverThreadCount =
-        phoneCount == 1
-            ? 0
-            : Math.min(
-                threadLimit,
-                Math.min(MAX_RECEIVER_THREAD_COUNT, 1 + phoneCount / PHONES_PER_RECEIVER_THREAD));
-    int senderThreadCount =
-        Math.min(MAX_SENDER_THREAD_COUNT, 1 + phoneCount / PHONES_PER_SENDER_THREAD);
-    loops = new EventLoopGroup(senderThreadCount, receiverThreadCount);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int memberLoopCount = Math.min(1 + phoneCount / PHONES_PER_MEMBER_LOOP, coreCount);
+    int senderLoopCount = Math.min(1 + phoneCount / PHONES_PER_SENDER_LOOP, coreCount);
+    loops = new EventLoopGroup(senderLoopCount, phoneCount == 1 ? 0 : memberLoopCount);
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.gareplay.emulator.realtime.radio;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.gareplay.client.Radio;
+import org.gareplay.client.runtime.PolledRadio;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 
@@ -10,7 +11,7 @@ import org.gareplay.protocol.radio.Rate;
  * One phone's radio on the emulated channel. The transmit queue is in the medium, which confirms
  * each transmission a little later, so the queue length is extrapolated from the last confirmation.
  */
-final class EmulatedRadio implements Radio {
+final class EmulatedRadio implements PolledRadio {
   /** Frames sent this close together get one timestamp, so that they can be aggregated. */
   private static final long BURST_NS = 200_000;
 
@@ -21,13 +22,15 @@ final class EmulatedRadio implements Radio {
 
   private final RadioClient client;
   private final int phone;
+  private final DeliveryLog.Reader reader;
   private final Deque<QueuedFrame> unconfirmedFrames = new ArrayDeque<>();
   private long lastSentAtNs = System.nanoTime() - BURST_NS;
   private long idleAtNs = System.nanoTime();
-  private Receiver receiver = (frame, rssiDbm, receivedAtNs) -> {};
-  private boolean closed;
+  private volatile Receiver receiver = (frame, rssiDbm, receivedAtNs) -> {};
+  private volatile boolean closed;
 
-  EmulatedRadio(RadioClient client, int phone) {
+  EmulatedRadio(RadioClient client, int phone, DeliveryLog.Reader reader) {
+    this.reader = reader;
     this.client = client;
     this.phone = phone;
   }
@@ -41,6 +44,18 @@ final class EmulatedRadio implements Radio {
   public void start(Receiver receiver) {
     this.receiver = receiver;
     client.attachRadio(phone, this);
+  }
+
+  @Override
+  public void pollFrames() {
+    if (!closed) {
+      reader.readFrames(receiver);
+    }
+  }
+
+  @Override
+  public void discardFrames() {
+    reader.skipFrames();
   }
 
   @Override
@@ -90,6 +105,7 @@ final class EmulatedRadio implements Radio {
   @Override
   public synchronized void close() {
     closed = true;
+    reader.close();
     client.detachRadio(phone, this);
   }
 
@@ -97,10 +113,6 @@ final class EmulatedRadio implements Radio {
     while (!unconfirmedFrames.isEmpty() && unconfirmedFrames.element().sequence - sequence <= 0) {
       idleAtNs = startNs + unconfirmedFrames.remove().durationNs;
     }
-  }
-
-  void onFrame(byte[] frame, float rssiDbm, long receivedAtNs) {
-    receiver.onFrame(frame, rssiDbm, receivedAtNs);
   }
 
   private void expireFrames(long nowNs) {

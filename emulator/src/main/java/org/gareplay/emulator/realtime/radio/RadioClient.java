@@ -5,12 +5,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.LockSupport;
-import org.gareplay.client.Radio;
+import org.gareplay.client.runtime.PolledRadio;
 import org.gareplay.client.runtime.Threads;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.wire.UnknownTypeException;
@@ -32,6 +33,7 @@ public final class RadioClient implements Closeable {
   private final MediumClock clock = new MediumClock();
   private final AtomicReferenceArray<EmulatedRadio> radios;
   private final AtomicLong lostDatagramCount = new AtomicLong();
+  private final DeliveryLog deliveries = new DeliveryLog(lostDatagramCount);
   private final AtomicInteger frameSequence = new AtomicInteger();
   private volatile RadioProfile profile;
 
@@ -57,8 +59,8 @@ public final class RadioClient implements Closeable {
         });
   }
 
-  public Radio createRadio(int phone) {
-    return new EmulatedRadio(this, phone);
+  public PolledRadio createRadio(int phone) {
+    return new EmulatedRadio(this, phone, deliveries.openReader(phone - session.firstPhone()));
   }
 
   public MediumClock getClock() {
@@ -69,7 +71,9 @@ public final class RadioClient implements Closeable {
     this.profile = profile;
   }
 
-  /** Returns how many datagrams from the medium were lost since the previous call. */
+  /**
+   * Returns how many datagrams from the medium, or their frames, were lost since the previous call.
+   */
   public long drainLostDatagramCount() {
     return lostDatagramCount.getAndSet(0);
   }
@@ -158,12 +162,11 @@ public final class RadioClient implements Closeable {
   private void onDelivery(WireReader reader) {
     long receivedAtNs = clock.toLocalNs(reader.readInt64());
     byte[] frame = reader.readBlob();
+    short[] rssiCentiDbm = new short[session.phoneCount()];
+    Arrays.fill(rssiCentiDbm, DeliveryLog.NOT_RECEIVED);
     for (int remaining = reader.readUint16(); remaining > 0; remaining--) {
-      EmulatedRadio radio = radios.get(reader.readUint16() - session.firstPhone());
-      float rssiDbm = (short) reader.readUint16() / 100f;
-      if (radio != null) {
-        radio.onFrame(frame, rssiDbm, receivedAtNs);
-      }
+      rssiCentiDbm[reader.readUint16() - session.firstPhone()] = (short) reader.readUint16();
     }
+    deliveries.appendFrame(frame, receivedAtNs, rssiCentiDbm);
   }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.client.Radio;
+import org.gareplay.client.runtime.PolledRadio;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.channel.ChannelConfig;
 import org.gareplay.emulator.channel.ChannelSettings;
@@ -62,7 +63,10 @@ class EmulatedRadioTest extends RadioContractTest {
 
   @Override
   Radio openRadio(int index) {
-    return (index == 0 ? singleClient : sharedClient).createRadio(index);
+    PolledRadio radio = (index == 0 ? singleClient : sharedClient).createRadio(index);
+    var unused =
+        mediumThread.scheduleWithFixedDelay(radio::pollFrames, 0, 1, TimeUnit.MILLISECONDS);
+    return radio;
   }
 
   @AfterEach
