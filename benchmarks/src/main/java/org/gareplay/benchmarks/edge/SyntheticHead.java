@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.net.ServerClock;
@@ -70,7 +71,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
         100,
         true,
         new UplinkMessage.RecordVersions(0, 1, 0, 0),
-        new UplinkMessage.RadioReport(0, 0, List.of()),
+        new UplinkMessage.RadioReport(0, 0, List.of(), Placement.EXPECTED),
         List.of(),
         null);
   }

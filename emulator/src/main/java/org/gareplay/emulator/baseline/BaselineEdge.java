@@ -161,6 +161,9 @@ final class BaselineEdge implements EdgeNode {
         group.membersByPhoneId.values().stream()
             .max(Comparator.comparingDouble(member -> member.registration().centralityDbm()))
             .orElse(null);
+    if (group.recipient != null && !unicast) {
+      host.onHeadAppointed(group.recipient.registration().phoneId());
+    }
     group.streamIds.clear();
     group.electionDueUs = nowUs + getRecipientTimeoutUs();
   }

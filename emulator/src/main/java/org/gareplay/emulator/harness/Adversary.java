@@ -14,6 +14,7 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -211,7 +212,8 @@ final class Adversary {
             claimsLoss ? 40 : status.radio().excessLossDb(),
             claimsLoss
                 ? Collections.nCopies(Rate.values().length, 1)
-                : status.radio().successPercents());
+                : status.radio().successPercents(),
+            claimsLoss ? Placement.REMOTE : status.radio().placement());
     return new UplinkMessage.Status(
         status.sentAtUs(),
         status.requestedAtUs(),

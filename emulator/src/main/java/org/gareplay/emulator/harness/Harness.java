@@ -139,6 +139,11 @@ public final class Harness implements TransmitListener, Closeable {
     headMonitor.onHeadRemoved(timeUs, phone, planned);
   }
 
+  /** Reports that an edge made {@code phone} a head. */
+  public void onHeadAppointed(int phone) {
+    headMonitor.onHeadAppointed(phone);
+  }
+
   /** Adds an event to the running scenario. Its {@code at_s} counts from now. */
   public void injectEvent(ScenarioEvent event) {
     double nowS = context.getNowUs() / 1e6;

@@ -32,6 +32,9 @@ final class HeadMonitor {
   private final BitSet stoppedClocks = new BitSet();
   private final long[] removedAtUs;
 
+  /** Appointments minus removals of each phone; two edges can appoint it at the same time. */
+  private final int[] appointmentCounts;
+
   /** When each phone last stopped being operational. */
   private final long[] disabledAtUs;
 
@@ -44,6 +47,7 @@ final class HeadMonitor {
     this.hasVideoToReceive = hasVideoToReceive;
     disabledAtUs = new long[context.phones.size()];
     removedAtUs = new long[context.phones.size()];
+    appointmentCounts = new int[context.phones.size()];
     Arrays.fill(removedAtUs, NEVER_US);
     degradedUntilUs = removedAtUs.clone();
     context.scheduler.scheduleRepeatedTask(ROLE_POLL_INTERVAL_US, this::pollRoles);
@@ -99,7 +103,12 @@ final class HeadMonitor {
         cluster, (key, count) -> count > 1 ? count - 1 : null);
   }
 
+  void onHeadAppointed(int phone) {
+    appointmentCounts[phone]++;
+  }
+
   void onHeadRemoved(long timeUs, int phone, boolean planned) {
+    appointmentCounts[phone] = Math.max(0, appointmentCounts[phone] - 1);
     removedAtUs[phone] = timeUs;
     startedHeads.clear(phone);
     boolean isHealthy =
@@ -127,8 +136,10 @@ final class HeadMonitor {
     }
   }
 
+  /** A removed head neither starts nor is lost, however late it learns of its removal. */
   private boolean isBeingRemoved(int phone, long timeUs) {
-    return timeUs < removedAtUs[phone] + REMOVAL_LATENCY_US;
+    return timeUs < removedAtUs[phone] + REMOVAL_LATENCY_US
+        || (removedAtUs[phone] != NEVER_US && appointmentCounts[phone] == 0);
   }
 
   private int getCurrentCluster(PhoneState phone) {

@@ -168,6 +168,8 @@ final class RunMonitor {
               + " s late are missing from the history.");
     } else if (event instanceof NodeEvent.Published published) {
       publications.add(published);
+    } else if (event instanceof NodeEvent.HeadAppointed appointed) {
+      harness.onHeadAppointed(appointed.phone());
     } else if (event instanceof NodeEvent.HeadRemoved removed) {
       harness.onHeadRemoved(removed.timeUs(), removed.phone(), removed.planned());
     } else if (event instanceof NodeEvent.Output output) {

@@ -79,6 +79,11 @@ final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implement
   }
 
   @Override
+  public void onHeadAppointed(int phoneId) {
+    addEffect(timeUs -> context.harness().onHeadAppointed(phoneId));
+  }
+
+  @Override
   public void onHeadRemoved(int phoneId, boolean planned) {
     addEffect(timeUs -> context.harness().onHeadRemoved(timeUs, phoneId, planned));
   }

@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.Placement;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
 
 /** The enrolled phones of one cluster, ranked for head duty, with the best kept as standbys. */
@@ -24,14 +26,25 @@ final class CandidatePool {
   private static final double SCORE_PER_DUTY_SECOND = 1.0 / 240;
   private static final double FAILURE_PENALTY = 10;
 
-  /** Exceeds every failure penalty: a phone that has restarted is better than a mute one. */
-  private static final double UNFIT_PENALTY = 100;
+  /** Exceeds every failure penalty: heads that have left their block serve none of its phones. */
+  private static final double DISPLACEMENT_PENALTY = 80;
+
+  /** The score of one tier exceeds all other differences. */
+  private static final double TIER_PENALTY = 200;
+
+  private static final int LOW_BATTERY_TIER = 1;
+  private static final int UNCHECKED_TIER = 2;
+  private static final int UNFIT_TIER = 4;
+
+  /** Radios fail together, so for this long after a failure an unchecked radio is doubtful. */
+  private static final long RADIO_DOUBT_US = 1_500_000;
 
   private static final long RADIO_FAILURE_TIMEOUT_US = 30_000_000;
 
   private final EdgeContext context;
   private final List<Session> sessions = new ArrayList<>();
   private double meanSpreadDb;
+  private long radioFailedAtUs = Session.NEVER_US;
 
   CandidatePool(EdgeContext context) {
     this.context = context;
@@ -41,29 +54,60 @@ final class CandidatePool {
     return sessions;
   }
 
-  /** Scores battery, radio centrality, past duty and past failures. */
+  /** Scores battery, radio centrality, placement, past duty and past failures. */
   double getScore(long nowUs, Session session) {
     double spreadDb = session.status.radio().spreadDb();
     double centralityDb = spreadDb == 0 ? 0 : Math.min(8, meanSpreadDb - spreadDb);
     return 0.002 * Math.min(100, session.status.batteryPercent())
         + SCORE_PER_SPREAD_DB * centralityDb
+        - (isDisplaced(session) ? DISPLACEMENT_PENALTY : 0)
         - SCORE_PER_DUTY_SECOND * session.headDutyUs / 1e6
         - (nowUs < session.penalisedUntilUs
             ? FAILURE_PENALTY + (session.penalisedUntilUs - nowUs) / 1e6
             : 0);
   }
 
-  /** Scores a member. One with a failed radio, or that claims to be a head, is the last resort. */
   double getCandidateScore(long nowUs, Session session) {
-    return getScore(nowUs, session) - (isUnfit(nowUs, session) ? UNFIT_PENALTY : 0);
+    return getScore(nowUs, session) - TIER_PENALTY * getTier(nowUs, session);
   }
 
+  double getHeadScore(long nowUs, Session session) {
+    return session.status.headDutyAllowed()
+        ? getScore(nowUs, session) - (hasLowBattery(session) ? TIER_PENALTY * LOW_BATTERY_TIER : 0)
+        : Double.NEGATIVE_INFINITY;
+  }
+
+  /** Sums the reasons against a member. It is appointed only if no member has a lower tier. */
+  private int getTier(long nowUs, Session session) {
+    boolean unchecked =
+        nowUs - radioFailedAtUs < RADIO_DOUBT_US
+            && nowUs - session.radioPassedAtUs > RADIO_DOUBT_US;
+    return (hasLowBattery(session) ? LOW_BATTERY_TIER : 0)
+        + (unchecked ? UNCHECKED_TIER : 0)
+        + (isUnfit(nowUs, session) ? UNFIT_TIER : 0);
+  }
+
+  void recordRadioResult(long nowUs, Session session, boolean passed) {
+    session.radioPassedAtUs = passed ? nowUs : Session.NEVER_US;
+    session.radioFailedAtUs = passed ? Session.NEVER_US : nowUs;
+    radioFailedAtUs = Math.max(radioFailedAtUs, session.radioFailedAtUs);
+  }
+
+  static boolean hasLowBattery(Session session) {
+    return session.status.batteryPercent() < UplinkMessage.Status.LOW_BATTERY_PERCENT;
+  }
+
+  static boolean isDisplaced(Session session) {
+    return session.status.radio().placement() == Placement.DISPLACED;
+  }
+
+  /** Returns whether the member's radio has failed, or it claims to be a head. */
   private static boolean isUnfit(long nowUs, Session session) {
     return nowUs - session.radioFailedAtUs < RADIO_FAILURE_TIMEOUT_US
         || session.status.claim() != null;
   }
 
-  /** Returns the best phone that is known to be alive and that the tower budget admits. */
+  /** Returns the best phone that is known to be alive. */
   @Nullable Session findCandidate(long nowUs, Predicate<Session> isHead) {
     return findBestMember(nowUs, isHead, LIVENESS_US);
   }
@@ -73,18 +117,27 @@ final class CandidatePool {
     Session best =
         findBestMember(
             nowUs, isHead, context.downloaders.isNearLimit() ? STRICT_LIVENESS_US : LIVENESS_US);
-    return best != null && isUnfit(nowUs, best) && mayHaveFitMember(nowUs, isHead) ? null : best;
+    return best != null
+            && mayHaveMember(nowUs, isHead, member -> getTier(nowUs, member) < getTier(nowUs, best))
+        ? null
+        : best;
   }
 
-  /** Returns whether a fit member exists that has not left a status request unanswered. */
-  private boolean mayHaveFitMember(long nowUs, Predicate<Session> isHead) {
+  /** Returns whether a member may exist that has not already failed as a head with this radio. */
+  boolean mayHaveUntriedMember(long nowUs, Predicate<Session> isHead) {
+    return mayHaveMember(
+        nowUs, isHead, member -> !isUnfit(nowUs, member) || nowUs >= member.penalisedUntilUs);
+  }
+
+  /** Returns whether a matching member exists that has not left a status request unanswered. */
+  private boolean mayHaveMember(
+      long nowUs, Predicate<Session> isHead, Predicate<Session> condition) {
     return sessions.stream()
         .anyMatch(
             session ->
                 session.status.headDutyAllowed()
                     && !isHead.test(session)
-                    && !isUnfit(nowUs, session)
-                    && context.downloaders.canAdmit(session.phoneId)
+                    && condition.test(session)
                     && (session.heardAtUs >= session.statusRequestedAtUs
                         || nowUs - session.statusRequestedAtUs < POLL_TIMEOUT_US));
   }
@@ -96,7 +149,6 @@ final class CandidatePool {
           && session.heardAtUs >= session.statusRequestedAtUs
           && session.status.headDutyAllowed()
           && !isHead.test(session)
-          && context.downloaders.canAdmit(session.phoneId)
           && (best == null || getCandidateScore(nowUs, session) > getCandidateScore(nowUs, best))) {
         best = session;
       }
@@ -139,7 +191,7 @@ final class CandidatePool {
 
   /** Asks the best members for proof of life; none of them is a candidate until it answers. */
   void pollMembers(long nowUs, Predicate<Session> isHead) {
-    listBestMembers(nowUs, isHead).forEach(session -> requestStatus(nowUs, session));
+    listBestMembers(nowUs, isHead).forEach(session -> context.requestStatus(nowUs, session));
   }
 
   List<Session> listBestMembers(long nowUs, Predicate<Session> isHead) {
@@ -147,9 +199,15 @@ final class CandidatePool {
     return ranked.subList(0, Math.min(POLL_COUNT, ranked.size()));
   }
 
-  void requestStatus(long nowUs, Session session) {
-    session.statusRequestedAtUs = nowUs;
-    context.sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
+  /** Repeats unanswered status requests, which a short loss of the tower link may have dropped. */
+  void pollSilentMembers(long nowUs, Predicate<Session> isHead) {
+    sessions.stream()
+        .filter(session -> session.heardAtUs < session.statusRequestedAtUs && !isHead.test(session))
+        .limit(POLL_COUNT)
+        .forEach(
+            session ->
+                context.sendMessage(
+                    session.connectionId, new DownlinkMessage.StatusRequest(nowUs)));
   }
 
   private List<Session> rankMembers(long nowUs, Predicate<Session> isHead) {

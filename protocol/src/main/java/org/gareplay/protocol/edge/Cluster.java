@@ -22,16 +22,10 @@ import org.gareplay.protocol.tower.UplinkMessage;
 
 /** Everything that an edge does for one seat block: heads, their turns, and what they transmit. */
 final class Cluster {
-  /** Replays get one generation in this time even if live video fills the channel. */
-  private static final long GUARANTEED_REPLAY_INTERVAL_US = 2_000_000;
-
   private static final long EDGE_CHANGE_US = 2_000_000;
-  private static final long REPLAY_LOOKAHEAD_US = 150_000;
 
-  /** Few phones lack a past live segment, and repair costs less airtime than proactive frames. */
-  private static final double CATCH_UP_REDUNDANCY_FACTOR = 0.85;
-
-  private static final double BITS_PER_SYMBOL = 8.0 * GenerationInfo.CODED_BYTES_PER_FRAME;
+  /** With more slots under spatial reuse, a radio check would exceed the cluster's whole turn. */
+  private static final int MAX_CHECKED_SLOT_COUNT = 16;
 
   private final int block;
   private final EdgeContext context;
@@ -40,6 +34,8 @@ final class Cluster {
   private final Striper striper;
   private final RedundancyController controller;
   private final ReplayQueue replays;
+  private final ReplayScheduler replayScheduler;
+  private final RemoteSupply remoteSupply;
   private final StreamDemand demand = new StreamDemand();
   private final Map<SegmentId, Boolean> admissions = new LinkedHashMap<>();
   private final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
@@ -55,11 +51,6 @@ final class Cluster {
   private BlockPlan plan;
 
   private LinkAdapter link;
-
-  /** When the heads will have transmitted everything sent so far, if all their turns are full. */
-  private long busyUntilUs = Session.NEVER_US;
-
-  private long replaySentAtUs = Session.NEVER_US;
 
   /** Live generations up to this time reached the heads from another edge. */
   private long handedOverAtUs = Session.NEVER_US;
@@ -78,6 +69,8 @@ final class Cluster {
     striper = new Striper(context, selector.getHeads());
     controller = new RedundancyController(context.catalogue);
     replays = new ReplayQueue(context.catalogue);
+    replayScheduler = new ReplayScheduler(context, replays, striper, selector.getHeads());
+    remoteSupply = new RemoteSupply(context, pool.getSessions());
     readyAtUs = nowUs + 80_000;
   }
 
@@ -114,6 +107,7 @@ final class Cluster {
       selector.removeHead(nowUs, head, planned);
       striper.onHeadFailed(head);
     }
+    remoteSupply.removeSupplier(nowUs, session, false);
     getSessions().remove(session);
     demandChanged = true;
   }
@@ -132,8 +126,8 @@ final class Cluster {
     } else if (head == null
         && nowUs < readyAtUs + 500_000
         && selector.getHeads().size() < DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT
-        && context.downloaders.canAdmit(session.phoneId)) {
-      selector.addHead(nowUs, session);
+        && selector.canAddHead(session)) {
+      selector.addHead(nowUs, session).advanceRadioProbe();
       edgeChangedAtUs = nowUs;
       handedOverAtUs = Math.min(nowUs, claim.stripedAtUs()) - 50_000;
       demand.addClaim(nowUs, claim.watchedMask());
@@ -148,6 +142,7 @@ final class Cluster {
   void onHeartbeat(long nowUs, Session session, UplinkMessage.Heartbeat heartbeat) {
     Head head = selector.findHead(session.phoneId);
     if (head == null) {
+      selector.repeatDismissal(nowUs, session);
       return;
     }
     head.recordHeartbeat(nowUs, heartbeat);
@@ -230,6 +225,9 @@ final class Cluster {
         || demand.getStreamIds().contains(manifest.segment().streamId())) {
       striper.broadcastRecord(record, plan);
     }
+    if (record.getBody() instanceof Manifest manifest) {
+      remoteSupply.supplyManifest(record, manifest);
+    }
   }
 
   /** Maintains the heads and their assignments. {@code towerMbps} is this cluster's allowance. */
@@ -241,8 +239,7 @@ final class Cluster {
     }
     if (nowUs >= readyAtUs) {
       selector.updateHeads(nowUs, headCount, plan.getTurn().cycleUs(), striper::onHeadFailed);
-      // Under spatial reuse, one check would take more airtime than the cluster's whole turn.
-      if (!plan.spatialReuse()) {
+      if (!plan.spatialReuse() || plan.slotCount() <= MAX_CHECKED_SLOT_COUNT) {
         selector.checkCandidateRadios(nowUs, plan.getTurn().cycleUs());
       }
     }
@@ -250,7 +247,7 @@ final class Cluster {
         getFrameRate() * plan.coverage(),
         towerMbps
             * 1e6
-            / BITS_PER_SYMBOL
+            / StreamLoad.BITS_PER_SYMBOL
             / Striper.getSupplyShare(plan, controller.getRedundancy()));
     List<Head> heads = selector.getHeads();
     List<Integer> headIds = listHeadIds();
@@ -279,7 +276,7 @@ final class Cluster {
   /** Stripes the watched generations of {@code window} that this cluster has not handled yet. */
   void stripeLiveGenerations(long nowUs, Collection<LiveGeneration> window) {
     if (nowUs < readyAtUs
-        || selector.getHeads().isEmpty()
+        || !Head.isAnySupplied(selector.getHeads())
         || selector.getHeads().stream().anyMatch(head -> head.assignment == null)) {
       return;
     }
@@ -291,18 +288,14 @@ final class Cluster {
         stripedSequences.put(streamId, generation.sequence());
         if (generation.receivedAtUs() > handedOverAtUs
             && (info.keyLayer() || isAdmitted(info.segment()))) {
-          addAirtime(
-              nowUs,
+          double redundancy =
+              controller.getRedundancy(
+                  info, demand.getStreamIds(), replayScheduler.isActive(nowUs));
+          int frameCount =
               striper.stripeGeneration(
-                  nowUs,
-                  generation.entry(),
-                  plan,
-                  controller.getRedundancy(
-                      info,
-                      demand.getStreamIds(),
-                      nowUs - replaySentAtUs < 2 * GUARANTEED_REPLAY_INTERVAL_US),
-                  true,
-                  Collections.emptyList()));
+                  nowUs, generation.entry(), plan, redundancy, true, Collections.emptyList());
+          replayScheduler.addAirtime(nowUs, frameCount, getFrameRate());
+          remoteSupply.supplyGeneration(nowUs, generation.entry());
         }
       }
     }
@@ -323,43 +316,30 @@ final class Cluster {
 
   /** Fills the airtime that live video leaves with requested saved segments. */
   void stripeReplays(long nowUs) {
-    while (!selector.getHeads().isEmpty()
-        && (busyUntilUs - nowUs < REPLAY_LOOKAHEAD_US
-            || nowUs - replaySentAtUs > GUARANTEED_REPLAY_INTERVAL_US)) {
-      ReplayQueue.Item item = replays.pollItem(nowUs);
-      if (item == null) {
-        return;
-      }
-      replaySentAtUs = nowUs;
-      List<Head> holders = new ArrayList<>(selector.getHeads());
-      holders.removeIf(head -> !item.cached() || item.lackingIds().contains(head.session.phoneId));
-      context.counters.increment(
-          !holders.isEmpty() ? "replay_generations_cached" : "replay_generations_supplied");
-      int frameCount =
-          striper.stripeGeneration(
-              nowUs,
-              item.entry(),
-              plan,
-              (context.catalogue.getDirectory().getRank(item.entry().info.segment().streamId()) < 0
-                      ? 1
-                      : CATCH_UP_REDUNDANCY_FACTOR)
-                  * controller.getLeanRedundancy(),
-              false,
-              holders);
-      addAirtime(
-          nowUs,
-          holders.isEmpty()
-              ? frameCount
-              : frameCount * selector.getHeads().size() / holders.size());
+    replayScheduler.stripeReplays(nowUs, plan, controller.getLeanRedundancy(), getFrameRate());
+  }
+
+  /** Gives remote phones the part of {@code towerMbps} that the heads' stripes leave. */
+  void reviewRemoteSupply(long nowUs, double towerMbps) {
+    double stripedMbps =
+        Striper.getSupplyShare(plan, controller.getRedundancy())
+            * demand.getStreamIds().stream()
+                .mapToDouble(streamId -> context.catalogue.getLoad(streamId).getMbps())
+                .sum();
+    remoteSupply.reviewSuppliers(nowUs, towerMbps - stripedMbps, this::isHead);
+  }
+
+  /** Notes a direct request. One for a segment that the heads sent in full shows poor coverage. */
+  void onSymbolRequest(long nowUs, Session session, SegmentId segment) {
+    if (admissions.getOrDefault(segment, false) && !isHead(session)) {
+      remoteSupply.onLiveRequest(nowUs, session, segment);
     }
   }
 
-  private void addAirtime(long nowUs, int frameCount) {
-    // Heads drop what is overdue, which bounds the
-    // sum.
-    long durationUs = (long) (1e6 * frameCount / getFrameRate());
-    busyUntilUs =
-        Math.min(nowUs + GUARANTEED_REPLAY_INTERVAL_US, Math.max(nowUs, busyUntilUs) + durationUs);
+  /** Returns whether the phone downloads video for others, and so holds a downloader slot. */
+  boolean isSupplied(Session session) {
+    Head head = selector.findHead(session.phoneId);
+    return head == null ? remoteSupply.isSupplier(session) : head.supplied;
   }
 
   private double getFrameRate() {
@@ -374,12 +354,9 @@ final class Cluster {
 
   /** Returns the summed rate, in Mbit/s, of the stream that each phone watches. */
   double getUnicastMbps() {
-    double symbolRate = 0;
-    for (Session session : getSessions()) {
-      StreamLoad load = context.catalogue.getLoad(session.status.streamId());
-      symbolRate += load.keySymbolRate() + load.dependentSymbolRate();
-    }
-    return symbolRate * BITS_PER_SYMBOL / 1e6;
+    return getSessions().stream()
+        .mapToDouble(session -> context.catalogue.getLoad(session.status.streamId()).getMbps())
+        .sum();
   }
 
   EdgeStatus.Cluster getStatus() {

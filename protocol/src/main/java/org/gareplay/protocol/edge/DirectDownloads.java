@@ -60,8 +60,7 @@ final class DirectDownloads {
     context.counters.add("direct_download_bytes", sentBytes);
     if (!head) {
       context.downloaders.endDownload(nowUs, session.phoneId);
-      session.statusRequestedAtUs = nowUs;
-      context.sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
+      context.requestStatus(nowUs, session);
     }
   }
 

@@ -1,6 +1,8 @@
 package org.gareplay.protocol.edge;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.gareplay.protocol.tower.DownlinkMessage;
 
@@ -15,10 +17,16 @@ final class DownloaderBudget {
 
   private static final long PROMPT_ROUND_TRIP_US = 300_000;
 
+  /** The last slots are kept for clusters that have lost all their supplied heads. */
+  private static final int MARGIN_SLOT_COUNT = 2;
+
   private final Map<Integer, Long> expiryByPhoneId = new HashMap<>();
 
   /** When each head was removed for silence, until it answers or its slot is released. */
   private final Map<Integer, Long> removedAtUsBySilentId = new HashMap<>();
+
+  /** When each slot that moved to another edge stops counting against downloads that can wait. */
+  private final List<Long> transferredExpiriesUs = new ArrayList<>();
 
   private int limit;
 
@@ -33,6 +41,7 @@ final class DownloaderBudget {
   }
 
   void expireDownloaders(long nowUs) {
+    transferredExpiriesUs.removeIf(expiryUs -> expiryUs <= nowUs);
     expiryByPhoneId.values().removeIf(expiryUs -> expiryUs <= nowUs);
     removedAtUsBySilentId.keySet().retainAll(expiryByPhoneId.keySet());
   }
@@ -42,6 +51,20 @@ final class DownloaderBudget {
     return expiryByPhoneId.containsKey(phoneId) || expiryByPhoneId.size() < limit;
   }
 
+  /** Returns whether the phone may download for a cluster that already has a supplied head. */
+  boolean canAdmitWithMargin(int phoneId) {
+    return expiryByPhoneId.containsKey(phoneId)
+        || expiryByPhoneId.size() + MARGIN_SLOT_COUNT < limit;
+  }
+
+  /** Frees the slot of a phone whose cluster has moved, with its limit, to another edge. */
+  void transferDownload(long nowUs, int phoneId) {
+    Long expiryUs = expiryByPhoneId.remove(phoneId);
+    if (expiryUs != null) {
+      transferredExpiriesUs.add(Math.min(expiryUs, nowUs + 2 * WINDOW_US));
+    }
+  }
+
   /** Returns whether appointing dead standbys could leave too few slots for live ones. */
   boolean isNearLimit() {
     return limit - expiryByPhoneId.size() < 2 * DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
@@ -49,7 +72,8 @@ final class DownloaderBudget {
 
   /** Returns whether the phone may download directly or take over in a planned handover. */
   boolean canAdmitOptional(int phoneId) {
-    return expiryByPhoneId.size() < optionalLimit + (expiryByPhoneId.containsKey(phoneId) ? 1 : 0);
+    return expiryByPhoneId.size() + transferredExpiriesUs.size()
+        < optionalLimit + (expiryByPhoneId.containsKey(phoneId) ? 1 : 0);
   }
 
   /** Counts the phone until {@link #endDownload}. */

@@ -158,7 +158,8 @@ public final class Edge implements EdgeNode {
             new DownlinkMessage.NotPublished(request.key().getSegment(), nowUs));
       }
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
-      directDownloads.serveRequest(nowUs, session, cluster.isHead(session), request);
+      cluster.onSymbolRequest(nowUs, session, request.segment());
+      directDownloads.serveRequest(nowUs, session, cluster.isSupplied(session), request);
     } else if (message instanceof UplinkMessage.ChecksumRequest request) {
       checksums.serveRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.StripeRequest request && cluster.isHead(session)) {

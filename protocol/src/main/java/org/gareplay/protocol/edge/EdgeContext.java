@@ -33,6 +33,12 @@ final class EdgeContext {
     host.sendToPhone(connectionId, bytes);
   }
 
+  /** Asks for proof of life; the phone is no candidate for any duty until it answers. */
+  void requestStatus(long nowUs, Session session) {
+    session.statusRequestedAtUs = nowUs;
+    sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
+  }
+
   void sendRecord(Session session, SignedRecord record, int broadcastCount) {
     sendMessage(session.connectionId, new DownlinkMessage.RecordDelivery(record, broadcastCount));
   }

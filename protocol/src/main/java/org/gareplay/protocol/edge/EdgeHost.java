@@ -15,6 +15,9 @@ public interface EdgeHost {
     return 0;
   }
 
+  /** Reports that a phone became a head at this edge. */
+  default void onHeadAppointed(int phoneId) {}
+
   /** Reports that a head lost its role, in a planned handover or because it appeared to fail. */
   default void onHeadRemoved(int phoneId, boolean planned) {}
 }

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge;
 
+import java.util.List;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ final class Head {
   /** When this head last heard another one. */
   long heardPeerAtUs;
 
+  /** Whether it holds a downloader slot. Until then it relays only what it has overheard. */
+  boolean supplied;
+
   long unreportedSymbolCount;
   int accusedPhoneId = -1;
   UplinkMessage.Neighbourhood neighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
@@ -40,12 +44,27 @@ final class Head {
     resetEvidence(nowUs);
   }
 
+  static boolean isAnySupplied(List<Head> heads) {
+    for (Head head : heads) {
+      if (head.supplied) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Treats the head as healthy at {@code nowUs}. */
   void resetEvidence(long nowUs) {
     receivedUpToUs = nowUs;
     witnessedAtUs = nowUs;
     heardPeerAtUs = nowUs;
     heartbeatAtUs = nowUs;
+  }
+
+  /** Shortens the radio timeout of an adopted head, which may have failed at its previous edge. */
+  void advanceRadioProbe() {
+    witnessedAtUs -= HeadHealth.MIN_SUSPICION_US;
+    heardPeerAtUs -= HeadHealth.MIN_SUSPICION_US;
   }
 
   void recordHeartbeat(long nowUs, UplinkMessage.Heartbeat heartbeat) {

@@ -10,7 +10,7 @@ final class HeadHealth {
   static final String POLLUTING = "polluting";
 
   private static final long MAX_DOWNLINK_LAG_US = 600_000;
-  private static final long MIN_SUSPICION_US = 220_000;
+  static final long MIN_SUSPICION_US = 220_000;
   private static final long MAX_SUSPICION_US = 440_000;
 
   /** A suspected head is asked for a beacon at each tick for this long before it is replaced. */
@@ -19,6 +19,10 @@ final class HeadHealth {
   private static final long REPORT_DELAY_US = 100_000;
 
   private HeadHealth() {}
+
+  static boolean isRadioFault(String fault) {
+    return fault.equals(NOT_TRANSMITTING) || fault.equals(NOT_RECEIVING);
+  }
 
   /** Returns how long a head may go unheard before the edge probes it. */
   static long getSuspicionUs(int cycleUs) {

@@ -24,6 +24,9 @@ final class HeadSelector {
   /** Failures come in bursts, so rotation leaves them the downloader slots for this long. */
   private static final long ROTATION_DELAY_US = 3_000_000;
 
+  /** A phone with a low battery replaces a lost head until it has sent that head's backlog. */
+  private static final long LOW_BATTERY_TERM_US = 2_000_000;
+
   private final EdgeContext context;
   private final CandidatePool pool;
   private final RadioCheck radioCheck;
@@ -35,10 +38,13 @@ final class HeadSelector {
   /** Heads found mute since any head was last heard. */
   private int muteHeadCount;
 
+  /** Lost heads without a replacement. Another edge may have left any number of them. */
+  private int lostHeadCount = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
+
   HeadSelector(EdgeContext context, CandidatePool pool) {
     this.context = context;
     this.pool = pool;
-    radioCheck = new RadioCheck(context);
+    radioCheck = new RadioCheck(context, pool);
   }
 
   List<Head> getHeads() {
@@ -61,7 +67,31 @@ final class HeadSelector {
   /** Removes faulty heads, passing each to {@code failureListener}, and fills the vacancies. */
   void updateHeads(long nowUs, int targetCount, int cycleUs, Consumer<Head> failureListener) {
     radioCheck.finishDueCheck(nowUs);
-    boolean pollNeeded = false;
+    boolean failedEarly = removeFaultyHeads(nowUs, cycleUs, failureListener);
+    probeHeads(nowUs, HeadHealth.getSuspicionUs(cycleUs));
+    heads.forEach(this::supplyHead);
+    boolean pollNeeded =
+        failedEarly
+            || (!fillVacancies(nowUs, targetCount) && pool.hasWillingMember(nowUs, this::isHead));
+    if (nowUs - polledAtUs < POLL_INTERVAL_US) {
+      return;
+    }
+    if (pollNeeded) {
+      polledAtUs = nowUs;
+      pool.pollMembers(nowUs, this::isHead);
+    } else if (nowUs - reviewedAtUs >= REVIEW_INTERVAL_US) {
+      reviewedAtUs = nowUs;
+      rotateHead(nowUs, targetCount, HeadHealth.getSuspicionUs(cycleUs));
+      pool.updateStandbys(nowUs, this::isHead);
+      if (!pool.mayHaveUntriedMember(nowUs, this::isHead)) {
+        pool.pollSilentMembers(nowUs, this::isHead);
+      }
+    }
+  }
+
+  /** Returns whether a head failed soon after its appointment. */
+  private boolean removeFaultyHeads(long nowUs, int cycleUs, Consumer<Head> failureListener) {
+    boolean failedEarly = false;
     List<Head> previousHeads = new ArrayList<>(heads);
     // Heartbeats that an overloaded edge has not read yet must not count as missing.
     long evidenceUpToUs = nowUs - context.host.getInputLagUs();
@@ -77,51 +107,71 @@ final class HeadSelector {
           && nowUs - head.witnessedAtUs < POLL_INTERVAL_US) {
         muteHeadCount = 0;
       }
-      if (HeadHealth.NOT_TRANSMITTING.equals(fault)
+      if (fault == null || !isRemovable(nowUs, fault)) {
+        continue;
+      }
+      if (fault.equals(HeadHealth.NOT_TRANSMITTING)
           && muteHeadCount++ >= MAX_MUTE_HEAD_COUNT
           && muteHeadCount % MAX_MUTE_HEAD_COUNT != 0) {
         // Replacements are mute too, so the channel is at fault. Churn would only load the tower.
         head.witnessedAtUs = nowUs - POLL_INTERVAL_US;
         head.heardPeerAtUs = nowUs;
-      } else if (fault != null && isRemovable(nowUs, fault)) {
+      } else {
         context.counters.increment("head_failures_" + fault);
         head.session.penalisedUntilUs = nowUs + PENALTY_US;
-        if (fault.equals(HeadHealth.NOT_TRANSMITTING) || fault.equals(HeadHealth.NOT_RECEIVING)) {
-          head.session.radioFailedAtUs = nowUs;
+        if (HeadHealth.isRadioFault(fault)) {
+          pool.recordRadioResult(nowUs, head.session, false);
         }
         removeHead(nowUs, head, false);
-        if (head.isSilent(nowUs)) {
+        if (head.supplied && head.isSilent(nowUs)) {
           context.downloaders.abandonDownload(nowUs, head.session.phoneId);
         }
         headFailedAtUs = nowUs;
         failureListener.accept(head);
-        pollNeeded |= nowUs - head.appointedAtUs < EARLY_FAILURE_US;
+        failedEarly |= nowUs - head.appointedAtUs < EARLY_FAILURE_US;
       }
     }
-    probeHeads(nowUs, HeadHealth.getSuspicionUs(cycleUs));
-    while (!pollNeeded && heads.size() < targetCount) {
-      Session candidate = pool.findReplacement(nowUs, this::isHead);
+    return failedEarly;
+  }
+
+  /** Appoints heads, and returns false if a vacancy has to wait for a candidate or a slot. */
+  private boolean fillVacancies(long nowUs, int targetCount) {
+    while (heads.size() < targetCount) {
+      Session candidate =
+          pool.findReplacement(nowUs, session -> isHead(session) || !canAddHead(session));
       if (candidate == null) {
-        pollNeeded =
-            (context.downloaders.canAdmit(-1) || context.downloaders.hasSilentDownloader())
-                && pool.hasWillingMember(nowUs, this::isHead);
-        break;
+        return false;
+      }
+      if (CandidatePool.hasLowBattery(candidate) && lostHeadCount == 0 && !heads.isEmpty()) {
+        return true;
       }
       addHead(nowUs, candidate);
     }
-    if (pollNeeded && nowUs - polledAtUs >= POLL_INTERVAL_US) {
-      polledAtUs = nowUs;
-      pool.pollMembers(nowUs, this::isHead);
-    } else if (nowUs - reviewedAtUs >= REVIEW_INTERVAL_US
-        && nowUs - polledAtUs >= POLL_INTERVAL_US) {
-      reviewedAtUs = nowUs;
-      rotateHead(nowUs, targetCount, HeadHealth.getSuspicionUs(cycleUs));
-      pool.updateStandbys(nowUs, this::isHead);
+    lostHeadCount = 0;
+    return true;
+  }
+
+  /** Returns whether the phone could relay: from the tower, or from what other heads send. */
+  boolean canAddHead(Session session) {
+    return context.downloaders.canAdmit(session.phoneId) || Head.isAnySupplied(heads);
+  }
+
+  private void supplyHead(Head head) {
+    int phoneId = head.session.phoneId;
+    if (!head.supplied
+        && (Head.isAnySupplied(heads)
+            ? context.downloaders.canAdmitWithMargin(phoneId)
+            : context.downloaders.canAdmit(phoneId))) {
+      head.supplied = true;
+      context.downloaders.beginDownload(phoneId);
     }
   }
 
-  /** Without a replacement, an accused head would only be reappointed and accused again. */
+  /** Without a better phone, a head would only be reappointed and found faulty again. */
   private boolean isRemovable(long nowUs, String fault) {
+    if (HeadHealth.isRadioFault(fault)) {
+      return pool.mayHaveUntriedMember(nowUs, this::isHead);
+    }
     return !fault.equals(HeadHealth.POLLUTING) || pool.findCandidate(nowUs, this::isHead) != null;
   }
 
@@ -162,42 +212,69 @@ final class HeadSelector {
     if (heads.isEmpty()) {
       return;
     }
-    Head worst = Collections.min(heads, Comparator.comparingDouble(head -> getScore(nowUs, head)));
+    Head worst =
+        Collections.min(
+            heads, Comparator.comparingDouble(head -> pool.getHeadScore(nowUs, head.session)));
     Session candidate = pool.findCandidate(nowUs, this::isHead);
-    // A suspected head that left in a handover would escape its penalty and be reappointed.
     if (heads.size() <= targetCount
-        && !HeadHealth.isRadioSuspected(nowUs, worst, heads.size(), suspicionUs)
         && candidate != null
-        && nowUs - headFailedAtUs > ROTATION_DELAY_US
-        && context.downloaders.canAdmitOptional(candidate.phoneId)
-        && pool.getCandidateScore(nowUs, candidate) > getScore(nowUs, worst) + HYSTERESIS) {
-      addHead(nowUs, candidate);
+        && pool.getCandidateScore(nowUs, candidate)
+            > pool.getHeadScore(nowUs, worst.session) + HYSTERESIS
+        && canHandOver(nowUs, worst, candidate, suspicionUs)) {
       removeHead(nowUs, worst, true);
-    } else if (heads.size() > targetCount || !worst.session.status.headDutyAllowed()) {
+      addHead(nowUs, candidate);
+    } else if (heads.size() > targetCount
+        || !worst.session.status.headDutyAllowed()
+        || (heads.size() > 1
+            && CandidatePool.hasLowBattery(worst.session)
+            && nowUs - worst.appointedAtUs > LOW_BATTERY_TERM_US
+            && nowUs - worst.witnessedAtUs < POLL_INTERVAL_US)) {
       removeHead(nowUs, worst, true);
     }
   }
 
-  private double getScore(long nowUs, Head head) {
-    return head.session.status.headDutyAllowed()
-        ? pool.getScore(nowUs, head.session)
-        : Double.NEGATIVE_INFINITY;
+  private boolean canHandOver(long nowUs, Head head, Session candidate, long suspicionUs) {
+    if (CandidatePool.isDisplaced(head.session) && !CandidatePool.isDisplaced(candidate)) {
+      // The phones that the head left behind take all optional slots with direct downloads.
+      return context.downloaders.canAdmitWithMargin(candidate.phoneId);
+    }
+    // A suspected head that left in a handover would escape its penalty and be reappointed.
+    return !HeadHealth.isRadioSuspected(nowUs, head, heads.size(), suspicionUs)
+        && nowUs - headFailedAtUs > ROTATION_DELAY_US
+        && context.downloaders.canAdmitOptional(candidate.phoneId);
   }
 
   Head addHead(long nowUs, Session session) {
     Head head = new Head(session, nowUs);
     heads.add(head);
+    supplyHead(head);
     session.standbySinceUs = Session.NEVER_US;
-    context.downloaders.beginDownload(session.phoneId);
+    lostHeadCount = Math.max(0, lostHeadCount - 1);
     context.counters.increment("head_appointments");
+    context.host.onHeadAppointed(session.phoneId);
     return head;
   }
 
   void removeHead(long nowUs, Head head, boolean planned) {
     heads.remove(head);
-    context.downloaders.endDownload(nowUs, head.session.phoneId);
-    context.sendMessage(head.session.connectionId, new DownlinkMessage.MemberAssignment(false));
-    pool.requestStatus(nowUs, head.session);
+    lostHeadCount += planned ? 0 : 1;
+    if (head.supplied) {
+      context.downloaders.endDownload(nowUs, head.session.phoneId);
+    }
+    sendDismissal(nowUs, head.session);
     context.host.onHeadRemoved(head.session.phoneId, planned);
+  }
+
+  /** Dismisses a member that still sends heartbeats, because it missed its removal. */
+  void repeatDismissal(long nowUs, Session member) {
+    if (nowUs - member.statusRequestedAtUs > 2 * POLL_INTERVAL_US) {
+      sendDismissal(nowUs, member);
+    }
+  }
+
+  private void sendDismissal(long nowUs, Session session) {
+    session.standbySinceUs = Session.NEVER_US;
+    context.sendMessage(session.connectionId, new DownlinkMessage.MemberAssignment(false));
+    context.requestStatus(nowUs, session);
   }
 }

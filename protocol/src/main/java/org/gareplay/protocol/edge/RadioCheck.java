@@ -18,7 +18,11 @@ final class RadioCheck {
   private static final double CHECKS_PER_SECOND = 0.5;
   private static final int MAX_CHECK_BURST = 3;
 
+  /** A check with fewer participants than this counts as a fraction of one. */
+  private static final double FULL_PARTICIPANT_COUNT = 29;
+
   private final EdgeContext context;
+  private final CandidatePool pool;
   private final TokenBucket allowance = new TokenBucket();
   private final List<Session> candidates = new ArrayList<>();
   private final Set<Integer> pendingReporterIds = new HashSet<>();
@@ -26,7 +30,11 @@ final class RadioCheck {
   private final Set<Integer> receivingIds = new HashSet<>();
   private long startedAtUs = Session.NEVER_US;
 
-  RadioCheck(EdgeContext context) {
+  /** Whether no participant of the previous check was heard. */
+  private boolean jammed;
+
+  RadioCheck(EdgeContext context, CandidatePool pool) {
+    this.pool = pool;
     this.context = context;
   }
 
@@ -38,8 +46,9 @@ final class RadioCheck {
       return;
     }
     List<Session> participants = new ArrayList<>(candidateSupplier.get());
+    double cost = jammed ? 1 : (participants.size() + heads.size()) / FULL_PARTICIPANT_COUNT;
     if (participants.isEmpty()
-        || !allowance.tryTake(nowUs, 1, CHECKS_PER_SECOND, MAX_CHECK_BURST)) {
+        || !allowance.tryTake(nowUs, cost, CHECKS_PER_SECOND, MAX_CHECK_BURST)) {
       return;
     }
     context.counters.increment("radio_checks");
@@ -76,8 +85,9 @@ final class RadioCheck {
     for (Session session : candidates) {
       boolean passed =
           transmittingIds.contains(session.phoneId) && receivingIds.contains(session.phoneId);
-      session.radioFailedAtUs = passed ? Session.NEVER_US : nowUs;
+      pool.recordRadioResult(nowUs, session, passed);
     }
+    jammed = transmittingIds.isEmpty();
     candidates.clear();
     pendingReporterIds.clear();
     transmittingIds.clear();

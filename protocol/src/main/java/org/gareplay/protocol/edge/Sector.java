@@ -86,7 +86,8 @@ final class Sector {
             block -> new Cluster(nowUs, block, context, plans.get(block), getLink(block)))
         .getSessions()
         .add(session);
-    if (getCluster(session).getSessions().size() == 1 && !isPreferredEdge(status.block())) {
+    // Even the preferred edge cannot tell whether another edge has served the block until now.
+    if (getCluster(session).getSessions().size() == 1) {
       getCluster(session).onEdgeChanged(nowUs);
     }
     updateBudgets(nowUs);
@@ -100,6 +101,12 @@ final class Sector {
 
     if (cluster.getSessions().isEmpty()) {
       clusters.remove(session.status.block());
+      for (Session ended : sessionsByPhoneId.values()) {
+        if (ended.status.block() == session.status.block()
+            && !isPreferredEdge(session.status.block())) {
+          context.downloaders.transferDownload(nowUs, ended.phoneId);
+        }
+      }
     }
   }
 
@@ -143,9 +150,12 @@ final class Sector {
                 DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
                 context.capacity.sectorDownloaderLimit() * 48 / 100 / blockCount));
     for (Cluster cluster : clusters.values()) {
-      cluster.updateHeads(
-          nowUs, headCount, STRIPE_BANDWIDTH_SHARE * context.capacity.sectorMbps() / blockCount);
+      cluster.updateHeads(nowUs, headCount, getClusterMbps());
     }
+  }
+
+  private double getClusterMbps() {
+    return STRIPE_BANDWIDTH_SHARE * context.capacity.sectorMbps() / blockCount;
   }
 
   /** Expires silent sessions, and adapts each zone's link to its phones' reports. */
@@ -158,7 +168,10 @@ final class Sector {
     sessionsByPhoneId
         .values()
         .removeIf(session -> nowUs - session.heardAtUs > 2 * SESSION_TIMEOUT_US);
-    clusters.values().forEach(Cluster::invalidateDemand);
+    for (Cluster cluster : clusters.values()) {
+      cluster.invalidateDemand();
+      cluster.reviewRemoteSupply(nowUs, getClusterMbps());
+    }
     linksByZone.forEach(
         (zone, link) -> {
           List<Cluster> zoneClusters = new ArrayList<>(clusters.values());

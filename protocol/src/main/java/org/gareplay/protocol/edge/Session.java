@@ -23,6 +23,7 @@ final class Session {
   /** When the phone's radio last failed, or {@link #NEVER_US} if it has passed a check since. */
   long radioFailedAtUs;
 
+  long radioPassedAtUs = NEVER_US;
   long headDutyUs;
 
   /** Keeps one phone from using up the direct-download budget of the others. */

@@ -6,7 +6,12 @@ import org.gareplay.protocol.record.Manifest;
 /** The smoothed size of a live stream's layers, in source symbols per second. */
 record StreamLoad(double keySymbolRate, double dependentSymbolRate) {
   static final StreamLoad UNKNOWN = new StreamLoad(0, 0);
+  static final double BITS_PER_SYMBOL = 8.0 * GenerationInfo.CODED_BYTES_PER_FRAME;
   private static final double SMOOTHING = 0.3;
+
+  double getMbps() {
+    return (keySymbolRate + dependentSymbolRate) * BITS_PER_SYMBOL / 1e6;
+  }
 
   StreamLoad addSegment(Manifest manifest) {
     double keyRate = 0;

@@ -25,7 +25,7 @@ final class Striper {
   private static final long HISTORY_US = 1_500_000;
 
   /** Dependent layers are withheld from a head whose downlink lags this much; all at twice this. */
-  private static final long CONGESTION_LAG_US = 900_000;
+  static final long CONGESTION_LAG_US = 900_000;
 
   /** The symbols and the transmit quota that one head received for one generation. */
   private record Share(
@@ -64,7 +64,8 @@ final class Striper {
   /**
    * Sends one generation to the heads and returns the number of frames that they will transmit.
    *
-   * @param holders heads that send it from their caches; if empty, all heads get tower symbols
+   * @param holders heads that send it from their caches; if empty, the supplied heads get tower
+   *     symbols
    */
   int stripeGeneration(
       long nowUs,
@@ -74,10 +75,12 @@ final class Striper {
       boolean live,
       List<Head> holders) {
     boolean cached = !holders.isEmpty();
-    List<Head> senders = cached ? holders : heads;
-    latestEntry = live ? entry : latestEntry;
-    if (heads.isEmpty()) {
-      return 0;
+    List<Head> senders = new ArrayList<>(cached ? holders : heads);
+    senders.removeIf(head -> !cached && !head.supplied);
+    if (live) {
+      // A head without supply may have overheard nothing of the generation of its previous test.
+      heads.stream().filter(head -> !head.supplied).forEach(head -> sendTestShare(nowUs, head));
+      latestEntry = entry;
     }
     int symbolCount = entry.info.getSymbolCount();
     double rounding = context.random.nextDouble();
@@ -161,29 +164,38 @@ final class Striper {
     }
   }
 
-  /**
-   * Gives a new head the work of a failed one, and one symbol that tests its whole path at once.
-   */
+  /** Tests the whole path of a new head at once, and passes on the work of a failed one. */
   void onHeadAppointed(long nowUs, Head head) {
+    sendTestShare(nowUs, head);
+    List<Delivery> lost = orphans.pollLast();
+    if (lost == null) {
+      return;
+    }
+    Head successor =
+        head.supplied
+            ? head
+            : heads.stream()
+                .filter(other -> other.supplied && other.assignment != null)
+                .findFirst()
+                .orElse(null);
+    for (Delivery delivery : lost) {
+      if (successor != null
+          && delivery.share.live
+          && nowUs - delivery.share.createdAtUs < HISTORY_US) {
+        sendShare(nowUs, successor, delivery.share);
+      }
+    }
+  }
+
+  /** Has {@code head} transmit one frame of the newest generation. */
+  private void sendTestShare(long nowUs, Head head) {
     if (latestEntry != null
         && context.catalogue.isDistributable(latestEntry.info.segment().streamId())) {
-      sendShare(
-          nowUs,
-          head,
-          new Share(
-              nowUs,
-              latestEntry,
-              false,
-              1,
-              Collections.singletonList(context.drawCodedSymbolId()),
-              0));
-    }
-    List<Delivery> lost = orphans.pollLast();
-    if (lost != null) {
-      lost.stream()
-          .filter(
-              delivery -> delivery.share.live && nowUs - delivery.share.createdAtUs < HISTORY_US)
-          .forEach(delivery -> sendShare(nowUs, head, delivery.share));
+      List<Integer> symbolIds =
+          head.supplied
+              ? Collections.singletonList(context.drawCodedSymbolId())
+              : Collections.emptyList();
+      sendShare(nowUs, head, new Share(nowUs, latestEntry, false, 1, symbolIds, 0));
     }
   }
 

@@ -256,13 +256,17 @@ final class HeadRole {
     }
     replayAllowanceUs += REPLAY_FORWARD_INTERVAL_US;
     long cachedMask = 0;
+    long neededMask = request.generationMask();
     SegmentState segment = cache.findSegment(request.segment());
     for (GenerationState generation :
         segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
       cachedMask |= generation.complete ? 1L << generation.info.index() : 0;
+      // On a slow channel, a second copy of what is still queued would only lengthen the queue.
+      neededMask &= symbols.hasQuota(generation) ? ~(1L << generation.info.index()) : -1L;
     }
-    edge.sendMessage(
-        new UplinkMessage.StripeRequest(request.segment(), request.generationMask(), cachedMask));
+    if (neededMask != 0) {
+      edge.sendMessage(new UplinkMessage.StripeRequest(request.segment(), neededMask, cachedMask));
+    }
   }
 
   void onTimer() {

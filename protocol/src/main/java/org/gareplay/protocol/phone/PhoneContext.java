@@ -7,6 +7,7 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.schedule.PlanningModel;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.protocol.wire.Counters;
 
@@ -120,7 +121,8 @@ final class PhoneContext {
   }
 
   boolean hasSpareBattery() {
-    return host.getBatteryLevel() >= limits.minBatteryLevel();
+    return host.getBatteryLevel()
+        >= Math.max(limits.minBatteryLevel(), UplinkMessage.Status.LOW_BATTERY_PERCENT / 100.0);
   }
 
   boolean hasMobileData() {

@@ -1,6 +1,7 @@
 package org.gareplay.protocol.phone;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.schedule.PlanningModel;
+import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 
@@ -16,11 +18,19 @@ final class RadioSurvey {
   private static final int MIN_SAMPLE_COUNT = 12;
   private static final int MAX_SPREAD_SAMPLE_COUNT = 200;
   private static final int MAX_RATE_SAMPLE_COUNT = 150;
-  private static final long BLOCK_EPOCH_US = 4_000_000;
+  private static final long BLOCK_EPOCH_US = 2_000_000;
   private static final int MAX_BLOCK_COUNT = 128;
 
   /** A phone stays in a block whose heads it hears with less path loss than this (about 19 m). */
   private static final double NEARBY_LOSS_DB = 85;
+
+  /** Heads that are this much stronger than the map predicts show that somebody has walked. */
+  private static final double DISPLACEMENT_DB = 12;
+
+  private static final double ADJACENT_DISTANCE_M = 15;
+
+  /** Heads within this distance of their block still serve it. */
+  private static final double SERVED_DISTANCE_M = 30;
 
   private static final int MIN_BLOCK_SAMPLE_COUNT = 3;
   private static final Rate[] RATES = Rate.values();
@@ -43,6 +53,8 @@ final class RadioSurvey {
   private int rateSampleCount;
   private final Map<Integer, Mean> lossDbByBlock = new HashMap<>();
   private long blockEpochStartUs = PhoneContext.NEVER_US;
+  private int epochFrameCount;
+  private Placement placement = Placement.EXPECTED;
 
   RadioSurvey(PhoneContext context) {
     this.context = context;
@@ -51,6 +63,7 @@ final class RadioSurvey {
   /** Samples a control frame. Data frames would bias the sample: weak ones do not decode. */
   void onControlFrame(Frame frame, float snrDb) {
     double lossDb = Math.max(30, Math.min(120, frame.powerDbm() - snrDb - context.getNoiseDbm()));
+    epochFrameCount++;
     if (!frame.fromHead()) {
       if (frame.body() instanceof FrameBody.Beacon) {
         squaredDistance.addSample(StrictMath.pow(10, lossDb / 15), MAX_SPREAD_SAMPLE_COUNT);
@@ -94,35 +107,55 @@ final class RadioSurvey {
     double spreadDb =
         squaredDistance.count < MIN_SAMPLE_COUNT ? 0 : 15 * StrictMath.log10(squaredDistance.value);
     return new UplinkMessage.RadioReport(
-        spreadDb, (int) Math.round(excessLossDb.value), successPercents);
+        spreadDb, (int) Math.round(excessLossDb.value), successPercents, placement);
+  }
+
+  Placement getPlacement() {
+    return placement;
   }
 
   /**
    * Returns the block to belong to: another one only if the own block's heads have become distant.
    */
   int selectBlock() {
-    int block = context.getBlock();
-    if (context.nowUs - blockEpochStartUs < BLOCK_EPOCH_US) {
-      return block;
+    int ownBlock = context.getBlock();
+    if (context.nowUs - blockEpochStartUs < (context.isDense() ? 2 : 1) * BLOCK_EPOCH_US) {
+      return ownBlock;
     }
-    Mean own = lossDbByBlock.get(block);
-    double lowestLossDb = NEARBY_LOSS_DB;
+    boolean remote = lossDbByBlock.isEmpty() && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
     // A count, not a mean: forged weak frames must not outweigh the real heads.
-    if (own == null || own.count < MIN_BLOCK_SAMPLE_COUNT) {
-      for (Map.Entry<Integer, Mean> entry : lossDbByBlock.entrySet()) {
-        if (entry.getValue().count >= MIN_BLOCK_SAMPLE_COUNT
-            && entry.getValue().value < lowestLossDb) {
-          lowestLossDb = entry.getValue().value;
-          block = entry.getKey();
-        }
-      }
-    }
+    lossDbByBlock.values().removeIf(lossDb -> lossDb.count < MIN_BLOCK_SAMPLE_COUNT);
+    boolean ownHeadsNearby = lossDbByBlock.remove(ownBlock) != null;
+    int nearestBlock = findUnexpectedBlock();
+    int block = ownHeadsNearby ? ownBlock : nearestBlock;
+    boolean displaced =
+        block != nearestBlock
+            && lossDbByBlock.keySet().stream()
+                .allMatch(other -> getDistanceM(other) > SERVED_DISTANCE_M);
+    placement = displaced ? Placement.DISPLACED : remote ? Placement.REMOTE : Placement.EXPECTED;
     lossDbByBlock.clear();
+    epochFrameCount = 0;
     blockEpochStartUs = context.nowUs;
-    // Hearing an adjacent block best says only that the own block has no heads at the moment.
+    return block;
+  }
+
+  /** Returns the other block that is heard best if the map cannot explain that, else the own. */
+  private int findUnexpectedBlock() {
     List<VenueMap.Block> blocks = context.config.venue().blocks();
-    return blocks.get(block).getDistanceM(blocks.get(context.getBlock())) > 15
-        ? block
-        : context.getBlock();
+    VenueMap.Block own = blocks.get(context.getBlock());
+    return lossDbByBlock.entrySet().stream()
+        .min(Comparator.comparingDouble(entry -> entry.getValue().value))
+        .filter(
+            entry ->
+                getDistanceM(entry.getKey()) > ADJACENT_DISTANCE_M
+                    && entry.getValue().value + DISPLACEMENT_DB
+                        < PlanningModel.getPathLossDb(own, blocks.get(entry.getKey())))
+        .map(Map.Entry::getKey)
+        .orElse(context.getBlock());
+  }
+
+  private double getDistanceM(int block) {
+    List<VenueMap.Block> blocks = context.config.venue().blocks();
+    return blocks.get(block).getDistanceM(blocks.get(context.getBlock()));
   }
 }

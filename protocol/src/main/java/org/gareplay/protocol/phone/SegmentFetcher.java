@@ -120,7 +120,7 @@ final class SegmentFetcher {
     }
   }
 
-  /** Returns the generations of which so much is missing that feedback would not ask for them. */
+  /** Returns the generations that feedback would not ask for, or has failed to complete. */
   private long getMissingMask(SegmentId id) {
     SegmentState segment = cache.findSegment(id);
     if (segment == null || segment.getManifest() == null) {
@@ -146,8 +146,13 @@ final class SegmentFetcher {
         boolean arriving =
             generation.buffer != null
                 && context.nowUs - generation.progressAtUs < REQUEST_RETRY_US / 2;
+        // Feedback repairs a small deficit only if a phone in range holds the generation.
+        boolean unrepaired =
+            isStalled()
+                && id.equals(segments.get(0))
+                && context.nowUs - generation.progressAtUs > STALL_TIMEOUT_US;
         mask |=
-            !arriving && 2 * generation.getDeficit() > generation.symbolCount
+            unrepaired || (!arriving && 2 * generation.getDeficit() > generation.symbolCount)
                 ? 1L << generation.info.index()
                 : 0;
       }

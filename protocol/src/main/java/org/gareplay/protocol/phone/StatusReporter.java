@@ -2,6 +2,7 @@ package org.gareplay.protocol.phone;
 
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 
 /** Enrols the phone and keeps its soft state at the edge fresh. */
@@ -29,6 +30,9 @@ final class StatusReporter {
   private int witnessedHeadId = -1;
   private long witnessDueUs;
   private boolean reportedDutyAllowed;
+  private boolean reportedSpareBattery;
+  private boolean reportedClaim;
+  private Placement reportedPlacement = Placement.EXPECTED;
   private int reportedStreamId;
 
   StatusReporter(
@@ -90,12 +94,22 @@ final class StatusReporter {
 
   void onTimer() {
     boolean dutyAllowed =
-        context.limits.headDutyAllowed() && context.hasSpareBattery() && context.hasMobileData();
+        context.limits.headDutyAllowed()
+            && context.host.getBatteryLevel() >= context.limits.minBatteryLevel()
+            && context.hasMobileData();
+    boolean spareBattery = context.hasSpareBattery();
     boolean changed =
         edge.isConnected()
-            && (dutyAllowed != reportedDutyAllowed || playout.getStreamId() != reportedStreamId);
+            && (dutyAllowed != reportedDutyAllowed
+                || spareBattery != reportedSpareBattery
+                || playout.getStreamId() != reportedStreamId
+                || survey.getPlacement() != reportedPlacement
+                || (reportedClaim && !head.isActive()));
     if (context.isDue(Math.min(dueUs, sentAtUs + getRoleIntervalUs())) || changed) {
       reportedDutyAllowed = dutyAllowed;
+      reportedSpareBattery = spareBattery;
+      reportedClaim = head.isActive();
+      reportedPlacement = survey.getPlacement();
       reportedStreamId = playout.getStreamId();
       edge.sendRequest(
           new UplinkMessage.Status(

@@ -65,7 +65,8 @@ public sealed interface UplinkMessage {
    * @param excessLossDb path loss to nearby blocks above the planning model's
    * @param successPercents share of heads' frames strong enough for each {@link Rate}; may be empty
    */
-  record RadioReport(double spreadDb, int excessLossDb, List<Integer> successPercents) {}
+  record RadioReport(
+      double spreadDb, int excessLossDb, List<Integer> successPercents, Placement placement) {}
 
   /**
    * The role that a head held at its previous edge, so that the next edge continues without a gap.
@@ -95,25 +96,41 @@ public sealed interface UplinkMessage {
       List<Integer> outcomeCounts,
       @Nullable HeadClaim claim)
       implements UplinkMessage {
+    /** Below this charge a phone does not relay, unless no other phone can replace a head. */
+    public static final int LOW_BATTERY_PERCENT = 15;
+
     static final int TYPE_CODE = 2;
 
     static Status readFrom(WireReader reader) {
-      return new Status(
-          reader.readInt64(),
-          reader.readInt64(),
-          new Ticket(reader.readInt32(), reader.readUint16(), reader.readString()),
-          reader.readUint16(),
-          reader.readInt32(),
-          reader.readUint8(),
-          reader.readBoolean(),
+      long sentAtUs = reader.readInt64();
+      long requestedAtUs = reader.readInt64();
+      Ticket ticket = new Ticket(reader.readInt32(), reader.readUint16(), reader.readString());
+      int block = reader.readUint16();
+      int streamId = reader.readInt32();
+      int batteryPercent = reader.readUint8();
+      boolean headDutyAllowed = reader.readBoolean();
+      RecordVersions versions =
           new RecordVersions(
-              reader.readUint8(), reader.readInt64(), reader.readInt32(), reader.readInt32()),
-          new RadioReport(
-              reader.readUint16() / 100.0,
-              reader.readInt8(),
-              reader.readList(8, WireReader::readUint8)),
-          reader.readList(3, WireReader::readUint8),
-          reader.readBoolean() ? new HeadClaim(reader.readInt64(), reader.readUint16()) : null);
+              reader.readUint8(), reader.readInt64(), reader.readInt32(), reader.readInt32());
+      double spreadDb = reader.readUint16() / 100.0;
+      int excessLossDb = reader.readInt8();
+      List<Integer> successPercents = reader.readList(8, WireReader::readUint8);
+      List<Integer> outcomeCounts = reader.readList(3, WireReader::readUint8);
+      HeadClaim claim =
+          reader.readBoolean() ? new HeadClaim(reader.readInt64(), reader.readUint16()) : null;
+      Placement placement = Placement.fromCode(reader.getRemaining() > 0 ? reader.readUint8() : 0);
+      return new Status(
+          sentAtUs,
+          requestedAtUs,
+          ticket,
+          block,
+          streamId,
+          batteryPercent,
+          headDutyAllowed,
+          versions,
+          new RadioReport(spreadDb, excessLossDb, successPercents, placement),
+          outcomeCounts,
+          claim);
     }
 
     @Override
@@ -136,6 +153,9 @@ public sealed interface UplinkMessage {
       writer.writeList(outcomeCounts, WireWriter::writeInt8).writeBoolean(claim != null);
       if (claim != null) {
         writer.writeInt64(claim.stripedAtUs).writeInt16(claim.watchedMask);
+      }
+      if (radio.placement != Placement.EXPECTED) {
+        writer.writeInt8(radio.placement.code);
       }
       return writer.toByteArray();
     }

@@ -255,7 +255,12 @@ class HeadSelectionTest {
   static Stream<Arguments> listDutyLimits() {
     return Stream.of(
         createCase("declined", phone -> phone.setDutyLimits(TestPhone.NO_HEAD_DUTY)),
-        createCase("battery", phone -> phone.batteryLevel = 0.1),
+        createCase(
+            "battery",
+            phone -> {
+              phone.setDutyLimits(new DutyLimits(true, 0.15, Long.MAX_VALUE));
+              phone.batteryLevel = 0.1;
+            }),
         createCase("mobile data", phone -> phone.setDutyLimits(new DutyLimits(true, 0, 100))));
   }
 

@@ -173,7 +173,7 @@ class TowerMessageTest {
         80,
         true,
         new UplinkMessage.RecordVersions(6, 7, 8, -1),
-        new UplinkMessage.RadioReport(72.5, -3, List.of(100, 99)),
+        new UplinkMessage.RadioReport(72.5, -3, List.of(100, 99), Placement.EXPECTED),
         List.of(9, 1, 0),
         claim);
   }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.net.Address;
@@ -122,7 +123,7 @@ class EdgeServerTest {
             100,
             true,
             new UplinkMessage.RecordVersions(0, 0, 0, 0),
-            new UplinkMessage.RadioReport(0, 0, List.of()),
+            new UplinkMessage.RadioReport(0, 0, List.of(), Placement.EXPECTED),
             List.of(),
             null)
         .toBytes();

@@ -15,4 +15,7 @@ public sealed interface NodeEvent {
 
   /** An edge removed a head. */
   record HeadRemoved(long timeUs, int phone, boolean planned) implements NodeEvent {}
+
+  /** An edge made {@code phone} a head. */
+  record HeadAppointed(long timeUs, int phone) implements NodeEvent {}
 }

@@ -70,6 +70,11 @@ final class EdgeService implements NodeService {
     }
 
     @Override
+    public void onHeadAppointed(int phoneId) {
+      context.addEvent(new NodeEvent.HeadAppointed(context.getTrueTimeUs(), phoneId));
+    }
+
+    @Override
     public void onHeadRemoved(int phoneId, boolean planned) {
       context.addEvent(new NodeEvent.HeadRemoved(context.getTrueTimeUs(), phoneId, planned));
     }

@@ -1,0 +1,22 @@
+package org.gareplay.protocol.tower;
+
+/** Where a phone is relative to heads, judged by signal strength. */
+public enum Placement {
+  /** Nothing contradicts the venue map. */
+  EXPECTED(0),
+  /** Close to the heads of a block that is distant on the map: this phone or they have walked. */
+  DISPLACED(1),
+  /** The radio receives frames, but no head is close. */
+  REMOTE(2);
+
+  final int code;
+
+  Placement(int code) {
+    this.code = code;
+  }
+
+  /** Returns the placement with the wire {@code code}; an unknown one counts as expected. */
+  static Placement fromCode(int code) {
+    return code == DISPLACED.code ? DISPLACED : code == REMOTE.code ? REMOTE : EXPECTED;
+  }
+}
