@@ -33,7 +33,8 @@ Only the chosen design was built; the others were rejected by reasoning.
 - **Snapshots of the small entries.** Not needed: payloads stay on disk, and a restart with three
   hours of log took no longer than one with a minute (see origin-api-speed.md).
 - **Deadline chosen after the commit.** Two leaders could then choose two deadlines. The leader
-  instead adds the median of its last three commit latencies before it proposes.
+  instead added the median of its last three commit latencies before it proposed; that is now
+  [limited to 20 ms](playout-deadlines.md#the-signed-deadline).
 - **Clients that detect a dead leader.** Their timeout would add to the election. Publishers probe
   all replicas every 50 ms, and edges subscribe to all.
 

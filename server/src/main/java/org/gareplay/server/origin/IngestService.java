@@ -16,6 +16,12 @@ final class IngestService {
   /** A stream's publisher may be replaced after this long without a message. */
   private static final long PUBLISHER_TIMEOUT_US = 1_000_000;
 
+  /**
+   * A commit can be faster than expected, so a deadline can exceed the publication time plus the
+   * playout delay by this much.
+   */
+  private static final long MAX_COMMIT_ALLOWANCE_MS = 20;
+
   /** The publisher of one stream, and the segment that it is sending. */
   private static final class Session {
     long publisherId;
@@ -36,7 +42,6 @@ final class IngestService {
   private final FeedService feed;
   private final CommandService commands;
   private final Map<String, Session> sessionsByStream = new TreeMap<>();
-  private final CommitLatency commitLatency = new CommitLatency();
 
   IngestService(Replica replica, FeedService feed, CommandService commands) {
     config = replica.config();
@@ -115,7 +120,7 @@ final class IngestService {
   private long chooseDeadlineMs(SegmentId segment) {
     long deadlineMs =
         context.getNowMs()
-            + commitLatency.estimateMs(context.getSyncDurationUs() / 1000)
+            + Math.min(MAX_COMMIT_ALLOWANCE_MS, context.estimateSyncDurationUs() / 1000)
             + config.playoutDelayMs();
     return segment.number() == 0
         ? deadlineMs
@@ -130,7 +135,6 @@ final class IngestService {
       if (session.committing && session.segmentToken == segmentToken) {
         session.committing = false;
         session.builder = null;
-        commitLatency.addSample(context.getNowMs() - manifest.getSignedAtMs());
         sendMessage(
             session.connectionId, new OriginMessage.Acknowledgement(segmentToken, manifest));
       }

@@ -179,7 +179,7 @@ final class RaftDriver implements Transport, StateMachine {
     scheduler.runDueTasks();
     if (getLeaderId() >= 0) {
       scheduler.resetElectionBackoff();
-      // The election is over. A pause during an fsync may have inflated this delay.
+      // The election is over.
       earliestElectionUs = Math.min(earliestElectionUs, context.getNowUs());
     }
     knownCommitIndex = Math.max(knownCommitIndex, getCommitIndex());

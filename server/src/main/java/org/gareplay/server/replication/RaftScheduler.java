@@ -58,7 +58,7 @@ final class RaftScheduler implements RaftNodeExecutor {
       tasks.removeIf(pending -> pending.action instanceof LeaderElectionTimeoutTask);
       delayUs += getVoteDurationUs();
       // Candidates that retry within one fsync of each other split the vote again.
-      delayUs += 2 * context.getSyncDurationUs() * context.getConfig().replicaId();
+      delayUs += 2 * context.estimateSyncDurationUs() * context.getConfig().replicaId();
       backoffExponent = nextBackoffExponent;
       nextBackoffExponent = Math.min(MAX_BACKOFF_EXPONENT, backoffExponent + 1);
     }
@@ -68,7 +68,7 @@ final class RaftScheduler implements RaftNodeExecutor {
 
   /** Bounds a vote: candidate and voter each wait for a running fsync and then for their own. */
   long getVoteDurationUs() {
-    return 5 * context.getSyncDurationUs();
+    return 5 * context.estimateSyncDurationUs();
   }
 
   void resetElectionBackoff() {

@@ -46,6 +46,11 @@ public final class ReplicaContext {
     return syncQueue.getSyncDurationUs(nowUs);
   }
 
+  /** See {@link SyncQueue#estimateSyncDurationUs}. */
+  public long estimateSyncDurationUs() {
+    return syncQueue.estimateSyncDurationUs(nowUs);
+  }
+
   public ReplicaConfig getConfig() {
     return config;
   }

@@ -11,7 +11,10 @@ public final class SyncQueue {
   private @Nullable ArrayDeque<Runnable> runningSyncActions;
   private @Nullable ArrayDeque<Runnable> nextSyncActions;
   private long syncStartUs;
-  private long lastDurationUs;
+  private long lastDurationUs = -1;
+
+  /** The duration of the sync before the last, or -1 if there was none. */
+  private long previousDurationUs = -1;
 
   /** {@code syncRequester} must cause {@link Disk#completeSync}, then {@link #onDiskSynced}. */
   public SyncQueue(Disk disk, Runnable syncRequester) {
@@ -42,6 +45,7 @@ public final class SyncQueue {
     ArrayDeque<Runnable> actions =
         Objects.requireNonNull(runningSyncActions, "no sync was requested");
     runningSyncActions = null;
+    previousDurationUs = lastDurationUs;
     lastDurationUs = nowUs - syncStartUs;
     actions.forEach(Runnable::run);
   }
@@ -49,5 +53,14 @@ public final class SyncQueue {
   /** Returns the duration of the last sync, or of the running one if that is longer. */
   public long getSyncDurationUs(long nowUs) {
     return Math.max(lastDurationUs, runningSyncActions == null ? 0 : nowUs - syncStartUs);
+  }
+
+  /**
+   * Predicts the duration of the next sync. A single long sync is ignored: it may have measured a
+   * pause of this process or one stall of the disk.
+   */
+  public long estimateSyncDurationUs(long nowUs) {
+    long durationUs = getSyncDurationUs(nowUs);
+    return previousDurationUs < 0 ? durationUs : Math.min(durationUs, previousDurationUs);
   }
 }

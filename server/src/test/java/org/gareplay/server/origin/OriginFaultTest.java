@@ -6,6 +6,7 @@ import static org.gareplay.server.origin.VirtualCluster.EDGE;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
@@ -97,6 +98,61 @@ class OriginFaultTest {
         assertThat((cluster.nowUs - restartUs) / 1000)
             .as("seed %d", seed)
             .isLessThan(1000 + 20L * fsyncMs);
+      }
+    }
+  }
+
+  @Test
+  void shouldNotExtendDeadlinesAfterDisksRecover() {
+    try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
+      cluster.advanceMs(1000);
+      cluster.nodes.subList(0, 3).forEach(node -> node.fsyncUs = 600_000);
+      cluster.advanceMs(7100); // The segment's file is being synced; its log entry is next.
+      cluster.nodes.forEach(node -> node.fsyncUs = 5000);
+      cluster.advanceMs(6000);
+
+      assertThat(cluster.edge.manifests.values())
+          .hasSize(7)
+          .allSatisfy(
+              manifest ->
+                  assertThat(
+                          manifest.deadlineMs()
+                              - cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000)
+                      .isBetween(1300L, VirtualCluster.PLAYOUT_DELAY_MS + 20L));
+    }
+  }
+
+  /** The fsyncs of both votes stall once, and the winner crashes before its first heartbeat. */
+  @ParameterizedTest
+  @ValueSource(strings = {"pause", "disk stall"})
+  void shouldElectLeaderSoonAfterOneLongSyncAndCandidateCrash(String fault) {
+    for (int seed = 0; seed < 10; seed++) {
+      try (VirtualCluster cluster = new VirtualCluster(3, seed)) {
+        cluster.advanceMs(2500);
+        IntStream.range(0, 3).forEach(id -> cluster.setIsolated(id, true));
+        cluster.advanceMs(1000);
+        IntStream.range(0, 3).forEach(id -> cluster.setIsolated(id, false));
+        int term = cluster.getOrigin(0).getStatus().replica().term();
+        IntPredicate isInNextTerm = id -> cluster.getOrigin(id).getStatus().replica().term() > term;
+        while (IntStream.range(0, 3).noneMatch(isInNextTerm)) {
+          cluster.runNextEvent();
+        }
+        int candidateId = IntStream.range(0, 3).filter(isInNextTerm).findFirst().orElseThrow();
+        cluster
+            .nodes
+            .subList(0, 3)
+            .forEach(node -> node.fsyncUs = fault.equals("pause") ? 5000 : 7_000_000);
+        while (!IntStream.range(0, 3).allMatch(isInNextTerm)) {
+          cluster.runNextEvent();
+        }
+        cluster.crashNode(candidateId);
+        for (VirtualCluster.Node node : cluster.nodes.subList(0, 3)) {
+          node.fsyncUs = 5000;
+          node.pausedUntilUs = fault.equals("pause") ? cluster.nowUs + 7_000_000 : 0;
+        }
+        cluster.advanceMs(7000 + 1200);
+
+        assertThat(cluster.getLeaderId()).as("seed %d", seed).isNotNegative();
       }
     }
   }
