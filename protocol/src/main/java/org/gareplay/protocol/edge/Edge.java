@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -15,6 +16,7 @@ import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +162,8 @@ public final class Edge implements EdgeNode {
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
       cluster.onSymbolRequest(nowUs, session, request.segment());
       directDownloads.serveRequest(nowUs, session, cluster.isSupplied(session), request);
+    } else if (message instanceof UplinkMessage.TimeProofRequest request) {
+      sendTimeProof(nowUs, session, request);
     } else if (message instanceof UplinkMessage.ChecksumRequest request) {
       checksums.serveRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.StripeRequest request && cluster.isHead(session)) {
@@ -186,6 +190,16 @@ public final class Edge implements EdgeNode {
         sector.removeSession(nowUs, leaving, true);
       }
     }
+  }
+
+  private void sendTimeProof(long nowUs, Session relay, UplinkMessage.TimeProofRequest request) {
+    long mac =
+        Ticket.issueTicket(ticketSecret, request.phoneId(), request.ticketBlock())
+            .computeTimeMac(request.nonce(), nowUs);
+    context.sendMessage(
+        relay.connectionId,
+        new DownlinkMessage.TimeProofDelivery(
+            new FrameBody.TimeProof(request.nonce(), nowUs, mac)));
   }
 
   @Override

@@ -1,11 +1,11 @@
 package org.gareplay.protocol.phone;
 
-import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SignedRecord;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +17,9 @@ final class ClipCatalogue {
   private final NavigableMap<Integer, SignedRecord> recentRecords = new TreeMap<>();
   private final Map<String, ClipEntry> clipsByName = new LinkedHashMap<>();
 
+  /** By descending sequence, the listed clips that a missed entry may have withdrawn. */
+  private final Map<Integer, String> unconfirmedNames = new TreeMap<>(Comparator.reverseOrder());
+
   /** No entry up to this sequence is still expected. */
   private int sequence;
 
@@ -24,6 +27,7 @@ final class ClipCatalogue {
   void clear() {
     recentRecords.clear();
     clipsByName.clear();
+    unconfirmedNames.clear();
     sequence = 0;
   }
 
@@ -31,39 +35,35 @@ final class ClipCatalogue {
     return sequence;
   }
 
+  /** Returns the current entry of a clip, or null if it is unknown or unconfirmed. */
   @Nullable ClipEntry findClip(String name) {
-    return clipsByName.get(name);
+    ClipEntry clip = clipsByName.get(name);
+    return clip == null || unconfirmedNames.containsKey(clip.sequence()) ? null : clip;
   }
 
   @Nullable SignedRecord findRecord(int entrySequence) {
     return recentRecords.get(entrySequence);
   }
 
+  /** Returns a view of the names that need a lookup, newest clip first. */
+  Collection<String> getUnconfirmedNames() {
+    return unconfirmedNames.values();
+  }
+
   /** Old entries are accepted only as the answer to a lookup: any other could undo a withdrawal. */
   boolean isNew(ClipEntry clip, boolean lookedUp) {
     return !recentRecords.containsKey(clip.sequence())
-        && (clip.sequence() > sequence || (lookedUp && !clipsByName.containsKey(clip.name())));
+        && (clip.sequence() > sequence || (lookedUp && findClip(clip.name()) == null));
   }
 
-  /** Adds a verified entry, and returns whether it is the current one for its name. */
-  boolean addEntry(ClipEntry clip, SignedRecord record, Consumer<ClipEntry> delistingListener) {
+  /** Adds a verified entry, and returns whether it is newer than the one held for its name. */
+  boolean addEntry(ClipEntry clip, SignedRecord record) {
     recentRecords.put(clip.sequence(), record);
     int oldestExcluded = recentRecords.lastKey() - ClipEntry.SYNCHRONISED_COUNT;
     if (sequence < oldestExcluded) {
-      // The skipped entries may have withdrawn any older clip.
-      for (ClipEntry older : new ArrayList<>(clipsByName.values())) {
+      for (ClipEntry older : clipsByName.values()) {
         if (!older.withdrawn() && older.sequence() <= oldestExcluded) {
-          clipsByName.remove(older.name());
-          delistingListener.accept(
-              new ClipEntry(
-                  older.matchId(),
-                  older.sequence(),
-                  older.name(),
-                  older.title(),
-                  true,
-                  older.durationMs(),
-                  older.firstSegment(),
-                  older.segmentHashes()));
+          unconfirmedNames.put(older.sequence(), older.name());
         }
       }
       sequence = oldestExcluded;
@@ -73,12 +73,17 @@ final class ClipCatalogue {
       sequence++;
     }
     ClipEntry current = clipsByName.get(clip.name());
-    if (current != null && current.sequence() > clip.sequence()) {
+    if (current != null && current.sequence() <= clip.sequence()) {
+      unconfirmedNames.remove(current.sequence());
+    }
+    if (current != null && current.sequence() >= clip.sequence()) {
       return false;
     }
     clipsByName.put(clip.name(), clip);
     if (clipsByName.size() > MAX_CLIP_COUNT) {
-      clipsByName.remove(clipsByName.keySet().iterator().next());
+      ClipEntry oldest = clipsByName.values().iterator().next();
+      clipsByName.remove(oldest.name());
+      unconfirmedNames.remove(oldest.sequence());
     }
     return true;
   }

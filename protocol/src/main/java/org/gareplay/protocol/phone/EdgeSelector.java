@@ -44,6 +44,11 @@ final class EdgeSelector {
     return !searching && heardAtUs != PhoneContext.NEVER_US;
   }
 
+  /** Returns whether a request has timed out, and no edge has been selected since. */
+  boolean isSearching() {
+    return searching;
+  }
+
   /** Sends a message to the selected edge; it is dropped while no edge answers. */
   void sendMessage(UplinkMessage message) {
     if (!searching) {

@@ -31,7 +31,7 @@ final class LivePlayout {
 
   private static final int MAX_INFERRED_SKIP_COUNT = 64;
   private static final long CLOCK_WAIT_US = 1_800_000;
-  private static final long MANIFEST_LOOKUP_US = 400_000;
+  private static final long MIN_POLL_INTERVAL_US = 50_000;
   private static final long DIRECT_RETRY_US = 250_000;
   private static final long DIRECT_ROUND_TRIP_US = 70_000;
   private static final long REQUEST_LIFETIME_US = 4_000_000;
@@ -47,6 +47,7 @@ final class LivePlayout {
   private final RecordStore records;
   private final RecordRequests requests;
   private final EdgeSelector edge;
+  private final PublicationBounds publications = new PublicationBounds();
   private final Map<Outcome, Integer> outcomeCounts = new EnumMap<>(Outcome.class);
 
   /** For each stream watched earlier, the first segment that has no outcome yet. */
@@ -58,18 +59,25 @@ final class LivePlayout {
   private long subscribedAtUs;
   private long firstSubscribedAtUs = PhoneContext.FOREVER_US;
 
+  /** When the phone last resumed from a suspension. */
+  private long resumedAtUs = PhoneContext.NEVER_US;
+
   /** The next segment to play, or -1 until the phone has learned where the stream is. */
   private int nextNumber = -1;
 
   /** Whether no segment is expected, because the feed has ended or has not been found. */
   private boolean awaitingFeed = true;
 
+  /** Whether the feed is awaited because it timed out without a last segment. */
+  private boolean feedStalled;
+
+  /** Whether a segment has had an outcome since the feed was located. */
+  private boolean outcomeReported;
+
   /** The expected end of capture of the next segment, on the origin's clock. */
   private long expectedAtMs;
 
-  /** The next segment was not published before this time. */
-  private long unpublishedAtMs;
-
+  private long polledAtUs = PhoneContext.NEVER_US;
   private long directRequestDueUs = PhoneContext.NEVER_US;
 
   LivePlayout(
@@ -122,6 +130,7 @@ final class LivePlayout {
     if (resolvedId != streamId) {
       resumeNumbers.merge(streamId, nextNumber, Math::max);
       streamId = resolvedId;
+      publications.clear();
       locateFeed();
     }
   }
@@ -129,6 +138,8 @@ final class LivePlayout {
   private void locateFeed() {
     nextNumber = -1;
     awaitingFeed = true;
+    feedStalled = false;
+    outcomeReported = false;
     Manifest latest = records.findLatestManifest(streamId);
     if (latest != null) {
       onManifest(latest);
@@ -152,9 +163,9 @@ final class LivePlayout {
             record.getSignedAtMs()
                 + (generation.index() == 0 ? Manifest.NOMINAL_DURATION_MS * 3 / 4 : 0));
       }
-      if (number == nextNumber) {
-        unpublishedAtMs = Math.max(unpublishedAtMs, record.getSignedAtMs());
-      }
+      // The origin accepts no chunk of a segment until it has published the predecessor.
+      publications.addUpperBound(number - 1, record.getSignedAtMs());
+      publications.addLowerBound(number, record.getSignedAtMs());
     }
   }
 
@@ -162,29 +173,36 @@ final class LivePlayout {
    * Starts at a manifest's segment if the phone watched its capture or holds it, else at the next.
    */
   private void onManifest(Manifest manifest) {
-    int leadCount = nextNumber - manifest.segment().number();
-    if (leadCount > 0) {
+    int number = manifest.segment().number();
+    if (number < nextNumber && !publications.isPublished(number + 1)) {
       // Skips inferred while the camera paused ran ahead of the feed; wait for it to catch up.
-      expectedAtMs =
-          Math.max(
-              expectedAtMs,
-              manifest.capturedAtMs() + (long) Manifest.NOMINAL_DURATION_MS * leadCount);
+      long estimateMs =
+          manifest.capturedAtMs() + (long) Manifest.NOMINAL_DURATION_MS * (nextNumber - number);
+      expectedAtMs = outcomeReported ? estimateMs : Math.max(expectedAtMs, estimateMs);
     }
-    if (awaitingFeed
-        && manifest.segment().number() >= nextNumber
-        && isRecent(manifest.deadlineMs())) {
+    long publishedAtMs = manifest.deadlineMs() - records.getDirectory().playoutDelayMs();
+    publications.addLowerBound(number, publishedAtMs);
+    publications.addUpperBound(number, publishedAtMs);
+    boolean watched =
+        context.clock.getEarliestLocalUs(manifest.capturedAtMs() - manifest.durationMs() / 2)
+            > subscribedAtUs;
+    if (feedStalled && number >= nextNumber) {
+      startFeed(number, manifest.capturedAtMs());
+    } else if (number < nextNumber) {
+      // A later segment's record arrived first.
+      if (!outcomeReported
+          && watched
+          && context.clock.isConfirmed()
+          && isRecent(manifest.deadlineMs())) {
+        startFeed(number, manifest.capturedAtMs());
+      }
+    } else if (awaitingFeed && isRecent(manifest.deadlineMs())) {
       SegmentState segment = cache.findSegment(manifest.segment());
       boolean held = segment != null && segment.isComplete(true);
-      boolean watched =
-          context.clock.getEarliestLocalUs(manifest.capturedAtMs() - manifest.durationMs() / 2)
-              > subscribedAtUs;
-      if (!context.clock.isStale()
-          && (watched || (held && getDeadlineUs(manifest) > context.nowUs))) {
-        startFeed(manifest.segment().number(), manifest.capturedAtMs());
+      if (watched || (held && getDeadlineUs(manifest) > context.nowUs)) {
+        startFeed(number, manifest.capturedAtMs());
       } else if (!manifest.last()) {
-        startFeed(
-            manifest.segment().number() + 1,
-            manifest.capturedAtMs() + Manifest.NOMINAL_DURATION_MS);
+        startFeed(number + 1, manifest.capturedAtMs() + Manifest.NOMINAL_DURATION_MS);
       }
     }
   }
@@ -199,24 +217,33 @@ final class LivePlayout {
     int firstNumber =
         Math.max(
             resumeNumbers.getOrDefault(streamId, 0),
-            nextNumber >= 0 && number - nextNumber < MAX_INFERRED_SKIP_COUNT ? nextNumber : number);
+            nextNumber >= 0 && number - nextNumber < MAX_INFERRED_SKIP_COUNT
+                ? Math.min(nextNumber, number)
+                : number);
     expectedAtMs = capturedAtMs + (long) Manifest.NOMINAL_DURATION_MS * (firstNumber - number);
     nextNumber = firstNumber;
     awaitingFeed = false;
-    unpublishedAtMs = 0;
+    feedStalled = false;
     directRequestDueUs = PhoneContext.NEVER_US;
     requests.cancelRequest(new RecordKey(RecordKey.Kind.LATEST_MANIFEST, streamId));
   }
 
   void onNotPublished(DownlinkMessage.NotPublished message) {
-    if (message.segment().equals(new SegmentId(streamId, nextNumber))) {
-      unpublishedAtMs = Math.max(unpublishedAtMs, message.edgeTimeUs() / 1000);
-      awaitingFeed |= unpublishedAtMs - expectedAtMs > FEED_TIMEOUT_MS;
+    int number = message.segment().number();
+    // An edge that resumes from a pause can answer before it has read the origin's records.
+    if (message.segment().streamId() == streamId && !publications.isPublished(number)) {
+      long unpublishedAtMs = message.edgeTimeUs() / 1000;
+      publications.addLowerBound(number, unpublishedAtMs);
+      feedStalled |=
+          !awaitingFeed && number == nextNumber && unpublishedAtMs - expectedAtMs > FEED_TIMEOUT_MS;
+      awaitingFeed |= feedStalled;
       requests.cancelRequest(RecordKey.forManifest(message.segment()));
     }
   }
 
-  void onTimer() {
+  /** Handles a timer that fires {@code latenessUs} after it was due. */
+  void onTimer(long latenessUs) {
+    resumedAtUs = latenessUs > MAX_LATENESS_US ? context.nowUs : resumedAtUs;
     // Until a round trip bounds the clock, an old record cannot be told from a fresh one.
     if (!clockKnown
         && (context.clock.hasRoundTrip() || context.isDue(firstSubscribedAtUs + CLOCK_WAIT_US))) {
@@ -228,6 +255,9 @@ final class LivePlayout {
     while (clockKnown && !awaitingFeed && playNextSegment()) {
       directRequestDueUs = PhoneContext.NEVER_US;
       nextNumber++;
+    }
+    if (clockKnown && (!awaitingFeed || feedStalled)) {
+      pollPublication();
     }
     if (streamName == null || edge.isConnected()) {
       return;
@@ -257,7 +287,7 @@ final class LivePlayout {
       return skipWithoutManifest(id);
     }
     long deadlineUs = getDeadlineUs(manifest);
-    boolean playable = context.nowUs < deadlineUs + MAX_LATENESS_US;
+    boolean playable = context.clock.isConfirmed() && context.nowUs < deadlineUs + MAX_LATENESS_US;
     byte[] bytes = playable ? cache.assembleSegment(segment, false) : null;
     if (bytes != null) {
       reportOutcome(Outcome.FULL, bytes);
@@ -270,8 +300,6 @@ final class LivePlayout {
       return false;
     }
     expectedAtMs = manifest.capturedAtMs() + Manifest.NOMINAL_DURATION_MS;
-    unpublishedAtMs =
-        Math.max(unpublishedAtMs, manifest.deadlineMs() - records.getDirectory().playoutDelayMs());
     awaitingFeed =
         manifest.last() && cache.findSegment(new SegmentId(streamId, nextNumber + 1)) == null;
 
@@ -282,20 +310,66 @@ final class LivePlayout {
     return context.clock.getEarliestLocalUs(manifest.deadlineMs()) - DEADLINE_MARGIN_US;
   }
 
+  private long getPlayoutDelayUs() {
+    return 1000L * records.getDirectory().playoutDelayMs();
+  }
+
+  /**
+   * Returns the earliest local time of a segment's publication, given its expected end of capture.
+   */
+  private long getEarliestPublicationUs(int number, long capturedAtMs) {
+    return context.clock.getEarliestLocalUs(
+        publications.getEarliestPublicationMs(number, capturedAtMs));
+  }
+
+  /**
+   * Asks the edge about the first segment that may be unpublished, one round trip before that
+   * segment would be skipped. On a slow link, several of these requests are in flight at once.
+   */
+  private void pollPublication() {
+    Manifest latest = records.findLatestManifest(streamId);
+    int number = nextNumber;
+    long capturedAtMs = expectedAtMs;
+    if (latest != null && latest.segment().number() >= nextNumber) {
+      number = latest.segment().number() + 1;
+      capturedAtMs = latest.capturedAtMs() + Manifest.NOMINAL_DURATION_MS;
+    }
+    long intervalUs =
+        Math.max(
+            MIN_POLL_INTERVAL_US,
+            getPlayoutDelayUs() - DEADLINE_MARGIN_US - context.clock.getRoundTripAllowanceUs());
+    if (context.isDue(
+        Math.max(polledAtUs, getEarliestPublicationUs(number, capturedAtMs)) + intervalUs)) {
+      polledAtUs = context.nowUs;
+      context.scheduleTimer(polledAtUs + intervalUs);
+      SegmentId id = new SegmentId(streamId, Math.max(number, publications.getPublishedCount()));
+      edge.sendMessage(new UplinkMessage.RecordRequest(RecordKey.forManifest(id)));
+    }
+  }
+
   /**
    * Requests an overdue manifest, and skips its segment at the earliest deadline that it can have.
    */
   private boolean skipWithoutManifest(SegmentId id) {
-    long publishedAtUs = context.clock.getEarliestLocalUs(Math.max(expectedAtMs, unpublishedAtMs));
-    long playoutDelayUs = 1000L * records.getDirectory().playoutDelayMs();
-    long overdueUs = Math.min(playoutDelayUs / 3, 150_000 + 3 * context.getSymbolGapUs());
+    long publishedAtUs = getEarliestPublicationUs(id.number(), expectedAtMs);
+    long overdueUs = Math.min(getPlayoutDelayUs() / 3, 150_000 + 3 * context.getSymbolGapUs());
     if (!context.isDue(publishedAtUs + overdueUs)) {
       return false;
     }
+    // A phone that has just subscribed or resumed has had no time to ask its edge. It can wait
+    // until the earliest deadline of a segment whose capture began after that.
+    long watchedAtUs =
+        publications.isPublished(id.number())
+            ? PhoneContext.NEVER_US
+            : Math.max(subscribedAtUs, resumedAtUs) + 1000L * Manifest.NOMINAL_DURATION_MS;
+    long timeoutUs = getPlayoutDelayUs() - DEADLINE_MARGIN_US;
     RecordKey key = RecordKey.forManifest(id);
-    if (!context.isDue(publishedAtUs + playoutDelayUs - DEADLINE_MARGIN_US)) {
+    if (!context.isDue(Math.max(publishedAtUs, watchedAtUs) + timeoutUs)) {
       // The radio is asked first only during time that the edge's answer does not need.
-      long slackUs = Math.max(0, playoutDelayUs - MANIFEST_LOOKUP_US);
+      long slackUs =
+          Math.max(
+              0,
+              publishedAtUs + timeoutUs - context.clock.getRoundTripAllowanceUs() - context.nowUs);
       requests.requestRecord(
           key, 0, slackUs / 8 + context.drawDelayUs(5 * slackUs / 24), REQUEST_LIFETIME_US);
       return false;
@@ -326,6 +400,7 @@ final class LivePlayout {
   }
 
   private void reportOutcome(Outcome outcome, byte[] bytes) {
+    outcomeReported = true;
     outcomeCounts.merge(outcome, 1, Integer::sum);
     context.listener.onSegmentPlayed(
         Objects.requireNonNull(streamName), nextNumber, outcome, bytes, context.nowUs);

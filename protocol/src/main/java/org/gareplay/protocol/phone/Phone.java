@@ -32,6 +32,7 @@ public final class Phone implements PhoneNode {
   private final FeedbackSender feedback;
   private final StatusReporter reporter;
   private final RadioCheckResponder radioCheck;
+  private final TimeRelay timeRelay;
   private boolean ticketRejected;
   private int controlFrameCount;
 
@@ -58,6 +59,7 @@ public final class Phone implements PhoneNode {
     feedback = new FeedbackSender(context, cache, requests, heads, this::getNeed);
     reporter = new StatusReporter(context, edge, records, survey, heads, live, head);
     radioCheck = new RadioCheckResponder(context, edge, records, reporter);
+    timeRelay = new TimeRelay(context, edge, heads);
   }
 
   private boolean isNeeded(SegmentId segment) {
@@ -114,6 +116,7 @@ public final class Phone implements PhoneNode {
       onHeadFrame(frame, receivedAtUs);
     }
     radioCheck.onFrame(frame, receivedAtUs);
+    timeRelay.onFrame(frame, receivedAtUs);
     if (frame.body() instanceof FrameBody.Data data) {
       onDataFrame(frame, data, snrDb);
     } else {
@@ -221,6 +224,8 @@ public final class Phone implements PhoneNode {
       head.onDismissed();
     } else if (message instanceof DownlinkMessage.NotPublished notPublished) {
       live.onNotPublished(notPublished);
+    } else if (message instanceof DownlinkMessage.TimeProofDelivery delivery) {
+      timeRelay.broadcastProof(delivery.proof());
     } else if (message instanceof DownlinkMessage.StatusRequest request) {
       reporter.onStatusRequest(request);
     } else if (message instanceof DownlinkMessage.BeaconRequest) {
@@ -238,6 +243,7 @@ public final class Phone implements PhoneNode {
   @Override
   public void onTimer(long nowUs) {
     context.nowUs = nowUs;
+    long latenessUs = nowUs - context.nextTimerUs;
     context.nextTimerUs = nowUs + MAX_TIMER_INTERVAL_US;
     head.onTimer();
     int block = survey.selectBlock();
@@ -247,10 +253,14 @@ public final class Phone implements PhoneNode {
       edge.selectPreferredEdge();
     }
     edge.onTimer();
-    live.onTimer();
+    live.onTimer(latenessUs);
     replays.onTimer();
     radioCheck.onTimer();
+    timeRelay.sendDueRequest();
     reporter.onTimer();
+    if (edge.isConnected()) {
+      records.lookUpUnconfirmedClips();
+    }
     requests.onTimer(edge::sendMessage);
     FrameBody.Feedback report = feedback.onTimer();
     if (report != null && head.isActive()) {

@@ -33,7 +33,7 @@ public interface PhoneListener {
 
   /**
    * Reports a new or withdrawn clip. A phone that missed more catalogue entries than it
-   * synchronises reports all older clips as withdrawn; requesting one by name looks it up again.
+   * synchronises reports the withdrawals among them once it reaches an edge.
    */
   default void onCatalogueChanged(ClipEntry clip) {}
 

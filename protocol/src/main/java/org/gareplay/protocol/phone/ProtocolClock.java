@@ -16,13 +16,19 @@ final class ProtocolClock {
   private static final double MAX_DRIFT = 100e-6;
 
   /** Without a tower link, the freshest signed record is assumed to be at most this old. */
-  private static final long MAX_RECORD_AGE_US = 300_000;
+  static final long MAX_RECORD_AGE_US = 300_000;
+
+  /** Records count as current once they have arrived at their signing pace for this long. */
+  private static final long MIN_AGREEMENT_US = 1_000_000;
 
   /** A bound on the error of an estimate from a single round trip. */
   private static final double ROUND_TRIP_ERROR_US = 40_000;
 
   /** The typical time from queueing a frame to its start; an error here shifts all turns alike. */
   private static final long SEND_LATENCY_US = 500;
+
+  /** A longer round trip measures a pause of the phone or the edge, not the link. */
+  private static final long MAX_ROUND_TRIP_US = 1_000_000;
 
   private static final long MAX_FRAME_AGE_US = 400_000;
   private static final long NO_MEDIAN = Long.MIN_VALUE;
@@ -33,11 +39,17 @@ final class ProtocolClock {
   private double upperOffsetUs = Double.POSITIVE_INFINITY;
   private long updatedAtUs;
 
-  /** Low 32 bits of the offset that a head stated last, or 0 if none has been heard. */
-  private int headClockOffsetUs;
+  /** When a record last advanced the clock by more than {@link #MAX_RECORD_AGE_US}. */
+  private long agreementStartUs;
+
+  private boolean recordsAgree;
 
   private long medianOffsetUs = NO_MEDIAN;
   private double recentRoundTripCount;
+
+  /** Follows a longer round trip at once, and shorter ones slowly. */
+  private long peakRoundTripUs;
+
   private long epochStartUs = PhoneContext.NEVER_US;
 
   /** Per sender, the largest offset of this epoch; channel access only ever delays a frame. */
@@ -46,6 +58,8 @@ final class ProtocolClock {
   void addRoundTrip(long sentAtUs, long receivedAtUs, long edgeTimeUs) {
     widenBounds(receivedAtUs);
     recentRoundTripCount++;
+    long roundTripUs = Math.min(MAX_ROUND_TRIP_US, receivedAtUs - sentAtUs);
+    peakRoundTripUs = Math.max(roundTripUs, peakRoundTripUs - (peakRoundTripUs - roundTripUs) / 4);
     double lowerUs = (double) (edgeTimeUs - receivedAtUs);
     double upperUs = (double) (edgeTimeUs - sentAtUs);
     boolean clockStepped = lowerUs > upperOffsetUs || upperUs < lowerOffsetUs;
@@ -55,8 +69,14 @@ final class ProtocolClock {
 
   void addSignedTime(long nowUs, long signedAtMs) {
     widenBounds(nowUs);
-    lowerOffsetUs =
-        Math.min(upperOffsetUs, Math.max(lowerOffsetUs, (double) (1000 * signedAtMs - nowUs)));
+    double offsetUs = (double) (1000 * signedAtMs - nowUs);
+    if (offsetUs > lowerOffsetUs + MAX_RECORD_AGE_US) {
+      agreementStartUs = nowUs;
+      recordsAgree = false;
+    } else if (offsetUs > lowerOffsetUs - MAX_RECORD_AGE_US) {
+      recordsAgree |= nowUs - agreementStartUs >= MIN_AGREEMENT_US;
+    }
+    lowerOffsetUs = Math.min(upperOffsetUs, Math.max(lowerOffsetUs, offsetUs));
   }
 
   private void widenBounds(long nowUs) {
@@ -102,20 +122,28 @@ final class ProtocolClock {
         (Double.isInfinite(upperOffsetUs) ? lowerOffsetUs : (lowerOffsetUs + upperOffsetUs) / 2);
   }
 
-  /** Notes a head's clock, and returns whether it is close to this one. */
+  /** Returns whether the clock in a frame is close to this one. */
   boolean checkFrameTime(long receivedAtUs, int clockUs) {
     int leadUs = clockUs - (int) getTowerTimeUs(receivedAtUs);
-    if (leadUs > -MAX_FRAME_AGE_US) {
-      headClockOffsetUs = clockUs - (int) receivedAtUs;
-    }
     return Math.abs((long) leadUs) < MAX_FRAME_AGE_US;
   }
 
-  /** Returns whether the clock rests on signed records alone, and heads say that those are old. */
-  boolean isStale() {
-    return !hasRoundTrip()
-        && headClockOffsetUs != 0
-        && headClockOffsetUs - (int) getTowerOffsetUs() > MAX_FRAME_AGE_US;
+  /** Returns the time to allow for an edge's answer: half more than the recent peak. */
+  long getRoundTripAllowanceUs() {
+    return 3 * peakRoundTripUs / 2;
+  }
+
+  /**
+   * Returns whether deadlines can be trusted. Without a round trip, records must have advanced in
+   * real time, which delayed frames and a neighbour's replay do not.
+   */
+  boolean isConfirmed() {
+    return hasRoundTrip() || recordsAgree;
+  }
+
+  /** Returns whether signed records have set the clock, and nothing bounds their age. */
+  boolean needsRoundTrip() {
+    return !hasRoundTrip() && !Double.isInfinite(lowerOffsetUs);
   }
 
   boolean hasRoundTrip() {

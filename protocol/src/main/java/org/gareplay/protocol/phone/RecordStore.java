@@ -25,6 +25,11 @@ final class RecordStore {
 
   private static final long REQUEST_LIFETIME_US = 2_000_000;
 
+  /** Lookups of unconfirmed clips use at most a fifth of a session's message allowance. */
+  private static final int LOOKUP_BATCH_SIZE = 4;
+
+  private static final long LOOKUP_INTERVAL_US = 100_000;
+
   private final PhoneContext context;
   private final SegmentCache cache;
   private final RecordRequests requests;
@@ -34,6 +39,7 @@ final class RecordStore {
   private final Map<Integer, SignedRecord> latestManifests = new HashMap<>();
   private @Nullable SignedRecord directoryRecord;
   private Directory directory = Directory.EMPTY;
+  private long lookupDueUs = PhoneContext.NEVER_US;
   private long failureSecond;
   private int failureCount;
   private boolean wrongKeyReported;
@@ -98,6 +104,22 @@ final class RecordStore {
     }
   }
 
+  /** Asks the edge for the current entries of clips that a missed entry may have withdrawn. */
+  void lookUpUnconfirmedClips() {
+    if (catalogue.getUnconfirmedNames().isEmpty() || !context.isDue(lookupDueUs)) {
+      return;
+    }
+    catalogue.getUnconfirmedNames().stream().limit(LOOKUP_BATCH_SIZE).forEach(this::lookUpClip);
+    lookupDueUs = context.nowUs + LOOKUP_INTERVAL_US;
+    context.scheduleTimer(lookupDueUs);
+  }
+
+  /** Asks the edge for the current entry of a clip. A neighbour's copy could be outdated. */
+  void lookUpClip(String name) {
+    requests.requestRecord(
+        RecordKey.forClipName(name), PhoneContext.FOREVER_US, 0, REQUEST_LIFETIME_US);
+  }
+
   /** Applies {@code record} and returns true if it is new and the origin signed it. */
   boolean acceptRecord(SignedRecord record, boolean fromEdge) {
     RecordBody body = record.getBody();
@@ -121,11 +143,15 @@ final class RecordStore {
       directory = update;
       directoryRecord = record;
       context.listener.onDirectoryChanged(update);
-    } else if (body instanceof ClipEntry clip
-        && catalogue.addEntry(clip, record, context.listener::onCatalogueChanged)) {
-      requests.cancelRequest(RecordKey.forClipName(clip.name()));
-      removeWithdrawnUpload(clip);
-      context.listener.onCatalogueChanged(clip);
+    } else if (body instanceof ClipEntry clip) {
+      boolean changed = catalogue.addEntry(clip, record);
+      if (catalogue.findClip(clip.name()) != null) {
+        requests.cancelRequest(RecordKey.forClipName(clip.name()));
+      }
+      if (changed) {
+        removeWithdrawnUpload(clip);
+        context.listener.onCatalogueChanged(clip);
+      }
     }
     requests.cancelRequests(
         key -> findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);

@@ -10,7 +10,6 @@ import java.util.Set;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
-import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
 
 /** Tracks the application's requests for clips and missed segments, and delivers them verified. */
@@ -133,8 +132,7 @@ final class ReplayPlayout {
   private boolean serveClip(ClipRequest request, List<SegmentId> fetches) {
     ClipEntry clip = records.getCatalogue().findClip(request.name);
     if (clip == null) {
-      requests.requestRecord(
-          RecordKey.forClipName(request.name), PhoneContext.FOREVER_US, 0, MANIFEST_TIMEOUT_US);
+      records.lookUpClip(request.name);
       return false;
     }
     if (clip.withdrawn() || records.getDirectory().isStopped(clip.firstSegment().streamId())) {

@@ -33,6 +33,9 @@ public sealed interface FrameBody {
           new Offer(reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readInt64));
       case ReplayRequest.TYPE_CODE ->
           new ReplayRequest(SegmentId.readFrom(reader), reader.readInt64());
+      case TimeRequest.TYPE_CODE ->
+          new TimeRequest(reader.readInt32(), reader.readUint16(), reader.readInt64());
+      case TimeProof.TYPE_CODE -> TimeProof.readFrom(reader);
       default -> throw new UnknownTypeException("frame", typeCode);
     };
   }
@@ -139,6 +142,42 @@ public sealed interface FrameBody {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeList(generationIds, WireWriter::writeInt64);
+    }
+  }
+
+  /**
+   * Asks phone {@code relayId} to get a {@link TimeProof} for the sender's ticket from its edge.
+   */
+  record TimeRequest(int relayId, int ticketBlock, long nonce) implements FrameBody {
+    static final int TYPE_CODE = 8;
+
+    @Override
+    public int getTypeCode() {
+      return TYPE_CODE;
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt32(relayId).writeInt16(ticketBlock).writeInt64(nonce);
+    }
+  }
+
+  /** An edge's answer to a {@link TimeRequest}, authenticated with the requester's ticket. */
+  record TimeProof(long nonce, long edgeTimeUs, long mac) implements FrameBody {
+    static final int TYPE_CODE = 9;
+
+    public static TimeProof readFrom(WireReader reader) {
+      return new TimeProof(reader.readInt64(), reader.readInt64(), reader.readInt64());
+    }
+
+    @Override
+    public int getTypeCode() {
+      return TYPE_CODE;
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt64(nonce).writeInt64(edgeTimeUs).writeInt64(mac);
     }
   }
 

@@ -1,6 +1,7 @@
 package org.gareplay.protocol.tower;
 
 import java.util.List;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SegmentId;
@@ -37,6 +38,8 @@ public sealed interface DownlinkMessage {
       case BeaconRequest.TYPE_CODE -> new BeaconRequest();
       case Checksums.TYPE_CODE ->
           new Checksums(reader.readInt64(), reader.readInt64(), reader.readBlob());
+      case TimeProofDelivery.TYPE_CODE ->
+          new TimeProofDelivery(FrameBody.TimeProof.readFrom(reader));
       default -> throw new UnknownTypeException("downlink message", typeCode);
     };
   }
@@ -138,6 +141,18 @@ public sealed interface DownlinkMessage {
           .writeBlob(record.getBytes())
           .writeInt8(broadcastCount)
           .toByteArray();
+    }
+  }
+
+  /** Answers a {@link UplinkMessage.TimeProofRequest}; the phone broadcasts {@code proof}. */
+  record TimeProofDelivery(FrameBody.TimeProof proof) implements DownlinkMessage {
+    static final int TYPE_CODE = 13;
+
+    @Override
+    public byte[] toBytes() {
+      WireWriter writer = new WireWriter().writeInt8(TYPE_CODE);
+      proof.writeTo(writer);
+      return writer.toByteArray();
     }
   }
 

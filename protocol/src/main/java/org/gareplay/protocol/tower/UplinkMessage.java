@@ -40,6 +40,8 @@ public sealed interface UplinkMessage {
       case Leave.TYPE_CODE -> new Leave(reader.readBoolean());
       case ChecksumRequest.TYPE_CODE ->
           new ChecksumRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readBoolean());
+      case TimeProofRequest.TYPE_CODE ->
+          new TimeProofRequest(reader.readInt32(), reader.readUint16(), reader.readInt64());
       default -> throw new UnknownTypeException("uplink message", typeCode);
     };
   }
@@ -51,6 +53,21 @@ public sealed interface UplinkMessage {
     @Override
     public byte[] toBytes() {
       return new WireWriter().writeInt8(TYPE_CODE).writeInt64(sentAtUs).toByteArray();
+    }
+  }
+
+  /** Asks for the edge's time on behalf of a neighbour that reaches no edge. */
+  record TimeProofRequest(int phoneId, int ticketBlock, long nonce) implements UplinkMessage {
+    static final int TYPE_CODE = 12;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeInt32(phoneId)
+          .writeInt16(ticketBlock)
+          .writeInt64(nonce)
+          .toByteArray();
     }
   }
 

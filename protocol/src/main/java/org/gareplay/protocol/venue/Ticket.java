@@ -1,5 +1,6 @@
 package org.gareplay.protocol.venue;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -16,17 +17,25 @@ public record Ticket(int phoneId, int block, String authenticator) {
   private static final int AUTHENTICATOR_BYTES = 16;
 
   public static Ticket issueTicket(byte[] secret, int phoneId, int block) {
+    WireWriter message =
+        new WireWriter().writeString("ticket").writeInt32(phoneId).writeInt32(block);
+    return new Ticket(
+        phoneId, block, Hex.toHexString(computeHmac(secret, message), 0, AUTHENTICATOR_BYTES));
+  }
+
+  /** Returns the MAC of an edge's time, which only edges and this ticket's holder can compute. */
+  public long computeTimeMac(long nonce, long edgeTimeUs) {
+    WireWriter message =
+        new WireWriter().writeString("time").writeInt64(nonce).writeInt64(edgeTimeUs);
+    return ByteBuffer.wrap(computeHmac(authenticator.getBytes(StandardCharsets.UTF_8), message))
+        .getLong();
+  }
+
+  private static byte[] computeHmac(byte[] key, WireWriter message) {
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(secret, "HmacSHA256"));
-      byte[] message =
-          new WireWriter()
-              .writeString("ticket")
-              .writeInt32(phoneId)
-              .writeInt32(block)
-              .toByteArray();
-      return new Ticket(
-          phoneId, block, Hex.toHexString(mac.doFinal(message), 0, AUTHENTICATOR_BYTES));
+      mac.init(new SecretKeySpec(key, "HmacSHA256"));
+      return mac.doFinal(message.toByteArray());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("HmacSHA256 is unavailable", e);
     }

@@ -11,6 +11,7 @@ import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,14 +36,12 @@ class CatalogueGapTest {
     member.running = false;
     origin.publishWithdrawal("goal", segments);
     resumeAfterCatalogueGap();
-    assertThat(listWithdrawnFlags("goal")).containsExactly(false, true);
-
     member.requestClip("goal");
     network.runFor(1000);
     member.receiveRecord(publication); // Arrives by radio while the lookup is pending.
     network.runFor(SECOND_US);
 
-    assertThat(listWithdrawnFlags("goal")).containsOnlyOnce(false);
+    assertThat(listWithdrawnFlags("goal")).containsExactly(false, true);
     assertThat(member.fetchedClipIndexes).isEmpty();
   }
 
@@ -51,6 +50,7 @@ class CatalogueGapTest {
     member.running = false;
     origin.publishWithdrawal("goal", segments);
     resumeAfterCatalogueGap();
+    network.runFor(SECOND_US);
     deliverPublicationFromEdge();
 
     assertThat(listWithdrawnFlags("goal")).containsExactly(false, true);
@@ -72,16 +72,52 @@ class CatalogueGapTest {
   }
 
   @Test
-  void shouldReportPublishedClipAsWithdrawnUntilRequestedByName() {
+  void shouldKeepPublishedClipListedAndPlayable() {
     member.running = false;
     resumeAfterCatalogueGap();
-    assertThat(listWithdrawnFlags("goal")).containsExactly(false, true);
-
+    network.runFor(SECOND_US);
+    member.towerConnected = false;
     member.requestClip("goal");
     network.runFor(SECOND_US);
 
-    assertThat(listWithdrawnFlags("goal")).containsExactly(false, true, false);
+    assertThat(listWithdrawnFlags("goal")).containsExactly(false);
     assertThat(member.fetchedClipIndexes).containsExactly(0);
+  }
+
+  @Test
+  void shouldNotPlayUnconfirmedClipUntilEdgeAnswers() {
+    member.running = false;
+    resumeAfterCatalogueGap();
+    member.towerConnected = false;
+    member.requestClip("goal");
+    network.runFor(5 * SECOND_US);
+    assertThat(member.fetchedClipIndexes).isEmpty();
+
+    member.towerConnected = true;
+    network.runFor(2 * SECOND_US);
+    assertThat(listWithdrawnFlags("goal")).containsExactly(false);
+    assertThat(member.fetchedClipIndexes).containsExactly(0);
+  }
+
+  @Test
+  void shouldReportOnlyMissedWithdrawalsAmongManyClipsAtLimitedRate() {
+    for (int index = 0; index < 200; index++) {
+      origin.publishClip("early-" + index, segments);
+      network.runFor(50_000);
+    }
+    member.running = false;
+    origin.publishWithdrawal("early-3", segments);
+    origin.publishWithdrawal("early-150", segments);
+    resumeAfterCatalogueGap();
+    member.clearTraffic();
+    network.runFor(SECOND_US);
+    assertThat(member.listUplink(UplinkMessage.RecordRequest.class)).hasSizeBetween(30, 44);
+
+    network.runFor(5 * SECOND_US);
+    assertThat(member.catalogueChanges)
+        .filteredOn(ClipEntry::withdrawn)
+        .map(ClipEntry::name)
+        .containsExactly("early-150", "early-3");
   }
 
   /** Publishes {@code SYNCHRONISED_COUNT + 1} entries, then lets {@code member} synchronise. */

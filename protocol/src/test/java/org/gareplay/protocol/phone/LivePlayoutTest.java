@@ -16,9 +16,12 @@ import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One member receives hand-made frames. The edge knows only the segments that a test publishes. */
@@ -135,6 +138,137 @@ class LivePlayoutTest {
     playSegment();
 
     assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1400, 1600, 1800, 1900, 2100})
+  void shouldNotSkipOverdueSegmentAfterRestart(int overdueMs) {
+    playSegment();
+    network.runFor(1000L * overdueMs);
+    phone.restartNode();
+    phone.subscribeStream("live");
+    network.runFor(5 * SECOND_US);
+    playSegment();
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
+  void shouldNotSkipOverdueSegmentAfterSuspension() {
+    playSegment();
+    phone.running = false;
+    network.runFor(3 * SECOND_US);
+    phone.running = true;
+    network.runFor(5 * SECOND_US);
+    playSegment();
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
+  void shouldNotSkipOverdueSegmentAfterWaitingForPredecessor() {
+    // Segment 0 is published 3 s after its capture, so segment 1 is already overdue.
+    origin.playoutDelayMs = 5000;
+    TestSegment late = origin.captureSegment();
+    origin.playoutDelayMs = 2000;
+    network.runFor(3 * SECOND_US);
+    phone.receiveSegment(late, 1);
+    network.runFor(5 * SECOND_US);
+    playSegment();
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.KEY_ONLY, Outcome.FULL);
+  }
+
+  @Test
+  void shouldSkipOnlySegmentWhoseDeadlinePassedDuringItsCommit() {
+    playSegment();
+    TestSegment interrupted = origin.captureSegment();
+    network.runFor(15 * SECOND_US);
+    phone.receiveRecord(interrupted.record());
+    TestSegment next = origin.captureSegment();
+    receiveWithoutManifest(next);
+    network.runFor(SECOND_US / 2);
+    phone.receiveRecord(next.record());
+    network.runFor(1000);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.SKIPPED, Outcome.FULL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 200", "400, 280", "400, 330", "600, 450"})
+  void shouldNotSkipUnpublishedSegmentOnSlowLink(int playoutDelayMs, int roundTripMs) {
+    origin.playoutDelayMs = playoutDelayMs;
+    phone.receiveRecord(origin.publishDirectory(false));
+    phone.downlinkDelayUs = 1000L * roundTripMs - TestNetwork.TOWER_DELAY_US;
+    network.runFor(20 * SECOND_US);
+    playSegment();
+    network.runFor(3 * SECOND_US);
+    phone.receiveSegment(origin.captureSegment(), 0);
+    network.runFor(1000);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
+  void shouldMeetDeadlineIfOnlyEdgeKnowsThatStalledFeedResumed() {
+    playSegment();
+    network.repeatTask(200_000, () -> phone.receiveFromHead(new FrameBody.Beacon(true, 0, 0)));
+    network.runFor(41 * SECOND_US);
+    origin.publishSegment(origin.captureSegment());
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).containsExactly(0, 1);
+  }
+
+  @Test
+  void shouldMeetDeadlineWithoutManifestInBurstOfSegments() {
+    playSegment();
+    phone.towerConnected = false;
+    phone.receiveSegment(origin.captureSegment(), 0);
+    origin.captureSegment();
+    network.runFor(100_000);
+    phone.receiveSegment(origin.captureSegment(), 0);
+    network.runFor(SEGMENT_US - 100_000);
+
+    assertThat(phone.listOutcomes())
+        .containsExactly(Outcome.FULL, Outcome.FULL, Outcome.SKIPPED, Outcome.FULL);
+  }
+
+  @Test
+  void shouldStartAtWatchedSegmentIfSuccessorIsAnnouncedFirst() {
+    TestSegment first = origin.captureSegment();
+    network.runFor(SECOND_US / 2);
+    receiveWithoutManifest(origin.captureSegment());
+    network.runFor(100_000);
+    phone.receiveSegment(first, 0);
+    network.runFor(1000);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+  }
+
+  @Test
+  void shouldIgnoreOutdatedAnswerOfResumedEdge() {
+    playSegment();
+    network.runFor(9 * SECOND_US);
+    TestSegment segment = origin.captureSegment();
+    phone.receiveSegment(segment, 1);
+    network.runFor(3 * SECOND_US / 2);
+    phone.receiveTowerMessage(
+        0,
+        new DownlinkMessage.NotPublished(segment.getManifest().segment(), network.getNowUs())
+            .toBytes());
+    network.runFor(SECOND_US / 2);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.KEY_ONLY);
+  }
+
+  @Test
+  void shouldNotAskEdgeForPunctualManifests() {
+    for (int count = 0; count < 5; count++) {
+      playSegment();
+    }
+
+    assertThat(phone.listUplink(UplinkMessage.RecordRequest.class)).isEmpty();
   }
 
   @Test

@@ -47,7 +47,12 @@ class FrameTest {
             "05",
             "0000004d 00000005 0000000000000006"),
         arguments(new FrameBody.ClusterNotice(7, 0x8001), "06", "0007 8001"),
-        arguments(new FrameBody.Offer(List.of(9L)), "07", "0001 0000000000000009"));
+        arguments(new FrameBody.Offer(List.of(9L)), "07", "0001 0000000000000009"),
+        arguments(new FrameBody.TimeRequest(7, 3, 9), "08", "00000007 0003 0000000000000009"),
+        arguments(
+            new FrameBody.TimeProof(9, 5, 6),
+            "09",
+            "0000000000000009 0000000000000005 0000000000000006"));
   }
 
   @ParameterizedTest

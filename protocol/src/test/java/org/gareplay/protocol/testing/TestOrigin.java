@@ -34,6 +34,9 @@ public final class TestOrigin {
 
   private static final int SEGMENT_BYTES = 12_000;
 
+  /** Applies to the next directory and to later segments. */
+  public int playoutDelayMs = 2000;
+
   private final TestNetwork network;
   private final Random random = new Random(2);
   private final Map<SegmentId, TestSegment> segments = new HashMap<>();
@@ -73,7 +76,7 @@ public final class TestOrigin {
         new Directory(
             directory.version() + 2,
             matchId,
-            2000,
+            playoutDelayMs,
             List.of(
                 new Directory.Entry(LIVE_ID, "live", liveStopped),
                 new Directory.Entry(GOAL_CAMERA_ID, "goal-camera", false)));
@@ -93,7 +96,7 @@ public final class TestOrigin {
     return rotation;
   }
 
-  /** Creates the next segment of the stream "live", with a deadline 2 s from now. */
+  /** Creates the next segment of the stream "live", with a deadline one playout delay from now. */
   public TestSegment captureSegment() {
     return captureSegment(LIVE_ID, SEGMENT_BYTES, false);
   }
@@ -119,7 +122,7 @@ public final class TestOrigin {
             id,
             2000,
             nowMs,
-            streamId == UPLOAD_ID ? 0 : nowMs + 2000,
+            streamId == UPLOAD_ID ? 0 : nowMs + playoutDelayMs,
             last,
             Sha256.hashBytes(bytes),
             Sha256.hashBytes(layers.keyBytes()),

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.RecordKey;
@@ -56,6 +57,7 @@ class TowerMessageTest {
             "0a 0000004d 00000005 0000000000000009 01"),
         arguments(new UplinkMessage.Leave(true), "07 01"),
         arguments(new UplinkMessage.RadioCheckReport(List.of(9)), "0b 0001 00000009"),
+        arguments(new UplinkMessage.TimeProofRequest(7, 3, 9), "0c 00000007 0003 0000000000000009"),
         arguments(new UplinkMessage.Witness(9), "08 00000009"),
         arguments(new UplinkMessage.Neighbourhood(3, 0x8001), "09 0003 8001"));
   }
@@ -83,6 +85,9 @@ class TowerMessageTest {
             new DownlinkMessage.Checksums(1, 2, new byte[] {3, 4}),
             "0b 0000000000000001 0000000000000002 00000002 0304"),
         arguments(new DownlinkMessage.RadioCheckRequest(), "0c"),
+        arguments(
+            new DownlinkMessage.TimeProofDelivery(new FrameBody.TimeProof(9, 5, 6)),
+            "0d 0000000000000009 0000000000000005 0000000000000006"),
         arguments(new DownlinkMessage.Redirect(), "09"),
         arguments(new DownlinkMessage.BeaconRequest(), "0a"));
   }

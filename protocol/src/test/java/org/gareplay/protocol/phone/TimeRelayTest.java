@@ -1,0 +1,126 @@
+package org.gareplay.protocol.phone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.Ticket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A phone without a tower link starts, and first hears a segment whose deadline has passed. */
+class TimeRelayTest {
+  private static final long RECORD_AGE_US = 6_500_000;
+
+  private final TestNetwork network = new TestNetwork();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void shouldSkipExpiredSegmentAndPlayLiveFeed(int headCount) {
+    network.enrolViewers(headCount);
+    TestPhone phone = startUncoveredPhone();
+    network.runFor(SEGMENT_US);
+    assertThat(phone.listOutcomes()).doesNotContain(Outcome.FULL, Outcome.KEY_ONLY);
+
+    for (int count = 0; count < 8; count++) {
+      phone.receiveSegment(network.origin.captureSegment(), 0);
+      network.runFor(SEGMENT_US);
+    }
+    assertThat(phone.listOutcomes()).endsWith(Outcome.FULL, Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
+  void shouldPlayFirstSegmentThatArrivesLateButBeforeDeadline() {
+    network.enrolViewers(5);
+    TestPhone phone = network.addMember();
+    phone.towerConnected = false;
+    phone.receiveFilter = frame -> false;
+    SignedRecord directory = network.origin.publishDirectory(false);
+    network.runFor(5 * SECOND_US);
+    TestSegment segment = network.origin.captureSegment();
+    network.runFor(SECOND_US);
+    phone.receiveFilter = frame -> true;
+    phone.receiveRecord(directory);
+    phone.receiveSegment(segment, 0);
+    network.runFor(SECOND_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+  }
+
+  @Test
+  void shouldSetClockThroughHeadWithOneRequest() {
+    network.enrolViewers(5);
+    TestPhone phone = startUncoveredPhone();
+    network.runFor(10 * SECOND_US);
+
+    assertThat(getClockErrorUs(phone)).isCloseTo(0, within(5000L));
+    assertThat(network.listBroadcasts(FrameBody.TimeRequest.class)).hasSize(1);
+    assertThat(network.listBroadcasts(FrameBody.TimeProof.class)).hasSize(1);
+  }
+
+  @Test
+  void shouldSetClockThroughMemberIfNoHeadIsAudible() {
+    network.enrolMembers(1);
+    TestPhone phone = startUncoveredPhone();
+    network.runFor(25 * SECOND_US);
+
+    assertThat(getClockErrorUs(phone)).isCloseTo(0, within(5000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "changed time", "other ticket", "other nonce", "late"})
+  void shouldAcceptOnlyAuthenticAndTimelyProof(String defect) {
+    Ticket ownTicket = network.createConfig(0, 1).ticket();
+    TestPhone phone = startUncoveredPhone();
+    Ticket ticket = defect.equals("other ticket") ? network.createConfig(0, 1).ticket() : ownTicket;
+    long nonce =
+        phone.listBroadcasts(FrameBody.TimeRequest.class).get(0).nonce()
+            + (defect.equals("other nonce") ? 1 : 0);
+    long timeUs = network.getNowUs();
+    long mac = ticket.computeTimeMac(nonce, timeUs);
+    phone.running = false;
+    network.runFor(defect.equals("late") ? SECOND_US : 1000);
+    phone.running = true;
+    phone.receiveFromMember(
+        new FrameBody.TimeProof(nonce, timeUs + (defect.equals("changed time") ? 1 : 0), mac));
+
+    assertThat(getClockErrorUs(phone))
+        .isCloseTo(defect.equals("none") ? 0 : -RECORD_AGE_US, within(5000L));
+  }
+
+  @Test
+  void shouldLimitRateOfForwardedRequests() {
+    TestPhone relay = network.enrolViewers(1).get(0);
+    network.repeatTask(
+        1000, () -> relay.receiveFromMember(new FrameBody.TimeRequest(relay.id, 0, 1)));
+    network.runFor(SECOND_US);
+
+    assertThat(relay.listUplink(UplinkMessage.TimeProofRequest.class)).hasSizeBetween(20, 21);
+  }
+
+  private TestPhone startUncoveredPhone() {
+    SignedRecord directory = network.origin.publishDirectory(false);
+    TestSegment expired = network.origin.captureSegment();
+    network.runFor(5 * SECOND_US);
+    TestPhone phone = network.addMember();
+    phone.towerConnected = false;
+    network.runFor(RECORD_AGE_US - 5 * SECOND_US);
+    phone.receiveFromMember(new FrameBody.RecordCopy(directory));
+    phone.receiveFromMember(new FrameBody.RecordCopy(expired.record()));
+    expired.encodeSymbols(0, 0).forEach(phone::receiveFromMember);
+    expired.encodeSymbols(1, 0).forEach(phone::receiveFromMember);
+    return phone;
+  }
+
+  private long getClockErrorUs(TestPhone phone) {
+    return phone.getStatus().protocolTimeUs() - network.getNowUs();
+  }
+}
