@@ -5,56 +5,41 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The event loops that the phones of one process share. A phone stays on one member loop, so that
- * its state stays in one core's cache. All phones complete a generation at nearly the same time, so
- * a phone that is transmitting moves to a sender loop, where its turns do not wait for the decoding
- * of a hundred others.
+ * The event loops that the phones of one process share. All phones complete a generation at nearly
+ * the same time, so a phone that is transmitting moves to a sender loop, where its turns do not
+ * wait for the decoding of a hundred others.
  */
 public final class EventLoopGroup implements AutoCloseable {
-  private static final class Pool {
-    final List<EventLoop> loops = new ArrayList<>();
-    final AtomicInteger selectionCount = new AtomicInteger();
+  final EventLoop memberLoop;
 
-    Pool(String name, int loopCount, int priority) {
-      while (loops.size() < loopCount) {
-        loops.add(new EventLoop(name, priority));
-      }
+  /** Handles the tower messages of members, ahead of their frames. */
+  final EventLoop towerLoop;
+
+  private final List<EventLoop> senderLoops = new ArrayList<>();
+  private final AtomicInteger selectionCount = new AtomicInteger();
+
+  /** With a {@code memberThreadCount} of 0, members run on the first sender loop. */
+  public EventLoopGroup(int senderLoopCount, int memberThreadCount) {
+    while (senderLoops.size() < senderLoopCount) {
+      senderLoops.add(new EventLoop("sender"));
     }
-
-    EventLoop selectLoop() {
-      return loops.get(Math.floorMod(selectionCount.getAndIncrement(), loops.size()));
+    if (memberThreadCount == 0) {
+      memberLoop = senderLoops.get(0);
+      towerLoop = memberLoop;
+    } else {
+      memberLoop = new EventLoop("member", memberThreadCount, Thread.MIN_PRIORITY);
+      towerLoop = new EventLoop("tower");
     }
-  }
-
-  private final Pool senderPool;
-  private final Pool memberPool;
-  private final Pool towerPool;
-
-  /** With a {@code memberLoopCount} of 0, everything runs on the sender loops. */
-  public EventLoopGroup(int senderLoopCount, int memberLoopCount) {
-    senderPool = new Pool("sender", senderLoopCount, Thread.NORM_PRIORITY);
-    boolean shared = memberLoopCount == 0;
-    memberPool = shared ? senderPool : new Pool("member", memberLoopCount, Thread.MIN_PRIORITY);
-    towerPool = shared ? senderPool : new Pool("member-tower", 1, Thread.NORM_PRIORITY);
   }
 
   EventLoop selectSenderLoop() {
-    return senderPool.selectLoop();
-  }
-
-  EventLoop selectMemberLoop() {
-    return memberPool.selectLoop();
-  }
-
-  /** Returns the loop for the tower messages of members. */
-  EventLoop selectTowerLoop() {
-    return towerPool.selectLoop();
+    return senderLoops.get(Math.floorMod(selectionCount.getAndIncrement(), senderLoops.size()));
   }
 
   @Override
   public void close() {
-    for (Pool pool : new Pool[] {senderPool, memberPool, towerPool}) {
-      pool.loops.forEach(EventLoop::close);
-    }
+    senderLoops.forEach(EventLoop::close);
+    memberLoop.close();
+    towerLoop.close();
   }
 }

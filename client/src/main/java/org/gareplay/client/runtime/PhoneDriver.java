@@ -44,7 +44,6 @@ public final class PhoneDriver implements AutoCloseable {
   private static final int INPUT_OVERHEAD_BYTES = 64;
   private static final int MAX_BATCH_SIZE = 4096;
   private static final long MAX_TIMER_DELAY_US = 1_000_000;
-  private static final long POLL_INTERVAL_NS = 4_000_000;
   private static final long EXCEPTION_BACKOFF_US = 50_000;
 
   /** Each send adds this much time on a sender loop, up to {@link #MAX_SENDER_CREDIT_US}. */
@@ -54,7 +53,6 @@ public final class PhoneDriver implements AutoCloseable {
 
   private final EventLoopGroup loops;
 
-  private final EventLoop memberLoop;
   private final Device device;
   private final @Nullable PolledRadio polledRadio;
   private final Monitor monitor;
@@ -85,11 +83,11 @@ public final class PhoneDriver implements AutoCloseable {
     this.monitor = monitor;
 
     polledRadio = device.radio() instanceof PolledRadio radio ? radio : null;
-    memberLoop = loops.selectMemberLoop();
-    loop = memberLoop;
+    loop = loops.memberLoop;
     node = nodeFactory.apply(new Host());
     synchronized (this) {
-      submitCommand(PhoneNode::start);
+      inbox.add(PhoneNode::start);
+      scheduleDrain();
       device.tower().start(this::onTowerMessage);
       device.radio().start(polledRadio == null ? this::enqueueFrame : this::handleFrame);
     }
@@ -98,7 +96,9 @@ public final class PhoneDriver implements AutoCloseable {
   public void submitCommand(Command command) {
     if (!closed) {
       inbox.add(command);
-      scheduleDrain();
+      if (polledRadio == null) { // Otherwise the next poll runs the command.
+        scheduleDrain();
+      }
     }
   }
 
@@ -147,7 +147,7 @@ public final class PhoneDriver implements AutoCloseable {
             target.onTowerMessage(timeUs, edgeId, message);
           });
       EventLoop currentLoop = loop;
-      (currentLoop == memberLoop ? loops.selectTowerLoop() : currentLoop)
+      (currentLoop == loops.memberLoop ? loops.towerLoop : currentLoop)
           .execute(this::onTowerMessageDue);
     }
   }
@@ -252,9 +252,9 @@ public final class PhoneDriver implements AutoCloseable {
 
   private EventLoop selectLoop() {
     if (!isSender()) {
-      return memberLoop;
+      return loops.memberLoop;
     }
-    return loop == memberLoop ? loops.selectSenderLoop() : loop;
+    return loop == loops.memberLoop ? loops.selectSenderLoop() : loop;
   }
 
   /** Keeps a wakeup that is early, which is cheaper than moving it after each frame. */
@@ -263,7 +263,7 @@ public final class PhoneDriver implements AutoCloseable {
     long dueUs = Math.max(nowUs, Math.min(getTimerDueUs(), nowUs + MAX_TIMER_DELAY_US));
     long dueNs = nowNs + 1000 * (dueUs - device.clock().applyAsLong(nowNs));
     if (polledRadio != null) {
-      dueNs = nowNs + Math.min(dueNs - nowNs, loop.getTickDelayNs(nowNs, POLL_INTERVAL_NS));
+      dueNs = nowNs + Math.min(dueNs - nowNs, loop.getTickDelayNs(nowNs));
     }
     scheduledTimerUs = dueUs;
     if (wakeup == null || dueNs - wakeup.dueNs < 0) {
