@@ -39,6 +39,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   private int trustedCount;
   private boolean holdsRecodedSymbols;
   private boolean rankIsCurrent;
+  private boolean rankWasComputed;
   private boolean polluted;
 
   /** Whether a hash mismatch has occurred since checksums were last applied. */
@@ -111,8 +112,9 @@ final class RlncGenerationBuffer implements GenerationBuffer {
       return content;
     }
     if (!holdsWrongSymbols) {
-      if (holdsRecodedSymbols) {
-        updateRank(); // Recoded symbols are often dependent, and the rank costs less than a decode.
+      // A first attempt mostly succeeds. For later ones, the rank costs less than a failed decode.
+      if (holdsRecodedSymbols && rankWasComputed) {
+        updateRank();
         if (pendingCount > 0) {
           return null;
         }
@@ -224,6 +226,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
     if (!rankIsCurrent) {
       pendingCount = format.symbolCount() - decoder.computeRank();
       rankIsCurrent = true;
+      rankWasComputed = true;
     }
   }
 
