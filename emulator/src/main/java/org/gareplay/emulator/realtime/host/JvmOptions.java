@@ -9,7 +9,7 @@ import java.util.List;
 /** The JVM options of node processes. journal/real-time-emulation.md has the measurements. */
 final class JvmOptions {
   private static final int BASE_HEAP_MB = 512;
-  private static final int HEAP_MB_PER_PHONE = 10;
+  private static final int HEAP_MB_PER_PHONE = 6;
 
   /** Maps Java's lowest thread priority to a nice value of 10, which needs no privilege. */
   private static final List<String> COMMON_OPTIONS =
