@@ -1,5 +1,6 @@
 package org.gareplay.emulator.realtime.node;
 
+import org.gareplay.emulator.harness.PhoneCommand;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -70,8 +71,11 @@ final class PhoneService implements NodeService {
     if (message instanceof Message.TowerData data) {
       getSlot(data.phone()).downlink.onMessage(data.edgeId(), data.bytes());
     } else if (message instanceof Message.ControlPhone control) {
-      submitCommand(
-          getSlot(control.phone()), (phone, nowUs) -> phone.applyCommand(nowUs, control.command()));
+      Slot slot = getSlot(control.phone());
+      submitCommand(slot, (phone, nowUs) -> phone.applyCommand(nowUs, control.command()));
+      if (slot.driver != null && !(control.command() instanceof PhoneCommand.SetBattery)) {
+        slot.driver.setBackground(false);
+      }
     } else if (message instanceof Message.StartPhone start) {
       startPhone(start.setup(), start.wipe());
     } else if (message instanceof Message.CrashPhone crash) {
@@ -209,8 +213,14 @@ final class PhoneService implements NodeService {
   }
 
   private static void submitCommand(Slot slot, ObjLongConsumer<EmulatedPhone> command) {
-    if (slot.driver != null) {
-      slot.driver.submitCommand((node, nowUs) -> command.accept((EmulatedPhone) node, nowUs));
+    PhoneDriver driver = slot.driver;
+    if (driver != null) {
+      driver.submitCommand(
+          (node, nowUs) -> {
+            EmulatedPhone phone = (EmulatedPhone) node;
+            command.accept(phone, nowUs);
+            driver.setBackground(phone.isIdle());
+          });
     }
   }
 
