@@ -25,10 +25,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   /** A thread steals a task that has been due for this much longer than its own next one. */
   private static final long STEALING_THRESHOLD_NS = 3_000_000;
 
-  /** When tasks are overdue, a background task waits this many times as long as the others. */
-  private static final int BACKGROUND_LAG_FACTOR = 8;
-
-  private record Task(long dueNs, boolean background, Runnable action) {}
+  private record Task(long dueNs, Runnable action) {}
 
   private final Worker[] workers;
   private volatile boolean closed;
@@ -53,7 +50,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     Worker worker = drawWorker();
-    worker.dueTasks.add(new Task(System.nanoTime(), false, task));
+    worker.dueTasks.add(new Task(System.nanoTime(), task));
     if (worker.parked) {
       worker.parked = false;
       LockSupport.unpark(worker);
@@ -62,12 +59,11 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   /** Runs {@code task} once {@link System#nanoTime} reaches {@code dueNs}. */
   public void scheduleTask(long dueNs, Runnable task) {
-    addTimer(new Task(dueNs, false, task));
-  }
-
-  /** Like {@link #scheduleTask}, with a lower priority while the loop is overloaded. */
-  void scheduleBackgroundTask(long dueNs, Runnable task) {
-    addTimer(new Task(dueNs, true, task));
+    if (isCurrentThread()) {
+      ((Worker) Thread.currentThread()).timers.add(new Task(dueNs, task));
+    } else {
+      execute(() -> scheduleTask(dueNs, task));
+    }
   }
 
   /** Stops the threads after their current tasks, and discards the others. */
@@ -93,14 +89,6 @@ public final class EventLoop implements Executor, AutoCloseable {
     return TICK_INTERVAL_NS - Math.floorMod(nowNs - originNs, TICK_INTERVAL_NS);
   }
 
-  private void addTimer(Task task) {
-    if (isCurrentThread()) {
-      ((Worker) Thread.currentThread()).timers.add(task);
-    } else {
-      execute(() -> addTimer(task));
-    }
-  }
-
   private Worker drawWorker() {
     return workers[ThreadLocalRandom.current().nextInt(workers.length)];
   }
@@ -109,7 +97,6 @@ public final class EventLoop implements Executor, AutoCloseable {
     final PriorityQueue<Task> timers =
         new PriorityQueue<>((left, right) -> Long.signum(left.dueNs - right.dueNs));
     final Queue<Task> dueTasks = new ConcurrentLinkedQueue<>();
-    final Queue<Task> dueBackgroundTasks = new ConcurrentLinkedQueue<>();
     final long tickOriginNs = ThreadLocalRandom.current().nextInt();
     volatile boolean parked;
 
@@ -127,8 +114,7 @@ public final class EventLoop implements Executor, AutoCloseable {
       while (!closed) {
         long nowNs = System.nanoTime();
         while (!timers.isEmpty() && timers.element().dueNs - nowNs <= 0) {
-          Task timer = timers.remove();
-(timer.background ? dueBackgroundTasks : dueTasks).add(timer);
+          dueTasks.add(timers.remove());
         }
         Task task = pollTask(nowNs);
         if (task != null) {
@@ -136,7 +122,7 @@ public final class EventLoop implements Executor, AutoCloseable {
           continue;
         }
         parked = true;
-        if (dueTasks.isEmpty() && dueBackgroundTasks.isEmpty()) {
+        if (dueTasks.isEmpty()) {
           LockSupport.parkNanos(
               timers.isEmpty() ? maxParkNs : Math.min(maxParkNs, timers.element().dueNs - nowNs));
         }
@@ -146,34 +132,27 @@ public final class EventLoop implements Executor, AutoCloseable {
 
     /** An idle thread inspects all others, a late one a random other, and a punctual one none. */
     private @Nullable Task pollTask(long nowNs) {
-      Queue<Task> queue = selectQueue(nowNs);
-      if (queue.isEmpty()) {
+      Worker source = this;
+      if (dueTasks.isEmpty()) {
         for (Worker worker : workers) {
-          queue = selectLaterQueue(queue, worker.selectQueue(nowNs), nowNs);
+          source = selectLaterWorker(source, worker, nowNs);
         }
-      } else if (getLagNs(queue, nowNs) > STEALING_THRESHOLD_NS) {
-        queue = selectLaterQueue(queue, drawWorker().selectQueue(nowNs), nowNs);
+      } else if (getLagNs(nowNs) > STEALING_THRESHOLD_NS) {
+        source = selectLaterWorker(source, drawWorker(), nowNs);
       }
-      return queue.poll();
+      return source.dueTasks.poll();
     }
 
-    private Queue<Task> selectQueue(long nowNs) {
-      return dueTasks.isEmpty() || getLagNs(dueBackgroundTasks, nowNs) > Math.max(0, getLagNs(dueTasks, nowNs))
-          ? dueBackgroundTasks
-          : dueTasks;
+    long getLagNs(long nowNs) {
+      Task next = dueTasks.peek();
+      return next == null ? 0 : nowNs - next.dueNs;
     }
   }
 
-  private static Queue<Task> selectLaterQueue(Queue<Task> preferred, Queue<Task> other, long nowNs) {
-    return getLagNs(other, nowNs) - getLagNs(preferred, nowNs) > STEALING_THRESHOLD_NS
+  private static Worker selectLaterWorker(Worker preferred, Worker other, long nowNs) {
+    return other.getLagNs(nowNs) - preferred.getLagNs(nowNs) > STEALING_THRESHOLD_NS
         ? other
         : preferred;
-  }
-
-  /** Returns how long the next task has been due, weighted by its priority. */
-  private static long getLagNs(Queue<Task> queue, long nowNs) {
-    Task next = queue.peek();
-    return next == null ? 0 : (nowNs - next.dueNs) / (next.background ? BACKGROUND_LAG_FACTOR : 1);
   }
 
   private static void runTask(Runnable task) {

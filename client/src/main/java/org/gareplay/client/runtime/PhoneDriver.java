@@ -65,7 +65,6 @@ public final class PhoneDriver implements AutoCloseable {
   private volatile EventLoop loop;
   private volatile boolean paused;
   private volatile boolean closed;
-  private volatile boolean background;
   private boolean head;
   private long nowUs = Long.MIN_VALUE;
   private long senderUntilUs = Long.MIN_VALUE;
@@ -110,15 +109,6 @@ public final class PhoneDriver implements AutoCloseable {
     }
     this.paused = paused;
     scheduleDrain();
-  }
-
-  /** Sets whether the node yields to the others on its loop while that is overloaded. */
-  public void setBackground(boolean background) {
-    boolean promoted = this.background && !background;
-    this.background = background;
-    if (promoted) {
-      scheduleDrain();
-    }
   }
 
   /** Stops the node. It is not called again after this method returns. */
@@ -276,14 +266,9 @@ public final class PhoneDriver implements AutoCloseable {
       dueNs = nowNs + Math.min(dueNs - nowNs, loop.getTickDelayNs(nowNs));
     }
     scheduledTimerUs = dueUs;
-    boolean lowPriority = background && !isSender();
-    if (wakeup == null || dueNs - wakeup.dueNs < 0 || wakeup.lowPriority != lowPriority) {
-      wakeup = new Wakeup(dueNs, lowPriority);
-      if (lowPriority) {
-        loop.scheduleBackgroundTask(dueNs, wakeup);
-      } else {
-        loop.scheduleTask(dueNs, wakeup);
-      }
+    if (wakeup == null || dueNs - wakeup.dueNs < 0) {
+      wakeup = new Wakeup(dueNs);
+      loop.scheduleTask(dueNs, wakeup);
     }
   }
 
@@ -303,10 +288,8 @@ public final class PhoneDriver implements AutoCloseable {
 
   private final class Wakeup implements Runnable {
     final long dueNs;
- final boolean lowPriority;
 
-    Wakeup(long dueNs, boolean lowPriority) {
- this.lowPriority = lowPriority;
+    Wakeup(long dueNs) {
       this.dueNs = dueNs;
     }
 

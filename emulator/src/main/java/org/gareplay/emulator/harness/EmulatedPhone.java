@@ -1,7 +1,5 @@
 package org.gareplay.emulator.harness;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.gareplay.emulator.content.SharedContent;
 import org.gareplay.protocol.content.ContentEngine;
@@ -27,9 +25,6 @@ public final class EmulatedPhone implements PhoneNode {
   private final DeviceHost host;
   private final Consumer<PhoneOutput> outputSink;
   private final PhoneNode node;
-  private final Set<String> pendingClips = new HashSet<>();
-  private boolean subscribed;
-  private boolean segmentsRequested;
   private long trueTimeUs;
   private long localTimerUs = Long.MAX_VALUE;
   private long trueTimerUs = Long.MAX_VALUE;
@@ -76,11 +71,6 @@ public final class EmulatedPhone implements PhoneNode {
     } else if (command instanceof PhoneCommand.SetForgery forgery) {
       ensureAdversary().setForgeryKinds(nowUs, forgery.kinds());
     }
-  }
-
-  /** Returns whether the application expects no video, so that the phone only fills its cache. */
-  public boolean isIdle() {
-    return !subscribed && !segmentsRequested && pendingClips.isEmpty();
   }
 
   public PhoneSample takeSample(long nowUs) {
@@ -136,19 +126,16 @@ public final class EmulatedPhone implements PhoneNode {
 
   @Override
   public void subscribeStream(long nowUs, @Nullable String stream) {
-    subscribed = stream != null;
     node.subscribeStream(readClock(nowUs), stream);
   }
 
   @Override
   public void requestSegments(long nowUs, String stream, int first, int last) {
-    segmentsRequested = true;
     node.requestSegments(readClock(nowUs), stream, first, last);
   }
 
   @Override
   public void requestClip(long nowUs, String clip) {
-    pendingClips.add(clip);
     node.requestClip(readClock(nowUs), clip);
   }
 
@@ -204,9 +191,6 @@ public final class EmulatedPhone implements PhoneNode {
 
     @Override
     public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
-      if (index == clip.segmentHashes().size() - 1) {
-        pendingClips.remove(clip.name());
-      }
       outputSink.accept(
           new PhoneOutput.ClipFetched(
               trueTimeUs, config.ticket().phoneId(), clip.name(), index, hashBytes(bytes)));

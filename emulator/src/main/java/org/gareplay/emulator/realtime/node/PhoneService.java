@@ -1,6 +1,5 @@
 package org.gareplay.emulator.realtime.node;
 
-import org.gareplay.emulator.harness.PhoneCommand;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -71,11 +70,8 @@ final class PhoneService implements NodeService {
     if (message instanceof Message.TowerData data) {
       getSlot(data.phone()).downlink.onMessage(data.edgeId(), data.bytes());
     } else if (message instanceof Message.ControlPhone control) {
-      Slot slot = getSlot(control.phone());
-      submitCommand(slot, (phone, nowUs) -> phone.applyCommand(nowUs, control.command()));
-      if (slot.driver != null && !(control.command() instanceof PhoneCommand.SetBattery)) {
-        slot.driver.setBackground(false);
-      }
+      submitCommand(
+          getSlot(control.phone()), (phone, nowUs) -> phone.applyCommand(nowUs, control.command()));
     } else if (message instanceof Message.StartPhone start) {
       startPhone(start.setup(), start.wipe());
     } else if (message instanceof Message.CrashPhone crash) {
@@ -213,14 +209,8 @@ final class PhoneService implements NodeService {
   }
 
   private static void submitCommand(Slot slot, ObjLongConsumer<EmulatedPhone> command) {
-    PhoneDriver driver = slot.driver;
-    if (driver != null) {
-      driver.submitCommand(
-          (node, nowUs) -> {
-            EmulatedPhone phone = (EmulatedPhone) node;
-            command.accept(phone, nowUs);
-            driver.setBackground(phone.isIdle());
-          });
+    if (slot.driver != null) {
+      slot.driver.submitCommand((node, nowUs) -> command.accept((EmulatedPhone) node, nowUs));
     }
   }
 
