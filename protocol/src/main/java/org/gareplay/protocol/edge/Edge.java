@@ -36,6 +36,9 @@ public final class Edge implements EdgeNode {
   /** After a pause of this length, phones may have moved to another edge. */
   private static final long EDGE_TIMEOUT_US = 250_000;
 
+  /** For this long after a pause, the edge may lack manifests that the origin has published. */
+  private static final long ORIGIN_CATCH_UP_US = 200_000;
+
   private static final int MESSAGES_PER_SECOND = 200;
 
   private final int edgeId;
@@ -49,6 +52,7 @@ public final class Edge implements EdgeNode {
   private final ClipPopularity popularity = new ClipPopularity();
   private long liveSequence;
   private long nextTickUs;
+  private long resumedAtUs = Session.NEVER_US;
   private long reviewedAtUs = Session.NEVER_US;
 
   public Edge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
@@ -154,7 +158,8 @@ public final class Edge implements EdgeNode {
       if (record != null) {
         context.sendRecord(session, record, 0);
       } else if (request.key().kind() == RecordKey.Kind.MANIFEST
-          && catalogue.isUnpublished(request.key().getSegment())) {
+          && catalogue.isUnpublished(request.key().getSegment())
+          && nowUs - resumedAtUs > ORIGIN_CATCH_UP_US) {
         context.sendMessage(
             session.connectionId,
             new DownlinkMessage.NotPublished(request.key().getSegment(), nowUs));
@@ -267,6 +272,7 @@ public final class Edge implements EdgeNode {
       return;
     }
     if (nowUs - nextTickUs > EDGE_TIMEOUT_US) {
+      resumedAtUs = nowUs;
       sector.getClusters().forEach(cluster -> cluster.onEdgeChanged(nowUs));
     } else if (nowUs - nextTickUs > STALL_US) {
       sector.getClusters().forEach(cluster -> cluster.resetEvidence(nowUs));

@@ -26,8 +26,12 @@ final class LivePlayout {
   /** A phone that was not running at the deadline skips the segment instead of playing it late. */
   private static final long MAX_LATENESS_US = 80_000;
 
-  /** The feed counts as ended once the edge reports no new segment for this long. */
-  private static final long FEED_TIMEOUT_MS = 10_000;
+  /**
+   * The feed counts as ended once the edge reports no new segment for this long. Until then, a
+   * phone that loses all edges skips the possible backlog, which loses as much video if the camera
+   * paused.
+   */
+  private static final long FEED_TIMEOUT_MS = 30_000;
 
   private static final int MAX_INFERRED_SKIP_COUNT = 64;
   private static final long CLOCK_WAIT_US = 1_800_000;
@@ -78,6 +82,7 @@ final class LivePlayout {
   private long expectedAtMs;
 
   private long polledAtUs = PhoneContext.NEVER_US;
+  private long pingedAtUs = PhoneContext.NEVER_US;
   private long directRequestDueUs = PhoneContext.NEVER_US;
 
   LivePlayout(
@@ -234,11 +239,23 @@ final class LivePlayout {
     if (message.segment().streamId() == streamId && !publications.isPublished(number)) {
       long unpublishedAtMs = message.edgeTimeUs() / 1000;
       publications.addLowerBound(number, unpublishedAtMs);
+      Manifest previous = findManifestBeforeStall();
+      if (previous != null && previous.segment().number() == number - 1) {
+        startFeed(number, previous.capturedAtMs() + Manifest.NOMINAL_DURATION_MS);
+      }
       feedStalled |=
           !awaitingFeed && number == nextNumber && unpublishedAtMs - expectedAtMs > FEED_TIMEOUT_MS;
       awaitingFeed |= feedStalled;
       requests.cancelRequest(RecordKey.forManifest(message.segment()));
     }
+  }
+
+  /** Returns the newest manifest if the phone may have subscribed during a stall of the feed. */
+  private @Nullable Manifest findManifestBeforeStall() {
+    Manifest latest = nextNumber < 0 ? records.findLatestManifest(streamId) : null;
+    return latest != null && !latest.last() && isRecent(latest.capturedAtMs() + FEED_TIMEOUT_MS)
+        ? latest
+        : null;
   }
 
   /** Handles a timer that fires {@code latenessUs} after it was due. */
@@ -256,7 +273,7 @@ final class LivePlayout {
       directRequestDueUs = PhoneContext.NEVER_US;
       nextNumber++;
     }
-    if (clockKnown && (!awaitingFeed || feedStalled)) {
+    if (clockKnown && (!awaitingFeed || feedStalled || findManifestBeforeStall() != null)) {
       pollPublication();
     }
     if (streamName == null || edge.isConnected()) {
@@ -372,6 +389,12 @@ final class LivePlayout {
               publishedAtUs + timeoutUs - context.clock.getRoundTripAllowanceUs() - context.nowUs);
       requests.requestRecord(
           key, 0, slackUs / 8 + context.drawDelayUs(5 * slackUs / 24), REQUEST_LIFETIME_US);
+      if (context.isDue(
+          Math.max(publishedAtUs, Math.max(pingedAtUs, edge.getHeardAtUs())) + timeoutUs / 2)) {
+        // Unlike a lookup, an unanswered ping makes the phone look for another edge.
+        pingedAtUs = context.nowUs;
+        edge.sendRequest(new UplinkMessage.Ping(pingedAtUs));
+      }
       return false;
     }
     requests.cancelRequest(key);

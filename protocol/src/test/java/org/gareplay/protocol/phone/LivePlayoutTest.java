@@ -10,6 +10,7 @@ import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.testing.TestNetwork;
@@ -131,7 +132,7 @@ class LivePlayoutTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 30})
+  @ValueSource(ints = {5, 30, 60})
   void shouldNotSkipUnpublishedSegmentsDuringCameraPause(int pauseSeconds) {
     playSegment();
     network.runFor(pauseSeconds * SECOND_US);
@@ -183,7 +184,7 @@ class LivePlayoutTest {
   void shouldSkipOnlySegmentWhoseDeadlinePassedDuringItsCommit() {
     playSegment();
     TestSegment interrupted = origin.captureSegment();
-    network.runFor(15 * SECOND_US);
+    network.runFor(35 * SECOND_US);
     phone.receiveRecord(interrupted.record());
     TestSegment next = origin.captureSegment();
     receiveWithoutManifest(next);
@@ -249,7 +250,7 @@ class LivePlayoutTest {
   @Test
   void shouldIgnoreOutdatedAnswerOfResumedEdge() {
     playSegment();
-    network.runFor(9 * SECOND_US);
+    network.runFor(29 * SECOND_US);
     TestSegment segment = origin.captureSegment();
     phone.receiveSegment(segment, 1);
     network.runFor(3 * SECOND_US / 2);
@@ -260,6 +261,66 @@ class LivePlayoutTest {
     network.runFor(SECOND_US / 2);
 
     assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.KEY_ONLY);
+  }
+
+  @Test
+  void shouldSkipByDeadlineIfEdgeResumesWithoutManifest() {
+    playSegment();
+    network.edges.forEach(edge -> edge.running = false);
+    origin.captureSegment();
+    network.runFor(SECOND_US / 2);
+    network.edges.forEach(edge -> edge.running = true);
+    network
+        .edges
+        .get(0)
+        .node
+        .onPhoneMessage(
+            network.getNowUs(),
+            phone.id,
+            new UplinkMessage.RecordRequest(RecordKey.forManifest(new SegmentId(LIVE_ID, 1)))
+                .toBytes());
+    network.runFor(100_000);
+    phone.towerConnected = false;
+    network.runFor(1_400_000);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.SKIPPED);
+  }
+
+  @Test
+  void shouldAskBackupEdgeBeforeSkippingOverdueSegment() {
+    network.runFor(40 * SECOND_US); // Status messages are now 10 s apart.
+    playSegment();
+    network.edges.get(0).running = false;
+    network.runFor(5 * SECOND_US);
+    playSegment();
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"21, 12", "60, 1"})
+  void shouldSkipPossibleBacklogWithoutTowerLinkOnlyUntilFeedTimeout(
+      int stallSeconds, int outcomeCount) {
+    playSegment();
+    network.runFor(stallSeconds * SECOND_US);
+    phone.towerConnected = false;
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.playouts).hasSize(outcomeCount);
+  }
+
+  @Test
+  void shouldExpectOverdueSegmentAfterSubscribingDuringStall() {
+    playSegment();
+    network.runFor(6 * SECOND_US);
+    phone.restartNode();
+    phone.subscribeStream("live");
+    network.runFor(5 * SECOND_US);
+    assertThat(phone.playouts).hasSize(1);
+
+    phone.towerConnected = false;
+    network.runFor(SEGMENT_US);
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).startsWith(0, 1, 2, 3, 4, 5, 6);
   }
 
   @Test
