@@ -5,8 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.tower.Placement;
-import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
 
 /** The enrolled phones of one cluster, ranked for head duty, with the best kept as standbys. */
@@ -27,10 +25,13 @@ final class CandidatePool {
   private static final double FAILURE_PENALTY = 10;
 
   /** Exceeds every failure penalty: heads that have left their block serve none of its phones. */
-  private static final double DISPLACEMENT_PENALTY = 80;
+  private static final double DISPLACEMENT_PENALTY = 160;
+
+  /** A phone far from the heads would join them with a stripe that their listeners never hear. */
+  private static final double REMOTENESS_PENALTY = 80;
 
   /** The score of one tier exceeds all other differences. */
-  private static final double TIER_PENALTY = 200;
+  private static final double TIER_PENALTY = 400;
 
   private static final int LOW_BATTERY_TIER = 1;
   private static final int UNCHECKED_TIER = 2;
@@ -60,7 +61,7 @@ final class CandidatePool {
     double centralityDb = spreadDb == 0 ? 0 : Math.min(8, meanSpreadDb - spreadDb);
     return 0.002 * Math.min(100, session.status.batteryPercent())
         + SCORE_PER_SPREAD_DB * centralityDb
-        - (isDisplaced(session) ? DISPLACEMENT_PENALTY : 0)
+        - (session.isDisplaced() ? DISPLACEMENT_PENALTY : 0)
         - SCORE_PER_DUTY_SECOND * session.headDutyUs / 1e6
         - (nowUs < session.penalisedUntilUs
             ? FAILURE_PENALTY + (session.penalisedUntilUs - nowUs) / 1e6
@@ -68,12 +69,14 @@ final class CandidatePool {
   }
 
   double getCandidateScore(long nowUs, Session session) {
-    return getScore(nowUs, session) - TIER_PENALTY * getTier(nowUs, session);
+    return getScore(nowUs, session)
+        - (session.isRemote() ? REMOTENESS_PENALTY : 0)
+        - TIER_PENALTY * getTier(nowUs, session);
   }
 
   double getHeadScore(long nowUs, Session session) {
     return session.status.headDutyAllowed()
-        ? getScore(nowUs, session) - (hasLowBattery(session) ? TIER_PENALTY * LOW_BATTERY_TIER : 0)
+        ? getScore(nowUs, session) - (session.hasLowBattery() ? TIER_PENALTY * LOW_BATTERY_TIER : 0)
         : Double.NEGATIVE_INFINITY;
   }
 
@@ -82,7 +85,7 @@ final class CandidatePool {
     boolean unchecked =
         nowUs - radioFailedAtUs < RADIO_DOUBT_US
             && nowUs - session.radioPassedAtUs > RADIO_DOUBT_US;
-    return (hasLowBattery(session) ? LOW_BATTERY_TIER : 0)
+    return (session.hasLowBattery() ? LOW_BATTERY_TIER : 0)
         + (unchecked ? UNCHECKED_TIER : 0)
         + (isUnfit(nowUs, session) ? UNFIT_TIER : 0);
   }
@@ -91,14 +94,6 @@ final class CandidatePool {
     session.radioPassedAtUs = passed ? nowUs : Session.NEVER_US;
     session.radioFailedAtUs = passed ? Session.NEVER_US : nowUs;
     radioFailedAtUs = Math.max(radioFailedAtUs, session.radioFailedAtUs);
-  }
-
-  static boolean hasLowBattery(Session session) {
-    return session.status.batteryPercent() < UplinkMessage.Status.LOW_BATTERY_PERCENT;
-  }
-
-  static boolean isDisplaced(Session session) {
-    return session.status.radio().placement() == Placement.DISPLACED;
   }
 
   /** Returns whether the member's radio has failed, or it claims to be a head. */

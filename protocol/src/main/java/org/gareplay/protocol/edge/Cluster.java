@@ -126,6 +126,7 @@ final class Cluster {
     } else if (head == null
         && nowUs < readyAtUs + 500_000
         && selector.getHeads().size() < DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT
+        && nowUs >= session.penalisedUntilUs
         && selector.canAddHead(session)) {
       selector.addHead(nowUs, session).advanceRadioProbe();
       edgeChangedAtUs = nowUs;
@@ -240,7 +241,7 @@ final class Cluster {
     if (nowUs >= readyAtUs) {
       selector.updateHeads(nowUs, headCount, plan.getTurn().cycleUs(), striper::onHeadFailed);
       if (!plan.spatialReuse() || plan.slotCount() <= MAX_CHECKED_SLOT_COUNT) {
-        selector.checkCandidateRadios(nowUs, plan.getTurn().cycleUs());
+        selector.checkCandidateRadios(nowUs, plan);
       }
     }
     controller.setCapacity(

@@ -23,7 +23,11 @@ final class DirectDownloads {
 
   private static final int MAX_HEAD_SYMBOL_COUNT = 60;
 
+  /** Visitors may load a sector whose edges do not count them, so they get few downloads. */
+  private static final double VISITOR_DOWNLOADS_PER_SECOND = 1.5;
+
   private final EdgeContext context;
+  private final TokenBucket visitorAllowance = new TokenBucket();
   private final TokenBucket bucket = new TokenBucket();
   private double bytesPerSecond;
 
@@ -40,7 +44,14 @@ final class DirectDownloads {
       long nowUs, Session session, boolean head, UplinkMessage.SymbolRequest request) {
 
     if (!context.downloaders.canAdmitOptional(session.phoneId)
-        || session.heardAtUs < session.statusRequestedAtUs) {
+        || session.heardAtUs < session.statusRequestedAtUs
+        || (session.visitor
+            && !head
+            && !visitorAllowance.tryTake(
+                nowUs,
+                1,
+                VISITOR_DOWNLOADS_PER_SECOND,
+                BURST_SECONDS * VISITOR_DOWNLOADS_PER_SECOND))) {
       context.counters.increment("direct_downloads_refused");
       return;
     }

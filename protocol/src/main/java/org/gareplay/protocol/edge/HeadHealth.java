@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class HeadHealth {
   static final String NOT_TRANSMITTING = "not_transmitting";
   static final String NOT_RECEIVING = "not_receiving";
+  static final String SLOW = "slow";
   static final String POLLUTING = "polluting";
 
   private static final long MAX_DOWNLINK_LAG_US = 600_000;
@@ -60,7 +61,7 @@ final class HeadHealth {
     }
     long lagUs = nowUs - head.receivedUpToUs;
     if (lagUs > MAX_DOWNLINK_LAG_US && lagUs > 3 * lowestLagUs) {
-      return "slow";
+      return SLOW;
     }
     if ((witnessCount > 0 || (heads.size() == 1 && standbyListening))
         && nowUs - head.witnessedAtUs > radioTimeoutUs) {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.gareplay.protocol.schedule.BlockPlan;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +25,21 @@ final class HeadSelector {
   /** Failures come in bursts, so rotation leaves them the downloader slots for this long. */
   private static final long ROTATION_DELAY_US = 3_000_000;
 
-  /** A phone with a low battery replaces a lost head until it has sent that head's backlog. */
-  private static final long LOW_BATTERY_TERM_US = 2_000_000;
+  /** A dispensable phone replaces a lost head until it has sent that head's backlog. */
+  private static final long MIN_TERM_US = 2_000_000;
+
+  /** On a congested tower each replacement is slow too, and is one more downloader. */
+  private static final double SLOW_REMOVALS_PER_SECOND = 1.5;
 
   private final EdgeContext context;
   private final CandidatePool pool;
   private final RadioCheck radioCheck;
   private final List<Head> heads = new ArrayList<>();
+  private final TokenBucket slowRemovalAllowance = new TokenBucket();
+
+  /** The head that the previous review removed without a replacement, until it proves alive. */
+  private @Nullable Session relievedSession;
+
   private long reviewedAtUs = Session.NEVER_US;
   private long polledAtUs = Session.NEVER_US;
   private long headFailedAtUs = Session.NEVER_US;
@@ -142,13 +151,20 @@ final class HeadSelector {
       if (candidate == null) {
         return false;
       }
-      if (CandidatePool.hasLowBattery(candidate) && lostHeadCount == 0 && !heads.isEmpty()) {
+      if (lostHeadCount == 0 && isDispensable(candidate)) {
         return true;
       }
       addHead(nowUs, candidate);
     }
     lostHeadCount = 0;
     return true;
+  }
+
+  /** Returns whether a vacancy is better than this phone. One liar cannot displace all heads. */
+  private boolean isDispensable(Session session) {
+    return (session.hasLowBattery() && heads.stream().anyMatch(head -> head.session != session))
+        || (session.isDisplaced()
+            && heads.stream().filter(head -> !head.session.isDisplaced()).count() > 1);
   }
 
   /** Returns whether the phone could relay: from the tower, or from what other heads send. */
@@ -172,15 +188,20 @@ final class HeadSelector {
     if (HeadHealth.isRadioFault(fault)) {
       return pool.mayHaveUntriedMember(nowUs, this::isHead);
     }
+    if (fault.equals(HeadHealth.SLOW)) {
+      return slowRemovalAllowance.tryTake(
+          nowUs, 1, SLOW_REMOVALS_PER_SECOND, DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT);
+    }
     return !fault.equals(HeadHealth.POLLUTING) || pool.findCandidate(nowUs, this::isHead) != null;
   }
 
   /** Tests the candidates' radios if the radio of any head is suspected. */
-  void checkCandidateRadios(long nowUs, int cycleUs) {
-    long suspicionUs = HeadHealth.getSuspicionUs(cycleUs);
+  void checkCandidateRadios(long nowUs, BlockPlan plan) {
+    long suspicionUs = HeadHealth.getSuspicionUs(plan.getTurn().cycleUs());
     if (heads.stream()
         .anyMatch(head -> HeadHealth.isRadioSuspected(nowUs, head, heads.size(), suspicionUs))) {
-      radioCheck.requestCheck(nowUs, heads, () -> pool.listBestMembers(nowUs, this::isHead));
+      radioCheck.requestCheck(
+          nowUs, plan.slotCount(), heads, () -> pool.listBestMembers(nowUs, this::isHead));
     }
   }
 
@@ -209,6 +230,11 @@ final class HeadSelector {
 
   /** Hands over the duty of the lowest-scoring head, if it is surplus or a candidate is better. */
   private void rotateHead(long nowUs, int targetCount, long suspicionUs) {
+    if (relievedSession != null
+        && relievedSession.heardAtUs < relievedSession.statusRequestedAtUs) {
+      lostHeadCount++;
+    }
+    relievedSession = null;
     if (heads.isEmpty()) {
       return;
     }
@@ -225,16 +251,16 @@ final class HeadSelector {
       addHead(nowUs, candidate);
     } else if (heads.size() > targetCount
         || !worst.session.status.headDutyAllowed()
-        || (heads.size() > 1
-            && CandidatePool.hasLowBattery(worst.session)
-            && nowUs - worst.appointedAtUs > LOW_BATTERY_TERM_US
-            && nowUs - worst.witnessedAtUs < POLL_INTERVAL_US)) {
+        || (isDispensable(worst.session)
+            && nowUs - worst.appointedAtUs > MIN_TERM_US
+            && nowUs - worst.session.heardAtUs < POLL_INTERVAL_US)) {
       removeHead(nowUs, worst, true);
+      relievedSession = worst.session;
     }
   }
 
   private boolean canHandOver(long nowUs, Head head, Session candidate, long suspicionUs) {
-    if (CandidatePool.isDisplaced(head.session) && !CandidatePool.isDisplaced(candidate)) {
+    if (head.session.isDisplaced() && !candidate.isDisplaced()) {
       // The phones that the head left behind take all optional slots with direct downloads.
       return context.downloaders.canAdmitWithMargin(candidate.phoneId);
     }

@@ -18,8 +18,11 @@ final class RadioCheck {
   private static final double CHECKS_PER_SECOND = 0.5;
   private static final int MAX_CHECK_BURST = 3;
 
-  /** A check with fewer participants than this counts as a fraction of one. */
-  private static final double FULL_PARTICIPANT_COUNT = 29;
+  /** A check counts as a fraction of one while participants times slots are fewer than this. */
+  private static final double FULL_CHECK_SIZE = 100;
+
+  /** A phone that fewer listeners than this did not hear may only have met a burst of loss. */
+  private static final int MIN_LISTENER_COUNT = 2;
 
   private final EdgeContext context;
   private final CandidatePool pool;
@@ -41,12 +44,16 @@ final class RadioCheck {
   /**
    * Starts a check, unless one is recent or the rate limit, which bounds the airtime, forbids it.
    */
-  void requestCheck(long nowUs, List<Head> heads, Supplier<List<Session>> candidateSupplier) {
-    if (nowUs - startedAtUs < 2 * TIMEOUT_US) {
+  void requestCheck(
+      long nowUs, int slotCount, List<Head> heads, Supplier<List<Session>> candidateSupplier) {
+    if (!candidates.isEmpty()) {
       return;
     }
     List<Session> participants = new ArrayList<>(candidateSupplier.get());
-    double cost = jammed ? 1 : (participants.size() + heads.size()) / FULL_PARTICIPANT_COUNT;
+    double cost =
+        jammed
+            ? 1
+            : Math.min(1, (participants.size() + heads.size()) * slotCount / FULL_CHECK_SIZE);
     if (participants.isEmpty()
         || !allowance.tryTake(nowUs, cost, CHECKS_PER_SECOND, MAX_CHECK_BURST)) {
       return;
@@ -83,9 +90,11 @@ final class RadioCheck {
       return;
     }
     for (Session session : candidates) {
-      boolean passed =
-          transmittingIds.contains(session.phoneId) && receivingIds.contains(session.phoneId);
-      pool.recordRadioResult(nowUs, session, passed);
+      boolean heard = transmittingIds.contains(session.phoneId);
+      boolean receiving = receivingIds.contains(session.phoneId);
+      if (heard || !receiving || receivingIds.size() > MIN_LISTENER_COUNT) {
+        pool.recordRadioResult(nowUs, session, heard && receiving);
+      }
     }
     jammed = transmittingIds.isEmpty();
     candidates.clear();

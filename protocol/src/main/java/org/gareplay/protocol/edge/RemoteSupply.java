@@ -11,7 +11,6 @@ import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.tower.Placement;
 
 /**
  * Serves a group of phones that has walked out of the range of every head and relay. One of them
@@ -46,19 +45,13 @@ final class RemoteSupply {
     return suppliers.contains(session);
   }
 
-  private static boolean isRemote(Session session) {
-    return session.status.radio().placement() == Placement.REMOTE;
-  }
-
   private static boolean isEligible(Session session) {
-    return isRemote(session)
-        && session.status.headDutyAllowed()
-        && !CandidatePool.hasLowBattery(session);
+    return session.isRemote() && session.status.headDutyAllowed() && !session.hasLowBattery();
   }
 
   /** Appoints a member as a supplier if remote phones keep missing live segments. */
   void onLiveRequest(long nowUs, Session member, SegmentId segment) {
-    if (!isRemote(member)) {
+    if (!member.isRemote()) {
       return;
     }
     requestedAtUsBySegment.values().removeIf(atUs -> nowUs - atUs > REQUEST_TIMEOUT_US);
@@ -82,7 +75,7 @@ final class RemoteSupply {
     int remoteCount = 0;
     double mbps = 0;
     for (Session session : sessions) {
-      if (isRemote(session)) {
+      if (session.isRemote()) {
         remoteCount++;
         int streamId = session.status.streamId();
         mbps += streamIds.add(streamId) ? context.catalogue.getLoad(streamId).getMbps() : 0;

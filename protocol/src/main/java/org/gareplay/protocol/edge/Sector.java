@@ -78,6 +78,7 @@ final class Sector {
       removeSession(nowUs, previous, previous.connectionId == connectionId);
     }
     Session session = new Session(connectionId, status, previous);
+    session.visitor = !containsBlock(status.ticket().block());
     sessionsByConnectionId.put(connectionId, session);
     sessionsByPhoneId.put(session.phoneId, session);
     clusters
@@ -127,13 +128,21 @@ final class Sector {
 
   /** Each edge takes the share of the sector's limits that matches the blocks that it serves. */
   private void updateBudgets(long nowUs) {
-    int changingCount =
-        (int) clusters.values().stream().filter(cluster -> cluster.isChangingEdges(nowUs)).count();
-    int settledCount = clusters.size() - changingCount;
     double limitPerBlock = 0.97 * context.capacity.sectorDownloaderLimit() / blockCount;
-    context.downloaders.setLimits(
-        (int) (limitPerBlock * (settledCount + changingCount / 2.0)),
-        (int) (limitPerBlock * settledCount));
+    double limit = 0;
+    double settledLimit = 0;
+    for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
+      Cluster cluster = entry.getValue();
+      limit += cluster.isChangingEdges(nowUs) ? limitPerBlock / 2 : limitPerBlock;
+      if (!cluster.isChangingEdges(nowUs)) {
+        // A few stray phones of another edge's block must not lend its share to this edge's blocks.
+        settledLimit +=
+            isPreferredEdge(entry.getKey())
+                ? limitPerBlock
+                : Math.min(limitPerBlock, 2.0 * cluster.getSessions().size());
+      }
+    }
+    context.downloaders.setLimits((int) limit, (int) settledLimit);
     directDownloads.setBudget(
         clusters.size(),
         DIRECT_BANDWIDTH_SHARE * clusters.size() / blockCount * context.capacity.sectorMbps());

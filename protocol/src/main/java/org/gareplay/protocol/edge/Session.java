@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge;
 
+import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class Session {
   long radioPassedAtUs = NEVER_US;
   long headDutyUs;
 
+  /** Whether the ticket is for another sector, to which the phone may still be attached. */
+  boolean visitor;
+
   /** Keeps one phone from using up the direct-download budget of the others. */
   final TokenBucket downloadAllowance;
 
@@ -46,5 +50,17 @@ final class Session {
     this.connectionId = connectionId;
     this.status = status;
     phoneId = status.ticket().phoneId();
+  }
+
+  boolean hasLowBattery() {
+    return status.batteryPercent() < UplinkMessage.Status.LOW_BATTERY_PERCENT;
+  }
+
+  boolean isDisplaced() {
+    return status.radio().placement() == Placement.DISPLACED;
+  }
+
+  boolean isRemote() {
+    return status.radio().placement() == Placement.REMOTE;
   }
 }

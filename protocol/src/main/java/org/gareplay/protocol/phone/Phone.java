@@ -33,6 +33,7 @@ public final class Phone implements PhoneNode {
   private final StatusReporter reporter;
   private final RadioCheckResponder radioCheck;
   private final TimeRelay timeRelay;
+  private final DuplicateFilter answeredRequests = new DuplicateFilter();
   private boolean ticketRejected;
   private int controlFrameCount;
 
@@ -155,10 +156,10 @@ public final class Phone implements PhoneNode {
     } else if (body instanceof FrameBody.Feedback report) {
       context.backoff.onRequestOverheard(context.nowUs, frame.senderId());
       feedback.onFeedback(report);
-      if (head.isActive()) {
-        head.onFeedback(report);
-      } else {
+      if (!head.isActive()) {
         relay.onFeedback(report, snrDb);
+      } else if (answeredRequests.addFrame(frame)) {
+        head.onFeedback(report);
       }
     } else if (body instanceof FrameBody.Beacon beacon) {
       records.onBeacon(beacon);

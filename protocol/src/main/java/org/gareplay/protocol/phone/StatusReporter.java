@@ -10,6 +10,7 @@ final class StatusReporter {
   /** Phones that open the app together enrol spread over this time. */
   private static final long START_JITTER_US = 1_000_000;
 
+  private static final long START_JITTER_PER_BLOCK_US = 40_000;
   private static final long WITNESS_INTERVAL_US = 100_000;
   private static final long FIRST_INTERVAL_US = 1_500_000;
   private static final long MAX_INTERVAL_US = 10_000_000;
@@ -55,7 +56,12 @@ final class StatusReporter {
   void start() {
     dueUs =
         context.nowUs
-            + context.drawDelayUs(context.isDense() ? START_JITTER_US : START_JITTER_US / 3);
+            + context.drawDelayUs(
+                context.isDense()
+                    ? START_JITTER_US
+                    : Math.min(
+                        START_JITTER_US / 3,
+                        START_JITTER_PER_BLOCK_US * context.config.venue().blocks().size()));
     beaconDueUs = context.nowUs + context.drawDelayUs(START_JITTER_US);
   }
 

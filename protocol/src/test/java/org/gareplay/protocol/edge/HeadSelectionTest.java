@@ -301,7 +301,7 @@ class HeadSelectionTest {
     return arguments(name, change);
   }
 
-  private static UplinkMessage removeDownlinkProgress(UplinkMessage message) {
+  static UplinkMessage removeDownlinkProgress(UplinkMessage message) {
     return message instanceof UplinkMessage.Heartbeat heartbeat
         ? new UplinkMessage.Heartbeat(
             heartbeat.sentAtUs(), 0, 0, 0, 0, -1, heartbeat.silenceMs(), heartbeat.peers())

@@ -6,6 +6,9 @@ import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
 import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.schedule.Turn;
@@ -51,6 +54,28 @@ class HeadRoleTest {
         .isEqualTo(network.listBroadcasts(FrameBody.Data.class).size());
     assertThat(member.getTowerVideoBytes()).isZero();
     assertThat(member.listBroadcasts(FrameBody.Data.class)).isEmpty();
+  }
+
+  @Test
+  void shouldNotRepairAgainForLateCopyOfFeedback() {
+    TestSegment segment = network.streamSegments(1).get(0);
+    TestPhone head = network.listHeads().get(0);
+    Deficit deficit = new Deficit(segment.encodeSymbols(1, 0).get(0).generationId(), 3);
+    byte[] frame =
+        new Frame(
+                member.id,
+                0,
+                false,
+                15,
+                (int) network.getNowUs(),
+                new FrameBody.Feedback(FrameBody.Feedback.HEADS_ONLY, List.of(deficit), List.of()))
+            .toBytes();
+    head.receiveBytes(frame);
+    network.runFor(SECOND_US);
+    long repairCount = head.getCounter("repair_frames_sent");
+    head.receiveBytes(frame);
+    network.runFor(SECOND_US);
+    assertThat(head.getCounter("repair_frames_sent")).isPositive().isEqualTo(repairCount);
   }
 
   @Test

@@ -1,0 +1,138 @@
+package org.gareplay.protocol.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.testing.TestEdge;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.junit.jupiter.api.Test;
+
+/** Failover when downloader slots, charged batteries or working radios are scarce. */
+class ScarceCandidateTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestEdge edge = network.edges.get(0);
+  private List<TestPhone> heads;
+  private List<TestPhone> members;
+
+  private void startStream(int phoneCount) {
+    network.enrolViewers(phoneCount);
+    network.streamSegments(1);
+    heads = network.listHeads();
+    members = network.phones.stream().filter(phone -> !heads.contains(phone)).toList();
+    network.phones.forEach(TestPhone::clearTraffic);
+  }
+
+  private List<TestPhone> listTransmittingReplacements() {
+    return members.stream()
+        .filter(
+            phone ->
+                phone.running
+                    && phone.getStatus().head()
+                    && !phone.listBroadcasts(FrameBody.Data.class).isEmpty())
+        .toList();
+  }
+
+  @Test
+  void shouldRelayOverheardVideoUntilDownloaderSlotIsFree() {
+    startStream(11);
+    edge.setCapacity(TestNetwork.RADIO, 100, 11);
+    heads.subList(0, 3).forEach(phone -> phone.running = false);
+    network.runUntil(() -> listTransmittingReplacements().size() == 3, SECOND_US);
+    listTransmittingReplacements().forEach(phone -> phone.running = false);
+    network.runFor(SECOND_US / 2);
+    assertThat(listTransmittingReplacements())
+        .hasSize(3)
+        .allMatch(phone -> phone.getTowerVideoBytes() == 0);
+
+    network.streamSegments(2);
+    assertThat(listTransmittingReplacements()).anyMatch(phone -> phone.getTowerVideoBytes() > 0);
+    network.assertAllSegmentsFull(3);
+  }
+
+  @Test
+  void shouldUseLowBatteryOnlyBrieflyAfterFailure() {
+    startStream(6);
+    members.get(0).batteryLevel = 0.05;
+    network.runFor(SECOND_US);
+    heads.get(0).running = false;
+    network.runFor(SECOND_US);
+    assertThat(listTransmittingReplacements()).isEqualTo(members);
+
+    network.streamSegments(2);
+    assertThat(network.listHeads()).isEqualTo(heads.subList(1, heads.size()));
+  }
+
+  @Test
+  void shouldHandOverWithoutGapAtLowBattery() {
+    startStream(12);
+    heads.get(0).batteryLevel = 0.1;
+    network.streamSegments(1);
+    heads.get(0).clearTraffic();
+    network.streamSegments(1);
+    assertThat(edge.removals).containsExactly(new TestEdge.Removal(heads.get(0).id, true));
+    assertThat(heads.get(0).getTowerVideoBytes()).isZero();
+    assertThat(heads.get(0).listBroadcasts(FrameBody.Data.class)).isEmpty();
+    network.assertAllSegmentsFull(3);
+  }
+
+  @Test
+  void shouldKeepOneHeadWhenAllBatteriesAreLow() {
+    startStream(8);
+    network.phones.forEach(phone -> phone.batteryLevel = 0.1);
+    network.streamSegments(3);
+    assertThat(network.listHeads()).hasSize(1);
+    network.assertAllSegmentsFull(4);
+  }
+
+  @Test
+  void shouldReappointHeadThatMissedItsDismissal() {
+    startStream(2);
+    network.runFor(30 * SECOND_US);
+    heads.get(0).uplinkFilter = message -> new UplinkMessage.Ping(0);
+    network.runUntil(() -> !edge.removals.isEmpty(), SECOND_US);
+    heads.get(0).uplinkFilter = message -> message;
+    heads.get(0).towerConnected = false;
+    network.runFor(2 * TestNetwork.TOWER_DELAY_US);
+    heads.get(0).towerConnected = true;
+    network.runFor(SECOND_US / 2);
+    assertThat(edge.listHeadIds()).contains(heads.get(0).id);
+  }
+
+  @Test
+  void shouldPreferCheckedRadioOverUncheckedOnes() {
+    startStream(12);
+    heads.get(0).transmitFilter = frame -> null;
+    members.stream().skip(1).forEach(phone -> phone.transmitFilter = frame -> null);
+    network.runUntil(() -> edge.getCounter("radio_checks") > 0, SECOND_US);
+    TestPhone unchecked = network.addViewer();
+    unchecked.batteryLevel = 1;
+    unchecked.transmitFilter = frame -> null;
+    network.runFor(SECOND_US / 2);
+    assertThat(listTransmittingReplacements()).containsExactly(members.get(0));
+  }
+
+  @Test
+  void shouldNotReplaceHeadsInChainOnCongestedTower() {
+    startStream(24);
+    for (TestPhone phone : network.phones) {
+      if (phone != heads.get(0)) {
+        phone.uplinkFilter = HeadSelectionTest::removeDownlinkProgress;
+      }
+    }
+    network.runFor(6 * SECOND_US);
+    assertThat(edge.getCounter("head_failures_slow")).isBetween(4L, 14L);
+  }
+
+  @Test
+  void shouldNotCycleThroughBrokenRadios() {
+    startStream(7);
+    heads.get(0).transmitFilter = frame -> null;
+    members.forEach(phone -> phone.transmitFilter = frame -> null);
+    network.streamSegments(3);
+    assertThat(edge.removals).hasSameSizeAs(members);
+  }
+}

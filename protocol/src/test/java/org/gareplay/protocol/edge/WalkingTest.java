@@ -1,0 +1,112 @@
+package org.gareplay.protocol.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.Placement;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.VenueMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Phones move between sites that are out of each other's radio range. */
+class WalkingTest {
+  private static final int CONCOURSE = 2;
+
+  private final TestNetwork network =
+      new TestNetwork(
+          new VenueMap(List.of(new VenueMap.Block(0, 0, 0), new VenueMap.Block(200, 0, 0)), 1));
+  private final Map<Integer, Integer> sitesByPhoneId = new HashMap<>();
+  private final List<TestPhone> homePhones = addViewers(0, 12);
+
+  private List<TestPhone> addViewers(int block, int count) {
+    List<TestPhone> phones =
+        Stream.generate(() -> network.addPhone(network.createConfig(block, 16 << 20)))
+            .limit(count)
+            .toList();
+    for (TestPhone phone : phones) {
+      phone.subscribeStream("live");
+      phone.receiveFilter =
+          frame -> sitesByPhoneId.get(frame.senderId()).equals(sitesByPhoneId.get(phone.id));
+    }
+    movePhones(phones, block);
+    return phones;
+  }
+
+  private void movePhones(List<TestPhone> phones, int site) {
+    phones.forEach(phone -> sitesByPhoneId.put(phone.id, site));
+  }
+
+  /** The dependent layers are too large for direct downloads. */
+  private void streamSegments(int count) {
+    for (int index = 0; index < count; index++) {
+      network.origin.publishSegment(
+          network.origin.captureSegment(TestOrigin.LIVE_ID, 400_000, false));
+      network.runFor(SEGMENT_US);
+    }
+  }
+
+  private void assertFullQuality() {
+    network.phones.forEach(phone -> phone.playouts.clear());
+    streamSegments(2);
+    network.assertAllSegmentsFull(2);
+  }
+
+  private List<TestPhone> listHomePhones(boolean head) {
+    return homePhones.stream().filter(phone -> phone.getStatus().head() == head).toList();
+  }
+
+  @BeforeEach
+  void startStream() {
+    addViewers(1, 8);
+    network.runFor(SEGMENT_US);
+    streamSegments(1);
+  }
+
+  @Test
+  void shouldReplaceHeadsThatWalkToAnotherBlockTogether() {
+    List<TestPhone> walkers = listHomePhones(true);
+    movePhones(walkers, 1);
+    streamSegments(6);
+    assertThat(walkers).hasSize(5).allMatch(phone -> phone.getStatus().block() == 1);
+    assertFullQuality();
+  }
+
+  @Test
+  void shouldSupplyRemoteGroupOnceUntilItReturns() {
+    List<TestPhone> walkers = listHomePhones(false).subList(0, 5);
+    movePhones(walkers, CONCOURSE);
+    streamSegments(5);
+    assertFullQuality();
+    assertThat(network.edges.get(0).getCounter("remote_suppliers")).isOne();
+
+    movePhones(walkers, 0);
+    streamSegments(3);
+    walkers.forEach(TestPhone::clearTraffic);
+    assertFullQuality();
+    assertThat(walkers)
+        .filteredOn(phone -> !phone.getStatus().head())
+        .isNotEmpty()
+        .allMatch(phone -> phone.getTowerVideoBytes() == 0);
+  }
+
+  @Test
+  void shouldNotSupplySinglePhoneThatClaimsToBeRemote() {
+    TestPhone phone = listHomePhones(false).get(0);
+    movePhones(List.of(phone), CONCOURSE);
+    network.repeatTask(
+        SEGMENT_US / 10, () -> phone.receiveFromMember(new FrameBody.Beacon(true, 0, 0)));
+    streamSegments(6);
+    assertThat(phone.listUplink(UplinkMessage.Status.class))
+        .anyMatch(status -> status.radio().placement() == Placement.REMOTE);
+    assertThat(network.edges.get(0).getCounter("remote_suppliers")).isZero();
+  }
+}
