@@ -9,6 +9,7 @@ import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.tower.Tower;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.record.GenerationCutter;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.venue.VenueMap;
@@ -184,7 +185,7 @@ final class NodeController {
               context.replicas.size(),
               signingKey,
               context.scenario.playoutDelayMs(),
-              map.getGenerationTargetBytes(),
+              GenerationCutter.LIVE_TARGET_BYTES,
               node.startCount == 0 ? StartMode.NEW_CLUSTER : StartMode.NORMAL,
               seed),
           node.isWipePending);

@@ -10,6 +10,7 @@ import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.ClipSettings;
 import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.record.GenerationCutter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,7 +142,7 @@ class SystemFaultTest extends SimulationFixture {
   /** The clips' dependent layers end after one symbol, and around the end of a generation. */
   @Test
   void clipTails_decodeWithoutLaterTraffic() throws IOException {
-    int generationBytes = createSmallScenario().drawVenue().map().getGenerationTargetBytes();
+    int generationBytes = GenerationCutter.LIVE_TARGET_BYTES;
     double dependentBytesPerS = 0.85 * ClipSettings.MBPS * 1e6 / 8;
     String clips =
         IntStream.of(800, generationBytes - 1400, generationBytes + 1400)

@@ -22,9 +22,4 @@ public record VenueMap(List<Block> blocks, int edgesPerSector) {
   public int getEdgeId(int block, int failureCount) {
     return blocks.get(block).sector() * edgesPerSector + (block + failureCount) % edgesPerSector;
   }
-
-  /** Returns the size at which the origin closes a live generation: about 170 symbols. */
-  public int getGenerationTargetBytes() {
-    return 210_000;
-  }
 }

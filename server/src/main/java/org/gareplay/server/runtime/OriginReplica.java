@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.gareplay.protocol.record.GenerationCutter;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.net.Connection;
@@ -52,7 +53,7 @@ public final class OriginReplica implements AutoCloseable {
             options.venue().origins().size(),
             options.keys().readSigningKey(),
             options.playoutDelayMs(),
-            options.venue().toVenueMap().getGenerationTargetBytes(),
+            GenerationCutter.LIVE_TARGET_BYTES,
             options.startMode(),
             new SecureRandom().nextLong());
     origin =
