@@ -23,10 +23,13 @@ import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.capture.BuiltInCamera;
 import org.gareplay.server.net.Address;
+import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.net.KeyGenerator;
 import org.gareplay.server.net.Role;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The {@code demo} command. */
@@ -39,14 +42,15 @@ import picocli.CommandLine.Spec;
 public final class DemoCommand implements Callable<Integer> {
   private static final String SCENARIO =
       """
-      {"duration_s": 1800,
-       "layout": [{"shape": "disc", "radius_m": 12.5, "phones": 100}],
+      {"layout": [{"shape": "disc", "radius_m": 12.5, "phones": 100}],
        "streams": [{"name": "main", "mbps": 4, "audience": 0.8},
                    {"name": "goal", "mbps": 1.5, "audience": 0.2}]}
       """;
 
   private static final int FULL_SIZE_CORE_COUNT = 4;
   private static final int REDUCED_PHONE_COUNT = 40;
+  private static final int MIN_MATCH_S = 10;
+  private static final int MAX_MATCH_S = 86_400;
 
   @Spec private CommandSpec spec;
 
@@ -70,20 +74,51 @@ public final class DemoCommand implements Callable<Integer> {
       description = "Change the demo's scenario, such as layout.0.phones=60 or duration_s=3600.")
   private List<String> assignments = new ArrayList<>();
 
+  @Option(
+      names = "--match-s",
+      paramLabel = "SECONDS",
+      defaultValue = "1800",
+      description =
+          "Delete the stored video and start a new match after this long (default: ${DEFAULT-VALUE}).")
+  private int matchDurationS;
+
+  private volatile boolean exiting;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (matchDurationS < MIN_MATCH_S || matchDurationS > MAX_MATCH_S) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--match-s is " + matchDurationS + ", expected " + MIN_MATCH_S + " to " + MAX_MATCH_S);
+    }
     Scenario scenario = createScenario();
-    Address fanAddress = new Address(Address.LOOPBACK_HOST, fanPort);
-    Address dashboardAddress = new Address(Address.LOOPBACK_HOST, dashboardPort);
-    checkPortIsFree("--fan-port", fanAddress);
-    checkPortIsFree("--dashboard-port", dashboardAddress);
+    checkPortIsFree("--fan-port", new Address(Address.LOOPBACK_HOST, fanPort));
+    checkPortIsFree("--dashboard-port", new Address(Address.LOOPBACK_HOST, dashboardPort));
+    try (ResourceStack resources = new ResourceStack()) {
+      // All matches share the keys and the ports, so that open pages keep working.
+      Path keyDirectory = createTemporaryDirectory(resources).resolve("keys");
+      KeyGenerator.generateKeys(keyDirectory, List.of());
+      resources.addResource(() -> exiting = true);
+      do {
+        runMatch(scenario, new KeyDirectory(keyDirectory));
+      } while (isEndless() && !exiting);
+    }
+    return 0;
+  }
+
+  private boolean isEndless() {
+    return assignments.stream().noneMatch(assignment -> assignment.startsWith("duration_s="));
+  }
+
+  /** Runs one match. The origin keeps a whole match, so only its end frees the disk and memory. */
+  private void runMatch(Scenario scenario, KeyDirectory keys)
+      throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "Starting the origin, the edges, the radio medium and %d phones...%n",
         scenario.getPhoneCount());
     try (ResourceStack resources = new ResourceStack()) {
-      Path directory = Files.createTempDirectory("gareplay-demo-");
-      resources.addResource(() -> Directories.deleteRecursively(directory));
+      Path directory = createTemporaryDirectory(resources);
       Emulation emulation =
           resources.addResource(
               Emulation.start(
@@ -93,7 +128,7 @@ public final class DemoCommand implements Callable<Integer> {
                       EmulationOptions.DEFAULT_PHONES_PER_PROCESS,
                       /* warmUp= */ false,
                       /* interactive= */ true,
-                      null)));
+                      EmulationOptions.Network.createLoopback(keys))));
       BuiltInCamera.View[] views = BuiltInCamera.View.values();
       for (int index = 0; index < scenario.streams().size(); index++) {
         // Streams are ranked in the order of their first segments.
@@ -106,32 +141,48 @@ public final class DemoCommand implements Callable<Integer> {
                     directory.resolve("spool-" + index)))
             .awaitFirstSegment();
       }
-      FanServer fanServer = resources.addResource(startFanServer(emulation, scenario, fanAddress));
-      DashboardServer dashboard =
-          resources.addResource(
-              DashboardServer.start(
-                  dashboardAddress,
-                  emulation.getVenue(),
-                  emulation.getKeys(),
-                  new DemoVenue(emulation)));
+      startPages(emulation, scenario, resources);
       output.printf(
-          "%nFan page:  %s/%n",
-          new Address(Address.LOOPBACK_HOST, fanServer.getPort()).toHttpUri());
-      output.printf(
-          "Dashboard: %s/#token=%s%n",
-          new Address(Address.LOOPBACK_HOST, dashboard.getPort()).toHttpUri(),
-          emulation.getKeys().readToken(Role.ADMIN));
-      output.printf(
-          "%nThe demo stops on Ctrl-C or after %.0f s, and deletes %s.%n",
-          scenario.durationS(), directory);
+          "%nThe demo stops on Ctrl-C. After %.0f s it deletes %s and %s.%n",
+          scenario.durationS(), directory, isEndless() ? "starts a new match" : "stops");
       Thread.sleep(
           (long) Math.max(0, 1000 * (scenario.durationS() - emulation.getSnapshot().timeS())));
     }
-    return 0;
+  }
+
+  private static Path createTemporaryDirectory(ResourceStack resources) throws IOException {
+    Path directory = Files.createTempDirectory("gareplay-demo-");
+    resources.addResource(() -> Directories.deleteRecursively(directory));
+    return directory;
+  }
+
+  /** Starts the fan page and the dashboard, and prints their URLs. */
+  private void startPages(Emulation emulation, Scenario scenario, ResourceStack resources)
+      throws IOException {
+    fanPort =
+        resources
+            .addResource(
+                startFanServer(emulation, scenario, new Address(Address.LOOPBACK_HOST, fanPort)))
+            .getPort();
+    DashboardServer dashboard =
+        DashboardServer.start(
+            new Address(Address.LOOPBACK_HOST, dashboardPort),
+            emulation.getVenue(),
+            emulation.getKeys(),
+            new DemoVenue(emulation));
+    dashboardPort = resources.addResource(dashboard).getPort();
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "%nFan page:  %s/%nDashboard: %s/#token=%s%n",
+            new Address(Address.LOOPBACK_HOST, fanPort).toHttpUri(),
+            new Address(Address.LOOPBACK_HOST, dashboardPort).toHttpUri(),
+            emulation.getKeys().readToken(Role.ADMIN));
   }
 
   private Scenario createScenario() {
     List<String> allAssignments = new ArrayList<>(assignments);
+    allAssignments.add(0, "duration_s=" + matchDurationS);
     if (Runtime.getRuntime().availableProcessors() < FULL_SIZE_CORE_COUNT) {
       allAssignments.add(0, "layout.0.phones=" + REDUCED_PHONE_COUNT);
     }

@@ -25,27 +25,14 @@ class DemoTest {
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void playsVideoReplacesKilledHeadsAndLeavesNothingBehind() throws Exception {
-    Process demo = startDemo();
+    Process demo = startDemo(1800);
     List<ProcessHandle> children;
     try (TestBrowser browser = new TestBrowser()) {
-      List<String> urls =
-          demo.inputReader()
-              .lines()
-              .filter(line -> line.contains("http://"))
-              .limit(2)
-              .map(line -> line.substring(line.indexOf("http://")))
-              .toList();
+      List<String> urls = readUrls(demo);
       assertThat(urls).hasSize(2);
       try (Page fanPage = browser.openPage()) {
         fanPage.navigate(urls.get(0));
-        fanPage.waitForCondition(
-            () ->
-                (boolean)
-                    fanPage
-                        .locator("video")
-                        .first()
-                        .evaluate("video => video.getVideoPlaybackQuality().totalVideoFrames > 30"),
-            new Page.WaitForConditionOptions().setTimeout(90_000));
+        waitForVideo(fanPage);
       }
       Page dashboard = browser.openPage();
       dashboard.navigate(urls.get(1));
@@ -66,6 +53,30 @@ class DemoTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void startsNextMatchAtSameUrlsAndDeletesPreviousOne() throws Exception {
+    Process demo = startDemo(30);
+    try (TestBrowser browser = new TestBrowser()) {
+      List<String> urls = readUrls(demo);
+      List<ProcessHandle> children = demo.descendants().toList();
+      Page fanPage = browser.openPage();
+      fanPage.navigate(urls.get(0));
+      waitForVideo(fanPage);
+      Object firstSource = getVideoSource(fanPage);
+
+      assertThat(readUrls(demo)).hasSize(2).isEqualTo(urls);
+      assertThat(children).hasSize(6).noneMatch(ProcessHandle::isAlive);
+      assertThat(directory.toFile().list()).as("keys and current match").hasSize(2);
+      fanPage.waitForCondition(() -> !getVideoSource(fanPage).equals(firstSource));
+      waitForVideo(fanPage);
+    } finally {
+      demo.destroy();
+      demo.waitFor();
+    }
+    assertThat(directory).isEmptyDirectory();
+  }
+
   @ParameterizedTest
   @CsvSource({"--fan-port, --dashboard-port", "--dashboard-port, --fan-port"})
   void busyPortErrorNamesTheOption(String option, String otherOption) throws IOException {
@@ -82,7 +93,32 @@ class DemoTest {
     }
   }
 
-  private Process startDemo() throws IOException {
+  /** Reads the next URLs of the fan page and the dashboard. */
+  private static List<String> readUrls(Process demo) {
+    return demo.inputReader()
+        .lines()
+        .filter(line -> line.contains("http://"))
+        .limit(2)
+        .map(line -> line.substring(line.indexOf("http://")))
+        .toList();
+  }
+
+  private static Object getVideoSource(Page fanPage) {
+    return fanPage.locator("video").first().evaluate("video => video.currentSrc");
+  }
+
+  private static void waitForVideo(Page fanPage) {
+    fanPage.waitForCondition(
+        () ->
+            (boolean)
+                fanPage
+                    .locator("video")
+                    .first()
+                    .evaluate("video => video.getVideoPlaybackQuality().totalVideoFrames > 30"),
+        new Page.WaitForConditionOptions().setTimeout(90_000));
+  }
+
+  private Process startDemo(int matchDurationS) throws IOException {
     return new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx1g",
@@ -92,6 +128,7 @@ class DemoTest {
             Main.class.getName(),
             "demo",
             "--fan-port=0",
+            "--match-s=" + matchDurationS,
             "--dashboard-port=0",
             "--set=layout.0.phones=20")
         .redirectError(Path.of("target", "demo-test.log").toFile())

@@ -242,11 +242,7 @@ public final class Emulation implements AutoCloseable {
   private static EmulationOptions.Network createLoopbackNetwork(Path keyDirectory)
       throws IOException {
     KeyGenerator.generateKeys(keyDirectory, List.of());
-    return new EmulationOptions.Network(
-        new Address(Address.LOOPBACK_HOST, 0),
-        new KeyDirectory(keyDirectory),
-        Map.of(),
-        EmulationOptions.DEFAULT_MEDIUM_DELAY_US);
+    return EmulationOptions.Network.createLoopback(new KeyDirectory(keyDirectory));
   }
 
   private static RadioServer openRadio(Scenario scenario, EmulationOptions.Network network)

@@ -38,6 +38,12 @@ public record EmulationOptions(
       checkRange("--delay-us", mediumDelayUs, 0, 100_000);
     }
 
+    /** Returns a network that runs every role on this machine. */
+    public static Network createLoopback(KeyDirectory keys) {
+      return new Network(
+          new Address(Address.LOOPBACK_HOST, 0), keys, Map.of(), DEFAULT_MEDIUM_DELAY_US);
+    }
+
     int getHostCount(NodeId.Kind kind) {
       return hostCounts.getOrDefault(kind, 0);
     }

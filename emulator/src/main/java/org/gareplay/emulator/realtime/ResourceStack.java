@@ -10,9 +10,10 @@ public final class ResourceStack implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResourceStack.class);
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final Thread shutdownHook = new Thread(this::close, "shutdown");
 
   public ResourceStack() {
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "shutdown"));
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
   public synchronized <T extends AutoCloseable> T addResource(T resource) {
@@ -28,6 +29,11 @@ public final class ResourceStack implements AutoCloseable {
       } catch (Exception e) {
         LOGGER.warn("cleanup failed", e);
       }
+    }
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException expected) {
+      // The JVM is exiting, and the hook is already running.
     }
   }
 }
