@@ -61,11 +61,11 @@ The nine report figures agreed in every run.
 | 5 | Processes, `origin-outage` | After an origin outage, connected phones skipped the backlog before its publication. | Fixed |
 | 6 | `origin-outage` | With a 120 ms fsync, a full restart elected no leader for 10 s, or with seed 77 in the remaining 113 s. A voter began its own pre-vote before its vote reached the winner. | Fixed by 3dce677, which caused finding 10 |
 | 7 | Processes | A phone paused for more than 64 catalogue entries kept one withdrawn clip listed, and reported another as withdrawn and then as published. | Fixed; `CatalogueGapTest` |
-| 8 | `no-coverage` | A restarted phone without a tower link played a segment 3.3 s late, during an origin stall with delayed frames. | Fixed for this scenario; the general case remains, as `docs/promises.md` states |
+| 8 | `no-coverage` | A restarted phone without a tower link played a segment 3.3 s late, during an origin stall with delayed frames. | Fixed after c5d9270, except for a paced replay to a phone that no neighbour answers; `TimeRelayTest` |
 | 9 | Review | The failover clock can stop too early if a cluster is lost in two steps ([review](multi-machine-runs.md#independent-review-of-fix-3)). | Fixed by 1e6ec0e; `LateDetectionTest` |
-| 10 | `origin-faults` | Three running replicas had no leader for 30 s after an earlier pause of two of them. | Fixed by d06f3f5, unless the candidate fails before its first heartbeat |
-| 11 | `short-delay` | Three connected phones skipped a segment 148 ms before its publication. | Fixed for this scenario by 1963bf7 |
-| 12 | Processes | Two phones that restarted while a segment was overdue skipped it 1.6 and 3.3 s before its publication. | Open at c5d9270, as `docs/promises.md` states |
+| 10 | `origin-faults` | Three running replicas had no leader for 30 s after an earlier pause of two of them. | Fixed by d06f3f5, and for a failing candidate after c5d9270; `OriginFaultTest` |
+| 11 | `short-delay` | Three connected phones skipped a segment 148 ms before its publication. | Fixed for this scenario by 1963bf7, and for slower links after c5d9270; `LivePlayoutTest` |
+| 12 | Processes | Two phones that restarted while a segment was overdue skipped it 1.6 and 3.3 s before its publication. | Fixed after c5d9270; see [playout-deadlines.md](playout-deadlines.md) |
 
 `check` accepts the histories of findings 2, 5, 6 and 10, because none of its four rules is broken. For finding 6,
 stale election timers were the first guess; cancelling them (0cd66fd) did not help seed 77. Suppressing
