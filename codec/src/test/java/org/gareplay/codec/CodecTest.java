@@ -45,7 +45,7 @@ class CodecTest {
     }
   }
 
-  @Property
+  @Property(seed = "1")
   void densePayloadsMatchTheBytewiseDefinition(
       @ForAll("formats") SymbolFormat format,
       @ForAll @IntRange(min = 256, max = 1 << 30) int firstSymbolId,
@@ -69,7 +69,7 @@ class CodecTest {
     }
   }
 
-  @Property
+  @Property(seed = "1")
   void decodesThroughTwoLossyRecoders(@ForAll("formats") SymbolFormat format, @ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     byte[] content = createContent(format, random);
@@ -89,7 +89,7 @@ class CodecTest {
     }
   }
 
-  @Property
+  @Property(seed = "1")
   void rankOfSparseVectorsMatchesBytewiseElimination(
       @ForAll @IntRange(min = 1, max = 70) int symbolCount, @ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);

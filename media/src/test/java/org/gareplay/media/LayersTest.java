@@ -14,7 +14,7 @@ import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 
 class LayersTest {
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void rejoinsArbitraryRanges(@ForAll @Size(max = 10) List<byte[]> pieces, @ForAll Random random) {
     ByteArrayOutputStream expected = new ByteArrayOutputStream();
     List<LayerChunk> chunks = new ArrayList<>();

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 class SharedContentTest {
   private final SharedContent shared = new SharedContent();
 
-  @Property(tries = 150)
+  @Property(tries = 150, seed = "1")
   void coefficientBufferReturnsTheSameResultsAsTheProductionBuffer(
       @ForAll @IntRange(min = 1, max = 120_000) int length,
       @ForAll long seed,

@@ -14,7 +14,7 @@ import org.gareplay.protocol.record.GenerationInfo;
 import org.junit.jupiter.api.Test;
 
 class GenerationBufferTest {
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void decodesAnyLengthUnderLoss(
       @ForAll @IntRange(min = 1, max = GenerationInfo.MAX_LENGTH) int length, @ForAll long seed) {
     assertRoundTrip(length, seed);

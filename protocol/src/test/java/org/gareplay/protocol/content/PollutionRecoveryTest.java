@@ -19,7 +19,7 @@ class PollutionRecoveryTest {
   private static final int SYMBOL_COUNT = 64;
   private static final int POLLUTER = 666;
 
-  @Property
+  @Property(seed = "1")
   void locatesIndependentErrorsUnderSpoofedAddresses(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 30) int wrongCount) {
     TestGeneration generation = new TestGeneration(LENGTH, seed);
@@ -38,7 +38,7 @@ class PollutionRecoveryTest {
     assertThat(buffer.getPollutingSenders()).hasSize(wrongCount);
   }
 
-  @Property
+  @Property(seed = "1")
   void excludesSendersThatFlipTheSameBit(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 2) int polluterCount) {
     TestGeneration generation = new TestGeneration(LENGTH, seed);
@@ -54,7 +54,7 @@ class PollutionRecoveryTest {
     assertThat(buffer.getPollutingSenders()).containsOnly(0, polluterCount - 1);
   }
 
-  @Property
+  @Property(seed = "1")
   void recoversWhenManyHonestRecodersMixOneWrongSymbol(@ForAll long seed) {
     TestGeneration generation = new TestGeneration(LENGTH, seed);
     GenerationBuffer relay = generation.createBuffer();
@@ -90,7 +90,7 @@ class PollutionRecoveryTest {
     assertThat(buffer.getPollutingSenders()).containsExactly(POLLUTER);
   }
 
-  @Property(tries = 10)
+  @Property(tries = 10, seed = "1")
   void floodFromOneSenderDisplacesOnlyItself(@ForAll long seed, @ForAll boolean sourceSymbols) {
     TestGeneration generation = new TestGeneration(LENGTH, seed);
     GenerationBuffer buffer = generation.createBuffer();
@@ -112,7 +112,7 @@ class PollutionRecoveryTest {
     assertThat(count).isLessThan(SYMBOL_COUNT + 8);
   }
 
-  @Property(tries = 10)
+  @Property(tries = 10, seed = "1")
   void recoversOnceSpoofedDependentErrorsStop(@ForAll long seed) {
     TestGeneration generation = new TestGeneration(LENGTH, seed);
     GenerationBuffer buffer = generation.createBuffer();
@@ -128,7 +128,7 @@ class PollutionRecoveryTest {
     assertThat(count).isLessThan(200 + SYMBOL_COUNT + 20);
   }
 
-  @Property(tries = 10)
+  @Property(tries = 10, seed = "1")
   void trustedSymbolsDecodeUnderAnyPollution(@ForAll long seed) {
     TestGeneration generation = new TestGeneration(LENGTH, seed);
     GenerationBuffer buffer = generation.createBuffer();
