@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.gareplay.server.net.KeyDirectory;
 import org.gareplay.server.net.VenueFile;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that locate a deployment's venue file and key directory. */
@@ -15,12 +16,7 @@ public final class DeploymentOptions {
       description = "Venue file (default: GAREPLAY_VENUE, or venue.json).")
   private Path venueFile;
 
-  @Option(
-      names = "--keys",
-      paramLabel = "DIR",
-      defaultValue = "${env:GAREPLAY_KEYS:-keys}",
-      description = "Key directory (default: GAREPLAY_KEYS, or keys).")
-  private Path keyDirectory;
+  @Mixin private KeyOptions keyOptions;
 
   public VenueFile readVenue() throws IOException {
     return VenueFile.readFile(venueFile);
@@ -31,6 +27,6 @@ public final class DeploymentOptions {
   }
 
   public KeyDirectory getKeys() {
-    return new KeyDirectory(keyDirectory);
+    return keyOptions.getKeys();
   }
 }

@@ -1,8 +1,8 @@
 package org.gareplay.cli;
 
-import java.nio.file.Path;
 import org.gareplay.server.net.Address;
 import org.gareplay.server.net.KeyDirectory;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The medium's address and the keys of a distributed emulation, as a picocli mixin. */
@@ -20,18 +20,13 @@ final class MediumOptions {
       description = "The medium's TCP and UDP port (default: ${DEFAULT-VALUE}).")
   private int port = 7400;
 
-  @Option(
-      names = "--keys",
-      paramLabel = "DIR",
-      defaultValue = "${env:GAREPLAY_KEYS:-keys}",
-      description = "Key directory (default: GAREPLAY_KEYS, or keys).")
-  private Path keyDirectory;
+  @Mixin private KeyOptions keyOptions;
 
   Address getAddress() {
     return new Address(host, port);
   }
 
   KeyDirectory getKeys() {
-    return new KeyDirectory(keyDirectory);
+    return keyOptions.getKeys();
   }
 }

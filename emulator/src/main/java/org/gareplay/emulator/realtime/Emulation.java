@@ -22,7 +22,6 @@ import org.gareplay.emulator.harness.NodeId;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.ProcessId;
 import org.gareplay.emulator.realtime.host.Host;
-import org.gareplay.emulator.realtime.node.Directories;
 import org.gareplay.emulator.realtime.node.EmbeddedPhone;
 import org.gareplay.emulator.realtime.node.NodeProcess;
 import org.gareplay.emulator.realtime.node.WarmUp;
@@ -43,6 +42,7 @@ import org.gareplay.server.net.KeyGenerator;
 import org.gareplay.server.net.ServerClock;
 import org.gareplay.server.net.VenueFile;
 import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.storage.Directories;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -5,11 +5,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.protocol.record.Manifest;
@@ -21,6 +19,7 @@ import org.gareplay.server.origin.CommandResult;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.storage.Directories;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -158,11 +157,7 @@ final class FanFeed {
         Thread.sleep(options.playoutDelayMs() + (long) Manifest.NOMINAL_DURATION_MS);
       }
     } finally {
-      try (Stream<Path> paths = Files.walk(spool)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
+      Directories.deleteRecursively(spool);
     }
   }
 

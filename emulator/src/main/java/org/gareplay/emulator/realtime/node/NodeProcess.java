@@ -20,6 +20,7 @@ import org.gareplay.server.net.EventLoops;
 import org.gareplay.server.net.KeyDirectory;
 import org.gareplay.server.net.MessageClient;
 import org.gareplay.server.net.Role;
+import org.gareplay.server.storage.Directories;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -23,6 +23,7 @@ import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.MemoryContentStore;
 import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.wire.Counters;
+import org.gareplay.server.storage.Directories;
 import org.jspecify.annotations.Nullable;
 
 /**

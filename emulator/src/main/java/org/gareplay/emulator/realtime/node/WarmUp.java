@@ -8,6 +8,7 @@ import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.MessageCodec;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.simulate.Simulation;
+import org.gareplay.server.storage.Directories;
 
 /** Loads and compiles the protocol and the models before time 0, by running a small simulation. */
 public final class WarmUp {

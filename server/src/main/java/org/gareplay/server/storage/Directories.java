@@ -1,4 +1,4 @@
-package org.gareplay.emulator.realtime.node;
+package org.gareplay.server.storage;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
-/** Removes the temporary data of node processes. */
+/** Removes temporary directories. */
 public final class Directories {
   private Directories() {}
 
