@@ -69,7 +69,7 @@ frames per start, plus retries. If no neighbour answers, the phone plays once re
 
 ## The signed deadline
 
-Campaign seeds 1151, 4560 and 5701 had outcomes hundreds of milliseconds late after a slow disk recovered. The leader
+Campaign seeds 1151, 4560 and 5701 had outcomes up to 560 ms late after a slow disk recovered. The leader
 added its median commit latency to the deadline, and the commit was then faster. The allowance is now at most 20 ms,
 so a slow commit shortens the segment's time instead. Holding a fast commit until its predicted time would keep the
 whole delay, but a new leader would not know to hold it; that was not built.

@@ -56,7 +56,7 @@ public final class Phone implements PhoneNode {
     relay = new MemberRelay(context, cache, records, receiver);
     live = new LivePlayout(context, cache, records, requests, edge);
     fetcher = new SegmentFetcher(context, cache, requests, edge, heads, head::onReplayRequest);
-    replays = new ReplayPlayout(context, cache, records, requests, fetcher);
+    replays = new ReplayPlayout(context, cache, records, fetcher);
     feedback = new FeedbackSender(context, cache, requests, heads, this::getNeed);
     reporter = new StatusReporter(context, edge, records, survey, heads, live, head);
     radioCheck = new RadioCheckResponder(context, edge, records, reporter);

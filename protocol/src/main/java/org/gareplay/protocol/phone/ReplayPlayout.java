@@ -52,7 +52,6 @@ final class ReplayPlayout {
   private final PhoneContext context;
   private final SegmentCache cache;
   private final RecordStore records;
-  private final RecordRequests requests;
   private final SegmentFetcher fetcher;
   private final List<ClipRequest> clipRequests = new ArrayList<>();
 
@@ -63,15 +62,10 @@ final class ReplayPlayout {
   private long pollDueUs = PhoneContext.FOREVER_US;
 
   ReplayPlayout(
-      PhoneContext context,
-      SegmentCache cache,
-      RecordStore records,
-      RecordRequests requests,
-      SegmentFetcher fetcher) {
+      PhoneContext context, SegmentCache cache, RecordStore records, SegmentFetcher fetcher) {
     this.context = context;
     this.cache = cache;
     this.records = records;
-    this.requests = requests;
     this.fetcher = fetcher;
   }
 
