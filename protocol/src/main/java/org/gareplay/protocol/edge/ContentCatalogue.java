@@ -54,11 +54,19 @@ final class ContentCatalogue {
       return new Projection(RlncContentEngine.createFormat(info), seed).computeChecksums(content);
     }
 
+    /** Returns an encoded symbol, which other callers may share and none may modify. */
     byte[] encodeSymbol(int symbolId) {
       if (encoder == null) {
         encoder = engine.createEncoder(info, content);
       }
-      return encoder.encodeSymbol(symbolId);
+      if (symbolId >= info.getSymbolCount()) {
+        return encoder.encodeSymbol(symbolId);
+      }
+      if (sourceSymbolOwners[symbolId] != this) {
+        sourceSymbols[symbolId] = encoder.encodeSymbol(symbolId);
+        sourceSymbolOwners[symbolId] = this;
+      }
+      return sourceSymbols[symbolId];
     }
   }
 
@@ -73,6 +81,11 @@ final class ContentCatalogue {
   private final Map<RecordKey, SignedRecord> clipsByName = new HashMap<>();
   private final Set<Integer> withdrawnStreamIds = new HashSet<>();
   private final List<SignedRecord> rotations = new ArrayList<>();
+
+  /** Per index, the latest encoded source symbol: all clusters need a live generation at once. */
+  private final byte[][] sourceSymbols = new byte[GenerationInfo.MAX_SYMBOL_COUNT][];
+
+  private final Entry[] sourceSymbolOwners = new Entry[GenerationInfo.MAX_SYMBOL_COUNT];
   private @Nullable SignedRecord directoryRecord;
   private Directory directory = Directory.EMPTY;
   private long contentBytes;

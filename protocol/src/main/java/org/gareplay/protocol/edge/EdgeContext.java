@@ -51,14 +51,15 @@ final class EdgeContext {
     do {
       int end = Math.min(symbols.size(), start + SYMBOLS_PER_MESSAGE);
       int partQuota = end == symbols.size() ? quota : Math.min(quota, end - start);
-      sendMessage(
-          session.connectionId,
+      DownlinkMessage.Stripe part =
           new DownlinkMessage.Stripe(
               stripe.generationId(),
               stripe.edgeTimeUs(),
               stripe.live(),
               partQuota,
-              symbols.subList(start, end)));
+              symbols.subList(start, end));
+      counters.add("downlink_bytes", part.getSizeBytes());
+      host.sendStripe(session.connectionId, part);
       quota -= partQuota;
       start = end;
     } while (start < symbols.size());

@@ -1,11 +1,17 @@
 package org.gareplay.protocol.edge;
 
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.tower.DownlinkMessage;
 
 /** The facilities that an {@link EdgeNode} uses. No method blocks or calls back. */
 public interface EdgeHost {
   /** Sends a message in order; it is lost silently if the connection is down. */
   void sendToPhone(int connectionId, byte[] message);
+
+  /** Sends a stripe like {@link #sendToPhone}. A host may serialise it later, on any thread. */
+  default void sendStripe(int connectionId, DownlinkMessage.Stripe stripe) {
+    sendToPhone(connectionId, stripe.toBytes());
+  }
 
   /** Asks the origin for a saved segment. The answer may never come; the edge retries. */
   void fetchSegment(SegmentId segment);

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.tower;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
@@ -189,20 +190,28 @@ public sealed interface DownlinkMessage {
           reader.readList(GenerationInfo.MAX_SYMBOL_COUNT, in -> in.readBytes(in.readUint16())));
     }
 
-    @Override
-    public byte[] toBytes() {
+    /** Returns the length of the encoded message. */
+    public int getSizeBytes() {
       int size = HEADER_BYTES;
       for (byte[] symbol : symbols) {
         size += Short.BYTES + symbol.length;
       }
-      return new WireWriter(size)
-          .writeInt8(TYPE_CODE)
-          .writeInt64(generationId)
-          .writeInt64(edgeTimeUs)
-          .writeBoolean(live)
-          .writeInt16(quota)
-          .writeList(symbols, (out, symbol) -> out.writeInt16(symbol.length).writeBytes(symbol))
-          .toByteArray();
+      return size;
+    }
+
+    /** Appends the encoded message to the big-endian {@code output}, and returns it. */
+    public ByteBuffer writeTo(ByteBuffer output) {
+      output.put((byte) TYPE_CODE).putLong(generationId).putLong(edgeTimeUs);
+      output.put((byte) (live ? 1 : 0)).putShort((short) quota).putShort((short) symbols.size());
+      for (byte[] symbol : symbols) {
+        output.putShort((short) symbol.length).put(symbol);
+      }
+      return output;
+    }
+
+    @Override
+    public byte[] toBytes() {
+      return writeTo(ByteBuffer.allocate(getSizeBytes())).array();
     }
   }
 

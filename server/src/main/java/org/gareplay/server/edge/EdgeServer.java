@@ -17,6 +17,7 @@ import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.server.feed.OriginFeed;
@@ -28,6 +29,7 @@ import org.gareplay.server.net.KeyDirectory;
 import org.gareplay.server.net.MessageClient;
 import org.gareplay.server.net.MessageHandler;
 import org.gareplay.server.net.NodeTimer;
+import org.gareplay.server.net.OutboundMessage;
 import org.gareplay.server.net.PhoneServer;
 import org.gareplay.server.net.Role;
 import org.gareplay.server.net.ServerClock;
@@ -225,6 +227,15 @@ public final class EdgeServer implements AutoCloseable {
       PhoneServer server = phones;
       if (server != null) {
         server.sendMessage(connectionId, message);
+      }
+    }
+
+    @Override
+    public void sendStripe(int connectionId, DownlinkMessage.Stripe stripe) {
+      PhoneServer server = phones;
+      if (server != null) {
+        server.sendMessage(
+            connectionId, new OutboundMessage(stripe.getSizeBytes(), stripe::writeTo));
       }
     }
 

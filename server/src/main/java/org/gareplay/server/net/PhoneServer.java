@@ -111,6 +111,11 @@ public final class PhoneServer implements AutoCloseable {
 
   /** Sends a message from the event loop; it is lost silently if the connection is closed. */
   public void sendMessage(int connectionId, byte[] message) {
+    sendMessage(connectionId, new OutboundMessage(message.length, output -> output.put(message)));
+  }
+
+  /** Sends a message like {@link #sendMessage(int, byte[])}, and serialises it on a worker. */
+  public void sendMessage(int connectionId, OutboundMessage message) {
     Channel channel = channelsById.get(connectionId);
     if (channel != null) {
       batches

@@ -3,6 +3,7 @@ package org.gareplay.server.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,7 +16,7 @@ final class WriteBatch {
   /** Small enough that the I/O thread starts writing while the rest is still being encoded. */
   private static final int MAX_MESSAGE_COUNT = 64;
 
-  private record Write(Channel channel, byte[] message) {}
+  private record Write(Channel channel, OutboundMessage message) {}
 
   private final EventLoop producer;
   private final EventLoop worker;
@@ -27,7 +28,7 @@ final class WriteBatch {
   }
 
   /** Must be called on the producer's loop, with a channel of the worker. */
-  void addMessage(Channel channel, byte[] message) {
+  void addMessage(Channel channel, OutboundMessage message) {
     pending.add(new Write(channel, message));
     if (pending.size() == 1) {
       producer.execute(this::submitBatch);
@@ -52,13 +53,15 @@ final class WriteBatch {
       Channel channel = writes.get(start).channel();
       int sizeBytes = 0;
       for (; end < writes.size() && writes.get(end).channel().equals(channel); end++) {
-        sizeBytes += Integer.BYTES + writes.get(end).message().length;
+        sizeBytes += Integer.BYTES + writes.get(end).message().sizeBytes();
       }
       if (channel.isActive()) {
         ByteBuf buffer = channel.alloc().ioBuffer(sizeBytes);
-        writes
-            .subList(start, end)
-            .forEach(write -> buffer.writeInt(write.message().length).writeBytes(write.message()));
+        ByteBuffer output = buffer.nioBuffer(0, sizeBytes);
+        for (Write write : writes.subList(start, end)) {
+          write.message().writer().accept(output.putInt(write.message().sizeBytes()));
+        }
+        buffer.writerIndex(sizeBytes);
         channel.writeAndFlush(buffer, channel.voidPromise());
       }
     }
