@@ -13,7 +13,6 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -23,8 +22,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
 
 /**
- * Accepts the connections of phones, which are untrusted. Sockets and TLS run on worker threads, so
- * that the event loop runs only the state machine.
+ * Accepts the connections of phones, which are untrusted. Sockets and TLS run on worker threads;
+ * the event loop runs the state machine, and helps only with bursts of writes.
  *
  * <p>A connection is enrolled once it sends an authentic ticket. Each ticket keeps only its newest
  * connection, and the oldest unenrolled connection gives way to a new one, so the number of
@@ -67,8 +66,8 @@ public final class PhoneServer implements AutoCloseable {
   private final InputLagMonitor lagMonitor;
   private final Channel listener;
   private final AtomicInteger lastConnectionId = new AtomicInteger();
-  private final Map<Integer, Channel> channelsById = new ConcurrentHashMap<>();
-  private final Map<EventLoop, WriteBatch> batches = new HashMap<>();
+  private final Map<Integer, SocketWriter> writersById = new ConcurrentHashMap<>();
+  private final WriteScheduler writeScheduler;
   private final Map<Integer, Connection> connectionsByPhone = new ConcurrentHashMap<>();
   private final Set<Connection> unenrolled = Collections.synchronizedSet(new LinkedHashSet<>());
 
@@ -89,6 +88,7 @@ public final class PhoneServer implements AutoCloseable {
     workers =
         EventLoops.createGroup(
             "phone-io", Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1)));
+    writeScheduler = new WriteScheduler(loop);
     lagMonitor = new InputLagMonitor(loop, workers);
     try {
       listener =
@@ -114,13 +114,13 @@ public final class PhoneServer implements AutoCloseable {
     sendMessage(connectionId, new OutboundMessage(message.length, output -> output.put(message)));
   }
 
-  /** Sends a message like {@link #sendMessage(int, byte[])}, and serialises it on a worker. */
+  /**
+   * Sends a message like {@link #sendMessage(int, byte[])}, and serialises it when it is written.
+   */
   public void sendMessage(int connectionId, OutboundMessage message) {
-    Channel channel = channelsById.get(connectionId);
-    if (channel != null) {
-      batches
-          .computeIfAbsent(channel.eventLoop(), worker -> new WriteBatch(loop, worker))
-          .addMessage(channel, message);
+    SocketWriter writer = writersById.get(connectionId);
+    if (writer != null) {
+      writeScheduler.addMessage(writer, message);
     }
   }
 
@@ -132,7 +132,7 @@ public final class PhoneServer implements AutoCloseable {
   private void acceptChannel(Channel channel) {
     Limits limits = options.limits();
     Connection connection = new Connection(lastConnectionId.incrementAndGet(), channel, null);
-    channelsById.put(connection.getId(), channel);
+    writersById.put(connection.getId(), new SocketWriter(channel));
     channel
         .config()
         .setWriteBufferWaterMark(
@@ -234,7 +234,7 @@ public final class PhoneServer implements AutoCloseable {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      channelsById.remove(connection.getId());
+      writersById.remove(connection.getId());
       connectionsByPhone.remove(phoneId, connection);
       unenrolled.remove(connection);
       loop.execute(() -> handler.onClosed(connection));
