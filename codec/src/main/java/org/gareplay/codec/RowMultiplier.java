@@ -15,6 +15,8 @@ final class RowMultiplier {
 
   private static final int MAX_GROUP_SIZE = 5;
 
+  private static final int MAX_SHORT_ROW_WORDS = SymbolFormat.MAX_SYMBOL_COUNT / 8;
+
   private final RowPool tablePool = new RowPool();
   private final long[][] table = new long[(BLOCK_SIZE / MAX_GROUP_SIZE + 1) << MAX_GROUP_SIZE][];
   private final long[][] operands = new long[BLOCK_SIZE + 4][];
@@ -25,6 +27,10 @@ final class RowMultiplier {
   /** Adds {@code coefficients[i][j] * sources[j]} to {@code targets[i]}, for each matrix row i. */
   void addProduct(
       Matrix coefficients, long[][] sources, int sourceCount, long[][] targets, int wordCount) {
+    if (wordCount <= MAX_SHORT_ROW_WORDS) {
+      addShortProduct(coefficients, sources, sourceCount, targets, wordCount);
+      return;
+    }
     int targetCount = coefficients.getRowCount();
     int groupSize =
         targetCount < 2 ? 1 : targetCount < 6 ? 2 : targetCount < 16 ? 4 : MAX_GROUP_SIZE;
@@ -37,6 +43,49 @@ final class RowMultiplier {
         storeSum(targets[row], targets[row], accumulator, wordCount);
       }
     }
+  }
+
+  /**
+   * Shares no row loop with payloads: HotSpot unrolls and vectorises a loop by its profiled trip
+   * count, so coefficient vectors would slow them by up to four times (journal/receive-path.md).
+   */
+  private void addShortProduct(
+      Matrix coefficients, long[][] sources, int sourceCount, long[][] targets, int wordCount) {
+    for (int first = 0; first < sourceCount; first += BLOCK_SIZE) {
+      for (int row = 0; row < coefficients.getRowCount(); row++) {
+        loadBitPlanes(coefficients, row, first, Math.min(BLOCK_SIZE, sourceCount - first));
+        for (int index = 0; index < wordCount; index += 4) {
+          accumulateFourWords(sources, first, index);
+        }
+        for (int index = 0; index < wordCount; index++) {
+          targets[row][index] ^= accumulator[index];
+        }
+      }
+    }
+  }
+
+  private void accumulateFourWords(long[][] sources, int firstSource, int index) {
+    long first = 0;
+    long second = 0;
+    long third = 0;
+    long fourth = 0;
+    for (int bit = 7; bit >= 0; bit--) {
+      first = Gf256.doubleWord(first);
+      second = Gf256.doubleWord(second);
+      third = Gf256.doubleWord(third);
+      fourth = Gf256.doubleWord(fourth);
+      for (long plane = bitPlanes[bit]; plane != 0; plane &= plane - 1) {
+        long[] source = sources[firstSource + Long.numberOfTrailingZeros(plane)];
+        first ^= source[index];
+        second ^= source[index + 1];
+        third ^= source[index + 2];
+        fourth ^= source[index + 3];
+      }
+    }
+    accumulator[index] = first;
+    accumulator[index + 1] = second;
+    accumulator[index + 2] = third;
+    accumulator[index + 3] = fourth;
   }
 
   private void buildTable(
