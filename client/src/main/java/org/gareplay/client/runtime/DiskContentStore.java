@@ -2,6 +2,7 @@ package org.gareplay.client.runtime;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
@@ -158,8 +159,9 @@ public final class DiskContentStore implements ContentStore, Closeable {
   }
 
   private void writeFile(Entry entry, byte[] content) {
-    try {
-      Files.write(resolveFile(entry), content);
+    // Files.write would make one system call per 8 KiB.
+    try (OutputStream output = Files.newOutputStream(resolveFile(entry))) {
+      output.write(content);
       lastWriteFailed = false;
     } catch (IOException e) {
       if (!lastWriteFailed) {
