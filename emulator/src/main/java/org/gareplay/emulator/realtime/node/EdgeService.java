@@ -9,6 +9,7 @@ import org.gareplay.emulator.realtime.control.NodeEvent;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.server.edge.EdgeServer;
 
 /** Runs the server of {@code gareplay edge} with the scenario's protocol. */
@@ -57,6 +58,11 @@ final class EdgeService implements NodeService {
     @Override
     public void sendToPhone(int connectionId, byte[] message) {
       host.sendToPhone(connectionId, message);
+    }
+
+    @Override
+    public void sendStripe(int connectionId, DownlinkMessage.Stripe stripe) {
+      host.sendStripe(connectionId, stripe);
     }
 
     @Override
