@@ -27,11 +27,11 @@ import org.gareplay.protocol.phone.PhoneNode;
 final class PhoneRecorder implements ProtocolPlugin {
   private static final int RECORDED_PHONE_COUNT = 10;
 
-  /** One call of a {@link PhoneNode} method. */
-  record Call(Method method, Object[] arguments) {}
+  /** A {@link PhoneNode} method with its arguments, or a {@link PhoneHost} one with its result. */
+  record Call(Method method, Object[] values) {}
 
-  /** The calls of one phone, and the values that its {@link PhoneHost} returned, in order. */
-  record Recording(PhoneConfig config, List<Call> calls, List<Object> hostResults) {
+  /** The calls to one phone and from it to its host, in order. */
+  record Recording(PhoneConfig config, List<Call> calls) {
     long countCalls(String methodName) {
       return calls.stream().filter(call -> call.method().getName().equals(methodName)).count();
     }
@@ -57,14 +57,16 @@ final class PhoneRecorder implements ProtocolPlugin {
     if (config.ticket().phoneId() >= RECORDED_PHONE_COUNT) {
       return delegate.createPhone(config, host, listener, store, engine);
     }
-    Recording recording = new Recording(config, new ArrayList<>(), new ArrayList<>());
+    Recording recording = new Recording(config, new ArrayList<>());
     recordingsByPhoneId.put(config.ticket().phoneId(), recording);
     PhoneHost recordingHost =
         createProxy(
             PhoneHost.class,
             (proxy, method, arguments) -> {
               Object result = method.invoke(host, arguments);
-              recording.hostResults().add(result);
+              recording
+                  .calls()
+                  .add(new Call(method, result == null ? new Object[0] : new Object[] {result}));
               return result;
             });
     PhoneNode phone = delegate.createPhone(config, recordingHost, listener, store, engine);
