@@ -10,12 +10,15 @@ import org.HdrHistogram.Recorder;
 /** What all heads received since the previous summary. Thread-safe. */
 final class DeliveryStatistics {
   private final Recorder delaysUs = new Recorder(3);
+  private final Recorder inputDelaysUs = new Recorder(3);
   private final LongAdder byteCount = new LongAdder();
   private final LongAdder disconnectionCount = new LongAdder();
   private final LongAdder removalCount = new LongAdder();
   private final Set<Integer> headIds = ConcurrentHashMap.newKeySet();
 
-  void recordStripe(int phoneId, int sizeBytes, long delayUs) {
+  /** {@code inputDelayUs} is the part of {@code delayUs} before the edge began to stripe. */
+  void recordStripe(int phoneId, int sizeBytes, long inputDelayUs, long delayUs) {
+    inputDelaysUs.recordValue(inputDelayUs);
     delaysUs.recordValue(delayUs);
     byteCount.add(sizeBytes);
     headIds.add(phoneId);
@@ -35,13 +38,14 @@ final class DeliveryStatistics {
     headIds.clear();
     return String.format(
         Locale.ROOT,
-        "%d heads, %.2f Gbit/s, delay p50 %.1f ms, p99 %.1f ms, max %.1f ms, %d removals,"
-            + " %d disconnections",
+        "%d heads, %.2f Gbit/s, delay p50 %.1f ms, p99 %.1f ms, max %.1f ms,"
+            + " input p99 %.1f ms, %d removals, %d disconnections",
         headCount,
         8e-9 * byteCount.sumThenReset() / elapsedS,
         delays.getValueAtPercentile(50) / 1e3,
         delays.getValueAtPercentile(99) / 1e3,
         delays.getMaxValue() / 1e3,
+        inputDelaysUs.getIntervalHistogram().getValueAtPercentile(99) / 1e3,
         removalCount.sumThenReset(),
         disconnectionCount.sumThenReset());
   }

@@ -6,6 +6,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -18,14 +20,12 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.net.Address;
 import org.gareplay.server.net.EventLoops;
 import org.gareplay.server.net.KeyDirectory;
 import org.gareplay.server.net.KeyGenerator;
-import org.gareplay.server.net.MessageClient;
 import org.gareplay.server.net.MessageServer;
 import org.gareplay.server.net.Role;
 import org.gareplay.server.net.VenueFile;
@@ -129,7 +129,9 @@ public final class EdgeBenchmark {
 
   private void connectHeads(EventLoopGroup loops) throws IOException {
     byte[] ticketSecret = keys.readTicketSecret();
-    SSLContext tlsContext = keys.createClientTlsContext();
+    // BoringSSL, as on Android. The JDK's TLS made the heads the bottleneck.
+    SslContext tlsContext =
+        SslContextBuilder.forClient().trustManager(keys.path().resolve("ca.crt").toFile()).build();
     Address address = edgeNode.getMessageAddress();
     for (int phoneId = 0; phoneId < BLOCK_COUNT * HEADS_PER_BLOCK; phoneId++) {
       Ticket ticket = Ticket.issueTicket(ticketSecret, phoneId, phoneId / HEADS_PER_BLOCK);
@@ -141,7 +143,10 @@ public final class EdgeBenchmark {
                 @Override
                 protected void initChannel(Channel channel) {
                   if (address.usesTls()) {
-                    channel.pipeline().addLast(MessageClient.createTlsHandler(tlsContext, address));
+                    channel
+                        .pipeline()
+                        .addLast(
+                            tlsContext.newHandler(channel.alloc(), address.host(), address.port()));
                   }
                   channel
                       .pipeline()

@@ -20,6 +20,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
   // Offsets in an encoded DownlinkMessage.Stripe. Parsing would copy every symbol, and that time
   // would count as the edge's delay.
   private static final int GENERATION_ID_OFFSET = 1;
+  private static final int EDGE_TIME_OFFSET = 9;
   private static final int LIVE_FLAG_OFFSET = 17;
   private static final byte STRIPE_TYPE_CODE =
       new DownlinkMessage.Stripe(0, 0, false, 0, List.of()).toBytes()[0];
@@ -85,9 +86,12 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
     byte typeCode = message.getByte(0);
     if (typeCode == STRIPE_TYPE_CODE && message.getBoolean(LIVE_FLAG_OFFSET)) {
-      long delayUs =
-          ServerClock.getNowUs() - origin.getSentAtUs(message.getLong(GENERATION_ID_OFFSET));
-      statistics.recordStripe(ticket.phoneId(), message.readableBytes(), delayUs);
+      long sentAtUs = origin.getSentAtUs(message.getLong(GENERATION_ID_OFFSET));
+      statistics.recordStripe(
+          ticket.phoneId(),
+          message.readableBytes(),
+          message.getLong(EDGE_TIME_OFFSET) - sentAtUs,
+          ServerClock.getNowUs() - sentAtUs);
     } else if (typeCode == ASSIGNMENT_TYPE_CODE) {
       DownlinkMessage.HeadAssignment assignment =
           (DownlinkMessage.HeadAssignment)
