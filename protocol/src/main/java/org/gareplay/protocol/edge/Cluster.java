@@ -130,7 +130,10 @@ final class Cluster {
         && selector.canAddHead(session)) {
       selector.addHead(nowUs, session).advanceRadioProbe();
       edgeChangedAtUs = nowUs;
-      handedOverAtUs = Math.min(nowUs, claim.stripedAtUs()) - 50_000;
+      // Each head ignores the other edge once it has moved, so the earliest claim counts.
+      long claimedAtUs = Math.min(nowUs, claim.stripedAtUs()) - 50_000;
+      handedOverAtUs =
+          handedOverAtUs == Session.NEVER_US ? claimedAtUs : Math.min(handedOverAtUs, claimedAtUs);
       demand.addClaim(nowUs, claim.watchedMask());
       demandChanged = true;
     } else if (head == null) {

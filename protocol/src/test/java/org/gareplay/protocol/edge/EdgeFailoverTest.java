@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,43 @@ class EdgeFailoverTest {
     assertThat(backup.listHeadIds()).isNotEmpty().hasSameElementsAs(headIds);
     assertThat(backup.getCounter("direct_downloads")).isZero();
     network.assertAllSegmentsFull(4);
+  }
+
+  @Test
+  void shouldStripeGenerationsThatOnlyFirstMovedHeadMissed() {
+    List<TestPhone> heads = network.listHeads();
+    preferred.running = false;
+    heads.forEach(TestPhone::clearTraffic);
+    long failedAtUs = network.getNowUs();
+    network.origin.publishSegment(network.origin.captureSegment());
+    AtomicInteger claimCount = new AtomicInteger();
+    for (TestPhone head : heads) {
+      head.uplinkFilter =
+          message ->
+              message instanceof UplinkMessage.Status status
+                  ? replaceClaim(
+                      status, claimCount.getAndIncrement() == 0 ? failedAtUs : network.getNowUs())
+                  : message;
+    }
+    network.runFor(SECOND_US);
+
+    assertThat(heads.get(0).listDownlink(DownlinkMessage.Stripe.class))
+        .anyMatch(stripe -> stripe.live() && stripe.quota() > 0);
+  }
+
+  private static UplinkMessage.Status replaceClaim(UplinkMessage.Status status, long stripedAtUs) {
+    return new UplinkMessage.Status(
+        status.sentAtUs(),
+        status.requestedAtUs(),
+        status.ticket(),
+        status.block(),
+        status.streamId(),
+        status.batteryPercent(),
+        status.headDutyAllowed(),
+        status.versions(),
+        status.radio(),
+        status.outcomeCounts(),
+        new UplinkMessage.HeadClaim(stripedAtUs, 1));
   }
 
   @Test
