@@ -78,10 +78,6 @@ final class Cluster {
     return pool.getSessions();
   }
 
-  BlockPlan getPlan() {
-    return plan;
-  }
-
   RedundancyController getController() {
     return controller;
   }
@@ -186,6 +182,12 @@ final class Cluster {
     }
   }
 
+  List<Integer> listOverheardSlotCounts() {
+    List<Integer> slotCounts = new ArrayList<>();
+    selector.getHeads().forEach(head -> slotCounts.add(head.neighbourhood.otherSlotCount()));
+    return slotCounts;
+  }
+
   void pushClip(long nowUs, ClipEntry clip) {
     replays.pushClip(nowUs, clip);
   }
@@ -264,7 +266,7 @@ final class Cluster {
               plan.slotCount(),
               plan.spatialReuse(),
               link.getRate(),
-              link.getPowerDbm(),
+              plan.powerDbm(),
               headIds,
               demand.getWatchedMask());
       if (!assignment.equals(head.assignment)) {

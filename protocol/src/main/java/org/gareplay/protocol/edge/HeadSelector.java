@@ -25,6 +25,9 @@ final class HeadSelector {
   /** Failures come in bursts, so rotation leaves them the downloader slots for this long. */
   private static final long ROTATION_DELAY_US = 3_000_000;
 
+  /** A head with a longer backlog would share its turn with its successor for too long. */
+  private static final long MAX_HANDOVER_BACKLOG_US = 800_000;
+
   /** A dispensable phone replaces a lost head until it has sent that head's backlog. */
   private static final long MIN_TERM_US = 2_000_000;
 
@@ -266,6 +269,7 @@ final class HeadSelector {
     }
     // A suspected head that left in a handover would escape its penalty and be reappointed.
     return !HeadHealth.isRadioSuspected(nowUs, head, heads.size(), suspicionUs)
+        && nowUs - head.transmittedUpToUs < MAX_HANDOVER_BACKLOG_US
         && nowUs - headFailedAtUs > ROTATION_DELAY_US
         && context.downloaders.canAdmitOptional(candidate.phoneId);
   }

@@ -4,22 +4,28 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.schedule.AirtimePlanner;
 import org.gareplay.protocol.schedule.BlockPlan;
+import org.gareplay.protocol.schedule.Propagation;
 import org.gareplay.protocol.venue.VenueMap;
 
 /** Remembers the latest airtime plan, so that the edges in one process compute it once. */
 final class PlanCache {
   private record Key(VenueMap venue, RadioProfile radio) {}
 
-  private static final Map<Key, List<BlockPlan>> PLANS = new HashMap<>();
+  private static final Map<Key, Map<Propagation, List<BlockPlan>>> PLANS = new HashMap<>();
 
   private PlanCache() {}
 
-  static synchronized List<BlockPlan> getPlan(VenueMap venue, RadioProfile radio) {
+  static synchronized List<BlockPlan> getPlan(
+      VenueMap venue, RadioProfile radio, Propagation propagation) {
     Key key = new Key(venue, radio);
     PLANS.keySet().retainAll(Collections.singleton(key));
-    return PLANS.computeIfAbsent(key, unused -> AirtimePlanner.createPlan(venue, radio));
+    return Objects.requireNonNull(
+        PLANS
+            .computeIfAbsent(key, unused -> AirtimePlanner.createPlans(venue, radio))
+            .get(propagation));
   }
 }

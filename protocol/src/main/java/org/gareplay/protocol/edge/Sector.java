@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.schedule.BlockPlan;
+import org.gareplay.protocol.schedule.Propagation;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
@@ -31,13 +33,11 @@ final class Sector {
   private final int blockCount;
   private final DirectDownloads directDownloads;
   private final Map<Integer, Cluster> clusters = new TreeMap<>();
-  private final Map<Integer, LinkAdapter> linksByZone = new TreeMap<>();
+  private final Map<Integer, Zone> zonesByBlock = new TreeMap<>();
   private final Map<Integer, Session> sessionsByConnectionId = new LinkedHashMap<>();
 
   /** Includes ended sessions until they time out, so that leaving resets no limit or penalty. */
   private final Map<Integer, Session> sessionsByPhoneId = new HashMap<>();
-
-  private List<BlockPlan> plans;
 
   Sector(EdgeConfig config, EdgeContext context, DirectDownloads directDownloads) {
     this.context = context;
@@ -48,7 +48,7 @@ final class Sector {
     blockCount =
         (int)
             Math.max(1, venue.blocks().stream().filter(block -> block.sector() == sector).count());
-    plans = PlanCache.getPlan(venue, context.capacity.radio());
+    createZones();
   }
 
   Collection<Cluster> getClusters() {
@@ -84,7 +84,9 @@ final class Sector {
     clusters
         .computeIfAbsent(
             status.block(),
-            block -> new Cluster(nowUs, block, context, plans.get(block), getLink(block)))
+            block ->
+                new Cluster(
+                    nowUs, block, context, getZone(block).getPlan(block), getZone(block).getLink()))
         .getSessions()
         .add(session);
     // Even the preferred edge cannot tell whether another edge has served the block until now.
@@ -111,18 +113,35 @@ final class Sector {
     }
   }
 
-  private LinkAdapter getLink(int block) {
-    return linksByZone.computeIfAbsent(
-        plans.get(block).zone(), unused -> new LinkAdapter(plans.get(block)));
+  private void createZones() {
+    RadioProfile radio = context.capacity.radio();
+    List<BlockPlan> plans = PlanCache.getPlan(venue, radio, Propagation.DEFAULT);
+    Map<Integer, Zone> zonesById = new HashMap<>();
+    for (int block = 0; block < plans.size(); block++) {
+      if (containsBlock(block)) {
+        zonesByBlock.put(
+            block,
+            zonesById.computeIfAbsent(plans.get(block).zone(), id -> new Zone(venue, radio, id)));
+      }
+    }
+  }
+
+  private Zone getZone(int block) {
+    return Objects.requireNonNull(zonesByBlock.get(block));
+  }
+
+  private void applyPlans() {
+    clusters.forEach(
+        (block, cluster) ->
+            cluster.setPlan(getZone(block).getPlan(block), getZone(block).getLink()));
   }
 
   void setCapacity(EdgeConfig.Capacity capacity) {
     boolean radioChanged = !capacity.radio().equals(context.capacity.radio());
     context.capacity = capacity;
     if (radioChanged) {
-      plans = PlanCache.getPlan(venue, capacity.radio());
-      linksByZone.clear();
-      clusters.forEach((block, cluster) -> cluster.setPlan(plans.get(block), getLink(block)));
+      createZones();
+      applyPlans();
     }
   }
 
@@ -167,7 +186,7 @@ final class Sector {
     return STRIPE_BANDWIDTH_SHARE * context.capacity.sectorMbps() / blockCount;
   }
 
-  /** Expires silent sessions, and adapts each zone's link to its phones' reports. */
+  /** Expires silent sessions, and adapts each zone to its phones' reports. */
   void reviewSessions(long nowUs) {
     for (Session session : new ArrayList<>(sessionsByConnectionId.values())) {
       if (nowUs - session.heardAtUs > SESSION_TIMEOUT_US) {
@@ -181,20 +200,18 @@ final class Sector {
       cluster.invalidateDemand();
       cluster.reviewRemoteSupply(nowUs, getClusterMbps());
     }
-    linksByZone.forEach(
-        (zone, link) -> {
-          List<Cluster> zoneClusters = new ArrayList<>(clusters.values());
-          zoneClusters.removeIf(cluster -> cluster.getPlan().zone() != zone);
-          List<UplinkMessage.RadioReport> reports = new ArrayList<>();
-          zoneClusters.forEach(
-              cluster ->
-                  cluster.getSessions().forEach(session -> reports.add(session.status.radio())));
-          int sessionCount = reports.size();
-          reports.removeIf(report -> report.successPercents().size() != Rate.values().length);
-          if (2 * reports.size() >= sessionCount) {
-            double factor = link.adaptLink(plans.get(zone), context.capacity.radio(), reports);
-            zoneClusters.forEach(cluster -> cluster.getController().scaleRedundancy(factor));
-          }
-        });
+    for (Zone zone : new LinkedHashSet<>(zonesByBlock.values())) {
+      List<Cluster> zoneClusters = new ArrayList<>();
+      clusters.forEach(
+          (block, cluster) -> {
+            if (getZone(block) == zone) {
+              zoneClusters.add(cluster);
+            }
+          });
+      if (zone.adaptToReports(zoneClusters)) {
+        context.counters.increment("plan_changes");
+        applyPlans();
+      }
+    }
   }
 }

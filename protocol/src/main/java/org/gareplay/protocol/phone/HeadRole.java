@@ -20,7 +20,7 @@ final class HeadRole {
   private static final long STEP_DOWN_TIMEOUT_US = 1_000_000;
 
   /** After a handover, the former head transmits what it still holds for at most this long. */
-  private static final long DRAIN_US = 800_000;
+  private static final long DRAIN_US = 2_500_000;
 
   /** A head sends at most this multiple of an equal share of repair; some heads miss a request. */
   private static final double REPAIR_SHARE_FACTOR = 1.6;

@@ -76,7 +76,9 @@ final class HeadTransmitter {
               + NeighbourClusters.NOTICE_INTERVAL_US
                   * assignment.headIds().size()
                   / DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
-      sendControlFrame(assignment, new FrameBody.ClusterNotice(assignment.slot(), announcedMask));
+      sendControlFrame(
+          assignment,
+          new FrameBody.ClusterNotice(assignment.slot(), announcedMask, assignment.slotCount()));
     }
     long beaconDueUs =
         Math.min(

@@ -19,6 +19,8 @@ final class NeighbourClusters {
   private final long[] rankWatchedAtUs = new long[Directory.MAX_STREAM_COUNT];
   private long[] slotHeardAtUs = new long[0];
   private int ownSlot;
+  private int otherSlotCount;
+  private long otherPlanHeardAtUs = PhoneContext.NEVER_US;
   private long listeningSinceUs;
 
   NeighbourClusters(PhoneContext context) {
@@ -35,7 +37,12 @@ final class NeighbourClusters {
   }
 
   void onNotice(FrameBody.ClusterNotice notice) {
-    if (notice.slot() < slotHeardAtUs.length) {
+    if (notice.slotCount() != 0 && notice.slotCount() != slotHeardAtUs.length) {
+      if (context.nowUs - otherPlanHeardAtUs > NOTICE_INTERVAL_US / 4) {
+        otherSlotCount = notice.slotCount();
+        otherPlanHeardAtUs = context.nowUs;
+      }
+    } else if (notice.slot() < slotHeardAtUs.length) {
       slotHeardAtUs[notice.slot()] = context.nowUs;
     }
     for (int rank = 0; rank < rankWatchedAtUs.length; rank++) {
@@ -68,7 +75,10 @@ final class NeighbourClusters {
     for (int rank = 0; rank < rankWatchedAtUs.length; rank++) {
       watchedMask |= context.nowUs - rankWatchedAtUs[rank] < TIMEOUT_US ? 1 << rank : 0;
     }
-    return new UplinkMessage.Neighbourhood(slotCount, watchedMask);
+    return new UplinkMessage.Neighbourhood(
+        slotCount,
+        watchedMask,
+        context.nowUs - otherPlanHeardAtUs < TIMEOUT_US ? otherSlotCount : 0);
   }
 
   /** Returns the own slot and its share of the unused ones, as distances from the own slot. */

@@ -28,7 +28,8 @@ public sealed interface FrameBody {
               reader.readList(Feedback.MAX_ENTRY_COUNT, RecordKey::readFrom));
       case Beacon.TYPE_CODE ->
           new Beacon(reader.readBoolean(), reader.readInt64(), reader.readInt32());
-      case ClusterNotice.TYPE_CODE -> new ClusterNotice(reader.readUint16(), reader.readUint16());
+      case ClusterNotice.TYPE_CODE ->
+          new ClusterNotice(reader.readUint16(), reader.readUint16(), reader.readOptionalUint16());
       case Offer.TYPE_CODE ->
           new Offer(reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readInt64));
       case ReplayRequest.TYPE_CODE ->
@@ -116,7 +117,7 @@ public sealed interface FrameBody {
   }
 
   /** A head names its cluster's slot and watched streams; bit {@code i} is rank {@code i}. */
-  record ClusterNotice(int slot, int watchedMask) implements FrameBody {
+  record ClusterNotice(int slot, int watchedMask, int slotCount) implements FrameBody {
     static final int TYPE_CODE = 6;
 
     @Override
@@ -126,7 +127,7 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt16(slot).writeInt16(watchedMask);
+      writer.writeInt16(slot).writeInt16(watchedMask).writeInt16(slotCount);
     }
   }
 

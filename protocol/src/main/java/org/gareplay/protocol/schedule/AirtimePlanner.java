@@ -5,21 +5,28 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 
 /**
- * Derives turns, rate and power from the venue map. The result is a pure function of the map and
- * the radio profile, so every edge computes it independently and no coordinator exists.
+ * Derives turns, rate and power from the venue map. The result is a pure function of the map, the
+ * radio profile and the exponent, so every edge computes it independently and no coordinator
+ * exists.
  */
 public final class AirtimePlanner {
   /** Blocks farther apart than this do not disturb each other. */
   private static final double ISOLATION_DISTANCE_M = 130;
 
   private static final int MAX_SLOT_COUNT = 160;
+
+  /** A zone with at most this many slots works with one plan at any path loss. */
+  private static final int MAX_FIXED_SLOT_COUNT = 16;
+
   private static final int MIN_SLOT_US = 5000;
   private static final int MIN_CYCLE_US = 20_000;
 
@@ -34,7 +41,10 @@ public final class AirtimePlanner {
 
   private final List<VenueMap.Block> blocks;
   private final RadioProfile radio;
-  private final double spreadM;
+  private final int maxPowerReductionDb;
+
+  /** The power ratio from each block to each sampled listener. */
+  private final double[][] gains;
 
   private record Candidate(
       int slotCount,
@@ -44,44 +54,74 @@ public final class AirtimePlanner {
       double coverage,
       double framesPerSecond) {}
 
-  private AirtimePlanner(List<VenueMap.Block> blocks, RadioProfile radio) {
+  private AirtimePlanner(List<VenueMap.Block> blocks, RadioProfile radio, Propagation propagation) {
+    double exponent = propagation.getExponent();
     this.blocks = blocks;
     this.radio = radio;
-    spreadM = PlanningModel.estimateSpreadM(blocks);
+    // At 100 m, each unit of the exponent is 20 dB.
+    maxPowerReductionDb =
+        9 + (int) Math.max(0, 20 * (Propagation.DEFAULT.getExponent() - exponent));
+    double spreadM = PlanningModel.estimateSpreadM(blocks);
+    gains = new double[Math.min(blocks.size(), MAX_SAMPLE_COUNT)][];
+    for (int sample = 0; sample < gains.length; sample++) {
+      VenueMap.Block listener = blocks.get(sample * blocks.size() / gains.length);
+      gains[sample] =
+          blocks.stream()
+              .mapToDouble(sender -> PlanningModel.getGain(listener, sender, spreadM, exponent))
+              .toArray();
+    }
   }
 
-  /** Returns the plan of each block of {@code venue}. */
-  public static List<BlockPlan> createPlan(VenueMap venue, RadioProfile radio) {
-    BlockPlan[] plans = new BlockPlan[venue.blocks().size()];
-    for (int first = 0; first < plans.length; first++) {
-      if (plans[first] != null) {
-        continue;
-      }
+  /** Returns, for each propagation, the plan of each block of {@code venue}. */
+  public static Map<Propagation, List<BlockPlan>> createPlans(VenueMap venue, RadioProfile radio) {
+    Map<Propagation, List<BlockPlan>> plans = new EnumMap<>(Propagation.class);
+    for (Propagation propagation : Propagation.values()) {
+      plans.put(propagation, Arrays.asList(new BlockPlan[venue.blocks().size()]));
+    }
+    BitSet planned = new BitSet();
+    for (int first = 0; first < venue.blocks().size(); first = planned.nextClearBit(first)) {
       List<Integer> zone = findZone(venue.blocks(), first);
       List<VenueMap.Block> zoneBlocks = new ArrayList<>();
       zone.forEach(block -> zoneBlocks.add(venue.blocks().get(block)));
-      Candidate best = new AirtimePlanner(zoneBlocks, radio).findBestCandidate();
-      boolean spatialReuse = best.slotCount < zone.size();
-      int slotUs =
-          spatialReuse
-              ? DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT
-                  * radio.getTransmissionIntervalUs(best.rate)
-              : MIN_SLOT_US;
-      for (int index = 0; index < zone.size(); index++) {
-        plans[zone.get(index)] =
-            new BlockPlan(
-                first,
-                best.slots.get(index),
-                best.slotCount,
-                Math.max(slotUs, MIN_CYCLE_US / best.slotCount),
-                spatialReuse,
-                best.rate,
-                best.powerDbm,
-                best.coverage,
-                1.0 / best.slotCount);
-      }
+      zone.forEach(planned::set);
+      SlotAssigner assigner = new SlotAssigner(zoneBlocks);
+      Candidate standard =
+          new AirtimePlanner(zoneBlocks, radio, Propagation.DEFAULT).findBestCandidate(assigner);
+      plans.forEach(
+          (propagation, blockPlans) -> {
+            Candidate best =
+                propagation == Propagation.DEFAULT || standard.slotCount <= MAX_FIXED_SLOT_COUNT
+                    ? standard
+                    : new AirtimePlanner(zoneBlocks, radio, propagation)
+                        .findBestCandidate(assigner);
+            storeZonePlan(zone, best, radio, blockPlans);
+          });
     }
-    return Arrays.asList(plans);
+    return plans;
+  }
+
+  private static void storeZonePlan(
+      List<Integer> zone, Candidate best, RadioProfile radio, List<BlockPlan> plans) {
+    boolean spatialReuse = best.slotCount < zone.size();
+    int slotUs =
+        spatialReuse
+            ? DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT
+                * radio.getTransmissionIntervalUs(best.rate)
+            : MIN_SLOT_US;
+    for (int index = 0; index < zone.size(); index++) {
+      plans.set(
+          zone.get(index),
+          new BlockPlan(
+              zone.get(0),
+              best.slots.get(index),
+              best.slotCount,
+              Math.max(slotUs, MIN_CYCLE_US / best.slotCount),
+              spatialReuse,
+              best.rate,
+              best.powerDbm,
+              best.coverage,
+              1.0 / best.slotCount));
+    }
   }
 
   /** Returns the connected component of {@code first} in the interference graph, in index order. */
@@ -106,8 +146,7 @@ public final class AirtimePlanner {
   }
 
   /** Tries each number of simultaneous senders, each rate and each power. */
-  private Candidate findBestCandidate() {
-    SlotAssigner assigner = new SlotAssigner(blocks);
+  private Candidate findBestCandidate(SlotAssigner assigner) {
     List<Candidate> candidates = new ArrayList<>();
     int previousSlotCount = Integer.MAX_VALUE;
     for (int senderCount = 1; senderCount <= blocks.size(); senderCount++) {
@@ -118,7 +157,7 @@ public final class AirtimePlanner {
       previousSlotCount = slotCount;
       List<Integer> slots = new ArrayList<>();
       Arrays.stream(assigner.assignSlots(slotCount)).forEach(slots::add);
-      int maxReductionDb = senderCount == 1 ? 0 : 9;
+      int maxReductionDb = senderCount == 1 ? 0 : maxPowerReductionDb;
       int firstIndex = candidates.size();
       for (Rate rate : PLANNED_RATES) {
         for (int reductionDb = 0; reductionDb <= maxReductionDb; reductionDb++) {
@@ -144,15 +183,14 @@ public final class AirtimePlanner {
     double referenceSnr = PlanningModel.getReferenceSnr(radio, powerDbm);
     double requiredSnr = PlanningModel.toRatio(rate.getRequiredSnrDb());
     double detectionSnr = PlanningModel.toRatio(PlanningModel.DETECTION_SNR_DB);
-    double[] coverages = new double[Math.min(blocks.size(), MAX_SAMPLE_COUNT)];
+    double[] coverages = new double[gains.length];
     double[] snrs = new double[blocks.size()];
     double deferralShare = 0;
     for (int sample = 0; sample < coverages.length; sample++) {
       int listener = sample * blocks.size() / coverages.length;
       double[] slotSnrs = new double[slotCount];
       for (int sender = 0; sender < snrs.length; sender++) {
-        snrs[sender] =
-            referenceSnr * PlanningModel.getGain(blocks.get(listener), blocks.get(sender), spreadM);
+        snrs[sender] = referenceSnr * gains[sample][sender];
         slotSnrs[slots.get(sender)] += snrs[sender];
       }
       for (int sender = 0; sender < snrs.length; sender++) {

@@ -5,9 +5,9 @@ import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.venue.VenueMap;
 
 /**
- * The propagation that the planner assumes: a textbook indoor model. Measurements correct power,
- * rate and redundancy at run time. Only correctly rounded arithmetic is used for plans, so that all
- * edges derive the same one.
+ * The propagation that the planner assumes: a textbook indoor model. Measurements correct the
+ * exponent, rate and redundancy at run time. Plans use only reproducible arithmetic, so that all
+ * edges derive the same ones.
  */
 public final class PlanningModel {
   /** The SNR below which a receiver does not detect a preamble or a busy channel. */
@@ -24,7 +24,7 @@ public final class PlanningModel {
 
   /** Returns the median power ratio between phones of two blocks: path-loss exponent 3. */
   public static double getGain(VenueMap.Block first, VenueMap.Block second) {
-    return getGain(first, second, BLOCK_SPREAD_M);
+    return getGain(first, second, BLOCK_SPREAD_M, Propagation.DEFAULT.getExponent());
   }
 
   /**
@@ -46,11 +46,16 @@ public final class PlanningModel {
         BLOCK_SPREAD_M, Math.min(MAX_BLOCK_SPREAD_M, 0.55 * spacingsM[spacingsM.length / 2]));
   }
 
-  static double getGain(VenueMap.Block first, VenueMap.Block second, double spreadM) {
+  static double getGain(
+      VenueMap.Block first, VenueMap.Block second, double spreadM, double exponent) {
     double deltaX = first.xM() - second.xM();
     double deltaY = first.yM() - second.yM();
     double squaredDistance = deltaX * deltaX + deltaY * deltaY + spreadM * spreadM;
-    return 1 / (squaredDistance * Math.sqrt(squaredDistance));
+    // Slot assignment evaluates exponent 3 millions of times, and a root is far faster than a
+    // power.
+    return exponent == 3
+        ? 1 / (squaredDistance * Math.sqrt(squaredDistance))
+        : StrictMath.pow(squaredDistance, -exponent / 2);
   }
 
   public static double getPathLossDb(VenueMap.Block first, VenueMap.Block second) {

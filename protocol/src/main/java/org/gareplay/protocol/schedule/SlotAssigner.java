@@ -2,7 +2,9 @@ package org.gareplay.protocol.schedule;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.venue.VenueMap;
@@ -12,8 +14,12 @@ final class SlotAssigner {
   private static final int NEIGHBOUR_COUNT = 24;
   private static final int STEPS_PER_BLOCK = 1500;
 
+  /** A step costs time per block of a slot, so slots with more blocks than this get fewer. */
+  private static final int MAX_STEP_WEIGHT = 8;
+
   private final List<VenueMap.Block> blocks;
   private final int[][] neighbours;
+  private final Map<Integer, int[]> slotsByCount = new HashMap<>();
 
   SlotAssigner(List<VenueMap.Block> blocks) {
     this.blocks = blocks;
@@ -32,6 +38,10 @@ final class SlotAssigner {
 
   /** Returns each block's slot: a greedy assignment, improved by swaps between nearby blocks. */
   int[] assignSlots(int slotCount) {
+    return slotsByCount.computeIfAbsent(slotCount, this::computeSlots);
+  }
+
+  private int[] computeSlots(int slotCount) {
     int[] slots = new int[blocks.size()];
     List<List<Integer>> members = new ArrayList<>();
     for (int slot = 0; slot < slotCount; slot++) {
@@ -57,7 +67,9 @@ final class SlotAssigner {
   /** Threshold accepting: a swap may raise the cost by a margin that shrinks to zero. */
   private void improveBySwaps(int[] slots, List<List<Integer>> members) {
     SplittableRandom random = new SplittableRandom(1);
-    int stepCount = Math.min(1_000_000, STEPS_PER_BLOCK * slots.length);
+    int stepCount =
+        Math.min(
+            1_000_000, STEPS_PER_BLOCK * Math.min(slots.length, MAX_STEP_WEIGHT * members.size()));
     for (int step = 0; step < stepCount; step++) {
       int first = random.nextInt(slots.length);
       int second =

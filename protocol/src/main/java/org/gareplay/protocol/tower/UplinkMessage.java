@@ -36,7 +36,8 @@ public sealed interface UplinkMessage {
       case RadioCheckReport.TYPE_CODE ->
           new RadioCheckReport(
               reader.readList(RadioCheckReport.MAX_PHONE_COUNT, WireReader::readInt32));
-      case Neighbourhood.TYPE_CODE -> new Neighbourhood(reader.readUint16(), reader.readUint16());
+      case Neighbourhood.TYPE_CODE ->
+          new Neighbourhood(reader.readUint16(), reader.readUint16(), reader.readOptionalUint16());
       case Leave.TYPE_CODE -> new Leave(reader.readBoolean());
       case ChecksumRequest.TYPE_CODE ->
           new ChecksumRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readBoolean());
@@ -262,9 +263,11 @@ public sealed interface UplinkMessage {
    * What a head has learned from cluster notices; sent when it changes.
    *
    * @param usedSlotCount slots in use within radio range, the own included, or 0 if not known yet
+   * @param otherSlotCount the slot count of a different plan that is in use within range, or 0
    */
-  record Neighbourhood(int usedSlotCount, int watchedMask) implements UplinkMessage {
-    public static final Neighbourhood UNKNOWN = new Neighbourhood(0, 0);
+  record Neighbourhood(int usedSlotCount, int watchedMask, int otherSlotCount)
+      implements UplinkMessage {
+    public static final Neighbourhood UNKNOWN = new Neighbourhood(0, 0, 0);
     static final int TYPE_CODE = 9;
 
     @Override
@@ -273,6 +276,7 @@ public sealed interface UplinkMessage {
           .writeInt8(TYPE_CODE)
           .writeInt16(usedSlotCount)
           .writeInt16(watchedMask)
+          .writeInt16(otherSlotCount)
           .toByteArray();
     }
   }

@@ -60,6 +60,11 @@ public final class WireReader {
     return (bytes[start] & 0xff) << 8 | (bytes[start + 1] & 0xff);
   }
 
+  /** Reads a trailing field that earlier versions lack, and returns 0 if it is absent. */
+  public int readOptionalUint16() {
+    return getRemaining() == 0 ? 0 : readUint16();
+  }
+
   public int readInt32() {
     return readUint16() << 16 | readUint16();
   }

@@ -92,12 +92,17 @@ class ScarceCandidateTest {
   void shouldReappointHeadThatMissedItsDismissal() {
     startStream(2);
     network.runFor(30 * SECOND_US);
-    heads.get(0).uplinkFilter = message -> new UplinkMessage.Ping(0);
-    network.runUntil(() -> !edge.removals.isEmpty(), SECOND_US);
+    heads.get(0).uplinkFilter =
+        message ->
+            message instanceof UplinkMessage.Heartbeat heartbeat
+                ? new UplinkMessage.Ping(heartbeat.sentAtUs())
+                : message;
+    network.runUntil(() -> edge.getCounter("head_failures_silent") > 0, SECOND_US);
     heads.get(0).uplinkFilter = message -> message;
     heads.get(0).towerConnected = false;
     network.runFor(2 * TestNetwork.TOWER_DELAY_US);
     heads.get(0).towerConnected = true;
+    assertThat(edge.listHeadIds()).doesNotContain(heads.get(0).id);
     network.runFor(SECOND_US / 2);
     assertThat(edge.listHeadIds()).contains(heads.get(0).id);
   }
@@ -108,10 +113,12 @@ class ScarceCandidateTest {
     heads.get(0).transmitFilter = frame -> null;
     members.stream().skip(1).forEach(phone -> phone.transmitFilter = frame -> null);
     network.runUntil(() -> edge.getCounter("radio_checks") > 0, SECOND_US);
+    network.runFor(SECOND_US / 5);
     TestPhone unchecked = network.addViewer();
     unchecked.batteryLevel = 1;
     unchecked.transmitFilter = frame -> null;
-    network.runFor(SECOND_US / 2);
+    network.runUntil(() -> !edge.removals.isEmpty(), SECOND_US);
+    network.runFor(SECOND_US / 4);
     assertThat(listTransmittingReplacements()).containsExactly(members.get(0));
   }
 

@@ -46,7 +46,7 @@ class FrameTest {
             new FrameBody.ReplayRequest(new SegmentId(77, 5), 6),
             "05",
             "0000004d 00000005 0000000000000006"),
-        arguments(new FrameBody.ClusterNotice(7, 0x8001), "06", "0007 8001"),
+        arguments(new FrameBody.ClusterNotice(7, 0x8001, 80), "06", "0007 8001 0050"),
         arguments(new FrameBody.Offer(List.of(9L)), "07", "0001 0000000000000009"),
         arguments(new FrameBody.TimeRequest(7, 3, 9), "08", "00000007 0003 0000000000000009"),
         arguments(
@@ -71,9 +71,11 @@ class FrameTest {
 
   @Test
   void shouldEncodeHeadFlagAndChecksum() {
-    assertThat(createFrame(true, new FrameBody.ClusterNotice(7, 0x8001)).toBytes())
-        .isEqualTo(GOLDEN_FRAME);
-    assertThat(Frame.parseFrame(GOLDEN_FRAME).fromHead()).isTrue();
+    Frame expected = createFrame(true, new FrameBody.ClusterNotice(7, 0x8001, 0));
+    assertThat(expected.toBytes())
+        .asHexString()
+        .isEqualTo("0186000001020003FB0A0B0C0D000780010000D5A04429");
+    assertThat(Frame.parseFrame(GOLDEN_FRAME)).as("without slotCount").isEqualTo(expected);
   }
 
   @Test

@@ -89,7 +89,9 @@ class AirtimePlannerTest {
   void shouldRespectRateAndPowerLimits(int widthMhz, Rate maxRate, int maxPowerDbm) {
     RadioProfile radio = new RadioProfile(widthMhz, maxRate, maxPowerDbm);
 
-    assertThat(AirtimePlanner.createPlan(new VenueMap(createRing(60), 2), radio))
+    assertThat(
+            AirtimePlanner.createPlans(new VenueMap(createRing(60), 2), radio)
+                .get(Propagation.DEFAULT))
         .allMatch(plan -> plan.rate().compareTo(maxRate) <= 0 && plan.powerDbm() <= maxPowerDbm);
   }
 
@@ -102,7 +104,7 @@ class AirtimePlannerTest {
   }
 
   private static List<BlockPlan> createPlan(List<VenueMap.Block> blocks) {
-    return AirtimePlanner.createPlan(new VenueMap(blocks, 2), RADIO);
+    return AirtimePlanner.createPlans(new VenueMap(blocks, 2), RADIO).get(Propagation.DEFAULT);
   }
 
   private static List<VenueMap.Block> createGrid(int blockCount, int columnCount, double spacingM) {

@@ -15,7 +15,8 @@ class WideBlockPlanTest {
         new VenueMap(List.of(new VenueMap.Block(0, 0, 0), new VenueMap.Block(32, 0, 0)), 2);
 
     List<BlockPlan> plans =
-        AirtimePlanner.createPlan(venue, new RadioProfile(20, Rate.MBPS_54, 15));
+        AirtimePlanner.createPlans(venue, new RadioProfile(20, Rate.MBPS_54, 15))
+            .get(Propagation.DEFAULT);
 
     assertThat(plans).extracting(BlockPlan::slot).doesNotHaveDuplicates();
     assertThat(plans).extracting(BlockPlan::powerDbm).containsOnly(15);

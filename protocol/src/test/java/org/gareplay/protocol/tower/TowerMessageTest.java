@@ -58,8 +58,7 @@ class TowerMessageTest {
         arguments(new UplinkMessage.Leave(true), "07 01"),
         arguments(new UplinkMessage.RadioCheckReport(List.of(9)), "0b 0001 00000009"),
         arguments(new UplinkMessage.TimeProofRequest(7, 3, 9), "0c 00000007 0003 0000000000000009"),
-        arguments(new UplinkMessage.Witness(9), "08 00000009"),
-        arguments(new UplinkMessage.Neighbourhood(3, 0x8001), "09 0003 8001"));
+        arguments(new UplinkMessage.Witness(9), "08 00000009"));
   }
 
   static Stream<Arguments> listDownlinkMessages() {
@@ -106,6 +105,16 @@ class TowerMessageTest {
     assertThat(DownlinkMessage.isVideo(message.toBytes()))
         .isEqualTo(message instanceof DownlinkMessage.Stripe);
     checkParser(DownlinkMessage::parseMessage, hex, message);
+  }
+
+  @Test
+  void shouldParseNeighbourhoodWithAndWithoutOtherSlotCount() {
+    UplinkMessage expected = new UplinkMessage.Neighbourhood(3, 1, 80);
+    assertThat(expected.toBytes()).containsExactly(9, 0, 3, 0, 1, 0, 80);
+    assertThat(UplinkMessage.parseMessage(new byte[] {9, 0, 3, 0, 1, 0, 80, 7}))
+        .isEqualTo(expected);
+    assertThat(UplinkMessage.parseMessage(new byte[] {9, 0, 3, 0, 1}))
+        .isEqualTo(new UplinkMessage.Neighbourhood(3, 1, 0));
   }
 
   @Test
