@@ -55,6 +55,7 @@ public final class PhoneDriver implements AutoCloseable {
 
   private final Device device;
   private final @Nullable PolledRadio polledRadio;
+  private final boolean pollsPeriodically;
   private final Monitor monitor;
   private final PhoneNode node;
   private final Queue<Command> inbox = new ConcurrentLinkedQueue<>();
@@ -86,6 +87,7 @@ public final class PhoneDriver implements AutoCloseable {
     loop = loops.memberLoop;
     node = nodeFactory.apply(new Host());
     synchronized (this) {
+      pollsPeriodically = polledRadio != null && !polledRadio.setFrameListener(this::runNode);
       inbox.add(PhoneNode::start);
       scheduleDrain();
       device.tower().start(this::onTowerMessage);
@@ -96,7 +98,7 @@ public final class PhoneDriver implements AutoCloseable {
   public void submitCommand(Command command) {
     if (!closed) {
       inbox.add(command);
-      if (polledRadio == null) { // Otherwise the next poll runs the command.
+      if (!pollsPeriodically) { // Otherwise the next poll runs the command.
         scheduleDrain();
       }
     }
@@ -262,7 +264,7 @@ public final class PhoneDriver implements AutoCloseable {
     long nowNs = System.nanoTime();
     long dueUs = Math.max(nowUs, Math.min(getTimerDueUs(), nowUs + MAX_TIMER_DELAY_US));
     long dueNs = nowNs + 1000 * (dueUs - device.clock().applyAsLong(nowNs));
-    if (polledRadio != null) {
+    if (pollsPeriodically) {
       dueNs = nowNs + Math.min(dueNs - nowNs, loop.getTickDelayNs(nowNs));
     }
     scheduledTimerUs = dueUs;

@@ -54,6 +54,11 @@ final class EmulatedRadio implements PolledRadio {
   }
 
   @Override
+  public boolean setFrameListener(Runnable listener) {
+    return client.setFrameListener(listener);
+  }
+
+  @Override
   public void discardFrames() {
     reader.skipFrames();
   }

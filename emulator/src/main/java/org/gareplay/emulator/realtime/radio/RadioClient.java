@@ -36,6 +36,7 @@ public final class RadioClient implements Closeable {
   private final DeliveryLog deliveries = new DeliveryLog(lostDatagramCount);
   private final AtomicInteger frameSequence = new AtomicInteger();
   private volatile RadioProfile profile;
+  private volatile Runnable frameListener = () -> {};
 
   /** Connects to the medium and waits until the clock offset is known. */
   public RadioClient(InetSocketAddress mediumAddress, RadioSession session, RadioProfile profile)
@@ -95,6 +96,14 @@ public final class RadioClient implements Closeable {
     return frameSequence.getAndIncrement();
   }
 
+  boolean setFrameListener(Runnable listener) {
+    if (session.phoneCount() > 1) {
+      return false;
+    }
+    frameListener = listener;
+    return true;
+  }
+
   void attachRadio(int phone, EmulatedRadio radio) {
     radios.set(phone - session.firstPhone(), radio);
   }
@@ -150,6 +159,7 @@ public final class RadioClient implements Closeable {
         default -> throw new UnknownTypeException("radio record", type);
       }
     }
+    frameListener.run();
   }
 
   private void onTransmission(int phone, int sequence, long startNs) {

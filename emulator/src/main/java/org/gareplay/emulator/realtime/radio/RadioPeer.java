@@ -55,6 +55,12 @@ final class RadioPeer {
     sendExecutor.execute(() -> sendBatch(flushedBatch, flushedDeliveries));
   }
 
+  /** Answers on the sending thread, so that the receiving one never waits for the socket's lock. */
+  void answerProbe(byte[] probe, InetSocketAddress source) {
+    byte[] answer = new WireWriter().writeBytes(probe).writeInt64(System.nanoTime()).toByteArray();
+    sendExecutor.execute(() -> link.sendBatch(answer, source));
+  }
+
   private Delivery findDelivery(long timeNs, byte[] frame) {
     for (int index = deliveries.size() - 1; index >= 0; index--) {
       Delivery delivery = deliveries.get(index);

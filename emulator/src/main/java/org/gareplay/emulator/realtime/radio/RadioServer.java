@@ -143,10 +143,7 @@ public final class RadioServer implements Closeable {
     WireReader reader = new WireReader(batch);
     int type = reader.readUint8();
     switch (type) {
-      case RecordType.CLOCK_PROBE ->
-          peer.link.sendBatch(
-              new WireWriter().writeBytes(batch).writeInt64(System.nanoTime()).toByteArray(),
-              source);
+      case RecordType.CLOCK_PROBE -> peer.answerProbe(batch, source);
       case RecordType.FRAME -> {
         SentFrame frame = SentFrame.readFrom(reader);
         if (peer.session.containsPhone(frame.phone())) {
