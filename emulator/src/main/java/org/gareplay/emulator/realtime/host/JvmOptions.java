@@ -23,11 +23,12 @@ final class JvmOptions {
           "-XX:VMThreadPriority=0",
           "-XX:CompilerThreadPriority=0");
 
-  /** A hundred JVMs can afford the optimising compiler only for decoding and hashing. */
+  /** Many small JVMs can afford the optimising compiler only for loops over video bytes. */
   private static final String COMPILER_DIRECTIVES =
       """
       [{match: ["org/gareplay/codec/RowMultiplier.*", "org/gareplay/codec/Matrix.*",
-                "sun/security/provider/DigestBase.*", "sun/security/provider/SHA2.*"],
+                "sun/security/provider/DigestBase.*", "sun/security/provider/SHA2.*",
+                "com/fasterxml/jackson/core/json/*.*Base64*"],
         c2: {Exclude: false}},
        {match: "*.*", c2: {Exclude: true}}]
       """;
@@ -37,16 +38,7 @@ final class JvmOptions {
   /** Returns the options for a process with {@code phoneCount} phones, or for a server if 0. */
   static List<String> createOptions(int phoneCount, Path dataDirectory) throws IOException {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
-    if (phoneCount == 0) {
-      options.addAll(
-          List.of(
-              "-XX:+UseSerialGC",
-              "-Xmn16m",
-              "-Xms512m",
-              "-Xmx1g",
-              "-XX:TieredStopAtLevel=1",
-              "-XX:ActiveProcessorCount=1"));
-    } else if (phoneCount == 1) {
+    if (phoneCount <= 1) {
       Path directivesFile = dataDirectory.resolve("compiler-directives.json");
       if (Files.notExists(directivesFile)) {
         Files.writeString(directivesFile, COMPILER_DIRECTIVES);
@@ -55,8 +47,9 @@ final class JvmOptions {
           List.of(
               "-XX:+UseSerialGC",
               "-Xmn16m",
-              "-Xms96m",
-              "-Xmx256m",
+              phoneCount == 0 ? "-Xms384m" : "-Xms96m",
+              phoneCount == 0 ? "-Xmx1g" : "-Xmx256m",
+              phoneCount == 0 ? "-XX:+AlwaysPreTouch" : "-XX:SurvivorRatio=3",
               "-XX:ActiveProcessorCount=1",
               "-XX:+UnlockDiagnosticVMOptions",
               "-XX:CompileCommand=quiet",

@@ -18,7 +18,6 @@ import org.gareplay.client.runtime.EventLoop;
 import org.gareplay.client.runtime.Threads;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
-import org.gareplay.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
