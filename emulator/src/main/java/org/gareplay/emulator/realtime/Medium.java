@@ -98,14 +98,14 @@ final class Medium implements TowerListener {
   }
 
   void sendUplink(Message.TowerData data) {
-    harness.getTower().sendUplink(getTimeUs(), data.phone(), data.edgeId(), data.bytes());
+    harness.getTower().sendUplink(getWallTimeUs(), data.phone(), data.edgeId(), data.bytes());
   }
 
   void sendDownlink(Message.TowerData data) {
     harness
         .getTower()
         .sendDownlink(
-            getTimeUs(),
+            getWallTimeUs(),
             data.edgeId(),
             data.phone(),
             data.bytes(),
@@ -174,6 +174,14 @@ final class Medium implements TowerListener {
         new Measurements.Run("emulate", harness.getVenue().phones().size(), wallS),
         health.getWarnings(),
         Map.of("real_time", figures));
+  }
+
+  /**
+   * Returns the send time for a tower message. The channel's time, which lags, would shorten the
+   * message's delay, and a phone's clock estimate remembers its shortest delays for many seconds.
+   */
+  private long getWallTimeUs() {
+    return (System.nanoTime() - epochNs) / 1000;
   }
 
   private void scheduleWindow() {
