@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * on disk; several keep theirs on the heap, where they share the bytes that each has verified.
  */
 final class PhoneService implements NodeService {
-  private static final int PHONES_PER_MEMBER_LOOP = 34;
-  private static final int PHONES_PER_SENDER_LOOP = 125;
+  private static final int PHONES_PER_MEMBER_THREAD = 34;
+  private static final int PHONES_PER_SENDER_LOOP = 60;
   private static final long CLOCK_SAMPLE_RESOLUTION_US = 10;
 
   /** One phone, across its restarts. */
@@ -61,9 +61,11 @@ final class PhoneService implements NodeService {
     this.embeddedPhone = embeddedPhone;
     phoneCount = context.configuration.session().phoneCount();
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int memberLoopCount = Math.min(1 + phoneCount / PHONES_PER_MEMBER_LOOP, coreCount);
+    // A head loses its turn if it waits 1.5 ms for a core, so members leave a quarter of them.
+    int memberThreadCount =
+        Math.min(1 + phoneCount / PHONES_PER_MEMBER_THREAD, coreCount - coreCount / 4);
     int senderLoopCount = Math.min(1 + phoneCount / PHONES_PER_SENDER_LOOP, coreCount);
-    loops = new EventLoopGroup(senderLoopCount, phoneCount == 1 ? 0 : memberLoopCount);
+    loops = new EventLoopGroup(senderLoopCount, phoneCount == 1 ? 0 : memberThreadCount);
   }
 
   @Override
