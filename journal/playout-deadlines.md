@@ -51,6 +51,14 @@ Two of the changes came from these scenarios:
 In both remaining scenarios, phones subscribe about 1 s or less before all edges fail, and the feed resumes meanwhile.
 They were not traced further.
 
+## A segment lost at an edge's return
+
+After these changes, `rejoin.json` with seed 10 had a `full_share` of 0.982. The cause was older. The preferred edge
+restarted at the end of a segment, and the first head to return ignored its last stripes from the backup. The edge
+resumed from the last head's claim, so nobody sent those symbols. It now resumes from the earliest claim, and seeds
+1 to 10 have a `full_share` of 1. In that run the restarted edge also striped two stored segments that phones already
+held; that is unchanged.
+
 ## A clock without a tower link (finding 8)
 
 A signed record shows that the time is at least its signing time, and nothing shows how old it is.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
@@ -40,16 +39,16 @@ class EdgeFailoverTest {
   void shouldStripeGenerationsThatOnlyFirstMovedHeadMissed() {
     List<TestPhone> heads = network.listHeads();
     preferred.running = false;
-    heads.forEach(TestPhone::clearTraffic);
     long failedAtUs = network.getNowUs();
     network.origin.publishSegment(network.origin.captureSegment());
-    AtomicInteger claimCount = new AtomicInteger();
+    network.runFor(100_000);
+    heads.forEach(TestPhone::clearTraffic); // Later stripes come from the backup.
     for (TestPhone head : heads) {
       head.uplinkFilter =
           message ->
               message instanceof UplinkMessage.Status status
                   ? replaceClaim(
-                      status, claimCount.getAndIncrement() == 0 ? failedAtUs : network.getNowUs())
+                      status, head.id == heads.get(0).id ? failedAtUs : network.getNowUs())
                   : message;
     }
     network.runFor(SECOND_US);
