@@ -19,8 +19,8 @@ final class WriteScheduler {
   /** A thread returns to its input after writing for this long. */
   private static final long MAX_WRITE_PHASE_NS = TimeUnit.MILLISECONDS.toNanos(15);
 
-  /** After this many consecutive submissions the producer writes too, so that no core idles. */
-  private static final int BURST_SUBMISSION_COUNT = 256;
+  /** After a batch of this size the producer writes too, so that its core does not idle. */
+  private static final int MIN_BURST_BYTES = 1 << 20;
 
   private final EventLoop producer;
   private final Queue<SocketWriter> readyWriters = new ConcurrentLinkedQueue<>();
@@ -29,7 +29,7 @@ final class WriteScheduler {
   /** Not submitted yet, so that consecutive messages to one connection share a system call. */
   private @Nullable SocketWriter currentWriter;
 
-  private int submissionCount;
+  private long batchBytes;
 
   WriteScheduler(EventLoop producer) {
     this.producer = producer;
@@ -44,20 +44,20 @@ final class WriteScheduler {
     }
     currentWriter = writer;
     writer.addMessage(message);
+    batchBytes += message.sizeBytes();
   }
 
   private void finishBatch() {
     submitWriter(Objects.requireNonNull(currentWriter));
     currentWriter = null;
-    if (submissionCount >= BURST_SUBMISSION_COUNT) {
+    if (batchBytes >= MIN_BURST_BYTES) {
       drainQueue();
     }
-    submissionCount = 0;
+    batchBytes = 0;
   }
 
   private void submitWriter(SocketWriter writer) {
     readyWriters.add(writer);
-    submissionCount++;
     workers.computeIfAbsent(writer.getEventLoop(), Worker::new).requestWritePhase();
   }
 
