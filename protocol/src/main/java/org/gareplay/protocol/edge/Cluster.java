@@ -142,7 +142,7 @@ final class Cluster {
   void onHeartbeat(long nowUs, Session session, UplinkMessage.Heartbeat heartbeat) {
     Head head = selector.findHead(session.phoneId);
     if (head == null) {
-      selector.repeatDismissal(nowUs, session);
+      selector.onMemberHeartbeat(nowUs, session);
       return;
     }
     head.recordHeartbeat(nowUs, heartbeat);

@@ -291,20 +291,24 @@ final class HeadSelector {
     if (head.supplied) {
       context.downloaders.endDownload(nowUs, head.session.phoneId);
     }
+    head.session.statusRequestedAtUs = nowUs;
     sendDismissal(nowUs, head.session);
     context.host.onHeadRemoved(head.session.phoneId, planned);
   }
 
-  /** Dismisses a member that still sends heartbeats, because it missed its removal. */
-  void repeatDismissal(long nowUs, Session member) {
-    if (nowUs - member.statusRequestedAtUs > 2 * POLL_INTERVAL_US) {
+  /** Handles a heartbeat from a member, which has missed its removal or not received it yet. */
+  void onMemberHeartbeat(long nowUs, Session member) {
+    if (heads.isEmpty()) {
+      member.heardAtUs = nowUs; // Its answer to a status request may wait behind queued video.
+    } else if (nowUs - member.dismissedAtUs > 2 * POLL_INTERVAL_US) {
       sendDismissal(nowUs, member);
     }
   }
 
   private void sendDismissal(long nowUs, Session session) {
+    session.dismissedAtUs = nowUs;
     session.standbySinceUs = Session.NEVER_US;
     context.sendMessage(session.connectionId, new DownlinkMessage.MemberAssignment(false));
-    context.requestStatus(nowUs, session);
+    context.sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
   }
 }

@@ -14,6 +14,7 @@ final class Session {
   UplinkMessage.Status status;
   long heardAtUs;
   long statusRequestedAtUs = NEVER_US;
+  long dismissedAtUs = NEVER_US;
 
   /** When the phone became a standby, or {@link #NEVER_US} if it is none. */
   long standbySinceUs = NEVER_US;

@@ -2,7 +2,7 @@ package org.gareplay.protocol.schedule;
 
 /** The path-loss exponents for which plans exist, in ascending order. */
 public enum Propagation {
-  EXPONENT_2(2, -11),
+  EXPONENT_2_2(2.2, -10.5),
   EXPONENT_2_5(2.5, -4.5),
   EXPONENT_3(3, 0),
   EXPONENT_3_5(3.5, 1),
