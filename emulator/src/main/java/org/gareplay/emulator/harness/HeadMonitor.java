@@ -28,6 +28,9 @@ final class HeadMonitor {
   /** The heads that have a {@code head_started} event in their current term. */
   private final BitSet startedHeads = new BitSet();
 
+  /** Former heads, which may still be transmitting their queues. */
+  private final BitSet resignedHeads = new BitSet();
+
   private final BitSet operationalPhones = new BitSet();
   private final BitSet stoppedClocks = new BitSet();
   private final long[] removedAtUs;
@@ -60,7 +63,9 @@ final class HeadMonitor {
 
   /** Returns the phone's sample if it runs as a head, otherwise null. */
   @Nullable PhoneSample sampleIfHead(PhoneState phone) {
-    if (!phone.isRunning() || isBeingRemoved(phone.index, context.getNowUs())) {
+    long timeUs = context.getActionTimeUs();
+    if (!phone.isRunning()
+        || (timeUs >= removedAtUs[phone.index] && isBeingRemoved(phone.index, timeUs))) {
       return null;
     }
     PhoneSample sample = context.driver.getPhoneSample(phone.index);
@@ -93,7 +98,7 @@ final class HeadMonitor {
       return;
     }
     PhoneState phone = context.phones.get(sender);
-    if (phone.hasBeenAdversary && sampleIfHead(phone) == null) {
+    if ((phone.hasBeenAdversary || resignedHeads.get(sender)) && sampleIfHead(phone) == null) {
       return;
     }
     int cluster = getCurrentCluster(phone);
@@ -105,12 +110,17 @@ final class HeadMonitor {
 
   void onHeadAppointed(int phone) {
     appointmentCounts[phone]++;
+    pollRole(phone);
+    resignedHeads.clear(phone);
   }
 
   void onHeadRemoved(long timeUs, int phone, boolean planned) {
     appointmentCounts[phone] = Math.max(0, appointmentCounts[phone] - 1);
     removedAtUs[phone] = timeUs;
-    startedHeads.clear(phone);
+    // After a planned removal the head may continue at another edge, which is no new start.
+    if (!planned) {
+      startedHeads.clear(phone);
+    }
     boolean isHealthy =
         timeUs - DETECTION_TIMEOUT_US > degradedUntilUs[phone] && context.tower.isReachable(phone);
     if (isHealthy && !planned) {
@@ -147,12 +157,21 @@ final class HeadMonitor {
     return sample == null ? phone.seat.cluster() : sample.cluster();
   }
 
-  /** Detects heads that resigned without an edge removing them. */
   private void pollRoles() {
     for (int phone : startedHeads.stream().toArray()) {
-      if (sampleIfHead(context.phones.get(phone)) == null) {
-        startedHeads.clear(phone);
-      }
+      pollRole(phone);
+    }
+  }
+
+  /** Ends the term of a started head that no longer considers itself one. */
+  private void pollRole(int phone) {
+    if (!startedHeads.get(phone)) {
+      return;
+    }
+    PhoneSample sample = context.driver.getPhoneSample(phone);
+    if (sample == null || !sample.head()) {
+      startedHeads.clear(phone);
+      resignedHeads.set(phone);
     }
   }
 
