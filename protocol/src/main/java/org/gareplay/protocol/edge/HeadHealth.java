@@ -56,7 +56,13 @@ final class HeadHealth {
         accuserCount += other.accusedPhoneId == head.session.phoneId ? 1 : 0;
         boolean established = nowUs - other.appointedAtUs > PROBE_US;
         audiblePeerCount += established && nowUs - other.witnessedAtUs < PROBE_US ? 1 : 0;
-        witnessCount += established && nowUs - other.session.heardAtUs < REPORT_DELAY_US ? 1 : 0;
+        // Replacing the peers that failed with it must not restart the timeout of an overdue head.
+        boolean appointedLate =
+            other.appointedAtUs - head.witnessedAtUs > radioTimeoutUs - REPORT_DELAY_US;
+        witnessCount +=
+            (established || appointedLate) && nowUs - other.session.heardAtUs < REPORT_DELAY_US
+                ? 1
+                : 0;
       }
     }
     long lagUs = nowUs - head.receivedUpToUs;

@@ -24,6 +24,9 @@ public final class AirtimePlanner {
 
   private static final int MAX_SLOT_COUNT = 160;
 
+  /** A longer cycle leaves too few repair rounds, unless interference is the greater loss. */
+  private static final int MAX_OPEN_SPACE_SLOT_COUNT = 200;
+
   /** A zone with at most this many slots works with one plan at any path loss. */
   private static final int MAX_FIXED_SLOT_COUNT = 16;
 
@@ -42,6 +45,7 @@ public final class AirtimePlanner {
   private final List<VenueMap.Block> blocks;
   private final RadioProfile radio;
   private final int maxPowerReductionDb;
+  private final int maxSlotCount;
 
   /** The power ratio from each block to each sampled listener. */
   private final double[][] gains;
@@ -58,6 +62,8 @@ public final class AirtimePlanner {
     double exponent = propagation.getExponent();
     this.blocks = blocks;
     this.radio = radio;
+    maxSlotCount =
+        propagation == Propagation.EXPONENT_2_2 ? MAX_OPEN_SPACE_SLOT_COUNT : MAX_SLOT_COUNT;
     // At 100 m, each unit of the exponent is 20 dB.
     maxPowerReductionDb =
         9 + (int) Math.max(0, 20 * (Propagation.DEFAULT.getExponent() - exponent));
@@ -151,7 +157,7 @@ public final class AirtimePlanner {
     int previousSlotCount = Integer.MAX_VALUE;
     for (int senderCount = 1; senderCount <= blocks.size(); senderCount++) {
       int slotCount = (blocks.size() + senderCount - 1) / senderCount;
-      if (slotCount > Math.min(MAX_SLOT_COUNT, 0.91 * previousSlotCount)) {
+      if (slotCount > Math.min(maxSlotCount, 0.91 * previousSlotCount)) {
         continue;
       }
       previousSlotCount = slotCount;
