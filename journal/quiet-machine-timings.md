@@ -142,3 +142,4 @@ Two of the five new receive-path runs were about four times slower in most round
   `recovered_share` 1, `full_share` 1, `tower_copies` 1.04 and 1.06, no violation.
 - goal-rush.json with `--phones-per-process 250` met every target in one run. The machine and the process size
   both differ from the failing runs, so which of them matters is not known.
+  [goal-rush-in-real-time.md](goal-rush-in-real-time.md) has the profile and the fix.

@@ -9,6 +9,8 @@ All figures come from a 32-vCPU AMD EPYC virtual machine that had other work (lo
 260), with the run pinned to 4, 8 or 10 vCPUs. Each row is one run, and the protocol changed between
 rows, so small differences mean nothing. Old and new were not timed alternately.
 
+[goal-rush-in-real-time.md](goal-rush-in-real-time.md) later replaced the per-phone inboxes and the shared queue.
+
 ## Structure
 
 - **Harness in the medium.** A separate coordinator would have needed every measurement sent
