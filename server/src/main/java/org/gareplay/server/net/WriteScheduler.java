@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * See journal/edge-threads.md.
  */
 final class WriteScheduler {
-  /** A thread returns to its input after writing for this long. */
-  private static final long MAX_WRITE_PHASE_NS = TimeUnit.MILLISECONDS.toNanos(15);
+  /** A thread returns to its input after this long, which is twice a burst to 2,000 heads. */
+  private static final long MAX_WRITE_PHASE_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
   /** After a batch of this size the producer writes too, so that its core does not idle. */
   private static final int MIN_BURST_BYTES = 1 << 20;
