@@ -32,11 +32,11 @@ The first design is the parent of the commit "Batch an edge's writes to phones".
 threads spent 65 % of their time in the kernel, the state machine's thread was half busy, and G1 paused for 8 to
 13 ms about once per second.
 
-## Decision
+## First decision
 
 Batching stays: by itself it saves 0.7 cores. It showed no gain in delay, and the differences between the
 collectors are within this machine's noise, so G1 stays too. **The throughput target is met over plain TCP; the 20 ms target
-was not met in any run.** The last section has the later results on idle cores.
+was not met in any run.** The later sections have the results on idle cores.
 
 ## Wrong guesses and failures
 
@@ -70,10 +70,113 @@ of 15 ms. TLS, which every real deployment uses, gave 35 ms and up to 7,459 remo
 Discarding all evidence while the edge lags, as after a pause, was the alternative to the first change. An edge
 that lagged permanently would then never remove a dead head; now detection is late only by the lag.
 
-**TLS still misses the 20 ms target, by 3 to 6 ms.** Neither more threads nor fewer small writes help, so the
-remaining limit is not identified. The delay includes the load generator's decryption by the JDK, which was not
+**At this point TLS still missed the target, by 3 to 6 ms.** Neither more threads nor fewer small writes helped, and the
+remaining limit was not identified. The delay includes the load generator's decryption by the JDK, which was not
 separated. Netty's epoll transport and AES-128 were not tried.
 
 Two guesses above were wrong. Heartbeat replies cost CPU time, but not delay. And the 60 s penalty was not why
 heads stayed away: the synthetic heads ignored dismissals and status requests, which real phones answer. The
 warm-up is now 40 s.
+
+## Where the delay was
+
+Temporary probes recorded when each stripe left the state machine and when its system call returned. Together with
+async-profiler and a per-core timeline from `perf record --sample-cpu`, they divided a burst at `e5569f2` like
+this (development machine, Zen 5, load average 15 to 40):
+
+| Part | Cost |
+|---|---|
+| Waiting for the state machine, whose 20 ms tick takes 2.5 ms | 2 to 6 ms at p99 |
+| Striping on one thread, with two copies of each symbol per head | 15 ms per burst, 48 MB allocated |
+| One write of 12 kB: kernel, BoringSSL, Netty's pipeline | About 10.5 + 3 + 4 us, so 12 ms per burst on three threads |
+| G1 pauses, mostly inside bursts, where the allocation is | 7 to 12 ms, 1.5 times per second |
+| Two I/O threads on one core while another core idles | Up to 40 ms for their heads |
+| The load generator | 1 ms at p50 and 1 to 4 ms at p99 on eight cores; up to 10 ms on four |
+
+The state machine and the I/O threads were equally slow, which is why no single earlier change had helped.
+
+### Roofline
+
+A C program that only writes 12 kB to each of 2,000 loopback sockets from four pinned threads needs 5.7 ms per burst
+here (median; 7.6 at p90), or 10.5 us per write. Writes of 40 bytes cost 10.2 us: the cost is per cold socket, not per
+byte. On loopback, the sender also runs the receiver's TCP input and wakes its thread, which is about 55 % of the
+system call. AES-GCM adds 3.6 us per write in `openssl speed`, so the floor is about 7.5 ms.
+
+## Sharing the writes
+
+Measured on the idle 32-vCPU machine (Zen 3), with eight cores for the load and two benchmarks at a time. Each batch
+had a new virtual machine, so only rows of one batch are comparable. Variants ran in rotation, with 10 s of warm-up
+and three intervals of 10 s. Rejected variants were switches in scratch builds; `06a5ac2` is the last commit with
+connections bound to threads.
+
+Batch 1, with the old load generator. Half of its runs had 60 to 479 s of steal and gave 21 to 65 ms; these are the others:
+
+| Edge | Runs | p99, ms | Handed off, p99 | Cores |
+|---|---|---|---|---|
+| The design of `e5569f2` | 1 | 27.8 to 40.2 | 30 to 34 | 2.6 |
+| Shared source symbols, serialised on the I/O threads (`06a5ac2`), **kept** | 1 | 22.3 to 23.6 | 7 to 9 | 2.5 |
+| Plus ZGC | 1 | 22.2 to 28.4 | 5 to 8 | 2.5 |
+| Plus epoll, and no leak detection | 1 | 21.8 to 24.6 | 5 to 8 | 2.4 |
+| The same with four I/O threads | 2 | 22.8 to 24.8 | 8 to 12 | 2.3 |
+| The same with three, and G1 on huge pages | 2 | 19.8 to 26.9 | 4 to 6 | 2.4 |
+
+No setting gets below 20 ms, because each I/O thread has 667 writes of about 27 us, and a fourth thread shares a core
+with the state machine. Netty binds a connection to one thread, so the slowest thread ends the burst.
+
+Now `SocketWriter` encrypts and writes on any thread, from two buffers per thread, and `WriteScheduler` keeps one
+queue of connections for all threads. Netty still accepts, reads, runs handshakes and holds what a full socket refuses.
+A connection that falls behind gets all its queued messages in one system call. Median (range) of all intervals:
+
+| Edge, with the new load generator | Batch 2, four runs | Batch 3, a busier host, six runs |
+|---|---|---|
+| `06a5ac2` with ZGC | 23.2 (21.0 to 25.5) | |
+| Shared queue, three I/O threads | 21.6 (18.8 to 25.3) | |
+| Shared queue, four I/O threads | 18.3 (16.8 to 19.3) | 21.9 (19.3 to 27.6); one run did not start |
+| Three, and the state machine's thread writes once it has striped, **kept** | 17.3 (16.0 to 18.7) | 19.1 (16.2 to 26.8) |
+| The same with four | | 20.7 (17.3 to 25.3) |
+| The kept design with G1 instead of ZGC (batch 3: on huge pages) | 18.3 (15.4 to 23.1) | 22.4 (17.6 to 33.9) |
+| The kept design with the old load generator | 19.0 (18.4 to 23.4) | |
+
+In batch 2 the kept design had written 99 % of the stripes 12.5 to 18 ms (median 13.5) after it began to stripe. Three
+quarters of a write is now the kernel's time.
+
+### The load generator
+
+The faster edge overran the synthetic heads at the start, before the JIT had compiled the JDK's TLS. In such runs the
+edge had written 99 % of the stripes within 60 to 160 ms, but the heads read them after 0.8 to 1.3 s, sent no heartbeats
+meanwhile, and were rightly removed (117 to 1,885 per start in batch 2). The heads now use BoringSSL and ZGC; the old
+generator's G1 paused for 6 to 12 ms every 2 s. The workload and the two timestamps are unchanged.
+
+### Wrong guesses and failures
+
+- AES-128 instead of AES-256: 3.49 against 3.43 GB/s in `openssl speed`, so it was not tried in the edge.
+- Pinning threads to cores with `taskset` (one run each, loaded machine): no gain beyond the noise.
+- Eight I/O threads: no gain, and 0.25 cores more than four.
+- The parallel collector with a young generation of 1 GB: pauses of 14 to 65 ms.
+- I expected the JDK's decryption to be a large part of the delay. With eight cores it is under 2 ms.
+- The state machine's thread first helped after any 256 messages, which includes the replies to a backlog of
+  heartbeats. With 15 % steal its input then lagged by 50 to 200 ms. It now helps only after 1 MiB. A write phase
+  first ended after 15 ms, in the middle of a slow burst, and now ends after 30. Neither change was measured by itself.
+
+## Result
+
+The full benchmark, three runs each, on one Zen 3 virtual machine. Two edges and two receive-path benchmarks ran at a
+time, the first two rows side by side; steal was 1 to 71 s per run. p99 in ms, median (range) of nine intervals:
+
+| Edge | Old load generator | New load generator | Cores |
+|---|---|---|---|
+| `e5569f2` | 25.3 (21.0 to 28.4) | 25.3 (21.3 to 42.6) | 2.7 |
+| Current | 19.6 (16.1 to 20.3) | 17.7 (15.1 to **24.7**) | 2.3 |
+| `baseline` | | 31.8 (29.2 to 4,813) | 2.8 |
+| Current, plain TCP | | 15.3 (13.0 to **10,019**) | 2.0 |
+
+The C program needed 6.8 to 7.3 ms per burst on that machine. **The median meets the target, but the margin does not
+cover a busy host:** four of the nine TLS intervals exceeded 20 ms, as did seven of 18 in batch 3 and none of 12 in
+batch 2. On the loaded development machine, with four cores for the load, the p99 was 21 to 42 ms, and up to 256 ms
+with 15 % steal.
+
+The two extreme values come from runs at the same time, in which both edges slowed down together. In the plain one
+(47, 64 and 10,019 ms), an eighth of the last interval's bytes was missing, which suggests that one of the generator's
+eight threads stalled. That is not confirmed.
+
+What is left on the edge's side is the 5 ms of striping, worth about 1 ms on four cores, and the wait for the tick.

@@ -134,7 +134,7 @@ load generator of `c3faf07`. With its own, which never returned a removed head, 
 | Live heap, MB | 32 | 0.3 | 0.4 | 0.4 |
 
 Two of the three concurrent codec runs of `748af7c` printed nothing, probably because of JMH's lock file.
-Two of the five new receive-path runs were about four times slower in most rounds; the cause is unknown.
+Two of the five new receive-path runs were about four times slower in most rounds; [receive-path.md](receive-path.md) has the cause.
 
 ## Follow-up at c5d9270, on the loaded development machine
 
