@@ -48,8 +48,16 @@ Two of the changes came from these scenarios:
   lookups go unanswered now looks for another edge before it skips.
 - A phone that subscribed during a stall took the feed for ended. It now asks its edge (7 failures became 2).
 
-In both remaining scenarios, phones subscribe about 1 s or less before all edges fail, and the feed resumes meanwhile.
-They were not traced further.
+**The last two (seeds 252 and 525).** The first guess, a subscription just before all edges fail, was wrong. All four
+affected phones had no tower link and restarted during the origin outage. Each got the last manifest from a neighbour,
+found it stale, and waited for an edge's NotPublished, which it could never receive. The feed resumed while both edges
+were down, so no record arrived before the deadlines.
+
+A phone without an edge now extrapolates a manifest that is up to 30 s old at the nominal rate, as it would have done
+without the restart. It starts at the first segment that it would have watched, and only after 2 s plus the playout
+delay, so a newer record takes precedence. The two scenarios went from 11 and 1 violations to 0, and none of the 600
+violates the playout promise. The cost is that such a phone cannot tell an outage from a camera pause: skips before
+publication rose from 10 to 17 in seed 252, for segments that it did not play before either.
 
 ## A segment lost at an edge's return
 
@@ -58,6 +66,16 @@ restarted at the end of a segment, and the first head to return ignored its last
 resumed from the last head's claim, so nobody sent those symbols. It now resumes from the earliest claim, and seeds
 1 to 10 have a `full_share` of 1. In that run the restarted edge also striped two stored segments that phones already
 held; that is unchanged.
+
+## A failover of 912 ms
+
+The longest failover of `head-and-server-faults.json` went from 620 ms at e5569f2 to 912 ms at e5374e9. All five heads
+lose their transmitters at 34.3 s. At the 34.86 s tick, four exceed the 520 ms radio timeout and are replaced, while the
+fifth is at 519.5 ms. A new head is not a witness for 300 ms, so the fifth has no witness and stays until 35.18 s.
+
+This is not a regression: it depends on whether the timeouts straddle a tick. Of seeds 9101 to 9112, 6 took 916 to
+921 ms before and 8 took 907 to 919 ms after; the others took 605 to 621 ms. An experiment also counted a new head as a
+witness if the suspect was within 100 ms of its timeout at the appointment. All 12 seeds then took 618 to 661 ms.
 
 ## A clock without a tower link (finding 8)
 

@@ -258,6 +258,23 @@ final class LivePlayout {
         : null;
   }
 
+  /**
+   * Starts a stalled feed that no edge has confirmed, at the first segment that the phone would
+   * have watched at the nominal rate. Waits for a newer record until that segment's skip is due.
+   */
+  private void extrapolateStalledFeed() {
+    Manifest latest = findManifestBeforeStall();
+    long durationUs = 1000L * Manifest.NOMINAL_DURATION_MS;
+    if (latest != null
+        && context.isDue(subscribedAtUs + durationUs + getPlayoutDelayUs() - DEADLINE_MARGIN_US)) {
+      long ageUs = subscribedAtUs - context.clock.getEarliestLocalUs(latest.capturedAtMs());
+      int offset = 1 + (int) Math.max(0, (ageUs + durationUs / 2) / durationUs);
+      startFeed(
+          latest.segment().number() + offset,
+          latest.capturedAtMs() + (long) Manifest.NOMINAL_DURATION_MS * offset);
+    }
+  }
+
   /** Handles a timer that fires {@code latenessUs} after it was due. */
   void onTimer(long latenessUs) {
     resumedAtUs = latenessUs > MAX_LATENESS_US ? context.nowUs : resumedAtUs;
@@ -268,6 +285,9 @@ final class LivePlayout {
       if (!awaitingFeed && !isRecent(expectedAtMs)) {
         locateFeed();
       }
+    }
+    if (clockKnown && !edge.isConnected()) {
+      extrapolateStalledFeed();
     }
     while (clockKnown && !awaitingFeed && playNextSegment()) {
       directRequestDueUs = PhoneContext.NEVER_US;

@@ -324,6 +324,42 @@ class LivePlayoutTest {
   }
 
   @Test
+  void shouldSkipByDeadlineAfterSubscribingDuringStallWithoutTowerLink() {
+    subscribeWithStaleManifest();
+    // Segments 1 to 3 were captured before the subscription; segment 4 is the first one watched.
+    network.runFor(SEGMENT_US);
+    long deadlineUs = 1000 * origin.captureSegment().getManifest().deadlineMs();
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).containsExactly(4);
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.SKIPPED);
+    assertThat(phone.playouts.get(0).timeUs()).isBetween(deadlineUs - 100_000, deadlineUs);
+  }
+
+  @Test
+  void shouldNotExtrapolateStaleManifestIfNewerOneArrivesBeforeSkip() {
+    subscribeWithStaleManifest();
+    network.runFor(SEGMENT_US);
+    playSegment();
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+  }
+
+  /** Subscribes without a tower link, 3 segment durations after the only known manifest. */
+  private void subscribeWithStaleManifest() {
+    phone.restartNode();
+    network.runFor(SEGMENT_US);
+    phone.towerConnected = false;
+    network.runFor(30 * SECOND_US);
+    phone.receiveRecord(origin.captureSegment().record());
+    for (int count = 0; count < 3; count++) {
+      network.runFor(SEGMENT_US);
+      origin.captureSegment();
+    }
+    phone.subscribeStream("live");
+  }
+
+  @Test
   void shouldNotAskEdgeForPunctualManifests() {
     for (int count = 0; count < 5; count++) {
       playSegment();
