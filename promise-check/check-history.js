@@ -3,7 +3,14 @@
 import { basename } from "node:path";
 import process from "node:process";
 import { checkMutations, groupItems, printViolations, readJson, readJsonLines, removeEvents } from "./common.js";
-import { checkHistory, computeFigures, getMaxFailoverMs, listScoredSegments } from "./history-rules.js";
+import {
+  checkHistory,
+  checkStalls,
+  checkSteadyState,
+  computeFigures,
+  getMaxFailoverMs,
+  listScoredSegments,
+} from "./history-rules.js";
 
 const findPlay = (events) => events.findLast((event) => event.outcome === "full");
 const findEvent = (events, type) => events.findLast((event) => event.event === type);
@@ -22,6 +29,20 @@ const MUTATIONS = [
   ["failover", (events) => removeEvents(events, ({ event, t_ms }) => event === "head_started" && t_ms > 60_000)],
   ["report", (events) => (findPlay(events).outcome = "skipped")],
 ];
+
+const STEADY_STATE_RULE = {
+  checkRule: checkSteadyState,
+  mutation: ["steady-state", (events) => (findPlay(events).outcome = "key_only")],
+};
+const STALL_RULE = { checkRule: checkStalls, mutation: ["stall", (events) => (findPlay(events).outcome = "skipped")] };
+
+/** Rules that hold only for the faults of particular scenarios, by scenario name. */
+const SCENARIO_RULES = {
+  "low-battery": STALL_RULE,
+  "remote-group": STEADY_STATE_RULE,
+  "spent-tower-budget": STALL_RULE,
+  "walking-heads": STEADY_STATE_RULE,
+};
 
 /** Formats one character per captured segment: "#" if all played in full, else the full share in tenths. */
 function formatTimeline(scored) {
@@ -47,7 +68,11 @@ console.log(
   `failover ${Math.round(getMaxFailoverMs(events, scenario))} ms (report: ${report.failover_max_ms}),`,
   formatTimeline(listScoredSegments(events, scenario)),
 );
-const checkEvents = (history) => checkHistory(history, scenario, report);
+const scenarioRule = SCENARIO_RULES[basename(scenarioFile, ".json")];
+const checkEvents = (history) => [
+  ...checkHistory(history, scenario, report),
+  ...(scenarioRule?.checkRule(history, scenario) ?? []),
+];
 const ownViolations = checkEvents(events);
 const violations = [
   ...ownViolations,
@@ -57,6 +82,7 @@ const violations = [
     message,
   ]),
   ...(option === "--self-test" ? checkMutations(events, MUTATIONS, checkEvents) : []),
+  ...(scenarioRule ? checkMutations(events, [scenarioRule.mutation], checkEvents) : []),
 ];
 printViolations(violations);
 process.exitCode = violations.length > 0 ? 1 : 0;

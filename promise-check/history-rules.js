@@ -12,6 +12,7 @@ import {
 const SEGMENT_MS = 2000;
 /** A request has no promised duration; it must be served if the run continues for this long. */
 const REQUEST_TIMEOUT_MS = 25_000;
+const STEADY_STATE_MS = 16_000;
 
 function getDeliveryKey(event) {
   return `phone ${event.phone} ${getSegmentKey(event)}`;
@@ -84,9 +85,6 @@ function* checkPlayout(events, scenario) {
   const alwaysConnected = !/tower|edge|downlink/.test(JSON.stringify(scenario.events ?? []));
   for (const { key, publication, play, deadlineMs } of listScoredSegments(events, scenario)) {
     if (publication && !play) yield ["missing-outcome", `${key} has no outcome by ${deadlineMs} ms`];
-    if (alwaysConnected && play?.outcome === "skipped" && play.t_ms < publication?.t_ms) {
-      yield ["premature-skip", `${key} was skipped at ${play.t_ms} ms, before its publication`];
-    }
   }
   const publications = indexSegments(events, "published");
   const lastPlays = new Map();
@@ -99,7 +97,11 @@ function* checkPlayout(events, scenario) {
       yield ["order", `${getDeliveryKey(event)} follows segment ${previous.segment}`];
     }
     lastPlays.set(event.phone, event);
-    const deadlineMs = publications.get(getSegmentKey(event))?.t_ms + (scenario.playout_delay_ms ?? 2000);
+    const publishedMs = publications.get(getSegmentKey(event))?.t_ms;
+    if (alwaysConnected && event.outcome === "skipped" && event.t_ms < publishedMs) {
+      yield ["premature-skip", `${getDeliveryKey(event)} was skipped at ${event.t_ms} ms, before its publication`];
+    }
+    const deadlineMs = publishedMs + (scenario.playout_delay_ms ?? 2000);
     if (event.outcome !== "skipped" && event.t_ms > deadlineMs + DEADLINE_TOLERANCE_MS) {
       const latenessMs = Math.round(event.t_ms - deadlineMs);
       yield ["late-play", `${getDeliveryKey(event)} played ${latenessMs} ms after its deadline`];
@@ -163,6 +165,23 @@ function* checkFailover(events, scenario) {
         `head ${phone} (${cause} at ${fault.t_ms} ms) was replaced after ${Math.round(durationMs)} ms`,
       ];
     }
+  }
+}
+
+/** Requires full playback of the segments that were captured in the last STEADY_STATE_MS of the feed. */
+export function* checkSteadyState(events, scenario) {
+  const startMs = selectEvents(events, "captured").at(-1).t_ms - STEADY_STATE_MS;
+  for (const { key, capture, play } of listScoredSegments(events, scenario)) {
+    if (capture.t_ms > startMs && play?.outcome !== "full") {
+      yield ["steady-state", `${key} has outcome ${play?.outcome}, expected full`];
+    }
+  }
+}
+
+/** Rejects every skip, because one frame ends a failover even if the cluster receives no video. */
+export function* checkStalls(events, scenario) {
+  for (const { key, play } of listScoredSegments(events, scenario)) {
+    if (play?.outcome === "skipped") yield ["stall", `${key} was skipped, expected full or key_only`];
   }
 }
 
