@@ -148,8 +148,11 @@ final class HeadMonitor {
 
   /** A removed head neither starts nor is lost, however late it learns of its removal. */
   private boolean isBeingRemoved(int phone, long timeUs) {
-    return timeUs < removedAtUs[phone] + REMOVAL_LATENCY_US
-        || (removedAtUs[phone] != NEVER_US && appointmentCounts[phone] == 0);
+    return timeUs < removedAtUs[phone] + REMOVAL_LATENCY_US || isRemoved(phone);
+  }
+
+  private boolean isRemoved(int phone) {
+    return removedAtUs[phone] != NEVER_US && appointmentCounts[phone] == 0;
   }
 
   private int getCurrentCluster(PhoneState phone) {
@@ -200,7 +203,7 @@ final class HeadMonitor {
         .anyMatch(
             phone ->
                 operationalPhones.get(phone.index)
-                    && !startedHeads.get(phone.index)
+                    && (!startedHeads.get(phone.index) || isRemoved(phone.index))
                     && context.tower.isReachable(phone.index)
                     && getCurrentCluster(phone) == cluster);
   }
