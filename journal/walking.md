@@ -1,0 +1,35 @@
+# Clusters that split
+
+## Problem
+
+Ten campaign seeds ended with `full_share` between 0.25 and 0.99, all with two distant blocks. My earlier guess
+was walkers far from any block. In most, the failing phones had not moved: their five heads had walked to the other
+block together, still heard each other, and so stayed healthy heads of a block that they no longer reached.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Choose the block whose predicted losses fit best | Not built. A phone behind a wall would pick a distant block, and one out of range measures nothing. |
+| A second cluster per block, or a full copy per connected group of heads | Not built. Lone heads need their own witnesses, and links near 60 m make connectivity ambiguous. |
+| Phones report being displaced; the edge prefers the others | Chosen. Neither side needs to know who walked: in the visited block everybody is displaced alike. |
+| One remote phone gets the whole stream and relays as a member | Chosen for groups at a site without heads. It reuses member relaying, and costs one tower copy. |
+
+Together they fixed 611, 707, 899, 973, 1363, 1513, 1514, 1656, 2200 and 2803. `WalkingTest` fails without either one.
+
+## Failures on the way
+
+- With fewer than five phones at home, displaced ones filled the vacancies and kept their stripes away (707: 0.94).
+  A vacancy is now better, but only beside two heads that are not displaced, so that one liar cannot remove the rest.
+- Rotation made a remote phone a head. Its group then heard a head, lost its supplier and got a fifth of the stream
+  (1514: 0.84). Remote phones now rank low.
+- A lone head never hears a head of its own block, so it joined any block 15 m away, and its share of the stream left
+  the air (2490). A change of block now needs a signal 12 dB above the map's prediction.
+- Walkers enrolled at another sector's edge while they still loaded their own sector, which collapsed (4578, 5095).
+  Such visitors now share 1.5 direct downloads per second. Slow heads got their rate limit in the same commit.
+
+## Left open
+
+- Heads that split between two sites, with no other block's heads at either (5315: 0.95).
+- Two lone phones at one site lose segments (6386: 0.83), probably by swapping blocks at the same moment.
+- A single remote phone gets key frames and small dependent layers only.
