@@ -20,6 +20,8 @@ SEED=77 promise-check/run simulate   # or processes, or emulate
 | Durability, client API | A phone that returns within 60 s recovers; requests are retried until delivered. | `recovery` |
 | Playout | One outcome per segment, in order, by the deadline. | `missing-outcome`, `order`, `late-play`, `late-outcome` |
 | Failover | A replacement transmits within 1 s of the fault. | `failover` |
+| Failover | That also holds with low batteries or a spent tower budget, and the cluster skips no segment. | `failover`, `stall` |
+| Walking | A block whose heads walk away, and a group that leaves all heads, return to full playback. | `steady-state` |
 | Tower | Phones never collapse it. | `tower` |
 | Robustness | A replica with an old or empty disk catches up before it answers. | `stale-read` |
 | Robustness | A fault costs only time: no process exits, playback returns to full, and a connected phone skips no unpublished segment. | `failure`, `steady-state`, `premature-skip` |
@@ -40,12 +42,13 @@ request those clips. Meanwhile there are 50 to 60 signals:
 
 At the end, every segment and clip is downloaded from every replica.
 
-**Scenarios.** Twenty-two new scenarios run in `simulate`, and one in `emulate`. The checker derives
+**Scenarios.** Twenty-seven scenarios run in `simulate`, and one in `emulate`. The checker derives
 deadlines and lost heads itself, and ignores `deadline_ms`, `head_lost` and `failover_clock`. It
 recomputes nine figures of the report.
 
 **The checkers can fail.** Each run corrupts a real history in 12 ways and the process record in 18, and
-fails unless the intended rule reports each one.
+fails unless the intended rule reports each one. The four scenarios with a `stall` or `steady-state` rule add one
+mutation each.
 
 ## Findings
 
@@ -65,7 +68,10 @@ The nine report figures agreed in every run.
 | 9 | Review | The failover clock can stop too early if a cluster is lost in two steps ([review](multi-machine-runs.md#independent-review-of-fix-3)). | Fixed by 1e6ec0e; `LateDetectionTest` |
 | 10 | `origin-faults` | Three running replicas had no leader for 30 s after an earlier pause of two of them. | Fixed by d06f3f5, and for a failing candidate after c5d9270; `OriginFaultTest` |
 | 11 | `short-delay` | Three connected phones skipped a segment 148 ms before its publication. | Fixed for this scenario by 1963bf7, and for slower links after c5d9270; `LivePlayoutTest` |
-| 12 | Processes | Two phones that restarted while a segment was overdue skipped it 1.6 and 3.3 s before its publication. | Fixed after c5d9270; see [playout-deadlines.md](playout-deadlines.md) |
+| 12 | Processes | Two phones that restarted while a segment was overdue skipped it 1.6 and 3.3 s before its publication. | Fixed after c5d9270; `start-during-origin-outage`, and see [playout-deadlines.md](playout-deadlines.md) |
+| 13 | Review | From 6792811, the harness recorded no `head_lost` for a machine whose loss it detected late, so it did not time that failover. | Fixed by 8aeccb2; `MeasurementTest` |
+| 14 | Review, `small-combined` | After an edge change, surviving and draining heads got another `head_started`, which could end a failover early. | Fixed by 8aeccb2, which caused finding 15; `MeasurementTest` |
+| 15 | Review | The failover clock stopped for up to 500 ms if the only candidate had just left in a planned handover. | Fixed by df63f7d; `MeasurementTest` |
 
 `check` accepts the histories of findings 2, 5, 6 and 10, because none of its four rules is broken. For finding 6,
 stale election timers were the first guess; cancelling them (0cd66fd) did not help seed 77. Suppressing
@@ -193,6 +199,94 @@ Other jobs shared the host: the load was 34 to 54 on 32 cores.
 
 There is no new finding. **Finding 12** did not occur in this run, but is still open, as are the remaining cases of
 findings 8, 10 and 11. The commit added no test or scenario, so this run checks for regressions, not for the fix itself.
+
+## Review of tests and measurements after e5569f2
+
+### Removed heads in `HeadMonitor`
+
+**The old rule was wrong.** It ignored a removed head for only 200 ms, but a head transmits its queue for longer, and
+learns of its removal late on a slow link. In campaign seed 1868, three heads got a `head_started` about 200 ms after
+their replacements did. One of them then crashed and counted as lost, although it left no vacancy, which gave a
+failover of 28.6 s. Such a start could also end a real failover early.
+
+**The first new rule was less strict** (finding 13). The medium detects a lost machine after 2 s and backdates the
+fault. By then the edge has removed that machine's heads, and a removed head could no longer be lost. `simulate` was
+not affected. Failover figures for faults outside a scenario are invalid from 6792811 until 8aeccb2.
+
+**Both rules counted false starts after an edge change** (finding 14). When the paused edge of `small-combined`
+resumed, the five surviving heads started again, at e5569f2 too. At e5374e9, three draining heads did as well, because
+the paused edge's appointments still counted. The fix kept a head marked as started after a planned removal, and so
+excluded it from the candidates: a test failover of 1,200 ms was reported as 800 ms (finding 15).
+
+Eight new cases in `MeasurementTest` cover both directions. Two fail with the old rule, one with finding 13 and one
+with finding 15. Unchanged: a fault within 200 ms of a head's removal is not timed, even if that head has only moved
+to another edge.
+
+### The battery case of `HeadSelectionTest`
+
+The old test was right for the old default; the product's policy changed. The case has the same assertions with an
+explicit limit of 0.15, so it is as strict for a fan's own limit. `ScarceCandidateTest` covers the new default. Fans
+get less than before: by default a phone with 1 to 15 % battery can be a block's only head. In return, `low-battery`
+has a full share of 1 instead of 0.36.
+
+### Heads without a downloader slot
+
+Their `head_started` meets the promise's wording, but proves little. It can be a single frame that the edge requests
+as a test, recoded from overheard symbols. A separate copy of e5374e9 logged when such heads got their slots:
+
+| Scenario | Longest wait for a slot after a fault | Full share |
+|---|---|---|
+| `spent-tower-budget` | 1.06 s from the appointment, 1.68 s from the fault | 1 |
+| `repeated-head-loss` | 1.04 s from the appointment | 0.99, as at e5569f2 |
+| `sector-head-loss` | 1.82 s from the appointment, after an edge change | 1 |
+
+The other heads carry the stripes meanwhile. The edge relies on supplied heads that may have failed undetected,
+however. One cluster of `spent-tower-budget` therefore had heads but no supply for 440 ms, until 600 ms after the
+fault. A history does not show such a gap, so the `stall` rule checks its effect on playback.
+
+### Other changes
+
+| Change | Verdict |
+|---|---|
+| Channel, tower model, scenarios, history checkers, scoring, `kept_up` thresholds | Unchanged |
+| Tower delays in `emulate` start at the wall time | The old start was wrong and shortened delays. Stricter. |
+| `sender_timers` is sampled before a phone reads its frames | Slightly less strict: 40.1 % late, against 40.6 % when sampled afterwards, in one overloaded run of `stand.json` on 8 cores |
+| Phones poll one log of deliveries | As strict: the polling delay counts in `receptions`, and an overwritten entry fails `kept_up`. |
+| Emulated phones share joined segments | As strict for integrity, because each still decodes and hashes. It saves a copy that a real phone makes. |
+| A forger of feedback also claims to be remote | Stricter |
+| `CatalogueGapTest` | The old test required a false withdrawal. The new one forbids it, and allows a lookup before a true one is reported. |
+| jqwik properties have a fixed seed | Reproducible, but later runs try no new inputs. |
+
+### New scenarios
+
+`premature-skip` now applies to every outcome, not only to scored segments. The scenarios were not changed after their
+first run; the `stall` and `steady-state` rules were written after it.
+
+| Scenario | At e5569f2 | Full share at e5374e9, without a violation |
+|---|---|---|
+| `walking-heads` | 4 `steady-state` violations | 0.998 |
+| `remote-group` | 32 `steady-state` violations | 0.987 |
+| `low-battery` | 5 `failover` and 334 `stall` violations | 1 |
+| `spent-tower-budget` | Passes, so it only guards against regressions | 1 |
+| `start-during-origin-outage` | 39 `premature-skip` violations | 1 |
+
+In `remote-group`, phones lose full quality for two segments on the way, and for three after six of the ten crash.
+The failover promise does not cover a group's supplier.
+
+## Repeat at df63f7d
+
+One run of all three parts on 16 cores, with unchanged limits, workloads and seeds, **exited with 0** after 337 s.
+Other jobs shared the host: the load was 11 to 151 on 32 cores.
+
+| Part | Result |
+|---|---|
+| Processes | No violation in 53 faults. 819 full and 43 key-only outcomes; failover at most 281 ms; the last request was served 1.3 s after the faults. |
+| `simulate` | 27 of 27 scenarios passed; failover at most 674 ms. |
+| `emulate` | No violation; all 336 outcomes full; failover 261 ms. |
+| Self-tests | 18 of 18, 12 of 12 and 4 of 4 mutations detected. |
+
+There is no new finding. Two figures are worse than before, and neither was traced: the processes had 43 key-only
+outcomes instead of 15, at a much higher load, and the simulated `small-combined` has 334 of 336 full outcomes instead of all.
 
 ## Mistakes of the check itself
 
