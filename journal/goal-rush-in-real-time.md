@@ -107,3 +107,47 @@ is bound by L2 bandwidth ([codec-kernel.md](codec-kernel.md)), 17 % is SHA-256 a
 `kept_up` needs more than enough cores on average. All phones finish a generation or a segment together, which
 is 0.3 to 0.6 core-seconds of work, and frames that arrive meanwhile are late after 20 ms.
 
+## Results
+
+These are all runs with the final driver, at `b841020`, `e5374e9` and `9c97536`. During many of them the hosts
+were busy: A needed up to 1.8 times the CPU time for the same run. B's steal covers a whole batch. **Runs with
+high steal fail, at any number of vCPUs.** Bold values miss a target.
+
+| goal-rush.json | Seed | Steal, s | `full_share` | Clip start p95, ms | Stalls | `kept_up` |
+|---|---|---|---|---|---|---|
+| B, 32 vCPUs | 1 | 1,435 | 1 | **4,936** | **0.29** | false |
+| | 2 | 826 | 1 | 1,760 | 0 | true |
+| | 3 | 452 | 1 | 1,838 | 0.001 | true |
+| B, 16 vCPUs | 1 | 1 | 1 | 1,569 | 0 | false |
+| | 2 | 1 | 1 | 1,744 | 0 | false |
+| | 3 | 3 | 1 | **2,013** | 0.001 | false |
+| A, 16 vCPUs | 1 | 1 | 1 | 1,521 | 0 | true |
+| | 1 | 64 | 1 | 1,406 | 0 | false |
+| | 2 | 99 | 1 | **2,183** | **0.013** | false |
+| | 1 | 314 | 1 | **15,209** | **0.34** | false |
+| A, 8 vCPUs | 2 | 16 | **0.68** | **14,113** | **0.14** | false |
+| | 1 | 110 | **0.29** | **45,935** | **0.16** | false |
+
+On 16 and 32 vCPUs there was no violation, all clips completed, and `tower_copies` was 0.16 to 0.22. On 8 there were
+violations. Before the wall-time stamps, B with 8 vCPUs gave `full_share` 0.998 and 0.990, with violations and clip
+starts of 2,878 and 2,715 ms. `simulate` gives clip starts of 1,172, 1,444 and 1,556 ms for the three seeds.
+
+| stand.json, 8 vCPUs | Steal, s | `full_share` | `wait_p99_ms` | Late receptions | Cores |
+|---|---|---|---|---|---|
+| B, seeds 1 to 3 | 1-3 | 1 | 442-464 | 0.44 | 4.5-4.7 |
+| A, seed 2 | 21 | 1 | 735 | 0.50 | 6.2 |
+| A, seed 1 | 88 | **0.69, violations** | none | 0.92 | 6.2 |
+
+| head-churn.json, one process per phone, 16 vCPUs | Steal, s | `full_share` | `tower_copies` | `wait_p99_ms` |
+|---|---|---|---|---|
+| B, seeds 1, 2, 3, 5, 6, two runs at once | 452-1,435 | 1 | 1.06-1.12 | 733-1,368 |
+| B, seed 4 | 1,435 | **0.959** | 1.21 | none |
+| A, seeds 7, 9, 10 | 0-20 | 1 | 1.08-1.09 | 690-870 |
+| A, seeds 8, 2, 1 | 119, 124, 326 | **0.74, 0.87, 0.06** | **1.52**, 1.30, **2.39** | none |
+
+None of these twelve had a violation or kept up, and `failover_max_ms` was at most 500. The one run that kept up
+with this design is in the table of changes, from before A's host became busy.
+
+rejoin.json on 4 vCPUs of A passed and kept up in all 16 runs: seeds 1 to 12 at `2b9da49`, and 1 to 4 at `e5374e9`.
+`recovered_share` and `full_share` were 1, and `tower_copies` 1.03 to 1.13. cluster.json, seeds 1 to 3, kept up with
+`wait_p99_ms` 223 to 236 and 2.81 to 3.03 air bytes per source byte.
