@@ -49,9 +49,14 @@ final class RemoteSupply {
     return session.isRemote() && session.status.headDutyAllowed() && !session.hasLowBattery();
   }
 
+  /** Returns whether heads deliver most of the stream, as they do at the rim of a wide block. */
+  private static boolean isCovered(Session session) {
+    return !session.status.radio().successPercents().isEmpty();
+  }
+
   /** Appoints a member as a supplier if remote phones keep missing live segments. */
   void onLiveRequest(long nowUs, Session member, SegmentId segment) {
-    if (!member.isRemote()) {
+    if (!member.isRemote() || isCovered(member)) {
       return;
     }
     requestedAtUsBySegment.values().removeIf(atUs -> nowUs - atUs > REQUEST_TIMEOUT_US);
@@ -85,12 +90,12 @@ final class RemoteSupply {
     affordableCount =
         remoteCount < 2 ? 0 : (int) Math.max(0, Math.min(MAX_SUPPLIER_COUNT, spareMbps / mbps));
     for (Session supplier : new ArrayList<>(suppliers)) {
-      boolean covered = !supplier.status.radio().successPercents().isEmpty();
+
       boolean silent = supplier.heardAtUs < supplier.statusRequestedAtUs;
       if (suppliers.size() > affordableCount
           || !isEligible(supplier)
           || isHead.test(supplier)
-          || (covered && nowUs - appointedAtUs > 5 * SETTLING_US)
+          || (isCovered(supplier) && nowUs - appointedAtUs > 5 * SETTLING_US)
           || (silent && nowUs - supplier.statusRequestedAtUs > Striper.CONGESTION_LAG_US)) {
         removeSupplier(nowUs, supplier, isHead.test(supplier));
       } else if (!silent) {

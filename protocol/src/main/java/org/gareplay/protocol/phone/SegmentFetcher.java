@@ -146,11 +146,14 @@ final class SegmentFetcher {
         boolean arriving =
             generation.buffer != null
                 && context.nowUs - generation.progressAtUs < REQUEST_RETRY_US / 2;
-        // Feedback repairs a small deficit only if a phone in range holds the generation.
+        // Feedback repairs a small deficit only if a phone in range holds the generation. Partial
+        // holders may keep sending symbols that add nothing.
         boolean unrepaired =
             isStalled()
                 && id.equals(segments.get(0))
-                && context.nowUs - generation.progressAtUs > STALL_TIMEOUT_US;
+                && context.nowUs
+                        - Math.min(generation.progressAtUs, progressAtUs + 2 * STALL_TIMEOUT_US)
+                    > STALL_TIMEOUT_US;
         mask |=
             unrepaired || (!arriving && 2 * generation.getDeficit() > generation.symbolCount)
                 ? 1L << generation.info.index()

@@ -3,16 +3,24 @@ package org.gareplay.protocol.phone;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
+import java.util.SplittableRandom;
+import org.gareplay.protocol.content.GenerationBuffer;
+import org.gareplay.protocol.content.RlncContentEngine;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StalledRecoveryTest {
   /** The deficit is too small for a replay request, and too large for a head's direct download. */
-  @Test
-  void shouldCompleteGenerationThatNoPhoneHolds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldCompleteGenerationThatNoPhoneHolds(boolean redundantRepair) {
     TestNetwork network = new TestNetwork();
     TestSegment segment =
         network.origin.publishSegment(
@@ -23,6 +31,21 @@ class StalledRecoveryTest {
     head.receiveSegment(segment, 80);
 
     head.requestSegments(0, 0);
+    if (redundantRepair) {
+      GenerationInfo info = ((Manifest) segment.record().getBody()).generations().get(1);
+      GenerationBuffer partial = new RlncContentEngine().createBuffer(info);
+      segment
+          .encodeSymbols(1, 80)
+          .forEach(data -> partial.addSymbol(data.bytes(), data.offset(), data.length(), 1));
+      SplittableRandom random = new SplittableRandom(1);
+      network.repeatTask(
+          SECOND_US / 2,
+          () -> {
+            byte[] symbol = partial.recodeSymbol(random, false);
+            head.receiveFromHead(new FrameBody.Data(info.id(), symbol, 0, symbol.length));
+          });
+      network.runFor(5 * SECOND_US);
+    }
     network.runFor(6 * SECOND_US);
 
     assertThat(head.fetchedSegments).containsExactly(0);
