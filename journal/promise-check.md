@@ -288,6 +288,39 @@ Other jobs shared the host: the load was 11 to 151 on 32 cores.
 There is no new finding. Two figures are worse than before, and neither was traced: the processes had 43 key-only
 outcomes instead of 15, at a much higher load, and the simulated `small-combined` has 334 of 336 full outcomes instead of all.
 
+## Repeat at 2220e8e
+
+This repeat follows two fixes: a stalled recovery is requested again despite redundant repair, and only remote phones
+that no head covers get a supplier. One run of all three parts on 32 cores, with unchanged limits, workloads and seeds,
+**exited with 0** after 255 s. The host was otherwise idle: the process part measured a peak load of 0.2 per core.
+
+| Part | Result |
+|---|---|
+| Processes | No violation in 52 faults. 797 full and 6 key-only outcomes; failover at most 189 ms; the last request was served 1.0 s after the faults. |
+| `simulate` | 27 of 27 scenarios passed; failover at most 674 ms. |
+| `emulate` | No violation; all 336 outcomes full; failover 227 ms. |
+| Self-tests | 18 of 18, 12 of 12 and 4 of 4 mutations detected. |
+
+**No test or measurement was weakened** after df63f7d. `MeasurementTest` only gained cases. `StalledRecoveryTest` keeps
+its case and its 6 s limit. Its new case allows 11 s, because with redundant repair the request follows a 7.5 s stall; it
+passes, and fails with the former `SegmentFetcher`. The supplier change added no test.
+
+**The supplier change lowers the full share in `walking`** from 0.997 to 0.991, within the promises. That scenario now
+appoints one supplier instead of two, and 13 of its 1,500 outcomes are not full, instead of 5. The attribution rests on
+the supplier count; the fixes were not run separately. The other 26 simulated histories are byte-identical to those at
+df63f7d, so `small-combined` still has 334 of 336 full outcomes.
+
+**The 43 key-only outcomes did not recur**, except at startup:
+
+| Segment | At df63f7d | At 2220e8e |
+|---|---|---|
+| Segment 0, with cold JVMs and before any fault | 15 | 6 |
+| Three segments around the crash of five phones at once | 13 | 0 |
+| The segment after both edges crash while a replica is paused | 15 | 0 |
+
+Host load is the probable cause, but one run does not prove it: the code and the fault timing differ too. The fault in
+the last row also accounts for all 15 key-only outcomes in each of two earlier runs.
+
 ## Mistakes of the check itself
 
 - It first demanded each recovery within 30 s, which nothing promises. With 16 phones requesting
