@@ -104,3 +104,38 @@ No seed broke integrity, durability or playout.
 | 196 | Tower collapse, at 29 downloaders against 28.8 | An edge crashed while the sector ran at 8 Mbit/s. Not traced. |
 | 611, 707, 899, 973 | `full_share` of 0.77 to 0.99 in the quiet phase | Two distant blocks. Probably phones that walked far from both centres. |
 | 918, 977 | The channel is still busy at the end; 918 has six requests pending | Not traced. |
+
+## From 991 to 1,000, and unseen seeds
+
+Fixing only the first 1,000 seeds would have fitted the protocol to them, so most rounds also ran new ones.
+
+| State | Seeds 1 to 1,000 | Unseen seeds | Failed |
+|---|---|---|---|
+| e5569f2 | 7 of the 9 above still fail | 1,001 to 3,016 | 37 (1.8 %) |
+| Just before 6792811 | 998 | 3,017 to 4,000 | 5 |
+| Before 88da16e | 1,000 | 4,001 to 6,000 | 17 |
+| With the path-loss plans | 999 | 6,001 to 6,600 | 2 |
+| df63f7d | 1,000 | 7,001 to 8,000 | 4 |
+| 2220e8e | 1,000 | 8,001 to 9,000 | 6 (0.6 %) |
+
+The unseen seeds showed what the first 1,000 never had: seven playout violations and four segments that were never
+recovered. See [playout deadlines](playout-deadlines.md), [scarce candidates](scarce-candidates.md) and
+[walking](walking.md) for most causes. The others:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 1187, 2126 | A head lacked under half of a generation, so it sent no replay request, but over 60 symbols, so its direct download was refused. | A stalled generation is requested whatever its deficit. |
+| 7282 | The same stall. Useless repair from partial holders counted as progress and defeated that fix. | Only a higher rank counts after 7.5 s. |
+| 196 | A restarted edge took its whole downloader share while the backup still used half. | Every new cluster starts with half. |
+| 353 | One stray phone gave the backup edge a second block's share. | The share grows with the enrolled phones. |
+| 3812 | Heads repaired after the feed had ended, with no feedback on the air; probably for late copies of it. | Heads answer each frame once. |
+
+Still failing when last run, besides those in the linked entries:
+
+| Seeds | Failure |
+|---|---|
+| 7339, 7995, 8071, 8217, 8266, 8339 | Failover of 1.0 to 1.4 s under overlapping faults. Not traced. |
+| 8893 | Failover of 3.8 s; the only spare phone forges a head claim. |
+| 1878, 7012, 8690 | The channel is still busy at the end. In the first two, two blocks about 60 m apart share a slot but defer to each other, and clips starve. |
+| 5320 | Tower collapse, with an edge crash while the sector ran at 2 Mbit/s. |
+| 5951 | A fault of the check: the clip was requested 2 ms before the end. |

@@ -75,7 +75,7 @@ fifth is at 519.5 ms. A new head is not a witness for 300 ms, so the fifth has n
 
 This is not a regression: it depends on whether the timeouts straddle a tick. Of seeds 9101 to 9112, 6 took 916 to
 921 ms before and 8 took 907 to 919 ms after; the others took 605 to 621 ms. An experiment also counted a new head as a
-witness if the suspect was within 100 ms of its timeout at the appointment. All 12 seeds then took 618 to 661 ms.
+witness if the suspect was within 100 ms of its timeout at the appointment. All 12 seeds then took 618 to 661 ms, and 0479599 adopted it.
 
 ## A clock without a tower link (finding 8)
 

@@ -27,6 +27,9 @@ Together they fixed 611, 707, 899, 973, 1363, 1513, 1514, 1656, 2200 and 2803. `
   the air (2490). A change of block now needs a signal 12 dB above the map's prediction.
 - Walkers enrolled at another sector's edge while they still loaded their own sector, which collapsed (4578, 5095).
   Such visitors now share 1.5 direct downloads per second. Slow heads got their rate limit in the same commit.
+- The rim of a wide block hears no head nearby, and obtained a supplier in 3 of 10 seeds (up to 1.71 tower copies). Only
+  phones that heads do not cover now count: at most 1.06 in 26 seeds. The promise check's `walking` scenario fell from
+  0.997 to 0.991.
 
 ## Left open
 
