@@ -118,8 +118,8 @@ Fixing only the first 1,000 seeds would have fitted the protocol to them, so mos
 | df63f7d | 1,000 | 7,001 to 8,000 | 4 |
 | 2220e8e | 1,000 | 8,001 to 9,000 | 6 (0.6 %) |
 
-The unseen seeds showed what the first 1,000 never had: seven playout violations and four segments that were never
-recovered. See [playout deadlines](playout-deadlines.md), [scarce candidates](scarce-candidates.md) and
+The unseen seeds showed what the first 1,000 never had: seven with a playout violation, and four with a segment that
+was never recovered. See [playout deadlines](playout-deadlines.md), [scarce candidates](scarce-candidates.md) and
 [walking](walking.md) for most causes. The others:
 
 | Seeds | Cause | Change |

@@ -151,3 +151,18 @@ with this design is in the table of changes, from before A's host became busy.
 rejoin.json on 4 vCPUs of A passed and kept up in all 16 runs: seeds 1 to 12 at `2b9da49`, and 1 to 4 at `e5374e9`.
 `recovered_share` and `full_share` were 1, and `tower_copies` 1.03 to 1.13. cluster.json, seeds 1 to 3, kept up with
 `wait_p99_ms` 223 to 236 and 2.81 to 3.03 air bytes per source byte.
+
+## Unseen seeds at 2220e8e
+
+Both machines had 32 vCPUs and no other work. B's steal was 1 to 4 s per run; A's was not recorded. Every run had
+`full_share` 1, complete clips and no violation.
+
+| Machine | A | A | A | B | B | B | B | B | B |
+|---|---|---|---|---|---|---|---|---|---|
+| Seed | 101 | 102 | 103 | 104 | 105 | 106 | 107 | 108 | 109 |
+| Clip start p95, ms | 1,561 | **2,682** | 1,296 | 1,529 | **2,071** | 1,790 | 1,368 | 1,248 | 1,328 |
+
+Only seed 102 did not keep up, and only it had stalls (**0.13**). Seed 105 kept up and still missed, so the host does
+not explain every miss: replays need more margin in airtime.
+
+head-churn.json with one process per phone, seeds 101 to 103 on A, had `full_share` 1; one run kept up.
