@@ -117,11 +117,6 @@ final class DownloaderBudget {
     return abandoned;
   }
 
-  /** Returns whether a round trip with any phone could release a downloader slot. */
-  boolean hasSilentDownloader() {
-    return !removedAtUsBySilentId.isEmpty();
-  }
-
   /** Records that the phone has received everything that was queued up to {@code confirmedUs}. */
   void confirmDownload(long nowUs, int phoneId, long confirmedUs) {
     expiryByPhoneId.computeIfPresent(
