@@ -69,12 +69,15 @@ export class Player {
     clearTimeout(this.#retryTimer);
     this.#hls?.destroy();
     this.live = live;
-    this.#video.controls = !live;
     this.#video.playbackRate = 1;
     if (!Hls.isSupported()) {
+      this.#video.controls = !live;
       this.#video.src = url; // iPhones play HLS natively.
       return;
     }
+    // Creating the native controls blocks the main thread, so it follows the first frame.
+    this.#video.controls = false;
+    this.#video.onloadeddata = () => (this.#video.controls = !live);
     this.#hls = new Hls({
       enableWorker: false,
       backBufferLength: live ? 10 : Infinity,
@@ -85,6 +88,10 @@ export class Player {
       if (!error.fatal) return;
       if (live) this.#retryTimer = setTimeout(() => this.playLive(), RETRY_DELAY_MS);
       else this.#onReplayError();
+    });
+    // If the playlist arrives before the MediaSource opens, hls.js idles until its 100 ms timer.
+    this.#hls.once(Hls.Events.MEDIA_ATTACHED, () => {
+      if (this.#hls.levels.length > 0) this.#hls.startLoad(this.#hls.config.startPosition);
     });
     this.#hls.loadSource(url);
     this.#hls.attachMedia(this.#video);

@@ -44,6 +44,18 @@ class FanPageTest {
       }
       """;
 
+  /** Disables new interval timers, and opens each MediaSource after its playlist has arrived. */
+  private static final String DELAY_MEDIA_SOURCE =
+      """
+      () => {
+        window.setInterval = () => 0;
+        MediaSource.prototype.addEventListener = function (type, listener) {
+          const delayedListener = () => setTimeout(listener, 500);
+          EventTarget.prototype.addEventListener.call(this, type, delayedListener, { once: true });
+        };
+      }
+      """;
+
   @TempDir static Path directory;
   private static TestBrowser browser;
   private static List<LayerChunk> segments;
@@ -143,6 +155,16 @@ class FanPageTest {
     client.publishClip(2, "goal", title, true);
     assertThat(page.locator("#toast")).hasText("The venue withdrew this replay.");
     assertThat(page.locator(".replay")).hasCount(0);
+  }
+
+  @Test
+  void startsCachedReplayWithoutWaitingForPlayerTimer() {
+    origin.post("/api/v1/clips", context -> context.json(Map.of()));
+    client.playSegment(0, FULL, segments.get(0));
+    waitForVideo("video.videoWidth === 320");
+    page.evaluate(DELAY_MEDIA_SOURCE);
+    page.click("#last-ten");
+    waitForVideo("video.controls && video.currentTime > 0.2");
   }
 
   @Test
