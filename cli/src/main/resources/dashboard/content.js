@@ -2,6 +2,7 @@ import { fetchJson, fetchObjectUrl, sendRequest } from './api.js';
 import { createButton, createDescription, createElement, getElement, updateList } from './elements.js';
 
 const PAGE_SIZE = 20;
+const THUMBNAIL_RETRY_MS = 2000;
 const KIND_LABELS = { fan_feed: 'fan camera' };
 const preview = getElement('preview');
 const video = preview.querySelector('video');
@@ -28,16 +29,23 @@ function createStreamRow({ name, stopped, names }) {
   );
 }
 
-function createThumbnail(clipPath) {
+function createThumbnail(clipPath, kind) {
   const showPreview = async () => {
     video.src = await fetchObjectUrl(`${clipPath}/preview`);
     preview.showModal();
   };
   const button = Object.assign(createButton('▶', showPreview, 'thumbnail'), { ariaLabel: 'Preview' });
-  fetchObjectUrl(`${clipPath}/thumbnail`).then(
-    (url) => (button.style.backgroundImage = `url(${url})`),
-    (error) => (button.title = `No thumbnail: ${error.message}`),
-  );
+  const loadImage = async () => {
+    try {
+      button.style.backgroundImage = `url(${await fetchObjectUrl(`${clipPath}/thumbnail`)})`;
+      button.title = '';
+    } catch (error) {
+      button.title = `No thumbnail: ${error.message}`;
+      // A feed is listed before its first segment exists.
+      if (kind === 'fan_feed' && button.isConnected) setTimeout(loadImage, THUMBNAIL_RETRY_MS);
+    }
+  };
+  loadImage();
   return button;
 }
 
@@ -52,7 +60,7 @@ function createClipRow(clip) {
     clip.state === 'pending'
       ? [createButton('Approve', () => sendRequest('POST', `${path}/approve`), 'primary'), createButton('Reject', withdrawClip)]
       : [createButton('Withdraw', withdrawClip)];
-  return createElement('li', 'row', createThumbnail(path), createDescription(title, details.join(' · ')), ...buttons);
+  return createElement('li', 'row', createThumbnail(path, clip.kind), createDescription(title, details.join(' · ')), ...buttons);
 }
 
 async function updateClips(state) {

@@ -15,18 +15,20 @@ let contentProblems = [];
 const formatCount = (count) => count.toLocaleString('en');
 const formatRate = (mbps) => (mbps >= 1000 ? `${(mbps / 1000).toFixed(1)} Gbit/s` : `${mbps.toFixed(mbps < 100 ? 1 : 0)} Mbit/s`);
 
-function showFigures({ samples, blocks }) {
+function showFigures({ samples, blocks, emulation }) {
   const sample = samples.at(-1);
   const formatOutcome = (outcome) => formatShare(getOutcomeShare(sample.outcome_counts, outcome));
-  const formatTotal = (field) => formatCount(blocks.reduce((sum, block) => sum + block[field], 0));
+  const sumField = (field) => blocks.reduce((sum, block) => sum + block[field], 0);
+  // The flooding baseline's edges report no blocks.
+  const seats = emulation?.seats.filter((seat) => seat.online);
   Object.entries({
     'full-share': formatOutcome('full'),
     'outcome-detail': `${formatOutcome('key_only')} key frames only · ${formatOutcome('skipped')} skipped`,
-    'phone-count': formatTotal('phone_count'),
-    'head-count': `${formatTotal('head_count')} of them are heads`,
+    'phone-count': formatCount(seats?.length ?? sumField('phone_count')),
+    'head-count': `Heads: ${formatCount(seats?.filter((seat) => seat.head).length ?? sumField('head_count'))}`,
     'tower-load': formatRate(sample.tower_mbps),
     'unicast-load': `Unicast would need ${formatRate(sample.unicast_mbps)}`,
-    'airtime-demand': `${Math.round(100 * sample.airtime_demand)} %`,
+    'airtime-demand': blocks.length === 0 ? '–' : `${Math.round(100 * sample.airtime_demand)} %`,
     channel: `Busiest block, ${venue.radio.width_mhz} MHz channel`,
   }).forEach(([id, text]) => (getElement(id).textContent = text));
 }
@@ -41,12 +43,13 @@ function createOriginRow({ id, report, error }) {
   return createElement('li', 'row', createDescription(`Replica ${id}`, detail), badge);
 }
 
-function showServers({ origins, edges }) {
+function showServers({ origins, edges, emulation }) {
   updateList(getElement('origins'), origins, createOriginRow);
   const keyIndexes = origins.flatMap((origin) => origin.report?.key_index ?? []);
   getElement('signing-key').textContent = `Signing key ${keyIndexes.length > 0 ? Math.max(...keyIndexes) : 'unknown'}`;
   updateList(getElement('edges'), edges, (edge) => {
-    const title = `Edge ${edge.id} · ${edge.healthy ? `${formatCount(edge.phone_count)} phones · ${formatRate(edge.tower_mbps)}` : 'not serving'}`;
+    const phones = emulation?.flooding ? '' : `${formatCount(edge.phone_count)} phones · `;
+    const title = `Edge ${edge.id} · ${edge.healthy ? phones + formatRate(edge.tower_mbps) : 'not serving'}`;
     const label = edges.length <= MAX_DETAILED_EDGE_COUNT ? title : String(edge.id);
     return Object.assign(createElement('span', `badge ${edge.healthy ? 'full' : 'skipped'}`, label), { title });
   });

@@ -10,15 +10,18 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.gareplay.cli.Main;
 import org.gareplay.cli.fan.TestBrowser;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.server.api.OriginApiClient;
 import org.gareplay.server.api.OriginServer;
 import org.gareplay.server.capture.BuiltInCamera;
 import org.gareplay.server.capture.Recording;
@@ -186,6 +189,19 @@ class DashboardPageTest {
     assertThat(page.locator("#published-clips b")).hasText(title);
     page.click("button:text-is('Withdraw')");
     assertThat(page.locator("#published-clips li, #pending-clips li")).hasCount(0);
+  }
+
+  @Test
+  void showsThumbnailOfAFeedThatWasListedBeforeItsFirstSegment() throws IOException {
+    Path video = directory.resolve("feed.mp4");
+    Files.write(video, BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 4).toMp4());
+    openHealthyDashboard();
+    OriginApiClient api = new OriginApiClient(venue, keys);
+    String name = api.sendRequest("POST", "feeds", null).path("name").asText();
+    var thumbnail = page.getByLabel("Preview");
+    assertThat(thumbnail).hasAttribute("title", Pattern.compile("has no video yet"));
+    api.uploadFile("feeds/" + name + "/data", video);
+    assertThat(thumbnail).hasCSS("background-image", Pattern.compile("blob:"));
   }
 
   @Test

@@ -44,6 +44,11 @@ class DemoTest {
       dashboard.click("text=Kill heads");
       assertThat(dashboard.locator("#seat-map .offline")).hasCount(3);
       assertThat(dashboard.locator("#seat-map:has(.offline) .head")).hasCount(5);
+
+      dashboard.click("text=Switch to flooding");
+      assertThat(dashboard.locator("#airtime-demand")).hasText("–");
+      assertThat(dashboard.locator("#head-count")).hasText("Heads: 1");
+      assertThat(dashboard.locator("#phone-count")).hasText("20");
       children = demo.descendants().toList();
     } finally {
       demo.destroy();
