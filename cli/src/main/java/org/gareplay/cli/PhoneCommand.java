@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -96,13 +97,13 @@ final class PhoneCommand implements Callable<Integer> {
       if (fanPort != null) {
         // The fan server calls the origin with the default context.
         SSLContext.setDefault(deployment.getKeys().createClientTlsContext());
-        URI originApi = deployment.readVenue().origins().get(0).getHttpAddress().toHttpUri();
+        List<URI> originApis = deployment.readVenue().listOriginApis();
         FanServer server =
             resources.addResource(
                 FanServer.start(
                     client,
                     new FanServer.Options(
-                        Address.LOOPBACK_HOST, fanPort, originApi, ticketToken, stream, limits)));
+                        Address.LOOPBACK_HOST, fanPort, originApis, ticketToken, stream, limits)));
         printer.output.println(
             "Fan page: " + new Address(Address.LOOPBACK_HOST, server.getPort()).toHttpUri() + "/");
       }

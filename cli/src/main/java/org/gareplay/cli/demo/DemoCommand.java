@@ -217,10 +217,10 @@ public final class DemoCommand implements Callable<Integer> {
     GaReplayClient client = emulation.getLocalClient();
     client.setDutyLimits(limits);
     client.subscribeStream(stream);
-    URI originApi = emulation.getVenue().origins().get(0).getHttpAddress().toHttpUri();
+    List<URI> originApis = emulation.getVenue().listOriginApis();
     return FanServer.start(
         client,
         new FanServer.Options(
-            address.host(), address.port(), originApi, ticket.toToken(), stream, limits));
+            address.host(), address.port(), originApis, ticket.toToken(), stream, limits));
   }
 }

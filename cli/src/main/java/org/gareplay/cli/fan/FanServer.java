@@ -9,6 +9,7 @@ import io.javalin.json.JavalinJackson;
 import io.javalin.util.JavalinException;
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.protocol.phone.DutyLimits;
@@ -24,14 +25,14 @@ public final class FanServer implements AutoCloseable {
    *
    * @param host the address to bind; whoever can connect to it acts as the fan
    * @param port 0 for an ephemeral port
-   * @param originApi the base URL of the origin's HTTP API; null disables sharing
+   * @param originApis the base URL of each origin replica's HTTP API; empty disables sharing
    * @param stream the stream that the client is subscribed to at the start
    * @param limits the limits that the client has at the start
    */
   public record Options(
       String host,
       int port,
-      @Nullable URI originApi,
+      List<URI> originApis,
       String ticketToken,
       @Nullable String stream,
       DutyLimits limits) {}
@@ -53,7 +54,7 @@ public final class FanServer implements AutoCloseable {
     server.before(this::checkRequest);
     FanApi.addRoutes(server, client, session);
     HlsRoutes.addRoutes(server, session.getLivePlaylist(), session.getReplays());
-    new OriginProxy(options.originApi(), options.ticketToken()).addRoutes(server);
+    new OriginProxy(options.originApis(), options.ticketToken()).addRoutes(server);
   }
 
   /**

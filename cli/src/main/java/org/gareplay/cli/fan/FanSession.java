@@ -47,7 +47,7 @@ final class FanSession implements PhoneListener {
   FanSession(GaReplayClient client, FanServer.Options options) {
     this.client = client;
     replays = new ReplayLibrary(client::requestClip);
-    sharingAvailable = options.originApi() != null;
+    sharingAvailable = !options.originApis().isEmpty();
     stream = options.stream();
     limits = options.limits();
   }

@@ -7,17 +7,20 @@ import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.Header;
+import io.javalin.http.HttpStatus;
 import io.javalin.http.ServiceUnavailableResponse;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import org.gareplay.server.capture.UploadNormaliser;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards the fan's calls to the origin's API, adding the ticket token, which the page never sees.
@@ -36,11 +39,12 @@ final class OriginProxy {
           .version(HttpClient.Version.HTTP_1_1)
           .connectTimeout(CONNECT_TIMEOUT)
           .build();
-  private final @Nullable URI originApi;
+  private final List<URI> originApis;
   private final String ticketToken;
+  private volatile int preferredIndex;
 
-  OriginProxy(@Nullable URI originApi, String ticketToken) {
-    this.originApi = originApi;
+  OriginProxy(List<URI> originApis, String ticketToken) {
+    this.originApis = originApis;
     this.ticketToken = ticketToken;
   }
 
@@ -68,26 +72,43 @@ final class OriginProxy {
     forwardRequest(context, UPLOAD_TIMEOUT);
   }
 
+  /**
+   * Tries each replica until one accepts the connection. A request that was sent is not repeated,
+   * because its body is consumed and it may have taken effect; the next one uses another replica.
+   */
   private void forwardRequest(Context context, Duration timeout) throws InterruptedException {
-    HttpRequest request =
-        HttpRequest.newBuilder(resolveTarget(context))
-            .timeout(timeout)
-            .header(Header.AUTHORIZATION, "Bearer " + ticketToken)
-            .method(context.method().name(), streamBody(context))
-            .build();
-    try {
-      HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
-      response.headers().firstValue(Header.CONTENT_TYPE).ifPresent(context::contentType);
-      context.status(response.statusCode()).result(response.body());
-    } catch (IOException e) {
-      throw new BadGatewayResponse("the venue's server is unreachable or closed the connection");
-    }
-  }
-
-  private URI resolveTarget(Context context) {
-    if (originApi == null) {
+    if (originApis.isEmpty()) {
       throw new ServiceUnavailableResponse("sharing is disabled: the phone has no origin API URL");
     }
+    int firstIndex = preferredIndex;
+    for (int attempt = 0; attempt < originApis.size(); attempt++) {
+      int index = (firstIndex + attempt) % originApis.size();
+      HttpRequest request =
+          HttpRequest.newBuilder(resolveTarget(originApis.get(index), context))
+              .timeout(timeout)
+              .header(Header.AUTHORIZATION, "Bearer " + ticketToken)
+              .method(context.method().name(), streamBody(context))
+              .build();
+      try {
+        HttpResponse<byte[]> response =
+            client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+        if (response.statusCode() == HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
+          preferredIndex = index + 1;
+        }
+        response.headers().firstValue(Header.CONTENT_TYPE).ifPresent(context::contentType);
+        context.status(response.statusCode()).result(response.body());
+        return;
+      } catch (IOException e) {
+        preferredIndex = index + 1;
+        if (!(e instanceof ConnectException || e instanceof HttpConnectTimeoutException)) {
+          break;
+        }
+      }
+    }
+    throw new BadGatewayResponse("the venue's server is unreachable or closed the connection");
+  }
+
+  private static URI resolveTarget(URI originApi, Context context) {
     String query = context.queryString() == null ? "" : "?" + context.queryString();
     try {
       return originApi.resolve("/api/v1/" + context.path().substring(PREFIX.length()) + query);

@@ -91,7 +91,7 @@ class CachedReplayBenchmark implements PhoneListener {
         FanServer server =
             FanServer.start(
                 emulation.getLocalClient(),
-                new FanServer.Options("127.0.0.1", 0, null, "", "live", DutyLimits.DEFAULT));
+                new FanServer.Options("127.0.0.1", 0, List.of(), "", "live", DutyLimits.DEFAULT));
         TestBrowser browser = new TestBrowser()) {
       origin = new OriginApiClient(emulation.getVenue(), emulation.getKeys());
       Map<String, StartTimer> timers =

@@ -228,7 +228,7 @@ class FanPageTest {
     int port = server.getPort();
     server.close();
     client.limits = DutyLimits.DEFAULT;
-    server = client.startServer(port, null);
+    server = client.startServer(port);
     page.waitForCondition(() -> client.limits.equals(expected));
     assertThat(page.locator("#open-share")).isDisabled();
   }

@@ -6,6 +6,7 @@ import static org.gareplay.protocol.phone.Outcome.FULL;
 import static org.gareplay.protocol.phone.Outcome.KEY_ONLY;
 import static org.gareplay.protocol.phone.Outcome.SKIPPED;
 
+import io.javalin.Javalin;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,7 +53,7 @@ class FanServerTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    server = client.startServer(0, null);
+    server = client.startServer(0);
   }
 
   @AfterEach
@@ -185,10 +186,47 @@ class FanServerTest {
   }
 
   @Test
+  void sharesThroughAnotherReplicaIfOneIsUnavailableOrDown() throws Exception {
+    List<Javalin> replicas = List.of(startReplica(503), startReplica(201), startReplica(201));
+    try {
+      server.close();
+      server =
+          client.startServer(
+              0,
+              replicas.stream()
+                  .map(replica -> URI.create("http://127.0.0.1:" + replica.port()))
+                  .toArray(URI[]::new));
+      replicas.get(1).stop();
+      assertThat(postUpload("first").statusCode()).isEqualTo(503);
+      HttpResponse<String> response = postUpload("second");
+      assertThat(response.statusCode()).isEqualTo(201);
+      assertThat(response.body()).isEqualTo("second");
+    } finally {
+      replicas.forEach(Javalin::stop);
+    }
+    assertThat(postUpload("third").statusCode()).isEqualTo(502);
+  }
+
+  @Test
   void reportsBusyPort() {
-    assertThatThrownBy(() -> client.startServer(server.getPort(), null))
+    assertThatThrownBy(() -> client.startServer(server.getPort()))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(":" + server.getPort());
+  }
+
+  /** Starts a server that echoes each upload with {@code status}. */
+  private static Javalin startReplica(int status) {
+    return Javalin.create(config -> config.showJavalinBanner = false)
+        .post("/api/v1/uploads", context -> context.status(status).result(context.body()))
+        .start("127.0.0.1", 0);
+  }
+
+  private HttpResponse<String> postUpload(String body) throws Exception {
+    return HTTP.send(
+        createRequest("/api/origin/uploads")
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        BodyHandlers.ofString());
   }
 
   /** Concatenates the init segments and fragments of the live playlist. */

@@ -81,7 +81,7 @@ class ScreenDelayBenchmark {
   void measureHandOff() throws Exception {
     ScriptedClient client = new ScriptedClient();
     try (ClockCamera source = new ClockCamera();
-        FanServer server = client.startServer(0, null);
+        FanServer server = client.startServer(0);
         Camera camera =
             FfmpegCamera.open(new CameraInput(source.getUrl(), null, false), VideoFormat.DEFAULT)) {
       client.publishDirectory(PLAYOUT_DELAY_MS, false);
@@ -116,7 +116,7 @@ class ScreenDelayBenchmark {
         FanServer server =
             FanServer.start(
                 emulation.getLocalClient(),
-                new FanServer.Options("127.0.0.1", 0, null, "", "live", DutyLimits.DEFAULT));
+                new FanServer.Options("127.0.0.1", 0, List.of(), "", "live", DutyLimits.DEFAULT));
         ClockCamera source = new ClockCamera();
         Camera camera =
             FfmpegCamera.open(new CameraInput(source.getUrl(), null, false), VideoFormat.DEFAULT)) {

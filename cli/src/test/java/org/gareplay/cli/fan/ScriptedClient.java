@@ -31,9 +31,11 @@ final class ScriptedClient implements GaReplayClient {
   volatile DutyLimits limits = DutyLimits.DEFAULT;
   private volatile PhoneListener listener;
 
-  FanServer startServer(int port, URI originApi) throws IOException {
+  FanServer startServer(int port, URI... originApis) throws IOException {
     return FanServer.start(
-        this, new FanServer.Options("127.0.0.1", port, originApi, TICKET_TOKEN, stream, limits));
+        this,
+        new FanServer.Options(
+            "127.0.0.1", port, List.of(originApis), TICKET_TOKEN, stream, limits));
   }
 
   static byte[] joinChunk(LayerChunk chunk) {

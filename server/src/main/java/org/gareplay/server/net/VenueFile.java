@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -159,6 +160,11 @@ public record VenueFile(
   public void writeFile(Path path) throws IOException {
     Files.writeString(
         path, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+  }
+
+  /** Returns the base URL of each origin replica's HTTP API. */
+  public List<URI> listOriginApis() {
+    return origins.stream().map(origin -> origin.getHttpAddress().toHttpUri()).toList();
   }
 
   public VenueMap toVenueMap() {
