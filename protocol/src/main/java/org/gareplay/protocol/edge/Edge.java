@@ -51,6 +51,8 @@ public final class Edge implements EdgeNode {
   private final Deque<LiveGeneration> liveWindow = new ArrayDeque<>();
   private final ClipPopularity popularity = new ClipPopularity();
   private long liveSequence;
+  private final java.util.Map<org.gareplay.protocol.record.SegmentId, List<Session>> pend =
+      new java.util.HashMap<>();
   private long nextTickUs;
   private long resumedAtUs = Session.NEVER_US;
   private long reviewedAtUs = Session.NEVER_US;
@@ -163,6 +165,9 @@ public final class Edge implements EdgeNode {
         context.sendMessage(
             session.connectionId,
             new DownlinkMessage.NotPublished(request.key().getSegment(), nowUs));
+      } else if (request.key().kind() == RecordKey.Kind.MANIFEST
+          && org.gareplay.protocol.wire.X.PEND > 0) {
+        pend.computeIfAbsent(request.key().getSegment(), k -> new ArrayList<>()).add(session);
       }
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
       cluster.onSymbolRequest(nowUs, session, request.segment());
@@ -264,6 +269,10 @@ public final class Edge implements EdgeNode {
       }
     }
     onRecord(nowUs, record);
+    var w = pend.remove(manifest.segment());
+    if (w != null) {
+      w.forEach(s -> context.sendRecord(s, record, 0));
+    }
   }
 
   @Override

@@ -49,6 +49,7 @@ final class HeadRole {
   private DownlinkMessage.@Nullable HeadAssignment assignment;
   private UplinkMessage.Neighbourhood reportedNeighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
   private boolean active;
+  float snr;
   private long headHeardAtUs = PhoneContext.NEVER_US;
   private long drainUntilUs;
   private long heartbeatDueUs;
@@ -200,9 +201,12 @@ final class HeadRole {
       if (generation != null
           && feedback.relayId() < 0
           && !records.getDirectory().isStopped(generation.segment.id.streamId())
-          && canReduce(generation, deficit.symbolCount())) {
+          && canReduce(generation, deficit.symbolCount())
+          && snr > org.gareplay.protocol.wire.X.A) {
         symbols.addRepair(
-            generation, deficit.symbolCount(), Math.min(1, REPAIR_SHARE_FACTOR / headCount));
+            generation,
+            deficit.symbolCount(),
+            Math.min(1, (REPAIR_SHARE_FACTOR + org.gareplay.protocol.wire.X.C) / headCount));
       }
     }
     recordDeficits(feedback);

@@ -156,8 +156,10 @@ final class ReplayPlayout {
             * (progress - request.initialProgress);
     while (request.deliveredCount < segmentCount
         && (request.deliveredCount > 0
-            || (requiredUs <= availableUs
-                && progress >= Math.min(segmentCount, MIN_START_PROGRESS)))) {
+            || (org.gareplay.protocol.wire.X.START > 0
+                ? canStart(request, clip, progress)
+                : (requiredUs <= availableUs
+                    && progress >= Math.min(segmentCount, MIN_START_PROGRESS))))) {
       SegmentState segment = cache.findSegment(clip.getSegment(request.deliveredCount));
       Manifest manifest = segment == null ? null : segment.getManifest();
       boolean listed =
@@ -170,6 +172,29 @@ final class ReplayPlayout {
       context.listener.onClipSegmentFetched(clip, request.deliveredCount++, bytes);
     }
     return request.deliveredCount == segmentCount;
+  }
+
+  private boolean canStart(ClipRequest request, ClipEntry clip, double progress) {
+    int n = clip.segmentHashes().size();
+    if (progress >= n) {
+      return true;
+    }
+    SegmentState first = cache.findSegment(clip.firstSegment());
+    if (first == null) {
+      return false;
+    }
+    double rate =
+        Math.max(
+                (progress - request.initialProgress)
+                    / (context.nowUs - request.requestedAtUs + 3 * POLL_INTERVAL_US),
+                progress / (context.nowUs - first.firstSymbolAtUs + 1))
+            / org.gareplay.protocol.wire.X.SF;
+    for (int i = 1; i < n; i++) {
+      if (progress + rate * (2e6 * i - 1000 * org.gareplay.protocol.wire.X.JIT) < i + 1) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void serveMissedSegments(List<SegmentId> fetches) {

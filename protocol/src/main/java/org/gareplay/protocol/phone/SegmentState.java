@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What one phone knows of one segment. */
 final class SegmentState {
   final SegmentId id;
+  long firstSymbolAtUs = PhoneContext.NEVER_US;
 
   /** The announced generations; once the manifest is known, exactly its generations in order. */
   final List<GenerationState> generations = new ArrayList<>();

@@ -216,14 +216,17 @@ final class SendQueue {
   }
 
   private @Nullable Entry selectEntry() {
-    boolean congested = getBacklogUs() > CONGESTION_BACKLOG_US + 3 * context.getSymbolGapUs();
+    long backlogUs = getBacklogUs();
+    boolean congested = backlogUs > CONGESTION_BACKLOG_US + 3 * context.getSymbolGapUs();
     Entry best = null;
     Priority bestPriority = Priority.REPLAY;
     Entry replay = null;
     int peerCount = 0;
+    boolean published = false;
     for (Entry entry : entries) {
       if (entry.quota > 0 || isRepairing(entry)) {
         Priority priority = getPriority(entry, congested);
+        published |= entry.live && entry.generation.segment.manifestRecord != null;
         replay = replay == null && priority == Priority.REPLAY ? entry : replay;
         if (best == null || priority.compareTo(bestPriority) < 0) {
           best = entry;
@@ -237,11 +240,58 @@ final class SendQueue {
       }
     }
     int replayInterval = bestPriority == Priority.EXCESS_REPAIR ? 2 : REPLAY_INTERVAL;
-    return replay != null
-            && bestPriority != Priority.LIVE_KEY
-            && framesSinceReplay >= replayInterval
-        ? replay
-        : best;
+    boolean shared =
+        !published
+            && !context.isDense()
+            && asHead
+            && backlogUs < 1000 * org.gareplay.protocol.wire.X.SHARE
+            && framesSinceReplay >= 1;
+    Entry chosen =
+        replay != null
+                && bestPriority != Priority.REPLAY
+                && (shared
+                    || (bestPriority != Priority.LIVE_KEY && framesSinceReplay >= replayInterval))
+            ? replay
+            : best;
+    return chosen != null && !chosen.live && org.gareplay.protocol.wire.X.ORDER > 0
+        ? selectReplay()
+        : chosen;
+  }
+
+  private @Nullable Entry selectReplay() {
+    Entry best = null;
+    int quotaSum = 0;
+    Entry excess = null;
+    for (Entry entry : entries) {
+      if (entry.live) {
+        continue;
+      }
+      if (entry.quota == 0) {
+        if (isRepairing(entry)) {
+          if (entry.repairCount < 2 + entry.totalQuota / 2) {
+            return entry;
+          }
+          excess = excess == null || entry.sentSequence < excess.sentSequence ? entry : excess;
+        }
+        continue;
+      }
+      var id = entry.generation.segment.id;
+      if (best == null
+          || (id.streamId() == best.generation.segment.id.streamId()
+              && id.number() < best.generation.segment.id.number())) {
+        best = entry;
+        quotaSum = entry.quota;
+      } else if (id.equals(best.generation.segment.id) && org.gareplay.protocol.wire.X.ORDER != 2) {
+        quotaSum += entry.quota;
+        best =
+            (org.gareplay.protocol.wire.X.ORDER == 3
+                    ? entry.sentSequence < best.sentSequence
+                    : context.random.nextInt(quotaSum) < entry.quota)
+                ? entry
+                : best;
+      }
+    }
+    return best == null || (excess != null && context.random.nextInt(4) == 0) ? excess : best;
   }
 
   private Priority getPriority(Entry entry, boolean congested) {

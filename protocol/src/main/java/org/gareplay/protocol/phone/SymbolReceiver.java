@@ -153,6 +153,9 @@ final class SymbolReceiver {
     if (buffer == null) {
       buffer = context.engine.createBuffer(generation.info);
       generation.buffer = buffer;
+      if (generation.segment.firstSymbolAtUs == PhoneContext.NEVER_US) {
+        generation.segment.firstSymbolAtUs = context.nowUs;
+      }
       cache.activateGeneration(generation);
     }
     GenerationBuffer.AddResult result =
