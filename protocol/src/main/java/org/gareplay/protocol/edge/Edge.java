@@ -12,7 +12,6 @@ import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
-import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -36,9 +35,6 @@ public final class Edge implements EdgeNode {
   /** After a pause of this length, phones may have moved to another edge. */
   private static final long EDGE_TIMEOUT_US = 250_000;
 
-  /** For this long after a pause, the edge may lack manifests that the origin has published. */
-  private static final long ORIGIN_CATCH_UP_US = 200_000;
-
   private static final int MESSAGES_PER_SECOND = 200;
 
   private final int edgeId;
@@ -47,14 +43,13 @@ public final class Edge implements EdgeNode {
   private final ContentCatalogue catalogue;
   private final DirectDownloads directDownloads;
   private final ChecksumService checksums;
+  private final RecordService records;
   private final Sector sector;
   private final Deque<LiveGeneration> liveWindow = new ArrayDeque<>();
   private final ClipPopularity popularity = new ClipPopularity();
   private long liveSequence;
-  private final java.util.Map<org.gareplay.protocol.record.SegmentId, List<Session>> pend =
-      new java.util.HashMap<>();
   private long nextTickUs;
-  private long resumedAtUs = Session.NEVER_US;
+
   private long reviewedAtUs = Session.NEVER_US;
 
   public Edge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
@@ -64,6 +59,7 @@ public final class Edge implements EdgeNode {
     catalogue = context.catalogue;
     directDownloads = new DirectDownloads(context);
     checksums = new ChecksumService(context, ticketSecret);
+    records = new RecordService(context);
     sector = new Sector(config, context, directDownloads);
   }
 
@@ -156,19 +152,7 @@ public final class Edge implements EdgeNode {
       if (popular != null) {
         sector.getClusters().forEach(served -> served.pushClip(nowUs, popular));
       }
-      SignedRecord record = catalogue.findRecord(nowUs, request.key());
-      if (record != null) {
-        context.sendRecord(session, record, 0);
-      } else if (request.key().kind() == RecordKey.Kind.MANIFEST
-          && catalogue.isUnpublished(request.key().getSegment())
-          && nowUs - resumedAtUs > ORIGIN_CATCH_UP_US) {
-        context.sendMessage(
-            session.connectionId,
-            new DownlinkMessage.NotPublished(request.key().getSegment(), nowUs));
-      } else if (request.key().kind() == RecordKey.Kind.MANIFEST
-          && org.gareplay.protocol.wire.X.PEND > 0) {
-        pend.computeIfAbsent(request.key().getSegment(), k -> new ArrayList<>()).add(session);
-      }
+      records.serveRequest(nowUs, session, request.key());
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
       cluster.onSymbolRequest(nowUs, session, request.segment());
       directDownloads.serveRequest(nowUs, session, cluster.isSupplied(session), request);
@@ -269,10 +253,7 @@ public final class Edge implements EdgeNode {
       }
     }
     onRecord(nowUs, record);
-    var w = pend.remove(manifest.segment());
-    if (w != null) {
-      w.forEach(s -> context.sendRecord(s, record, 0));
-    }
+    records.onManifestLoaded(manifest.segment(), record);
   }
 
   @Override
@@ -281,7 +262,7 @@ public final class Edge implements EdgeNode {
       return;
     }
     if (nowUs - nextTickUs > EDGE_TIMEOUT_US) {
-      resumedAtUs = nowUs;
+      records.onResumed(nowUs);
       sector.getClusters().forEach(cluster -> cluster.onEdgeChanged(nowUs));
     } else if (nowUs - nextTickUs > STALL_US) {
       sector.getClusters().forEach(cluster -> cluster.resetEvidence(nowUs));

@@ -64,9 +64,7 @@ final class RedundancyController {
 
   /** Returns the redundancy that spends the least airtime, at the cost of more repair rounds. */
   double getLeanRedundancy() {
-    return Math.min(
-        redundancy,
-        INITIAL_REDUNDANCY + (redundancy - INITIAL_REDUNDANCY) / org.gareplay.protocol.wire.X.LR);
+    return Math.min(redundancy, INITIAL_REDUNDANCY + (redundancy - INITIAL_REDUNDANCY) / 8);
   }
 
   void recordDeficits(int sourceSymbolCount, int deficitSymbolCount, int cycleUs) {

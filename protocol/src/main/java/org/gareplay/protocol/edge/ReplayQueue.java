@@ -77,11 +77,7 @@ final class ReplayQueue {
 
   /** Removes and returns the next generation whose content is available, or null. */
   @Nullable Item pollItem(long nowUs) {
-    Set<Integer> blocked = new HashSet<>();
     for (SegmentId segment : listSegmentsInOrder()) {
-      if (blocked.contains(segment.streamId())) {
-        continue;
-      }
       Request request = Objects.requireNonNull(requests.get(segment));
       Item item =
           catalogue.isDistributable(segment.streamId()) ? takeItem(nowUs, segment, request) : null;
@@ -92,8 +88,6 @@ final class ReplayQueue {
       }
       if (request.generationMask == 0 || nowUs - request.blockedSinceUs > LOAD_TIMEOUT_US) {
         requests.remove(segment);
-      } else if (org.gareplay.protocol.wire.X.EDGE > 0) {
-        blocked.add(segment.streamId());
       }
     }
     return null;

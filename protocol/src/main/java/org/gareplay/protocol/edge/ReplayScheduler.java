@@ -38,8 +38,7 @@ final class ReplayScheduler {
   /** Stripes the generations that fit; the cluster sends {@code frameRate} frames per second. */
   void stripeReplays(long nowUs, BlockPlan plan, double redundancy, double frameRate) {
     while (Head.isAnySupplied(heads)
-        && (busyUntilUs - nowUs < LOOKAHEAD_US + 1000 * org.gareplay.protocol.wire.X.B
-            || nowUs - sentAtUs > GUARANTEED_INTERVAL_US)) {
+        && (busyUntilUs - nowUs < LOOKAHEAD_US || nowUs - sentAtUs > GUARANTEED_INTERVAL_US)) {
       ReplayQueue.Item item = queue.pollItem(nowUs);
       if (item == null) {
         return;
@@ -56,7 +55,7 @@ final class ReplayScheduler {
               nowUs,
               item.entry(),
               plan,
-              (upload ? org.gareplay.protocol.wire.X.RR : CATCH_UP_REDUNDANCY_FACTOR) * redundancy,
+              (upload ? 1 : CATCH_UP_REDUNDANCY_FACTOR) * redundancy,
               false,
               holders);
       addAirtime(

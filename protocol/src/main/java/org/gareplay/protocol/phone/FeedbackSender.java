@@ -169,7 +169,7 @@ final class FeedbackSender {
     }
     Need need = needs.apply(generation.segment.id);
     double missingShare = (double) generation.getDeficit() / generation.symbolCount;
-    if ((need != Need.ALL && missingShare > 0.5)
+    if ((need != Need.ALL && !generation.isRepairable())
         || (need == Need.NONE
             && (generation.getUrgency(context) == Urgency.REPLAY
                 || context.nowUs - generation.activatedAtUs > CACHE_FILL_TIMEOUT_US))) {

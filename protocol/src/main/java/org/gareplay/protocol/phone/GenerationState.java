@@ -30,6 +30,9 @@ final class GenerationState {
 
   long activatedAtUs;
 
+  /** When the first symbol of the current or the decoded buffer arrived. */
+  long firstSymbolAtUs = PhoneContext.NEVER_US;
+
   /** When the newest useful symbol arrived, or else when the generation became active. */
   long progressAtUs;
 
@@ -82,6 +85,11 @@ final class GenerationState {
     directRequestAtUs = nowUs;
     return new UplinkMessage.SymbolRequest(
         segment.id, Collections.singletonList(new Deficit(info.id(), getDeficit())));
+  }
+
+  /** Returns whether so little is missing that feedback, not a replay request, asks for it. */
+  boolean isRepairable() {
+    return 2 * getDeficit() <= symbolCount;
   }
 
   int getDeficit() {

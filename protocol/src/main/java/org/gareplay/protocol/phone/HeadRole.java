@@ -49,7 +49,6 @@ final class HeadRole {
   private DownlinkMessage.@Nullable HeadAssignment assignment;
   private UplinkMessage.Neighbourhood reportedNeighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
   private boolean active;
-  float snr;
   private long headHeardAtUs = PhoneContext.NEVER_US;
   private long drainUntilUs;
   private long heartbeatDueUs;
@@ -69,7 +68,7 @@ final class HeadRole {
     this.cache = cache;
     this.records = records;
     this.receiver = receiver;
-    symbols = new SendQueue(context, cache, receiver, true);
+    symbols = new SendQueue(context, cache, records, receiver, true);
     neighbours = new NeighbourClusters(context);
     scheduler = new TurnScheduler(context);
     transmitter = new HeadTransmitter(context, records, symbols, recordQueue, scheduler);
@@ -201,12 +200,9 @@ final class HeadRole {
       if (generation != null
           && feedback.relayId() < 0
           && !records.getDirectory().isStopped(generation.segment.id.streamId())
-          && canReduce(generation, deficit.symbolCount())
-          && snr > org.gareplay.protocol.wire.X.A) {
+          && canReduce(generation, deficit.symbolCount())) {
         symbols.addRepair(
-            generation,
-            deficit.symbolCount(),
-            Math.min(1, (REPAIR_SHARE_FACTOR + org.gareplay.protocol.wire.X.C) / headCount));
+            generation, deficit.symbolCount(), Math.min(1, REPAIR_SHARE_FACTOR / headCount));
       }
     }
     recordDeficits(feedback);

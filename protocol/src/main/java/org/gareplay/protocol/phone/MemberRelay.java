@@ -60,7 +60,7 @@ final class MemberRelay {
     this.context = context;
     this.cache = cache;
     this.records = records;
-    symbols = new SendQueue(context, cache, receiver, false);
+    symbols = new SendQueue(context, cache, records, receiver, false);
   }
 
   private boolean isServing() {

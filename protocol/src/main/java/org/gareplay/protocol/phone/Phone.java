@@ -159,7 +159,6 @@ public final class Phone implements PhoneNode {
       if (!head.isActive()) {
         relay.onFeedback(report, snrDb);
       } else if (answeredRequests.addFrame(frame)) {
-        head.snr = snrDb;
         head.onFeedback(report);
       }
     } else if (body instanceof FrameBody.Beacon beacon) {

@@ -11,6 +11,7 @@ import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
+import org.jspecify.annotations.Nullable;
 
 /** Tracks the application's requests for clips and missed segments, and delivers them verified. */
 final class ReplayPlayout {
@@ -26,24 +27,12 @@ final class ReplayPlayout {
   /** A missed segment whose manifest does not arrive within this time moves behind the others. */
   private static final long MANIFEST_TIMEOUT_US = 3_000_000;
 
-  /** Playback starts if the rest would arrive in time even at this multiple of the time so far. */
-  private static final double START_SAFETY_FACTOR = 1.35;
-
-  /** Segments, with fractions, to hold before playback starts; arrival is uneven. */
-  private static final double MIN_START_PROGRESS = 1.7;
-
   private static final class ClipRequest {
     final String name;
-    final long requestedAtUs;
-
     int deliveredCount;
 
-    /** How many segments, with fractions, were held at the request; negative until known. */
-    double initialProgress = -1;
-
-    ClipRequest(String name, long requestedAtUs) {
+    ClipRequest(String name) {
       this.name = name;
-      this.requestedAtUs = requestedAtUs;
     }
   }
 
@@ -75,7 +64,7 @@ final class ReplayPlayout {
 
   void requestClip(String name) {
     clipRequests.removeIf(request -> request.name.equals(name));
-    clipRequests.add(new ClipRequest(name, context.nowUs));
+    clipRequests.add(new ClipRequest(name));
     pollDueUs = context.nowUs;
   }
 
@@ -133,33 +122,21 @@ final class ReplayPlayout {
       return true;
     }
     int segmentCount = clip.segmentHashes().size();
-    double progress = request.deliveredCount;
+    List<@Nullable SegmentState> remaining = new ArrayList<>();
     for (int index = request.deliveredCount; index < segmentCount; index++) {
       SegmentId id = clip.getSegment(index);
       SegmentState segment = cache.findSegment(id);
       neededSegments.add(id);
-      progress += segment == null ? 0 : segment.getCompleteShare();
+      remaining.add(segment == null || segment.getManifest() == null ? null : segment);
       if ((segment == null || !segment.isComplete(false))
           && fetches.size() < MAX_CLIP_FETCH_COUNT) {
         fetches.add(id);
       }
     }
-    request.initialProgress = request.initialProgress < 0 ? progress : request.initialProgress;
-    double requiredUs =
-        START_SAFETY_FACTOR
-            * (segmentCount - progress)
-            * (context.nowUs - request.requestedAtUs + POLL_INTERVAL_US);
-    double availableUs =
-        1000.0
-            * Manifest.NOMINAL_DURATION_MS
-            * (segmentCount - 1)
-            * (progress - request.initialProgress);
-    while (request.deliveredCount < segmentCount
-        && (request.deliveredCount > 0
-            || (org.gareplay.protocol.wire.X.START > 0
-                ? canStart(request, clip, progress)
-                : (requiredUs <= availableUs
-                    && progress >= Math.min(segmentCount, MIN_START_PROGRESS))))) {
+    if (request.deliveredCount == 0 && !ClipStartRule.canStart(context.nowUs, remaining)) {
+      return false;
+    }
+    while (request.deliveredCount < segmentCount) {
       SegmentState segment = cache.findSegment(clip.getSegment(request.deliveredCount));
       Manifest manifest = segment == null ? null : segment.getManifest();
       boolean listed =
@@ -172,29 +149,6 @@ final class ReplayPlayout {
       context.listener.onClipSegmentFetched(clip, request.deliveredCount++, bytes);
     }
     return request.deliveredCount == segmentCount;
-  }
-
-  private boolean canStart(ClipRequest request, ClipEntry clip, double progress) {
-    int n = clip.segmentHashes().size();
-    if (progress >= n) {
-      return true;
-    }
-    SegmentState first = cache.findSegment(clip.firstSegment());
-    if (first == null) {
-      return false;
-    }
-    double rate =
-        Math.max(
-                (progress - request.initialProgress)
-                    / (context.nowUs - request.requestedAtUs + 3 * POLL_INTERVAL_US),
-                progress / (context.nowUs - first.firstSymbolAtUs + 1))
-            / org.gareplay.protocol.wire.X.SF;
-    for (int i = 1; i < n; i++) {
-      if (progress + rate * (2e6 * i - 1000 * org.gareplay.protocol.wire.X.JIT) < i + 1) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void serveMissedSegments(List<SegmentId> fetches) {

@@ -1,8 +1,10 @@
 package org.gareplay.protocol.phone;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -20,7 +22,10 @@ final class SegmentCache {
   private static final int MAX_SEGMENT_COUNT = 256;
   private static final int RECENT_LOOKUP_COUNT = 4;
 
-  /** Partial symbols are dropped, and content may be evicted, this long after the last progress. */
+  /** Inactive generations that keep their symbols, so that a later request needs only repair. */
+  private static final int MAX_RETAINED_COUNT = 8;
+
+  /** A generation that is not needed becomes inactive this long after its last progress. */
   private static final long ACTIVE_TIMEOUT_US = 6_000_000;
 
   private final PhoneContext context;
@@ -29,6 +34,7 @@ final class SegmentCache {
   private final Map<SegmentId, SegmentState> segments = new LinkedHashMap<>();
   private final Map<Long, GenerationState> generations = new HashMap<>();
   private final List<GenerationState> activeGenerations = new ArrayList<>();
+  private final Deque<GenerationState> retainedGenerations = new ArrayDeque<>();
   private final Map<Long, Integer> contentSizes;
   private final long[] recentIds = new long[RECENT_LOOKUP_COUNT];
   private final @Nullable GenerationState[] recentGenerations =
@@ -127,6 +133,7 @@ final class SegmentCache {
     generation.buffer = null;
     generations.remove(generation.info.id());
     activeGenerations.remove(generation);
+    retainedGenerations.remove(generation);
     Arrays.fill(recentGenerations, null);
   }
 
@@ -136,11 +143,12 @@ final class SegmentCache {
       generation.activatedAtUs = context.nowUs;
       generation.progressAtUs = context.nowUs;
       activeGenerations.add(generation);
+      retainedGenerations.remove(generation);
       context.scheduleTimer(context.nowUs + context.getSymbolGapUs());
     }
   }
 
-  /** Releases the partial symbols of generations that are neither progressing nor needed. */
+  /** Deactivates the generations that are neither progressing nor needed. */
   void expireGenerations() {
     activeGenerations.removeIf(
         generation -> {
@@ -148,11 +156,22 @@ final class SegmentCache {
               ? generation.complete || !isNeeded.test(generation.segment.id)
               : generation.complete && generation.assessed) {
             generation.active = false;
-            generation.buffer = null;
             generation.feedbackRound = null;
+            retainOrReleaseSymbols(generation);
           }
           return !generation.active;
         });
+  }
+
+  private void retainOrReleaseSymbols(GenerationState generation) {
+    if (generation.buffer == null || generation.buffer.isPolluted() || !generation.isRepairable()) {
+      generation.buffer = null;
+      return;
+    }
+    retainedGenerations.addLast(generation);
+    if (retainedGenerations.size() > MAX_RETAINED_COUNT) {
+      retainedGenerations.removeFirst().buffer = null;
+    }
   }
 
   void storeContent(GenerationState generation, byte[] content) {

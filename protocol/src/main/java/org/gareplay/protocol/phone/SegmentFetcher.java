@@ -155,7 +155,7 @@ final class SegmentFetcher {
                         - Math.min(generation.progressAtUs, progressAtUs + 2 * STALL_TIMEOUT_US)
                     > STALL_TIMEOUT_US;
         mask |=
-            unrepaired || (!arriving && 2 * generation.getDeficit() > generation.symbolCount)
+            unrepaired || (!arriving && !generation.isRepairable())
                 ? 1L << generation.info.index()
                 : 0;
       }

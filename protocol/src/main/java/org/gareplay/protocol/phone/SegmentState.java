@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** What one phone knows of one segment. */
 final class SegmentState {
   final SegmentId id;
-  long firstSymbolAtUs = PhoneContext.NEVER_US;
 
   /** The announced generations; once the manifest is known, exactly its generations in order. */
   final List<GenerationState> generations = new ArrayList<>();
@@ -39,12 +38,12 @@ final class SegmentState {
     return manifestRecord != null;
   }
 
-  /** Returns the share of the segment's symbols that are held, or 0 without a manifest. */
-  double getCompleteShare() {
-    double symbolCount = generations.stream().mapToInt(generation -> generation.symbolCount).sum();
-    return manifestRecord == null
-        ? 0
-        : 1 - generations.stream().mapToInt(GenerationState::getDeficit).sum() / symbolCount;
+  int getSymbolCount() {
+    return generations.stream().mapToInt(generation -> generation.symbolCount).sum();
+  }
+
+  int getDeficit() {
+    return generations.stream().mapToInt(GenerationState::getDeficit).sum();
   }
 
   List<Deficit> listDeficits() {

@@ -91,7 +91,7 @@ final class SymbolReceiver {
       return null;
     }
     generation.countFrame(frame.fromHead());
-    addSymbol(generation, data, frame.senderId());
+    addSymbol(generation, data, frame.senderId(), context.nowUs);
     return generation;
   }
 
@@ -117,7 +117,7 @@ final class SymbolReceiver {
       UnknownSymbol symbol = unknownSymbols.removeFirst();
       if (symbol.data.generationId() == generation.info.id()) {
         generation.countFrame(Frame.isFromHead(symbol.data.bytes()));
-        addSymbol(generation, symbol.data, symbol.senderId);
+        addSymbol(generation, symbol.data, symbol.senderId, symbol.receivedAtUs);
       } else {
         unknownSymbols.addLast(symbol);
       }
@@ -128,7 +128,8 @@ final class SymbolReceiver {
     addSymbol(
         generation,
         new FrameBody.Data(generation.info.id(), symbol, 0, symbol.length),
-        GenerationBuffer.TRUSTED_SENDER);
+        GenerationBuffer.TRUSTED_SENDER,
+        context.nowUs);
   }
 
   void onChecksums(DownlinkMessage.Checksums checksums) {
@@ -145,7 +146,8 @@ final class SymbolReceiver {
     }
   }
 
-  private void addSymbol(GenerationState generation, FrameBody.Data data, int senderId) {
+  private void addSymbol(
+      GenerationState generation, FrameBody.Data data, int senderId, long receivedAtUs) {
     if (generation.complete) {
       return;
     }
@@ -153,11 +155,9 @@ final class SymbolReceiver {
     if (buffer == null) {
       buffer = context.engine.createBuffer(generation.info);
       generation.buffer = buffer;
-      if (generation.segment.firstSymbolAtUs == PhoneContext.NEVER_US) {
-        generation.segment.firstSymbolAtUs = context.nowUs;
-      }
-      cache.activateGeneration(generation);
+      generation.firstSymbolAtUs = receivedAtUs;
     }
+    cache.activateGeneration(generation);
     GenerationBuffer.AddResult result =
         buffer.addSymbol(data.bytes(), data.offset(), data.length(), senderId);
     if (result == GenerationBuffer.AddResult.MALFORMED) {

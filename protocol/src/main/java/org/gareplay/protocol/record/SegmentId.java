@@ -14,4 +14,9 @@ public record SegmentId(int streamId, int number) {
   public WireWriter writeTo(WireWriter writer) {
     return writer.writeInt32(streamId).writeInt32(number);
   }
+
+  /** Returns whether this is an earlier segment of the same stream as {@code other}. */
+  public boolean precedes(SegmentId other) {
+    return streamId == other.streamId && number < other.number;
+  }
 }

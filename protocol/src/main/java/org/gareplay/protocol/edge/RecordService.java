@@ -1,0 +1,64 @@
+package org.gareplay.protocol.edge;
+
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.DownlinkMessage;
+
+/** Answers phones' requests for records, including manifests that the origin must supply first. */
+final class RecordService {
+  /** For this long after a pause, the edge may lack manifests that the origin has published. */
+  private static final long ORIGIN_CATCH_UP_US = 200_000;
+
+  /** Beyond this the oldest request is dropped; its phone repeats it. */
+  private static final int MAX_PENDING_COUNT = 1024;
+
+  private record PendingRequest(SegmentId segment, Session session) {}
+
+  private final EdgeContext context;
+  private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
+  private long resumedAtUs = Session.NEVER_US;
+
+  RecordService(EdgeContext context) {
+    this.context = context;
+  }
+
+  /** Notes the end of a pause of this edge. */
+  void onResumed(long nowUs) {
+    resumedAtUs = nowUs;
+  }
+
+  void serveRequest(long nowUs, Session session, RecordKey key) {
+    SignedRecord record = context.catalogue.findRecord(nowUs, key);
+    if (record != null) {
+      context.sendRecord(session, record, 0);
+    } else if (key.kind() == RecordKey.Kind.MANIFEST) {
+      onManifestMissing(nowUs, session, key.getSegment());
+    }
+  }
+
+  private void onManifestMissing(long nowUs, Session session, SegmentId segment) {
+    if (!context.catalogue.isUnpublished(segment)) {
+      pendingRequests.add(new PendingRequest(segment, session));
+      if (pendingRequests.size() > MAX_PENDING_COUNT) {
+        pendingRequests.remove(pendingRequests.iterator().next());
+      }
+    } else if (nowUs - resumedAtUs > ORIGIN_CATCH_UP_US) {
+      context.sendMessage(session.connectionId, new DownlinkMessage.NotPublished(segment, nowUs));
+    }
+  }
+
+  /** Answers the requests that have waited for the manifest {@code record} of {@code segment}. */
+  void onManifestLoaded(SegmentId segment, SignedRecord record) {
+    for (Iterator<PendingRequest> iterator = pendingRequests.iterator(); iterator.hasNext(); ) {
+      PendingRequest request = iterator.next();
+      if (request.segment.equals(segment)) {
+        iterator.remove();
+        context.sendRecord(request.session, record, 0);
+      }
+    }
+  }
+}
