@@ -228,7 +228,7 @@ final class Adversary {
         claimsHead ? new UplinkMessage.HeadClaim(protocolTimeUs, 0xffff) : status.claim());
   }
 
-  /** Reports total loss, and accuses the other heads of silence and of pollution. */
+  /** Reports total loss and a full queue, and accuses the other heads of silence and pollution. */
   private static UplinkMessage.Heartbeat falsifyHeartbeat(UplinkMessage.Heartbeat heartbeat) {
     List<UplinkMessage.PeerReport> peers =
         heartbeat.peers().stream()
@@ -242,6 +242,7 @@ final class Adversary {
         heartbeat.sourceSymbolCount(),
         peers.isEmpty() ? -1 : peers.get(0).phoneId(),
         heartbeat.silenceMs(),
-        peers);
+        peers,
+        0xffff);
   }
 }

@@ -29,6 +29,7 @@ final class Head {
   boolean supplied;
 
   long unreportedSymbolCount;
+  int queuedFrameCount;
   int accusedPhoneId = -1;
   UplinkMessage.Neighbourhood neighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
   DownlinkMessage.@Nullable HeadAssignment assignment;
@@ -74,6 +75,7 @@ final class Head {
     transmittedUpToUs = receivedUpToUs - 1000L * heartbeat.backlogMs();
     heardPeerAtUs = Math.max(heardPeerAtUs, nowUs - 1000L * heartbeat.silenceMs());
     accusedPhoneId = heartbeat.polluterId();
+    queuedFrameCount = heartbeat.queuedFrameCount();
   }
 
   /** Returns whether heartbeats have stopped. The timeout grows with the link's jitter. */

@@ -11,6 +11,9 @@ final class ReplayScheduler {
 
   private static final long LOOKAHEAD_US = 150_000;
 
+  /** Replays pause while the heads report a queue of one cycle plus this much airtime. */
+  private static final long MAX_QUEUE_US = 1000L * Integer.getInteger("gareplay.q", 500);
+
   /** Few phones lack a past live segment, and repair costs less airtime than proactive frames. */
   private static final double CATCH_UP_REDUNDANCY_FACTOR = 0.85;
 
@@ -37,8 +40,9 @@ final class ReplayScheduler {
 
   /** Stripes the generations that fit; the cluster sends {@code frameRate} frames per second. */
   void stripeReplays(long nowUs, BlockPlan plan, double redundancy, double frameRate) {
-    while (Head.isAnySupplied(heads)
-        && (busyUntilUs - nowUs < LOOKAHEAD_US || nowUs - sentAtUs > GUARANTEED_INTERVAL_US)) {
+    while (!queue.isEmpty()
+        && Head.isAnySupplied(heads)
+        && (hasSpareAirtime(nowUs, plan, frameRate) || nowUs - sentAtUs > GUARANTEED_INTERVAL_US)) {
       ReplayQueue.Item item = queue.pollItem(nowUs);
       if (item == null) {
         return;
@@ -63,6 +67,13 @@ final class ReplayScheduler {
           holders.isEmpty() ? frameCount : frameCount * heads.size() / holders.size(),
           frameRate);
     }
+  }
+
+  /** Repair and lost turns take airtime that only the heads see. The median ignores a liar. */
+  private boolean hasSpareAirtime(long nowUs, BlockPlan plan, double frameRate) {
+    int[] frameCounts = heads.stream().mapToInt(head -> head.queuedFrameCount).sorted().toArray();
+    double queueUs = 1e6 * heads.size() * frameCounts[(heads.size() - 1) / 2] / frameRate;
+    return busyUntilUs - nowUs < LOOKAHEAD_US && queueUs < MAX_QUEUE_US + plan.getTurn().cycleUs();
   }
 
   /** Accounts for striped frames. Heads drop what is overdue, which bounds the sum. */

@@ -304,7 +304,8 @@ final class HeadRole {
             deficitSymbolCount,
             receiver.getPolluterId(),
             toUint16Ms(context.nowUs - headHeardAtUs),
-            peers));
+            peers,
+            Math.min(0xffff, symbols.sumQuotas())));
     sourceSymbolCount = 0;
     deficitSymbolCount = 0;
     heartbeatDueUs = context.nowUs + UplinkMessage.Heartbeat.INTERVAL_US;

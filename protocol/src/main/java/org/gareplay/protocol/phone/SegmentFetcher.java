@@ -16,6 +16,12 @@ final class SegmentFetcher {
   private static final long REQUEST_WINDOW_US = 150_000;
   private static final long MANIFEST_REQUEST_LIFETIME_US = 3_000_000;
 
+  /** A cluster that misses a request withholds its share, and no phone can decode without it. */
+  private static final int REQUEST_COPY_COUNT = Integer.getInteger("gareplay.cp", 3);
+
+  /** Longer than a fade, so that the copies are lost independently. */
+  private static final long REQUEST_COPY_INTERVAL_US = 60_000;
+
   /** Without any progress for this long, members' caches and the tower are asked too. */
   private static final long STALL_TIMEOUT_US = 2_500_000;
 
@@ -33,6 +39,9 @@ final class SegmentFetcher {
   private final Map<SegmentId, OverheardRequest> overheard = new LinkedHashMap<>();
   private List<SegmentId> segments = Collections.emptyList();
   private long requestDueUs = PhoneContext.FOREVER_US;
+  private List<FrameBody.ReplayRequest> sentRequests = Collections.emptyList();
+  private int remainingCopyCount;
+  private long copyDueUs = PhoneContext.FOREVER_US;
   private long progressAtUs;
   private long directRequestDueUs = PhoneContext.NEVER_US;
 
@@ -60,7 +69,7 @@ final class SegmentFetcher {
   }
 
   long getRequestDueUs() {
-    return requestDueUs;
+    return Math.min(requestDueUs, copyDueUs);
   }
 
   private boolean isStalled() {
@@ -104,13 +113,15 @@ final class SegmentFetcher {
     }
     if (context.isDue(requestDueUs)) {
       requestDueUs = PhoneContext.FOREVER_US;
-      for (FrameBody.ReplayRequest request : unrequested) {
-        // Full power: every cluster that this phone hears must contribute its share.
-        context.sendControlFrame(request, context.host.getRadioProfile().maxPowerDbm());
-        context.counters.increment("replay_requests_sent");
-        onReplayRequest(request);
-        localHead.accept(request);
-      }
+      sentRequests = unrequested;
+      // In a dense venue, dozens of clusters hear a request, and a missing share is small.
+      remainingCopyCount = context.isDense() ? 1 : REQUEST_COPY_COUNT;
+      copyDueUs = context.nowUs;
+      unrequested.forEach(this::onReplayRequest);
+      unrequested.forEach(localHead);
+    }
+    if (context.isDue(copyDueUs)) {
+      broadcastRequests();
     }
     if (!segments.isEmpty()
         && isStalled()
@@ -118,6 +129,18 @@ final class SegmentFetcher {
         && context.isDue(directRequestDueUs)) {
       requestDirectDownload();
     }
+  }
+
+  private void broadcastRequests() {
+    for (FrameBody.ReplayRequest request : sentRequests) {
+      // Full power: every cluster that this phone hears must contribute its share.
+      context.sendControlFrame(request, context.host.getRadioProfile().maxPowerDbm());
+      context.counters.increment("replay_requests_sent");
+    }
+    copyDueUs =
+        --remainingCopyCount > 0
+            ? context.nowUs + REQUEST_COPY_INTERVAL_US
+            : PhoneContext.FOREVER_US;
   }
 
   /** Returns the generations that feedback would not ask for, or has failed to complete. */

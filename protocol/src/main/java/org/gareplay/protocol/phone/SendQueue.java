@@ -106,6 +106,10 @@ final class SendQueue {
     return entry;
   }
 
+  int sumQuotas() {
+    return entries.stream().mapToInt(entry -> entry.quota).sum();
+  }
+
   /** Returns how long the oldest live stripe has been waiting. */
   long getBacklogUs() {
     return order.getBacklogUs();

@@ -191,6 +191,7 @@ public sealed interface UplinkMessage {
    * @param deficitSymbolCount sum of the largest deficit reported for each of those generations
    * @param polluterId a head whose symbols were repeatedly wrong, or -1
    * @param silenceMs time since the head last heard any other head
+   * @param queuedFrameCount quota that the head has not transmitted yet
    */
   record Heartbeat(
       long sentAtUs,
@@ -200,7 +201,8 @@ public sealed interface UplinkMessage {
       int deficitSymbolCount,
       int polluterId,
       int silenceMs,
-      List<PeerReport> peers)
+      List<PeerReport> peers,
+      int queuedFrameCount)
       implements UplinkMessage {
     public static final long INTERVAL_US = 50_000;
     static final int TYPE_CODE = 3;
@@ -216,22 +218,27 @@ public sealed interface UplinkMessage {
           reader.readUint16(),
           reader.readList(
               DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
-              in -> new PeerReport(in.readInt32(), in.readUint16())));
+              in -> new PeerReport(in.readInt32(), in.readUint16())),
+          reader.readOptionalUint16());
     }
 
     @Override
     public byte[] toBytes() {
-      return new WireWriter()
-          .writeInt8(TYPE_CODE)
-          .writeInt64(sentAtUs)
-          .writeInt64(receivedUpToUs)
-          .writeInt16(backlogMs)
-          .writeInt16(sourceSymbolCount)
-          .writeInt16(deficitSymbolCount)
-          .writeInt32(polluterId)
-          .writeInt16(silenceMs)
-          .writeList(peers, (out, peer) -> out.writeInt32(peer.phoneId).writeInt16(peer.ageMs))
-          .toByteArray();
+      WireWriter writer =
+          new WireWriter()
+              .writeInt8(TYPE_CODE)
+              .writeInt64(sentAtUs)
+              .writeInt64(receivedUpToUs)
+              .writeInt16(backlogMs)
+              .writeInt16(sourceSymbolCount)
+              .writeInt16(deficitSymbolCount)
+              .writeInt32(polluterId)
+              .writeInt16(silenceMs)
+              .writeList(peers, (out, peer) -> out.writeInt32(peer.phoneId).writeInt16(peer.ageMs));
+      if (queuedFrameCount > 0) {
+        writer.writeInt16(queuedFrameCount);
+      }
+      return writer.toByteArray();
     }
   }
 

@@ -104,7 +104,8 @@ class FalseReportTest {
                     0,
                     -1,
                     0,
-                    heartbeat.peers())
+                    heartbeat.peers(),
+                    0)
                 : message;
     network.streamSegments(2);
 

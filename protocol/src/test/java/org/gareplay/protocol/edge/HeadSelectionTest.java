@@ -245,7 +245,8 @@ class HeadSelectionTest {
                     0,
                     initialHeads.get(1).id,
                     0,
-                    List.of())
+                    List.of(),
+                    0)
                 : message;
     network.streamSegments(2);
 
@@ -304,7 +305,7 @@ class HeadSelectionTest {
   static UplinkMessage removeDownlinkProgress(UplinkMessage message) {
     return message instanceof UplinkMessage.Heartbeat heartbeat
         ? new UplinkMessage.Heartbeat(
-            heartbeat.sentAtUs(), 0, 0, 0, 0, -1, heartbeat.silenceMs(), heartbeat.peers())
+            heartbeat.sentAtUs(), 0, 0, 0, 0, -1, heartbeat.silenceMs(), heartbeat.peers(), 0)
         : message;
   }
 

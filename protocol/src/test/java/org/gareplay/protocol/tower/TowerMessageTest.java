@@ -41,7 +41,7 @@ class TowerMessageTest {
             STATUS_HEX + "01 0000000000000009 8001"),
         arguments(
             new UplinkMessage.Heartbeat(
-                1, 2, 3, 4, 5, -1, 0xffff, List.of(new UplinkMessage.PeerReport(6, 7))),
+                1, 2, 3, 4, 5, -1, 0xffff, List.of(new UplinkMessage.PeerReport(6, 7)), 0),
             "03 0000000000000001 0000000000000002 0003 0004 0005 ffffffff ffff 0001 00000006 0007"),
         arguments(
             new UplinkMessage.RecordRequest(RecordKey.forManifest(SEGMENT)),
