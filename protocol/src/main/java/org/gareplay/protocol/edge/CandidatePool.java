@@ -133,7 +133,7 @@ final class CandidatePool {
                 session.status.headDutyAllowed()
                     && !isHead.test(session)
                     && condition.test(session)
-                    && (session.heardAtUs >= session.statusRequestedAtUs
+                    && (!session.isStatusPending()
                         || nowUs - session.statusRequestedAtUs < POLL_TIMEOUT_US));
   }
 
@@ -141,7 +141,7 @@ final class CandidatePool {
     Session best = null;
     for (Session session : sessions) {
       if (nowUs - session.heardAtUs < livenessUs
-          && session.heardAtUs >= session.statusRequestedAtUs
+          && !session.isStatusPending()
           && session.status.headDutyAllowed()
           && !isHead.test(session)
           && (best == null || getCandidateScore(nowUs, session) > getCandidateScore(nowUs, best))) {
@@ -197,7 +197,7 @@ final class CandidatePool {
   /** Repeats unanswered status requests, which a short loss of the tower link may have dropped. */
   void pollSilentMembers(long nowUs, Predicate<Session> isHead) {
     sessions.stream()
-        .filter(session -> session.heardAtUs < session.statusRequestedAtUs && !isHead.test(session))
+        .filter(session -> session.isStatusPending() && !isHead.test(session))
         .limit(POLL_COUNT)
         .forEach(
             session ->
@@ -209,13 +209,11 @@ final class CandidatePool {
     List<Session> ranked = new ArrayList<>();
     for (Session session : sessions) {
       if (session.standbySinceUs != Session.NEVER_US
-          && session.heardAtUs >= session.statusRequestedAtUs
+          && !session.isStatusPending()
           && nowUs - Math.max(session.standbySinceUs, session.heardAtUs) > LIVENESS_US) {
         session.statusRequestedAtUs = nowUs;
       }
-      if (session.status.headDutyAllowed()
-          && session.heardAtUs >= session.statusRequestedAtUs
-          && !isHead.test(session)) {
+      if (session.status.headDutyAllowed() && !session.isStatusPending() && !isHead.test(session)) {
         ranked.add(session);
       }
     }

@@ -330,7 +330,7 @@ final class Cluster {
     double stripedMbps =
         Striper.getSupplyShare(plan, controller.getRedundancy())
             * demand.getStreamIds().stream()
-                .mapToDouble(streamId -> context.catalogue.getLoad(streamId).getMbps())
+                .mapToDouble(streamId -> context.catalogue.getLoad(streamId).getCodedMbps())
                 .sum();
     remoteSupply.reviewSuppliers(nowUs, towerMbps - stripedMbps, this::isHead);
   }
@@ -361,7 +361,7 @@ final class Cluster {
   /** Returns the summed rate, in Mbit/s, of the stream that each phone watches. */
   double getUnicastMbps() {
     return getSessions().stream()
-        .mapToDouble(session -> context.catalogue.getLoad(session.status.streamId()).getMbps())
+        .mapToDouble(session -> context.catalogue.getLoad(session.status.streamId()).sourceMbps())
         .sum();
   }
 

@@ -43,8 +43,9 @@ final class DirectDownloads {
   void serveRequest(
       long nowUs, Session session, boolean head, UplinkMessage.SymbolRequest request) {
 
-    if (!context.downloaders.canAdmitOptional(session.phoneId)
-        || session.heardAtUs < session.statusRequestedAtUs
+    // A head holds its slot whether or not this request is served.
+    if ((!head && !context.downloaders.canAdmitOptional(session.phoneId))
+        || session.isStatusPending()
         || (session.visitor
             && !head
             && !visitorAllowance.tryTake(

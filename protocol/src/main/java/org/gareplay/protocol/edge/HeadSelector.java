@@ -233,8 +233,7 @@ final class HeadSelector {
 
   /** Hands over the duty of the lowest-scoring head, if it is surplus or a candidate is better. */
   private void rotateHead(long nowUs, int targetCount, long suspicionUs) {
-    if (relievedSession != null
-        && relievedSession.heardAtUs < relievedSession.statusRequestedAtUs) {
+    if (relievedSession != null && relievedSession.isStatusPending()) {
       lostHeadCount++;
     }
     relievedSession = null;

@@ -4,7 +4,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.schedule.AirtimePlanner;
 import org.gareplay.protocol.schedule.BlockPlan;
@@ -19,13 +18,10 @@ final class PlanCache {
 
   private PlanCache() {}
 
-  static synchronized List<BlockPlan> getPlan(
-      VenueMap venue, RadioProfile radio, Propagation propagation) {
+  static synchronized Map<Propagation, List<BlockPlan>> getPlans(
+      VenueMap venue, RadioProfile radio) {
     Key key = new Key(venue, radio);
     PLANS.keySet().retainAll(Collections.singleton(key));
-    return Objects.requireNonNull(
-        PLANS
-            .computeIfAbsent(key, unused -> AirtimePlanner.createPlans(venue, radio))
-            .get(propagation));
+    return PLANS.computeIfAbsent(key, unused -> AirtimePlanner.createPlans(venue, radio));
   }
 }

@@ -2,7 +2,6 @@ package org.gareplay.protocol.edge;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,15 +21,13 @@ final class PlanSelector {
   private static final double FOLLOW_TOLERANCE_DB = 1;
   private static final double KEEP_TOLERANCE_DB = 2;
 
-  private final Map<Propagation, List<BlockPlan>> plans = new EnumMap<>(Propagation.class);
+  private final Map<Propagation, List<BlockPlan>> plans;
   private final int zone;
   private Propagation propagation = Propagation.DEFAULT;
 
   PlanSelector(VenueMap venue, RadioProfile radio, int zone) {
     this.zone = zone;
-    for (Propagation candidate : Propagation.values()) {
-      plans.put(candidate, PlanCache.getPlan(venue, radio, candidate));
-    }
+    plans = PlanCache.getPlans(venue, radio);
   }
 
   BlockPlan getPlan(int block) {

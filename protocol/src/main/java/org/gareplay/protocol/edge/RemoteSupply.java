@@ -83,7 +83,7 @@ final class RemoteSupply {
       if (session.isRemote()) {
         remoteCount++;
         int streamId = session.status.streamId();
-        mbps += streamIds.add(streamId) ? context.catalogue.getLoad(streamId).getMbps() : 0;
+        mbps += streamIds.add(streamId) ? context.catalogue.getLoad(streamId).getCodedMbps() : 0;
       }
     }
     // One phone that lies about its placement must not obtain a copy from the tower.
@@ -91,7 +91,7 @@ final class RemoteSupply {
         remoteCount < 2 ? 0 : (int) Math.max(0, Math.min(MAX_SUPPLIER_COUNT, spareMbps / mbps));
     for (Session supplier : new ArrayList<>(suppliers)) {
 
-      boolean silent = supplier.heardAtUs < supplier.statusRequestedAtUs;
+      boolean silent = supplier.isStatusPending();
       if (suppliers.size() > affordableCount
           || !isEligible(supplier)
           || isHead.test(supplier)

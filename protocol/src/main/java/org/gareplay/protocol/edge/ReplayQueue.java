@@ -1,7 +1,6 @@
 package org.gareplay.protocol.edge;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,13 +33,6 @@ final class ReplayQueue {
   /** A request is dropped if the origin does not supply its segment within this time. */
   private static final long LOAD_TIMEOUT_US = 1_000_000;
 
-  /**
-   * A stream with this few requested generations has a gap to fill, which must not wait for a clip.
-   */
-  private static final int MAX_GAP_GENERATION_COUNT = Integer.getInteger("gareplay.gap", 2);
-
-  private static final int PUSH_PHONE_ID = -1;
-
   /** A generation that is due, whether a head said that it holds it, and which said not. */
   record Item(ContentCatalogue.Entry entry, boolean cached, Set<Integer> lackingIds) {}
 
@@ -49,12 +41,6 @@ final class ReplayQueue {
     final Map<Integer, Long> cachedMaskByPhoneId = new HashMap<>();
     long readyAtUs = Long.MAX_VALUE;
     long blockedSinceUs = Long.MAX_VALUE;
-
-    boolean isOnlyPushed() {
-      return Integer.getInteger("gareplay.push", 1) == 1
-          && cachedMaskByPhoneId.size() == 1
-          && cachedMaskByPhoneId.containsKey(PUSH_PHONE_ID);
-    }
   }
 
   private final ContentCatalogue catalogue;
@@ -62,24 +48,14 @@ final class ReplayQueue {
   private final Map<Long, Long> sentAtUsByGenerationId = new HashMap<>();
 
   private final Set<SegmentId> requestedSegments = new LinkedHashSet<>();
-  private boolean gapSentLast;
 
   ReplayQueue(ContentCatalogue catalogue) {
     this.catalogue = catalogue;
   }
 
-  boolean isEmpty() {
-    return requests.isEmpty();
-  }
-
   void addRequest(long nowUs, int phoneId, UplinkMessage.StripeRequest message) {
     if (requests.size() < MAX_REQUEST_COUNT || requests.containsKey(message.segment())) {
       Request request = requests.computeIfAbsent(message.segment(), unused -> new Request());
-      if (request.isOnlyPushed()) {
-        // A push holds no position among the requests.
-        requests.remove(message.segment());
-        requests.put(message.segment(), request);
-      }
       request.generationMask |= message.generationMask();
       if (requestedSegments.add(message.segment())
           && requestedSegments.size() > 4 * MAX_REQUEST_COUNT) {
@@ -94,23 +70,20 @@ final class ReplayQueue {
   void pushClip(long nowUs, ClipEntry clip) {
     for (int index = 0; index < clip.segmentHashes().size(); index++) {
       if (!requestedSegments.contains(clip.getSegment(index))) {
-        addRequest(
-            nowUs, PUSH_PHONE_ID, new UplinkMessage.StripeRequest(clip.getSegment(index), -1L, 0));
+        addRequest(nowUs, -1, new UplinkMessage.StripeRequest(clip.getSegment(index), -1L, 0));
       }
     }
   }
 
   /** Removes and returns the next generation whose content is available, or null. */
   @Nullable Item pollItem(long nowUs) {
-    Set<Integer> gapStreamIds = gapSentLast ? Collections.emptySet() : findGapStreamIds();
-    for (SegmentId segment : listSegmentsInOrder(gapStreamIds)) {
+    for (SegmentId segment : listSegmentsInOrder()) {
       Request request = Objects.requireNonNull(requests.get(segment));
       Item item =
           catalogue.isDistributable(segment.streamId()) ? takeItem(nowUs, segment, request) : null;
       request.blockedSinceUs =
           item == null ? Math.min(nowUs, request.blockedSinceUs) : Long.MAX_VALUE;
       if (item != null) {
-        gapSentLast = gapStreamIds.contains(segment.streamId());
         return item;
       }
       if (request.generationMask == 0 || nowUs - request.blockedSinceUs > LOAD_TIMEOUT_US) {
@@ -120,29 +93,10 @@ final class ReplayQueue {
     return null;
   }
 
-  private Set<Integer> findGapStreamIds() {
-    Map<Integer, Integer> generationCounts = new LinkedHashMap<>();
-    requests.forEach(
-        (segment, request) ->
-            generationCounts.merge(
-                segment.streamId(), Long.bitCount(request.generationMask), Integer::sum));
-    generationCounts.values().removeIf(count -> count > MAX_GAP_GENERATION_COUNT);
-    return generationCounts.keySet();
-  }
-
-  /**
-   * Lists {@code firstStreamIds}, then the other streams by their oldest request, then those that
-   * are only pushed. The segments of a stream are in playback order.
-   */
-  private List<SegmentId> listSegmentsInOrder(Set<Integer> firstStreamIds) {
+  /** Orders streams by their oldest request, and the segments of a stream as they are played. */
+  private List<SegmentId> listSegmentsInOrder() {
     List<SegmentId> segments = new ArrayList<>(requests.keySet());
-    List<Integer> streamIds = new ArrayList<>(firstStreamIds);
-    requests.forEach(
-        (segment, request) -> {
-          if (!request.isOnlyPushed()) {
-            streamIds.add(segment.streamId());
-          }
-        });
+    List<Integer> streamIds = new ArrayList<>();
     segments.forEach(segment -> streamIds.add(segment.streamId()));
     segments.sort(
         Comparator.<SegmentId>comparingInt(segment -> streamIds.indexOf(segment.streamId()))

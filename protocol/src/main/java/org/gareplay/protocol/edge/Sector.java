@@ -115,7 +115,8 @@ final class Sector {
 
   private void createZones() {
     RadioProfile radio = context.capacity.radio();
-    List<BlockPlan> plans = PlanCache.getPlan(venue, radio, Propagation.DEFAULT);
+    List<BlockPlan> plans =
+        Objects.requireNonNull(PlanCache.getPlans(venue, radio).get(Propagation.DEFAULT));
     Map<Integer, Zone> zonesById = new HashMap<>();
     for (int block = 0; block < plans.size(); block++) {
       if (containsBlock(block)) {

@@ -53,6 +53,11 @@ final class Session {
     phoneId = status.ticket().phoneId();
   }
 
+  /** Returns whether the phone has not answered the latest request for proof of life. */
+  boolean isStatusPending() {
+    return heardAtUs < statusRequestedAtUs;
+  }
+
   boolean hasLowBattery() {
     return status.batteryPercent() < UplinkMessage.Status.LOW_BATTERY_PERCENT;
   }
