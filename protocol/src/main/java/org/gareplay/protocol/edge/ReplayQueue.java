@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,10 +18,12 @@ import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges a cluster's requests for saved segments and releases their generations in request order.
+ * Merges a cluster's requests for saved segments and releases their generations by earliest
+ * deadline. Neighbouring clusters hear the same requests, so they derive the same order.
  */
 final class ReplayQueue {
   private static final int MAX_REQUEST_COUNT = 64;
+  private static final int PUSH_PHONE_ID = -1;
 
   /** A generation is not sent again within this time; phones repair small deficits by feedback. */
   private static final long HOLDOFF_US = 2_000_000;
@@ -33,50 +34,87 @@ final class ReplayQueue {
   /** A request is dropped if the origin does not supply its segment within this time. */
   private static final long LOAD_TIMEOUT_US = 1_000_000;
 
+  /** Phones repeat what they still need, so a cluster that has fallen behind can skip the rest. */
+  private static final long REQUEST_LIFETIME_US = 3_000_000;
+
+  /** A new clip yields to those that are playing until they are this far ahead. */
+  private static final long START_DELAY_US = 4_000_000;
+
+  /** A request for this few generations fills a gap, and does not yield. */
+  private static final int MAX_GAP_GENERATION_COUNT = 2;
+
   /** A generation that is due, whether a head said that it holds it, and which said not. */
   record Item(ContentCatalogue.Entry entry, boolean cached, Set<Integer> lackingIds) {}
 
   private static final class Request {
+    final long deadlineUs;
     long generationMask;
     final Map<Integer, Long> cachedMaskByPhoneId = new HashMap<>();
     long readyAtUs = Long.MAX_VALUE;
     long blockedSinceUs = Long.MAX_VALUE;
+    long expiresAtUs = Long.MAX_VALUE;
+
+    Request(long deadlineUs) {
+      this.deadlineUs = deadlineUs;
+    }
   }
 
   private final ContentCatalogue catalogue;
   private final Map<SegmentId, Request> requests = new LinkedHashMap<>();
   private final Map<Long, Long> sentAtUsByGenerationId = new HashMap<>();
 
-  private final Set<SegmentId> requestedSegments = new LinkedHashSet<>();
+  /** When each recently requested segment would play if its clip had started at the request. */
+  private final Map<SegmentId, Long> playTimesUs = new LinkedHashMap<>();
 
   ReplayQueue(ContentCatalogue catalogue) {
     this.catalogue = catalogue;
   }
 
+  boolean isEmpty() {
+    return requests.isEmpty();
+  }
+
   void addRequest(long nowUs, int phoneId, UplinkMessage.StripeRequest message) {
     if (requests.size() < MAX_REQUEST_COUNT || requests.containsKey(message.segment())) {
-      Request request = requests.computeIfAbsent(message.segment(), unused -> new Request());
+      Request request =
+          requests.computeIfAbsent(message.segment(), unused -> createRequest(nowUs, message));
       request.generationMask |= message.generationMask();
-      if (requestedSegments.add(message.segment())
-          && requestedSegments.size() > 4 * MAX_REQUEST_COUNT) {
-        requestedSegments.remove(requestedSegments.iterator().next());
-      }
       request.cachedMaskByPhoneId.put(phoneId, message.cachedMask());
       request.readyAtUs = Math.min(request.readyAtUs, nowUs + MERGE_DELAY_US);
+      request.expiresAtUs =
+          phoneId == PUSH_PHONE_ID ? request.expiresAtUs : nowUs + REQUEST_LIFETIME_US;
     }
+  }
+
+  private Request createRequest(long nowUs, UplinkMessage.StripeRequest message) {
+    SegmentId segment = message.segment();
+    long previousUs =
+        playTimesUs.getOrDefault(
+            new SegmentId(segment.streamId(), segment.number() - 1), Session.NEVER_US);
+    long playTimeUs = Math.max(nowUs, previousUs + 1000L * Manifest.NOMINAL_DURATION_MS);
+    playTimesUs.put(segment, playTimeUs);
+    if (playTimesUs.size() > 4 * MAX_REQUEST_COUNT) {
+      playTimesUs.remove(playTimesUs.keySet().iterator().next());
+    }
+    boolean gap = Long.bitCount(message.generationMask()) <= MAX_GAP_GENERATION_COUNT;
+    return new Request(gap ? playTimeUs : Math.max(playTimeUs, nowUs + START_DELAY_US));
   }
 
   /** Queues the segments of a popular clip that nobody in range has asked for yet. */
   void pushClip(long nowUs, ClipEntry clip) {
     for (int index = 0; index < clip.segmentHashes().size(); index++) {
-      if (!requestedSegments.contains(clip.getSegment(index))) {
-        addRequest(nowUs, -1, new UplinkMessage.StripeRequest(clip.getSegment(index), -1L, 0));
+      if (!playTimesUs.containsKey(clip.getSegment(index))) {
+        addRequest(
+            nowUs, PUSH_PHONE_ID, new UplinkMessage.StripeRequest(clip.getSegment(index), -1L, 0));
       }
     }
   }
 
   /** Removes and returns the next generation whose content is available, or null. */
   @Nullable Item pollItem(long nowUs) {
+    requests
+        .values()
+        .removeIf(request -> request.generationMask == 0 || request.expiresAtUs < nowUs);
     for (SegmentId segment : listSegmentsInOrder()) {
       Request request = Objects.requireNonNull(requests.get(segment));
       Item item =
@@ -93,13 +131,15 @@ final class ReplayQueue {
     return null;
   }
 
-  /** Orders streams by their oldest request, and the segments of a stream as they are played. */
+  /** Orders streams by their earliest deadline, and the segments of a stream as they are played. */
   private List<SegmentId> listSegmentsInOrder() {
+    Map<Integer, Long> deadlinesUs = new HashMap<>();
+    requests.forEach(
+        (segment, request) -> deadlinesUs.merge(segment.streamId(), request.deadlineUs, Math::min));
     List<SegmentId> segments = new ArrayList<>(requests.keySet());
-    List<Integer> streamIds = new ArrayList<>();
-    segments.forEach(segment -> streamIds.add(segment.streamId()));
     segments.sort(
-        Comparator.<SegmentId>comparingInt(segment -> streamIds.indexOf(segment.streamId()))
+        Comparator.<SegmentId>comparingLong(
+                segment -> Objects.requireNonNull(deadlinesUs.get(segment.streamId())))
             .thenComparingInt(SegmentId::number));
     return segments;
   }
@@ -110,7 +150,9 @@ final class ReplayQueue {
       return null;
     }
     sentAtUsByGenerationId.values().removeIf(sentAtUs -> nowUs - sentAtUs > HOLDOFF_US);
-    for (GenerationInfo generation : ((Manifest) record.getBody()).generations()) {
+    List<GenerationInfo> generations = ((Manifest) record.getBody()).generations();
+    request.generationMask &= (1L << generations.size()) - 1;
+    for (GenerationInfo generation : generations) {
       long bit = 1L << generation.index();
       if ((request.generationMask & bit) != 0
           && !sentAtUsByGenerationId.containsKey(generation.id())) {
@@ -128,7 +170,6 @@ final class ReplayQueue {
       }
       request.generationMask &= ~bit;
     }
-    request.generationMask = 0;
     return null;
   }
 }

@@ -12,7 +12,7 @@ final class ReplayScheduler {
   private static final long LOOKAHEAD_US = 150_000;
 
   /** Replays pause while the heads report a queue of one cycle plus this much airtime. */
-  private static final long MAX_QUEUE_US = 1000L * Integer.getInteger("gareplay.q", 500);
+  private static final long MAX_QUEUE_US = 300_000;
 
   /** Few phones lack a past live segment, and repair costs less airtime than proactive frames. */
   private static final double CATCH_UP_REDUNDANCY_FACTOR = 0.85;

@@ -17,7 +17,7 @@ final class SegmentFetcher {
   private static final long MANIFEST_REQUEST_LIFETIME_US = 3_000_000;
 
   /** A cluster that misses a request withholds its share, and no phone can decode without it. */
-  private static final int REQUEST_COPY_COUNT = Integer.getInteger("gareplay.cp", 3);
+  private static final int REQUEST_COPY_COUNT = 3;
 
   /** Longer than a fade, so that the copies are lost independently. */
   private static final long REQUEST_COPY_INTERVAL_US = 60_000;

@@ -1,6 +1,8 @@
 package org.gareplay.protocol.phone;
 
 import java.util.List;
+import java.util.function.Supplier;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +29,16 @@ final class SendOrder {
   }
 
   private final PhoneContext context;
-  private final RecordStore records;
+  private final Supplier<Directory> directory;
   private final List<SendEntry> entries;
   private int framesSinceReplay;
   private boolean replayRepairSentLast;
   private long frameSequence;
 
   /** Creates the order for {@code entries}, which the caller keeps sorted from the oldest. */
-  SendOrder(PhoneContext context, RecordStore records, List<SendEntry> entries) {
+  SendOrder(PhoneContext context, Supplier<Directory> directory, List<SendEntry> entries) {
     this.context = context;
-    this.records = records;
+    this.directory = directory;
     this.entries = entries;
   }
 
@@ -84,7 +86,7 @@ final class SendOrder {
   private boolean canLiveYield(long backlogUs) {
     return !context.isDense()
         && backlogUs < MAX_YIELDING_BACKLOG_US
-        && records.getDirectory().playoutDelayMs() >= MIN_YIELDING_PLAYOUT_DELAY_MS
+        && directory.get().playoutDelayMs() >= MIN_YIELDING_PLAYOUT_DELAY_MS
         && entries.stream()
             .noneMatch(
                 entry ->

@@ -41,7 +41,7 @@ final class SendQueue {
     this.asHead = asHead;
     this.cache = cache;
     this.receiver = receiver;
-    order = new SendOrder(context, records, entries);
+    order = new SendOrder(context, records::getDirectory, entries);
   }
 
   void clear() {

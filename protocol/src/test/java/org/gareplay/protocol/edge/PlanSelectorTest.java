@@ -22,7 +22,7 @@ class PlanSelectorTest {
   private final PlanSelector selector = new PlanSelector(VENUE, RADIO, 0);
 
   private static int getSlotCount(Propagation propagation) {
-    return PlanCache.getPlan(VENUE, RADIO, propagation).get(0).slotCount();
+    return PlanCache.getPlans(VENUE, RADIO).get(propagation).get(0).slotCount();
   }
 
   private int selectSlotCount(int excessLossDb, Set<Integer> overheardSlotCounts) {

@@ -45,6 +45,17 @@ class StreamDemandTest {
   }
 
   @Test
+  void shouldReportUnicastDemandAsViewersTimesSourceBitrate() {
+    TestNetwork network = new TestNetwork();
+    network.enrolViewers(3);
+
+    network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 1_000_000, false));
+
+    assertThat(network.edges.get(0).node.getStatus(network.getNowUs()).unicastMbps())
+        .isBetween(12.0, 12.01);
+  }
+
+  @Test
   void shouldRelayStreamThatOnlyNeighbouringClusterWatches() {
     TestNetwork network =
         new TestNetwork(

@@ -87,6 +87,30 @@ class TowerBudgetTest {
   }
 
   @Test
+  void shouldServeOnlyHeadsWhileNoOptionalSlotIsFree() {
+    network.radioLossShare = 0;
+    edge.setCapacity(TestNetwork.RADIO, 100, 7);
+    TestPhone member = network.addMember();
+    network.enrolViewers(6);
+    TestSegment segment = network.streamSegments(1).get(0);
+    TestPhone head = network.listHeads().get(0);
+    network.phones.forEach(TestPhone::clearTraffic);
+
+    for (TestPhone phone : List.of(member, head)) {
+      phone.sendToEdge(
+          0,
+          new UplinkMessage.SymbolRequest(
+                  segment.getManifest().segment(),
+                  List.of(new Deficit(segment.getGeneration(0).id(), 1)))
+              .toBytes());
+    }
+    network.runFor(SECOND_US / 4);
+
+    assertThat(head.getTowerVideoBytes()).isPositive();
+    assertThat(member.getTowerVideoBytes()).isZero();
+  }
+
+  @Test
   void shouldNotLetOnePhoneExhaustBudget() {
     List<TestPhone> phones = network.enrolMembers(2);
     TestSegment upload = network.origin.captureSegment(UPLOAD_ID, 80_000, false);

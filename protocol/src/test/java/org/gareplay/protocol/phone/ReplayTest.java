@@ -6,6 +6,7 @@ import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SignedRecord;
@@ -13,6 +14,7 @@ import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,86 @@ class ReplayTest {
     assertThat(network.listBroadcasts(FrameBody.ReplayRequest.class))
         .hasSizeLessThan(network.phones.size());
     assertThat(network.edges.get(0).originFetches).hasSize(3);
+  }
+
+  @Test
+  void shouldAnswerManifestRequestOnceOriginSuppliesIt() {
+    origin.publishClip("goal", origin.uploadSegments(1));
+    network.runFor(SECOND_US);
+    member.clearTraffic();
+
+    member.requestClip("goal");
+    network.runUntil(() -> !member.fetchedClipIndexes.isEmpty(), SECOND_US);
+
+    assertThat(member.listUplink(UplinkMessage.RecordRequest.class)).hasSize(1);
+  }
+
+  @Test
+  void shouldStartClipWithoutRetryTimeoutIfFirstRequestIsLost() {
+    origin.publishClip("goal", origin.uploadSegments(1));
+    network.runFor(SECOND_US);
+    AtomicInteger requestCount = new AtomicInteger();
+    member.transmitFilter =
+        frame ->
+            frame.body() instanceof FrameBody.ReplayRequest && requestCount.getAndIncrement() == 0
+                ? null
+                : frame;
+
+    member.requestClip("goal");
+    network.runFor(SECOND_US);
+
+    assertThat(member.fetchedClipIndexes).containsExactly(0);
+  }
+
+  /** Each overheard segment lacks two symbols. Only the newest eight keep the rest. */
+  @ParameterizedTest
+  @CsvSource({"8, false", "9, true"})
+  void shouldOnlyRepairSegmentThatWasMostlyOverheard(int segmentCount, boolean expectedRequest) {
+    List<TestSegment> segments = origin.uploadSegments(segmentCount);
+    origin.publishClip("goal", segments.subList(0, 1));
+    member.receiveFilter = frame -> !(frame.body() instanceof FrameBody.Data);
+    network.listHeads().get(0).requestClip("goal");
+    segments.forEach(segment -> member.receiveSegment(segment, 2));
+    network.runFor(10 * SECOND_US);
+    member.receiveFilter = frame -> true;
+
+    member.requestClip("goal");
+    network.runFor(SECOND_US);
+
+    assertThat(member.fetchedClipIndexes).containsExactly(0);
+    assertThat(!member.listBroadcasts(FrameBody.ReplayRequest.class).isEmpty())
+        .isEqualTo(expectedRequest);
+  }
+
+  /** While the heads' queues are full, only the guaranteed generation is striped. */
+  @ParameterizedTest
+  @CsvSource({"2, 6", "3, 1"})
+  void shouldPauseReplayIfMostHeadsReportFullQueue(
+      int reportingHeadCount, long expectedGenerationCount) {
+    assertThat(network.listHeads()).hasSize(5);
+    for (TestPhone head : network.listHeads().subList(0, reportingHeadCount)) {
+      head.uplinkFilter =
+          message ->
+              message instanceof UplinkMessage.Heartbeat heartbeat
+                  ? new UplinkMessage.Heartbeat(
+                      heartbeat.sentAtUs(),
+                      heartbeat.receivedUpToUs(),
+                      0,
+                      0,
+                      0,
+                      -1,
+                      heartbeat.silenceMs(),
+                      heartbeat.peers(),
+                      1000)
+                  : message;
+    }
+    origin.publishClip("goal", origin.uploadSegments(3));
+
+    member.requestClip("goal");
+    network.runFor(3 * SECOND_US / 2);
+
+    assertThat(network.edges.get(0).getCounter("replay_generations_supplied"))
+        .isEqualTo(expectedGenerationCount);
   }
 
   @Test

@@ -118,6 +118,14 @@ class TowerMessageTest {
   }
 
   @Test
+  void shouldAppendQueuedFrameCountToHeartbeat() {
+    UplinkMessage expected = new UplinkMessage.Heartbeat(1, 2, 3, 4, 5, -1, 6, List.of(), 0x0102);
+
+    assertThat(expected.toBytes()).endsWith(0, 6, 0, 0, 1, 2);
+    assertThat(UplinkMessage.parseMessage(expected.toBytes())).isEqualTo(expected);
+  }
+
+  @Test
   void shouldNotCountStripeWithoutSymbolsAsVideo() {
     assertThat(
             DownlinkMessage.isVideo(
@@ -163,11 +171,12 @@ class TowerMessageTest {
   /** The parser must ignore appended fields and reject every proper prefix. */
   private static void checkParser(Function<byte[], Object> parser, String hex, Object expected) {
     byte[] bytes = Hex.decode(hex);
+    String optionalHex = expected instanceof UplinkMessage.Heartbeat ? "0000" : "";
     assertThat(parser.apply(bytes))
         .hasSameClassAs(expected)
         .usingRecursiveComparison()
         .isEqualTo(expected);
-    assertThat(parser.apply(Hex.decode(hex + "abcd")))
+    assertThat(parser.apply(Hex.decode(hex + optionalHex + "abcd")))
         .usingRecursiveComparison()
         .isEqualTo(expected);
     for (int length = 0; length < bytes.length; length++) {
