@@ -33,3 +33,26 @@ Two gaps stood out. Old and new were then timed alternately, three times each.
 After a goal, many fans press "last 10 seconds". A cut without a name is named after its range, and
 a repeat writes nothing to the log. 5,000 such requests from 300 threads in 6.3 s made 4 clips; 51
 were refused with 503 by the limit on concurrent requests.
+
+## Repeated at acb2122
+
+The same benchmark on 8 vCPUs, at a load average of up to 65 on the host. Medians in ms:
+
+| Operation | 1 minute, 20 clips | 3 hours, 5,000 clips |
+|---|---|---|
+| `GET status`, `streams`, `clips`, `clips/NAME`, `clips?limit=500` | 5 to 6 | 2 to 7 |
+| `GET streams/NAME/segments?limit=500` (30 and 500 rows) | 8 | 15 |
+| `GET /metrics` | 17 | 15 |
+| Thumbnail, first and cached | 138, 5 | 156, 3 |
+| Preview of 10 s | 45 | 40 |
+| `POST clips`, p50 and p99 | 11, 41 | 7, 25 |
+| Withdraw, stop, rotate | 9 to 11 | 5 to 6 |
+| Upload of 6 s and of 60 s | 1,752, 12,329 | 1,889, 11,259 |
+| `clip`, `stream` and `rotate-key` commands | 1,217 to 1,562 | 879 to 1,296 |
+| Leader killed until the next publication | 604 to 617 | 526 to 605 |
+| Restart of one replica until healthy | 2,345 to 2,765 | 2,137 to 2,468 |
+| Rebuild of an empty replica (one run) | 5,603 | 15,582 |
+
+In a deployment with four phones, the fan page's, the dashboard's and the edge's read endpoints took
+0.5 to 4.5 ms with both 50 and 5,000 clips, and `status` 1.1 and 1.3 s. That match was three minutes
+long. Only the rebuild, which copies the video, grows with the match, so nothing was changed.
