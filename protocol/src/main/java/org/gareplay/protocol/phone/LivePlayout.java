@@ -188,27 +188,42 @@ final class LivePlayout {
     long publishedAtMs = manifest.deadlineMs() - records.getDirectory().playoutDelayMs();
     publications.addLowerBound(number, publishedAtMs);
     publications.addUpperBound(number, publishedAtMs);
-    boolean watched =
-        context.clock.getEarliestLocalUs(manifest.capturedAtMs() - manifest.durationMs() / 2)
-            > subscribedAtUs;
     if (feedStalled && number >= nextNumber) {
       startFeed(number, manifest.capturedAtMs());
-    } else if (number < nextNumber) {
-      // A later segment's record arrived first.
-      if (!outcomeReported
-          && watched
-          && context.clock.isConfirmed()
-          && isRecent(manifest.deadlineMs())) {
-        startFeed(number, manifest.capturedAtMs());
-      }
-    } else if (awaitingFeed && isRecent(manifest.deadlineMs())) {
+    } else if (number >= nextNumber && awaitingFeed && isRecent(manifest.deadlineMs())) {
       SegmentState segment = cache.findSegment(manifest.segment());
       boolean held = segment != null && segment.isComplete(true);
-      if (watched || (held && getDeadlineUs(manifest) > context.nowUs)) {
+      if (wasWatched(manifest.capturedAtMs(), manifest.durationMs())
+          || (held && getDeadlineUs(manifest) > context.nowUs)) {
         startFeed(number, manifest.capturedAtMs());
       } else if (!manifest.last()) {
         startFeed(number + 1, manifest.capturedAtMs() + Manifest.NOMINAL_DURATION_MS);
       }
+    }
+  }
+
+  private boolean wasWatched(long capturedAtMs, int durationMs) {
+    return context.clock.getEarliestLocalUs(capturedAtMs - durationMs / 2) > subscribedAtUs;
+  }
+
+  /**
+   * Moves the start back over the segments that the phone watched, if a later segment's record
+   * located the feed. Without a manifest, a segment is assumed to follow the nominal rate.
+   */
+  private void rewindToWatchedSegments() {
+    while (nextNumber > Math.max(0, resumeNumbers.getOrDefault(streamId, 0))) {
+      SegmentState previous = cache.findSegment(new SegmentId(streamId, nextNumber - 1));
+      Manifest manifest = previous == null ? null : previous.getManifest();
+      int durationMs = manifest == null ? Manifest.NOMINAL_DURATION_MS : manifest.durationMs();
+      long capturedAtMs = manifest == null ? expectedAtMs - durationMs : manifest.capturedAtMs();
+      boolean pending =
+          manifest == null
+              ? context.clock.getEarliestLocalUs(capturedAtMs) + getPlayoutDelayUs() > context.nowUs
+              : isRecent(manifest.deadlineMs());
+      if (!pending || !wasWatched(capturedAtMs, durationMs)) {
+        return;
+      }
+      startFeed(nextNumber - 1, capturedAtMs);
     }
   }
 
@@ -288,6 +303,9 @@ final class LivePlayout {
     }
     if (clockKnown && !edge.isConnected()) {
       extrapolateStalledFeed();
+    }
+    if (!awaitingFeed && !outcomeReported && context.clock.isConfirmed()) {
+      rewindToWatchedSegments();
     }
     while (clockKnown && !awaitingFeed && playNextSegment()) {
       directRequestDueUs = PhoneContext.NEVER_US;

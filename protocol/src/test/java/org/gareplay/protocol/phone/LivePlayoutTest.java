@@ -248,6 +248,38 @@ class LivePlayoutTest {
   }
 
   @Test
+  void shouldGiveOutcomeToWatchedSegmentIfSuccessorIsPublishedBeforeAnyRecordArrives() {
+    origin.playoutDelayMs = 3000;
+    phone.receiveRecord(origin.publishDirectory(false));
+    phone.towerConnected = false;
+    TestSegment missed = origin.captureSegment();
+    network.runFor(SEGMENT_US);
+
+    phone.receiveSegment(origin.captureSegment(), 0);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.SKIPPED, Outcome.FULL);
+    assertThat(phone.playouts.get(0).timeUs()).isLessThan(1000 * missed.getManifest().deadlineMs());
+  }
+
+  @Test
+  void shouldPlayWatchedSegmentThatArrivedBeforeClockWasConfirmed() {
+    phone.towerConnected = false;
+    phone.restartNode();
+    phone.subscribeStream("live");
+    network.runFor(SEGMENT_US);
+    phone.receiveRecord(origin.publishDirectory(false));
+    TestSegment first = origin.captureSegment();
+    receiveWithoutManifest(origin.captureSegment());
+    phone.receiveSegment(first, 0);
+
+    phone.towerConnected = true;
+    network.runFor(3 * SECOND_US / 2);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+  }
+
+  @Test
   void shouldIgnoreOutdatedAnswerOfResumedEdge() {
     playSegment();
     network.runFor(29 * SECOND_US);
