@@ -208,14 +208,18 @@ final class LivePlayout {
 
   /**
    * Moves the start back over the segments that the phone watched, if a later segment's record
-   * located the feed. Without a manifest, a segment is assumed to follow the nominal rate.
+   * located the feed. Without a manifest, a segment is assumed to end where its successor begins.
    */
   private void rewindToWatchedSegments() {
     while (nextNumber > Math.max(0, resumeNumbers.getOrDefault(streamId, 0))) {
-      SegmentState previous = cache.findSegment(new SegmentId(streamId, nextNumber - 1));
-      Manifest manifest = previous == null ? null : previous.getManifest();
+      Manifest next = findManifest(nextNumber);
+      long estimateMs =
+          next == null
+              ? expectedAtMs - Manifest.NOMINAL_DURATION_MS
+              : next.capturedAtMs() - next.durationMs();
+      Manifest manifest = findManifest(nextNumber - 1);
       int durationMs = manifest == null ? Manifest.NOMINAL_DURATION_MS : manifest.durationMs();
-      long capturedAtMs = manifest == null ? expectedAtMs - durationMs : manifest.capturedAtMs();
+      long capturedAtMs = manifest == null ? estimateMs : manifest.capturedAtMs();
       boolean pending =
           manifest == null
               ? context.clock.getEarliestLocalUs(capturedAtMs) + getPlayoutDelayUs() > context.nowUs
@@ -225,6 +229,11 @@ final class LivePlayout {
       }
       startFeed(nextNumber - 1, capturedAtMs);
     }
+  }
+
+  private @Nullable Manifest findManifest(int number) {
+    SegmentState segment = cache.findSegment(new SegmentId(streamId, number));
+    return segment == null ? null : segment.getManifest();
   }
 
   private boolean isRecent(long originTimeMs) {
