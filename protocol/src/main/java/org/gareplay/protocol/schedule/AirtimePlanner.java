@@ -42,6 +42,9 @@ public final class AirtimePlanner {
   private static final int MAX_SAMPLE_COUNT = 400;
   private static final Rate[] PLANNED_RATES = {Rate.MBPS_18, Rate.MBPS_24};
 
+  /** Only without spatial reuse can edges raise the planned rate, typically to this one. */
+  private static final Rate ADAPTED_RATE = Rate.MBPS_36;
+
   private final List<VenueMap.Block> blocks;
   private final RadioProfile radio;
   private final int maxPowerReductionDb;
@@ -177,7 +180,19 @@ public final class AirtimePlanner {
         break;
       }
     }
-    return selectBest(candidates);
+    List<Candidate> exclusive = new ArrayList<>(candidates);
+    exclusive.removeIf(candidate -> candidate.slotCount < blocks.size());
+    Candidate best = selectBest(candidates);
+    boolean adaptedRateWins =
+        !exclusive.isEmpty()
+            && evaluateCandidate(
+                        blocks.size(),
+                        exclusive.get(0).slots,
+                        radio.limitRate(ADAPTED_RATE),
+                        radio.maxPowerDbm())
+                    .framesPerSecond
+                > best.framesPerSecond;
+    return adaptedRateWins ? selectBest(exclusive) : best;
   }
 
   private static Candidate selectBest(List<Candidate> candidates) {

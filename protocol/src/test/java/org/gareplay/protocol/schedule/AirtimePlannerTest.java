@@ -30,6 +30,17 @@ class AirtimePlannerTest {
     assertThat(plans).noneMatch(BlockPlan::spatialReuse).allMatch(plan -> plan.coverage() > 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"55, false", "100, true"})
+  void shouldPreferOwnSlotsWhileHigherRateOutweighsReuse(double spacingM, boolean expectedReuse) {
+    List<BlockPlan> plans =
+        AirtimePlanner.createPlans(
+                new VenueMap(createGrid(2, 2, spacingM), 2), new RadioProfile(20, Rate.MBPS_54, 15))
+            .get(Propagation.DEFAULT);
+
+    assertThat(plans).map(BlockPlan::spatialReuse).containsExactly(expectedReuse, expectedReuse);
+  }
+
   @Test
   void shouldReuseSlotsOnlyBeyondRadioRange() {
     List<VenueMap.Block> blocks = createRing(120);
