@@ -50,6 +50,22 @@ class ScenarioTargetTest extends SimulationFixture {
   }
 
   @Test
+  void longClip() throws IOException {
+    Report report =
+        runSampledScenario(
+            readScenario(
+                "goal-rush",
+                "layout.0.phones=15",
+                "duration_s=50",
+                "clips=[{'name':'long','at_s':8,'duration_s':40,'audience':0.5,'median_delay_s':0.3}]"));
+
+    assertAtLeast(report, "full_share", 0.999);
+    assertAtLeast(report, "clip_complete_share", 1);
+    assertAtMost(report, "clip_start_p95_ms", 2000);
+    assertAtMost(report, "clip_stall_share", 0.01);
+  }
+
+  @Test
   void radioOverload() throws IOException {
     assertAtLeast(runSampledScenario(readScenario("radio-overload")), "key_share", 0.999);
   }
