@@ -39,6 +39,15 @@ final class HeadHealth {
             || (headCount > 1 && nowUs - head.heardPeerAtUs > suspicionUs));
   }
 
+  /** Returns whether the downlinks of most of {@code heads} lag. */
+  static boolean isTowerCongested(long nowUs, List<Head> heads) {
+    return 2
+            * heads.stream()
+                .filter(head -> nowUs - head.receivedUpToUs > MAX_DOWNLINK_LAG_US)
+                .count()
+        > heads.size();
+  }
+
   /** Returns the name of the fault that {@code head} shows, or null if it is healthy. */
   static @Nullable String findFault(
       long nowUs, Head head, List<Head> heads, int cycleUs, boolean standbyListening) {
