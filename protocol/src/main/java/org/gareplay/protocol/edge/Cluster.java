@@ -243,9 +243,6 @@ final class Cluster {
       demand.updateDemand(
           nowUs, context.catalogue.getDirectory(), getSessions(), selector.getHeads());
     }
-    if (isChangingEdges(nowUs) && HeadHealth.isTowerCongested(nowUs, selector.getHeads())) {
-      edgeChangedAtUs = nowUs; // The other edge's video may still be queued in the tower.
-    }
     if (nowUs >= readyAtUs) {
       selector.updateHeads(nowUs, headCount, plan.getTurn().cycleUs(), striper::onHeadFailed);
       if (!plan.spatialReuse() || plan.slotCount() <= MAX_CHECKED_SLOT_COUNT) {

@@ -11,6 +11,7 @@ final class HeadHealth {
   static final String POLLUTING = "polluting";
 
   private static final long MAX_DOWNLINK_LAG_US = 600_000;
+  private static final long MIN_LAG_SAMPLE_US = 2_000_000;
   static final long MIN_SUSPICION_US = 220_000;
   private static final long MAX_SUSPICION_US = 440_000;
 
@@ -39,15 +40,6 @@ final class HeadHealth {
             || (headCount > 1 && nowUs - head.heardPeerAtUs > suspicionUs));
   }
 
-  /** Returns whether the downlinks of most of {@code heads} lag. */
-  static boolean isTowerCongested(long nowUs, List<Head> heads) {
-    return 2
-            * heads.stream()
-                .filter(head -> nowUs - head.receivedUpToUs > MAX_DOWNLINK_LAG_US)
-                .count()
-        > heads.size();
-  }
-
   /** Returns the name of the fault that {@code head} shows, or null if it is healthy. */
   static @Nullable String findFault(
       long nowUs, Head head, List<Head> heads, int cycleUs, boolean standbyListening) {
@@ -61,7 +53,10 @@ final class HeadHealth {
     int accuserCount = 0;
     for (Head other : heads) {
       if (other != head) {
-        lowestLagUs = Math.min(lowestLagUs, nowUs - other.receivedUpToUs);
+        // A new head has no queue yet, and would make all others look slow on a congested tower.
+        if (other.supplied && nowUs - other.appointedAtUs > MIN_LAG_SAMPLE_US) {
+          lowestLagUs = Math.min(lowestLagUs, nowUs - other.receivedUpToUs);
+        }
         accuserCount += other.accusedPhoneId == head.session.phoneId ? 1 : 0;
         boolean established = nowUs - other.appointedAtUs > PROBE_US;
         audiblePeerCount += established && nowUs - other.witnessedAtUs < PROBE_US ? 1 : 0;

@@ -309,6 +309,19 @@ class HeadSelectionTest {
         : message;
   }
 
+  @Test
+  void shouldNotFindHeadsSlowBesideNewHeadWithoutQueue() {
+    initialHeads.forEach(head -> head.downlinkDelayUs = 700_000);
+    network.runFor(3 * SECOND_US);
+    network.listHeads().get(0).running = false;
+
+    network.runFor(3 * SECOND_US / 2);
+
+    assertThat(network.edges)
+        .anyMatch(edge -> edge.getCounter("head_failures_silent") > 0)
+        .allMatch(edge -> edge.getCounter("head_failures_slow") == 0);
+  }
+
   private List<TestPhone> listMembers() {
     return network.phones.stream().filter(phone -> !initialHeads.contains(phone)).toList();
   }
