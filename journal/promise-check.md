@@ -42,7 +42,7 @@ request those clips. Meanwhile there are 50 to 60 signals:
 
 At the end, every segment and clip is downloaded from every replica.
 
-**Scenarios.** Twenty-seven scenarios run in `simulate`, and one in `emulate`. The checker derives
+**Scenarios.** Thirty-three scenarios run in `simulate`, and two in `emulate`. The checker derives
 deadlines and lost heads itself, and ignores `deadline_ms`, `head_lost` and `failover_clock`. It
 recomputes nine figures of the report.
 
@@ -321,6 +321,59 @@ df63f7d, so `small-combined` still has 334 of 336 full outcomes.
 Host load is the probable cause, but one run does not prove it: the code and the fault timing differ too. The fault in
 the last row also accounts for all 15 key-only outcomes in each of two earlier runs.
 
+## Repeat at 15f7e9d
+
+This repeat follows the replay changes after acb2122. One run of all three parts, with the check unchanged,
+**exited with 0** after 277 s on 32 cores, beside the experiments below.
+
+| Part | Result |
+|---|---|
+| Processes | No violation in 51 faults. 746 full and 15 key-only outcomes; failover at most 173 ms; the last request was served 1.6 s after the faults. |
+| `simulate` | 27 of 27 scenarios passed; failover at most 667 ms. |
+| `emulate` | No violation; all 336 outcomes full; failover 234 ms. |
+| Self-tests | 18 of 18, 12 of 12 and 4 of 4 mutations detected. |
+
+### New scenarios
+
+They were not changed after their first run. Each ran with its own seed, and with further seeds from 9401.
+A restarted phone does not repeat its clip requests, so `recovery` ignores those that a crash cancelled, in the two
+clip scenarios only.
+
+| Scenario | Faults | Result |
+|---|---|---|
+| `overlapping-clips` | Four clips of 8 to 60 s; head, edge and leader crashes, pollution and forged feedback | 3 of 3 seeds passed. The 95th percentile of the clip start is 47 to 52 s (66 s at acb2122, one seed). |
+| `small-clips` | Similar, with 30 phones | 7 of 7, and two runs of `emulate`. In both of those, most phones lost full quality for the segment during the edge crash. |
+| `uncovered-switching-400`, `-1500`, `-5000` | Restarts and switches without a tower link, also during an origin stall, at that playout delay | 21 of 21, and one run of `emulate` |
+| `congested-edge-crash` | A 6 Mbit/s tower, a clip, head pauses and edge crashes | **0 of 3**: finding 16 |
+
+Two probes ran outside `promise-check/`:
+
+- **Camera pauses**, which a scenario cannot express. On `TestNetwork`, 16 members restarted or switched around a pause
+  of 0.3 to 12 s, in 40 runs at each of four playout delays. Connected phones played everything in full. For the
+  others, see finding 18.
+- **Fans' failover**, with real processes. Each replica was killed in turn, one returned with an empty disk, and one was
+  paused. Every cut and upload succeeded after the kills. The pause cost each phone one 502, after 30 s. All 18
+  acknowledged clips were then listed on every replica.
+
+### Findings
+
+All three also occur at acb2122.
+
+| | Promise | Defect | Reproduction |
+|---|---|---|---|
+| 16 | Tower | Edge crashes on a congested tower collapse it. | `congested-edge-crash`. Also at 12 Mbit/s, and at 20 Mbit/s with seed 9406 (1 of 7). With only the congestion and the crash of both edges: 3 of 7 seeds, and 0 of 6 at 20 or 100 Mbit/s. |
+| 17 | Failover | A paused head was replaced after 2,038 ms, with both edges running for 6 s. `check` reports it too. | That scenario with `--set 'events.0.values={"tower.sector_mbps":12}'` |
+| 18 | Playout | A phone without a tower link that subscribes during a camera pause reports no outcome for the first segments after it. `extrapolateStalledFeed` starts beyond them. | Pause for 8.3 s after segment 3, and restart the phone 5 s after that segment: 7 is skipped and 8 plays, but 4 to 6 have no outcome. Of 5,533 outcomes, 245, 175, 85 and 0 were missing at delays of 400, 1,000, 2,000 and 5,000 ms. |
+
+Within the promises, but weak: on the 6 Mbit/s tower, without any node fault, one clip of 20 s lowers the live full
+share from 0.94 to 0.125, as at acb2122.
+
+### Changes to tests after acb2122
+
+**None is less strict.** `Adversary` also claims a full queue, which is stricter. `TowerMessageTest` inserts the
+heartbeat's new optional field before the unknown trailing bytes; it still checks the old encoding and every prefix,
+and a new case checks the field. The other edits add cases or assertions, or follow changed signatures.
+
 ## Mistakes of the check itself
 
 - It first demanded each recovery within 30 s, which nothing promises. With 16 phones requesting
@@ -340,6 +393,6 @@ the last row also accounts for all 15 key-only outcomes in each of two earlier r
 - SIGKILL keeps unsynced writes. Power loss and partitions occur only in the scenarios.
 - Histories and `tower_collapses` still come from the harness. Tower, airtime and battery figures cannot
   be recomputed from a history.
-- TLS, uploads by fans, the fan page, and more than 120 phones.
+- TLS, fans' live feeds, the fan page, and more than 270 phones. Fans' cuts and uploads were checked once, at 15f7e9d.
 - Real-time rules need an idle host. At a load of 4 to 5 per core, 41 of about 1,300 outcomes were 103 to
   350 ms late. The check prints the peak load and still fails on such a run.

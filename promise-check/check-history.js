@@ -44,6 +44,9 @@ const SCENARIO_RULES = {
   "walking-heads": STEADY_STATE_RULE,
 };
 
+/** Scenarios that crash phones during a clip. In all others, every clip request must be served. */
+const CLIP_CRASH_SCENARIOS = ["overlapping-clips", "small-clips"];
+
 /** Formats one character per captured segment: "#" if all played in full, else the full share in tenths. */
 function formatTimeline(scored) {
   return [...groupItems(scored, ({ capture }) => capture.stream)]
@@ -58,7 +61,8 @@ function formatTimeline(scored) {
 }
 
 const [scenarioFile, runDirectory, option] = process.argv.slice(2);
-const scenario = readJson(scenarioFile);
+const scenarioName = basename(scenarioFile, ".json");
+const scenario = { ...readJson(scenarioFile), crashCancelsClips: CLIP_CRASH_SCENARIOS.includes(scenarioName) };
 const report = readJson(`${runDirectory}/report.json`);
 const events = readJsonLines(`${runDirectory}/history.jsonl`);
 const figures = computeFigures(events, scenario);
@@ -68,7 +72,7 @@ console.log(
   `failover ${Math.round(getMaxFailoverMs(events, scenario))} ms (report: ${report.failover_max_ms}),`,
   formatTimeline(listScoredSegments(events, scenario)),
 );
-const scenarioRule = SCENARIO_RULES[basename(scenarioFile, ".json")];
+const scenarioRule = SCENARIO_RULES[scenarioName];
 const checkEvents = (history) => [
   ...checkHistory(history, scenario, report),
   ...(scenarioRule?.checkRule(history, scenario) ?? []),

@@ -118,13 +118,25 @@ function listRequests(events) {
   }));
 }
 
-function* checkDurability(events) {
+/** Returns whether `request` is for a clip and its phone crashed later; a restarted phone does not repeat it. */
+function isCancelledByCrash(request, events, scenario) {
+  return (
+    request.clip !== undefined &&
+    scenario.crashCancelsClips &&
+    selectEvents(events, "fault").some(
+      ({ action, nodes, t_ms }) => action === "crash" && nodes.includes(request.phone) && t_ms >= request.t_ms,
+    )
+  );
+}
+
+function* checkDurability(events, scenario) {
   const publications = indexSegments(events, "published");
   for (const key of indexSegments(events, "captured").keys()) {
     if (!publications.has(key)) yield ["lost-capture", `${key} was never published`];
   }
   for (const request of listRequests(events)) {
-    if (!request.served && events.at(-1).t_ms - request.t_ms >= REQUEST_TIMEOUT_MS) {
+    const overdue = !request.served && events.at(-1).t_ms - request.t_ms >= REQUEST_TIMEOUT_MS;
+    if (overdue && !isCancelledByCrash(request, events, scenario)) {
       yield ["recovery", `${getDeliveryKey(request)}, requested at ${request.t_ms} ms, was never fetched`];
     }
   }
