@@ -283,19 +283,17 @@ final class LivePlayout {
   }
 
   /**
-   * Starts a stalled feed that no edge has confirmed, at the first segment that the phone would
-   * have watched at the nominal rate. Waits for a newer record until that segment's skip is due.
+   * Starts a stalled feed that no edge has confirmed. After a camera pause, even the next segment
+   * may have been captured since the subscription. Waits for a newer record until the earliest
+   * deadline of such a segment.
    */
   private void extrapolateStalledFeed() {
     Manifest latest = findManifestBeforeStall();
     long durationUs = 1000L * Manifest.NOMINAL_DURATION_MS;
     if (latest != null
         && context.isDue(subscribedAtUs + durationUs + getPlayoutDelayUs() - DEADLINE_MARGIN_US)) {
-      long ageUs = subscribedAtUs - context.clock.getEarliestLocalUs(latest.capturedAtMs());
-      int offset = 1 + (int) Math.max(0, (ageUs + durationUs / 2) / durationUs);
       startFeed(
-          latest.segment().number() + offset,
-          latest.capturedAtMs() + (long) Manifest.NOMINAL_DURATION_MS * offset);
+          latest.segment().number() + 1, latest.capturedAtMs() + Manifest.NOMINAL_DURATION_MS);
     }
   }
 

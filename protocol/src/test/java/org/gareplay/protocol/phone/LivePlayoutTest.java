@@ -358,14 +358,16 @@ class LivePlayoutTest {
   @Test
   void shouldSkipByDeadlineAfterSubscribingDuringStallWithoutTowerLink() {
     subscribeWithStaleManifest();
-    // Segments 1 to 3 were captured before the subscription; segment 4 is the first one watched.
+    // Segment 4 is the first one watched, but after a camera pause it would have been segment 1.
     network.runFor(SEGMENT_US);
     long deadlineUs = 1000 * origin.captureSegment().getManifest().deadlineMs();
     network.runFor(SEGMENT_US);
 
-    assertThat(phone.playouts).map(TestPhone.Playout::segment).containsExactly(4);
-    assertThat(phone.listOutcomes()).containsExactly(Outcome.SKIPPED);
-    assertThat(phone.playouts.get(0).timeUs()).isBetween(deadlineUs - 100_000, deadlineUs);
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).containsExactly(1, 2, 3, 4);
+    assertThat(phone.listOutcomes()).containsOnly(Outcome.SKIPPED);
+    assertThat(phone.playouts)
+        .allSatisfy(
+            playout -> assertThat(playout.timeUs()).isBetween(deadlineUs - 100_000, deadlineUs));
   }
 
   @Test
