@@ -22,7 +22,7 @@ import org.gareplay.protocol.tower.UplinkMessage;
 
 /** Everything that an edge does for one seat block: heads, their turns, and what they transmit. */
 final class Cluster {
-  private static final long EDGE_CHANGE_US = 2_000_000;
+  private static final long HALVED_SHARE_US = 2_000_000;
 
   /** With more slots under spatial reuse, a radio check would exceed the cluster's whole turn. */
   private static final int MAX_CHECKED_SLOT_COUNT = 16;
@@ -43,7 +43,7 @@ final class Cluster {
   /** Per stream, the arrival sequence number of the newest live generation that was handled. */
   private final Map<Integer, Long> stripedSequences = new HashMap<>();
 
-  private long edgeChangedAtUs = Session.NEVER_US;
+  private long shareHalvedAtUs = Session.NEVER_US;
   private boolean demandChanged;
   private BlockPlan venuePlan;
 
@@ -125,7 +125,7 @@ final class Cluster {
         && nowUs >= session.penalisedUntilUs
         && selector.canAddHead(session)) {
       selector.addHead(nowUs, session).advanceRadioProbe();
-      edgeChangedAtUs = nowUs;
+      shareHalvedAtUs = nowUs;
       // Each head ignores the other edge once it has moved, so the earliest claim counts.
       long claimedAtUs = Math.min(nowUs, claim.stripedAtUs()) - 50_000;
       handedOverAtUs =
@@ -208,17 +208,18 @@ final class Cluster {
   }
 
   /**
-   * Returns whether another edge's downloads for this cluster may still count against the sector.
+   * Returns whether half of the cluster's downloader share must stay free: for a previous edge's
+   * downloads, or for a next edge's while this one's would remain queued in a congested tower.
    */
-  boolean isChangingEdges(long nowUs) {
-    return nowUs - edgeChangedAtUs < EDGE_CHANGE_US;
+  boolean isShareHalved(long nowUs) {
+    return nowUs - shareHalvedAtUs < HALVED_SHARE_US;
   }
 
   /**
    * Discards evidence against heads after another edge served the cluster, or this one was paused.
    */
   void onEdgeChanged(long nowUs) {
-    edgeChangedAtUs = nowUs;
+    shareHalvedAtUs = nowUs;
     resetEvidence(nowUs);
   }
 
@@ -243,12 +244,16 @@ final class Cluster {
       demand.updateDemand(
           nowUs, context.catalogue.getDirectory(), getSessions(), selector.getHeads());
     }
+    if (Head.areMostLagging(nowUs, selector.getHeads(), HeadHealth.MAX_DOWNLINK_LAG_US)) {
+      shareHalvedAtUs = nowUs;
+    }
     if (nowUs >= readyAtUs) {
       selector.updateHeads(nowUs, headCount, plan.getTurn().cycleUs(), striper::onHeadFailed);
       if (!plan.spatialReuse() || plan.slotCount() <= MAX_CHECKED_SLOT_COUNT) {
         selector.checkCandidateRadios(nowUs, plan);
       }
     }
+    replayScheduler.setTowerMbps(towerMbps);
     controller.setCapacity(
         getFrameRate() * plan.coverage(),
         towerMbps

@@ -54,6 +54,12 @@ final class Head {
     return false;
   }
 
+  /** Returns whether the downlinks of most of {@code heads} lag by more than {@code lagUs}. */
+  static boolean areMostLagging(long nowUs, List<Head> heads, long lagUs) {
+    return 2 * heads.stream().filter(head -> nowUs - head.receivedUpToUs > lagUs).count()
+        > heads.size();
+  }
+
   /** Treats the head as healthy at {@code nowUs}. */
   void resetEvidence(long nowUs) {
     receivedUpToUs = nowUs;

@@ -10,7 +10,7 @@ final class HeadHealth {
   static final String SLOW = "slow";
   static final String POLLUTING = "polluting";
 
-  private static final long MAX_DOWNLINK_LAG_US = 600_000;
+  static final long MAX_DOWNLINK_LAG_US = 600_000;
   private static final long MIN_LAG_SAMPLE_US = 2_000_000;
   static final long MIN_SUSPICION_US = 220_000;
   private static final long MAX_SUSPICION_US = 440_000;

@@ -153,8 +153,8 @@ final class Sector {
     double settledLimit = 0;
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
       Cluster cluster = entry.getValue();
-      limit += cluster.isChangingEdges(nowUs) ? limitPerBlock / 2 : limitPerBlock;
-      if (!cluster.isChangingEdges(nowUs)) {
+      limit += cluster.isShareHalved(nowUs) ? limitPerBlock / 2 : limitPerBlock;
+      if (!cluster.isShareHalved(nowUs)) {
         // A few stray phones of another edge's block must not lend its share to this edge's blocks.
         settledLimit +=
             isPreferredEdge(entry.getKey())

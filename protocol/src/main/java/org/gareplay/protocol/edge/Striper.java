@@ -47,6 +47,7 @@ final class Striper {
 
   private ContentCatalogue.@Nullable Entry latestEntry;
   private int rotation;
+  private long suppliedBytes;
 
   Striper(EdgeContext context, List<Head> heads) {
     this.context = context;
@@ -132,6 +133,13 @@ final class Striper {
     return quota;
   }
 
+  /** Returns and resets the size of the symbols sent to heads. */
+  long takeSuppliedBytes() {
+    long bytes = suppliedBytes;
+    suppliedBytes = 0;
+    return bytes;
+  }
+
   /** Sends a record to every head, and has some of them broadcast it. */
   void broadcastRecord(SignedRecord record, BlockPlan plan) {
     int broadcastCount = drawBroadcastCount(RECORD_COPY_COUNT, plan);
@@ -206,6 +214,7 @@ final class Striper {
     }
     List<byte[]> symbols = new ArrayList<>();
     share.symbolIds.forEach(symbolId -> symbols.add(share.entry.encodeSymbol(symbolId)));
+    suppliedBytes += symbols.isEmpty() ? 0 : (long) symbols.size() * symbols.get(0).length;
     context.sendRecord(head.session, share.entry.record, share.broadcastCount);
     context.sendStripe(
         head.session,

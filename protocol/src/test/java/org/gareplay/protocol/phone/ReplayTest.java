@@ -167,6 +167,22 @@ class ReplayTest {
         .isEqualTo(expectedGenerationCount);
   }
 
+  /** Live video of 2 Mbit/s takes all that a sector of 3 Mbit/s allows for stripes. */
+  @ParameterizedTest
+  @CsvSource({"100, 6", "3, 1"})
+  void shouldGiveReplayOnlyTowerBandwidthThatLiveVideoLeaves(
+      double sectorMbps, long expectedGenerationCount) {
+    network.edges.get(0).setCapacity(TestNetwork.RADIO, sectorMbps, 25);
+    origin.publishClip("goal", origin.uploadSegments(3));
+    origin.publishSegment(origin.captureSegment(TestOrigin.LIVE_ID, 500_000, false));
+
+    member.requestClip("goal");
+    network.runFor(3 * SECOND_US / 2);
+
+    assertThat(network.edges.get(0).getCounter("replay_generations_supplied"))
+        .isEqualTo(expectedGenerationCount);
+  }
+
   @Test
   void shouldDeliverClipRequestedBeforePublication() {
     member.requestClip("goal");
