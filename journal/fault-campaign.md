@@ -139,3 +139,38 @@ Still failing when last run, besides those in the linked entries:
 | 1878, 7012, 8690 | The channel is still busy at the end. In the first two, two blocks about 60 m apart share a slot but defer to each other, and clips starve. |
 | 5320 | Tower collapse, with an edge crash while the sector ran at 2 Mbit/s. |
 | 5951 | A fault of the check: the clip was requested 2 ms before the end. |
+
+## After the replay changes
+
+Seeds 1 to 1,000 passed just before `07cece6`, and that commit passed 997 of 9,001 to 10,000. Seed 9328, a failover of
+1.2 s, was not traced. The other two, and three of the rows above, had these causes:
+
+**9029: no outcome for a segment.** A restarted phone without a tower link located the feed at segment 8. The manifest
+of segment 7 arrived before its clock was confirmed and was never reconsidered. Stepping back only when the feed is
+located did not fix it. Stepping back at each timer until the first outcome left one phone, whose estimate of the
+capture time came from an announcement. The successor's manifest now dates the segment.
+
+**5320, 9593: collapse after an edge crash on a congested sector.** With other random seeds, these two scenarios
+collapsed in a quarter of all runs. I blamed the crashed edge's queued video. The cause was churn: a new head has no
+queue, so all its peers looked three times as slow and were replaced, until every edge's budget was full.
+
+| Variant | Runs that collapsed | `key_share` in 9593 |
+|---|---|---|
+| `07cece6` | 21 of 83 | 0.77 |
+| A cluster keeps half its share while most heads lag (`cf04c2c`) | 17 of 83 | 0.79 |
+| Lag is compared only with heads of 2 s or more, **kept** | 0 of 56 | 0.97 |
+| Both | 0 of 56 | 0.98 |
+
+**7012, 8690: starving clips.** The planner compared spatial reuse with own slots at 18 and 24 Mbit/s, although only own
+slots let the edge raise the rate. Counting them at 36 Mbit/s changed the plan of two blocks 54 to 60 m apart, and none of
+27 other grids. Both seeds pass, and 1878 passed already. It is a trade-off. `full_share` of two blocks 57 m apart, two
+seeds; both plans give 1 at 4 Mbit/s:
+
+| Exponent | 6 Mbit/s, reuse | Own slots | 8 Mbit/s, reuse | Own slots |
+|---|---|---|---|---|
+| 2.6 | 0.96-0.98 | 0.9995-1 | 0.56-0.58 | 0.78-0.91 |
+| 3 | 1 | **0.91-0.99** | 0.59-0.64 | 0.65-0.79 |
+| 3.5 | 1 | 1 | 0.69 | 0.998 |
+
+`15f7e9d` passed 997 of the unseen seeds 10,001 to 11,000. Seeds 10178, 10200 and 10982 have failovers of 1.55, 1.05 and
+1.15 s, which were not traced. Seeds 1 to 1,000 pass there and at `5e609e0`.

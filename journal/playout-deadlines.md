@@ -59,6 +59,9 @@ delay, so a newer record takes precedence. The two scenarios went from 11 and 1 
 violates the playout promise. The cost is that such a phone cannot tell an outage from a camera pause: skips before
 publication rose from 10 to 17 in seed 252, for segments that it did not play before either.
 
+Starting at the first nominally watched segment was wrong after a camera pause: the segments in between were captured
+later, and got no outcome. Since `9ba030d` the phone skips from the successor of its latest manifest.
+
 ## A segment lost at an edge's return
 
 After these changes, `rejoin.json` with seed 10 had a `full_share` of 0.982. The cause was older. The preferred edge

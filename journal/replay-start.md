@@ -1,0 +1,114 @@
+# The start and the pace of replays
+
+## Problem
+
+goal-rush.json missed its clip start of 2,000 ms in two of nine real-time runs
+([the goal rush](goal-rush-in-real-time.md)), and in virtual time on one of seeds 101 to 114. The p95 hid worse: whoever
+asked first for an uncached clip waited 2.4 to 3.2 s.
+
+Unless stated, figures are means over 48 s of goal-rush.json in `simulate` with `--payload count`. "4 MB" is the time
+from the first request until the early requesters have the whole 8 s clip. "Slack" is how long before its play time the
+tightest segment arrived, for the tenth worst of 940 plays.
+
+## The limit
+
+The stand sends 2,290 frames per second, and its worst phones receive about half. After the 400 symbols per second of
+live video, that leaves 0.9 MB/s for a replay. We got 0.69 MB/s. Throughput could thus gain 30 % at most, and the
+earlier conclusion that replays "need more airtime" was mostly wrong. A timeline of each generation showed the rest:
+
+- Heads alternated among their six oldest generations, whatever the segment. In one run the first frames on the air
+  belonged to segment 2. Arrival was so uneven that playback had to wait for 1.7 segments.
+- During a replay, each live generation took 0.6 to 1.1 times its size in repair. I took this for phones in the
+  corners. The likelier cause is that a generation lasts only 200 ms, in which the unluckiest of 600 phones loses 60 %
+  to bursts. Replay generations, spread over seconds, mostly needed 0.1 to 0.2.
+- An edge that had to fetch a manifest did not answer, so the phone's 300 ms retry timer ran out.
+
+## Variants
+
+`1cc3f5c` selects them by system properties. Seeds 201 to 204; each row changes one thing in the second.
+
+| Variant | Start p95, ms | 4 MB, ms | Slack, ms | Verdict |
+|---|---|---|---|---|
+| `acb2122` | 1,630 | 6,227 | 386 | |
+| One segment at a time, live video yields, new start rule | 413 | 5,384 | 682 | |
+| The old start rule | 1,197 | 5,384 | 1,520 | |
+| Safety factor 1.35 and 700 ms for repair, not 1.2 and 500 | 707 | 5,384 | 1,048 | **Kept**: real time needs the slack |
+| One generation at a time | 554 | 5,921 | 476 | Bursts of loss hit one generation |
+| Round robin within the segment, not a random draw | 454 | 5,386 | 625 | |
+| Live video never yields | 679 | 6,145 | 680 | |
+| Replay redundancy 10 % lower; 10 % higher | 360; 446 | 5,307; 5,557 | 665; 559 | Lower doubles the direct downloads |
+| Live redundancy 1.57; 1.96, not 1.76 | 350; 466 | 5,315; 5,704 | 743; 546 | The same |
+| Only heads that heard the feedback above 22 dB repair | 338 | 5,273 | 736 | 2 %, and remote phones would get no repair |
+| The edge works 550 ms ahead, not 150 | 246 | 5,497 | 714 | Doubles the direct downloads |
+
+## Four more faults
+
+**A cluster that misses the request.** The prototype's first real-time run kept up and still gave 2,206 ms, with
+segment 0 arriving as late as segment 1. I did not trace that run, but clips with a single requester showed the same
+in virtual time. A request is one frame, and a collision or a fade loses it at all heads of a cluster.
+
+| 104 clips with one requester each | Median, ms | p95, ms | Above 2.5 s |
+|---|---|---|---|
+| `acb2122` | 2,761 | 3,238 | 98 |
+| One copy of the request | 1,801 | 3,131 | 7 |
+| Two copies | 1,721 | 2,007 | 0 |
+| Three copies, **kept** for margin | 1,732 | 2,026 | 0 |
+
+**Long clips.** No scenario had a clip above 10 s. The edge paced by nominal airtime, without repair, so the heads'
+queues grew by 0.1 s per second. Once they outlasted the 2 s hold-off, repeated requests were striped again, which
+lengthened them further. Heartbeats now carry the queue. Limits of 300, 500 and 800 ms gave 5,633, 5,547 and 5,523 ms
+for 4 MB, but 300 kept neighbouring clusters closest in step when clips competed (35-37 s against 39-40 s below).
+
+| One clip of 40 s, 300 requesters, three seeds | Complete after, s | Generations striped (800 suffice) | Stall share |
+|---|---|---|---|
+| `acb2122` | 43.7-45.7 | 1,309-1,409 | 0.99-1 |
+| All other changes | 36.9-40.5 | 1,099-1,212 | 0, 0, 0.99 |
+| With the reported queue | 27.7-29.2 | 800-802 | 0 |
+
+**Competing clips.** Two clips of 4 s are requested 4 and 18 s after that long one. The channel cannot carry two at once.
+
+| Order at the edge, two or three seeds | Longest wait for a short clip, s | Longest stall of the long one, s |
+|---|---|---|
+| `acb2122`: oldest request first, pushes included | 17-29 | 14-15 |
+| `2769586`: gaps first, pushes last (one seed) | 9-10 | 4.8 |
+| Earliest deadline; a new clip waits 1.4 s | 3.9-5.5 | 2.4-3.0 |
+| And requests expire after 3 s; after 1.8 s | 3.9-5.4; 3.2-4.2 | 2.2-2.6; 1.6-1.7 |
+| 3 s, and a queue of 300 ms, not 500 | 2.9-4.7 | 1.4-1.7 |
+| And a new clip waits 4 s, **kept** | 3.7-6.3 | 0.4-1.3 |
+
+The last step prefers 300 fans who are watching to 20 who are waiting. Most of the 300 still stall briefly. In that
+state, 1.8 s of lifetime was no better than 3 s, and leaves no room for a lost repetition.
+
+**A congested tower.** The [promise check](promise-check.md) found that replays ignored the sector's bandwidth. In its
+scenarios, 270 phones need 4.5 of 6 Mbit/s for live video and request a clip of 20 s. Pausing at a downlink lag was not
+enough, probably because the guaranteed generations alone filled the rest. Eight seeds:
+
+| Variant | `full_share` | `key_share` | Collapsed runs with one edge crash | Both edges crash, no clip |
+|---|---|---|---|---|
+| `15f7e9d` | 0.13-0.18 | 0.13-0.30 | 7 | 2 |
+| Lag pauses replays and halves the downloader share | | | 8 | 0 |
+| And replays are paced by bandwidth (`5e609e0`) | 0.31-0.88 | 0.87-1 | 0 | 0 |
+
+Without the clip `full_share` is 0.94, so a replay still costs live video there. The clip now waits for the congestion to end.
+
+## Each change by itself
+
+`07cece6` without one change, on the unseen seeds 211 to 222.
+
+| Without | Start p95, ms (worst seed) | Worst start, ms | 4 MB, ms | Slack, ms | Worst stall share | Live p99 wait, ms |
+|---|---|---|---|---|---|---|
+| Nothing | 789 (1,273) | 2,293 | 5,598 | 929 | 0 | 351 |
+| Playback order at heads | 717 (1,163) | 2,367 | 5,732 | 402 | 0.002 | 348 |
+| Live video yielding | 959 (1,424) | 2,914 | 6,063 | 826 | 0 | 291 |
+| Deferred manifest answers | 858 (1,206) | 2,482 | 5,638 | 918 | 0 | 354 |
+| Retained partial generations | 806 (1,273) | 3,017 | 5,598 | 846 | 0.008 | 348 |
+| Copies of requests | 738 (1,226) | 2,226 | 5,558 | 875 | 0 | 347 |
+| The reported queue | 782 (1,225) | 2,267 | 5,468 | 973 | 0 | 351 |
+| All (`acb2122`) | 1,478 (1,909) | 4,592 | 6,019 | 570 | 0 | 273 |
+
+The cost is 80 ms of live wait while a replay is on the air, and at most 2.4 MB of retained symbols per phone. Tower
+copies are unchanged. With live video of 7 and 9 Mbit/s, or playout delays of 600 and 1,500 ms, `full_share` was 1 before
+and after on three seeds. At 7 Mbit/s a replay arrives slower than it plays, and starts after 6.2 s (9.8 before).
+
+Not built: pushing the first segment of every upload at publication, which spends airtime on clips that nobody wants,
+and giving central clusters longer turns, for which I estimated 11 % more receptions in the corners.
