@@ -374,6 +374,23 @@ share from 0.94 to 0.125, as at acb2122.
 heartbeat's new optional field before the unknown trailing bytes; it still checks the old encoding and every prefix,
 and a new case checks the field. The other edits add cases or assertions, or follow changed signatures.
 
+## Repeat at 5e609e0
+
+This repeat follows the fixes for findings 16 to 18. The three parts ran at the same time, which overloaded the host:
+the peak load was 4.3 per core. **`emulate` exited with 1**, and was not repeated.
+
+| Part | Result |
+|---|---|
+| Processes | No violation in 52 faults. 796 full and 41 key-only outcomes; failover at most 207 ms. |
+| `simulate` | 32 scenarios passed. `congested-edge-crash` did not finish within a 200 s timeout, so **finding 16 stays open**. |
+| `emulate` | `small-combined` passed. `small-clips` had **12 `missing-outcome` violations**, reported for segment 10, during which both edges crash. The cause was not traced; it may be the load. |
+| Finding 17 | Its reproduction passes, with a failover of 343 ms and no collapse (one seed). |
+| Finding 18 | Fixed: the camera pause probe misses no outcome. Up to 9 of 5,533 fewer are full. |
+
+With one clip on the 6 Mbit/s tower, the live full share is now 0.375 instead of 0.125, and 10 % instead of 70 % of the
+requested clip segments arrive within that 42 s run. The changed case of `LivePlayoutTest` is as strict as before: it
+requires three more skips within the same time bounds.
+
 ## Mistakes of the check itself
 
 - It first demanded each recovery within 30 s, which nothing promises. With 16 phones requesting
