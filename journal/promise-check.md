@@ -383,7 +383,7 @@ the peak load was 4.3 per core. **`emulate` exited with 1**, and was not repeate
 |---|---|
 | Processes | No violation in 52 faults. 796 full and 41 key-only outcomes; failover at most 207 ms. |
 | `simulate` | 32 scenarios passed. `congested-edge-crash` did not finish within a 200 s timeout, so **finding 16 stays open**. |
-| `emulate` | `small-combined` passed. `small-clips` had **12 `missing-outcome` violations**, reported for segment 10, during which both edges crash. The cause was not traced; it may be the load. |
+| `emulate` | `small-combined` passed. `small-clips` had **12 `missing-outcome` violations**, reported for segment 10, during which both edges crash. The skips came 830 to 890 ms after the deadline, while senders' timers lagged by at most 55 ms. Not traced; a restarted edge may answer NotPublished before it has caught up. |
 | Finding 17 | Its reproduction passes, with a failover of 343 ms and no collapse (one seed). |
 | Finding 18 | Fixed: the camera pause probe misses no outcome. Up to 9 of 5,533 fewer are full. |
 
