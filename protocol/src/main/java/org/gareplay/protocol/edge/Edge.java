@@ -9,6 +9,7 @@ import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -219,6 +220,9 @@ public final class Edge implements EdgeNode {
 
   @Override
   public void onRecord(long nowUs, SignedRecord record) {
+    if (record.getBody() instanceof Directory && catalogue.getDirectory().equals(Directory.EMPTY)) {
+      records.onFirstDirectory(nowUs);
+    }
     if (!catalogue.addRecord(record)) {
       return;
     }

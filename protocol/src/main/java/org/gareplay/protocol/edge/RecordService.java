@@ -13,6 +13,9 @@ final class RecordService {
   /** For this long after a pause, the edge may lack manifests that the origin has published. */
   private static final long ORIGIN_CATCH_UP_US = 200_000;
 
+  /** After a start, whole segments follow the first directory, and the JVM is cold. */
+  private static final long INITIAL_CATCH_UP_US = 1_000_000;
+
   /** Beyond this the oldest request is dropped; its phone repeats it. */
   private static final int MAX_PENDING_COUNT = 1024;
 
@@ -20,7 +23,7 @@ final class RecordService {
 
   private final EdgeContext context;
   private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
-  private long resumedAtUs = Session.NEVER_US;
+  private long caughtUpAtUs = Session.NEVER_US;
 
   RecordService(EdgeContext context) {
     this.context = context;
@@ -28,7 +31,11 @@ final class RecordService {
 
   /** Notes the end of a pause of this edge. */
   void onResumed(long nowUs) {
-    resumedAtUs = nowUs;
+    caughtUpAtUs = Math.max(caughtUpAtUs, nowUs + ORIGIN_CATCH_UP_US);
+  }
+
+  void onFirstDirectory(long nowUs) {
+    caughtUpAtUs = nowUs + INITIAL_CATCH_UP_US;
   }
 
   void serveRequest(long nowUs, Session session, RecordKey key) {
@@ -46,7 +53,7 @@ final class RecordService {
       if (pendingRequests.size() > MAX_PENDING_COUNT) {
         pendingRequests.remove(pendingRequests.iterator().next());
       }
-    } else if (nowUs - resumedAtUs > ORIGIN_CATCH_UP_US) {
+    } else if (nowUs > caughtUpAtUs) {
       context.sendMessage(session.connectionId, new DownlinkMessage.NotPublished(segment, nowUs));
     }
   }

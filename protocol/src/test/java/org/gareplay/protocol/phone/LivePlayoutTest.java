@@ -280,6 +280,25 @@ class LivePlayoutTest {
   }
 
   @Test
+  void shouldHearNotPublishedFromRestartedEdgeOnlyAfterItsCatchUp() {
+    byte[] request =
+        new UplinkMessage.RecordRequest(
+                RecordKey.forManifest(origin.captureSegment().getManifest().segment()))
+            .toBytes();
+    network.edges.get(0).restartNode();
+    phone.sendToEdge(0, request);
+    network.runFor(SECOND_US);
+    origin.publishDirectory(false);
+
+    network.repeatTask(100_000, () -> phone.sendToEdge(0, request));
+    network.runFor(SECOND_US);
+    assertThat(phone.listDownlink(DownlinkMessage.NotPublished.class)).isEmpty();
+
+    network.runFor(SECOND_US / 2);
+    assertThat(phone.listDownlink(DownlinkMessage.NotPublished.class)).isNotEmpty();
+  }
+
+  @Test
   void shouldIgnoreOutdatedAnswerOfResumedEdge() {
     playSegment();
     network.runFor(29 * SECOND_US);

@@ -16,7 +16,7 @@ public final class TestEdge implements EdgeHost {
   /** One call of {@link EdgeHost#onHeadRemoved}. */
   public record Removal(int phoneId, boolean planned) {}
 
-  public final EdgeNode node;
+  public EdgeNode node;
   public final List<Removal> removals = new ArrayList<>();
   public final List<SegmentId> originFetches = new ArrayList<>();
 
@@ -28,10 +28,17 @@ public final class TestEdge implements EdgeHost {
 
   private final TestNetwork network;
   private final int id;
+  private final EdgeConfig config;
 
   TestEdge(TestNetwork network, EdgeConfig config) {
     this.network = network;
     id = config.edgeId();
+    this.config = config;
+    restartNode();
+  }
+
+  /** Starts a new state machine, which has heard nothing from the origin. */
+  public void restartNode() {
     node = new Edge(config, this, new RlncContentEngine());
   }
 
