@@ -174,3 +174,7 @@ seeds; both plans give 1 at 4 Mbit/s:
 
 `15f7e9d` passed 997 of the unseen seeds 10,001 to 11,000. Seeds 10178, 10200 and 10982 have failovers of 1.55, 1.05 and
 1.15 s, which were not traced. Seeds 1 to 1,000 pass there and at `5e609e0`.
+
+`d4b8b5d` withholds NotPublished answers for an edge's first second, which shifts later random draws. **Seed 931 now fails**:
+three heads go deaf, two replacements are appointed within 0.6 s, and the measured failover is 1,107 ms. Why the second
+transmits late was not traced. The guard was not tuned to make the seed pass.

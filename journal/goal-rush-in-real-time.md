@@ -166,3 +166,26 @@ Only seed 102 did not keep up, and only it had stalls (**0.13**). Seed 105 kept 
 not explain every miss: replays need more margin in airtime.
 
 head-churn.json with one process per phone, seeds 101 to 103 on A, had `full_share` 1; one run kept up.
+
+## After the replay changes
+
+The cause was mostly the order and the start rule, not airtime; see [the start of replays](replay-start.md). Every run below had
+`full_share` 1, complete clips and no violation. On B, old and new alternated, with two runs at once on 16 vCPUs each:
+
+| Clip start p95 in ms, seed | 301 | 302 | 303 | 304 | 305 | 306 |
+|---|---|---|---|---|---|---|
+| `acb2122` | 1,732 | **2,421** | 1,347 | 1,591 | 1,547 | 1,778 |
+| `07cece6`, no stalls | 1,059 | 1,095 | 686 | 843 | 759 | 780 |
+
+These are all runs at `5e609e0`. Seeds 102 and 105 were repeated on A to separate the seed from the host.
+
+| Machine, vCPUs | B, 32 | B, 32 | B, 32 | B, 32 | B, 32 | B, 32 | A, 16 | A, 16 | A, 18 shared by two |
+|---|---|---|---|---|---|---|---|---|---|
+| Seed | 1 | 102 | 105 | 401 | 402 | 403 | 102 | 105 | 404 |
+| Steal, s | 7 | 817 | 383 | 131 | 36 | 1 | 261 | 261 | 57 |
+| Clip start p95, ms | 561 | **17,254** | **7,877** | 1,232 | 1,024 | 782 | 868 | 909 | 1,024 |
+| Stalls | 0 | 0 | **0.08** | 0 | 0 | 0 | 0 | 0 | 0 |
+
+Beside the last run, `acb2122` gave 1,642 ms. High steal still fails. The old code once passed with 826 s of it, so the new
+pause at a downlink lag may make replays more sensitive to a stalled host; that was not measured. The prototype, on 12 vCPUs
+with 671 s of steal, gave 7,298 ms and two violations.

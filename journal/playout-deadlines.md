@@ -120,3 +120,10 @@ slower than the cap could then never finish a vote.
 After a gap, older clips stay listed but do not play until the edge confirms them by name. Fetching the missed
 entries instead takes time in proportion to the gap, up to 10,000 entries for 5,000 clips. Lookups are limited by the
 1,024 clips that a phone keeps, need no new message, and confirm a requested clip in one round trip.
+
+## A restarted edge
+
+In a real-time [promise check](promise-check.md), 12 phones skipped a segment 0.85 s late, which is one playout delay after
+about the time at which the edges returned. The 200 ms guard for NotPublished ran from the edge's start, but the edge connects
+to the origin later, and gets the directory before the manifests. A unit test reproduces such an answer. Since `d4b8b5d` the guard also
+covers 1 s from the first directory. It is still a timeout; an end-of-catch-up message from the origin would be exact.

@@ -90,6 +90,9 @@ enough, probably because the guaranteed generations alone filled the rest. Eight
 | And replays are paced by bandwidth (`5e609e0`) | 0.31-0.88 | 0.87-1 | 0 | 0 |
 
 Without the clip `full_share` is 0.94, so a replay still costs live video there. The clip now waits for the congestion to end.
+The full scenario, with two more edge crashes and head pauses, went from 8 collapsed runs to 1, but from 4 runs with a promise
+violation to 6. At 12 Mbit/s, 3 of 8 have one. The two that I read were failovers of 1.1 and 1.2 s. The halved share may
+cause them, or the collapses hid them, since the failover clock stops without a tower.
 
 ## Each change by itself
 
