@@ -391,6 +391,14 @@ With one clip on the 6 Mbit/s tower, the live full share is now 0.375 instead of
 requested clip segments arrive within that 42 s run. The changed case of `LivePlayoutTest` is as strict as before: it
 requires three more skips within the same time bounds.
 
+## Repeat at d4b8b5d
+
+The author of that commit ran the unchanged check once, at a peak load of 3.3 per core. All 33 simulations passed, including
+`congested-edge-crash` on its own seed, and so did both real-time scenarios. **The process part exited with 1**: ten skips of
+segment 37 were about 2.3 s late. Two replicas were killed 3 ms after that segment was signed, so it was saved 2,241 ms after
+its deadline; the first skips followed within 35 ms. docs/promises.md states this case, but the rules of the check allow no
+time for such a skip: an earlier one would be premature. Neither the rules nor the product were changed.
+
 ## Mistakes of the check itself
 
 - It first demanded each recovery within 30 s, which nothing promises. With 16 phones requesting
