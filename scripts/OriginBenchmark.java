@@ -15,13 +15,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.media.LayerChunk;
-import org.gareplay.server.capture.BuiltInCamera;
-import org.gareplay.server.capture.Recording;
-import org.gareplay.server.net.Json;
-import org.gareplay.server.net.KeyDirectory;
-import org.gareplay.server.net.KeyGenerator;
-import org.gareplay.server.net.Role;
-import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.ingest.Recording;
+import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.KeyGenerator;
+import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.VenueFile;
 import org.gareplay.server.runtime.PublisherClient;
 
 /**

@@ -2,8 +2,8 @@ package org.gareplay.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.gareplay.server.net.KeyDirectory;
-import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.VenueFile;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

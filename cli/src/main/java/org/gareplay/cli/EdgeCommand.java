@@ -3,7 +3,7 @@ package org.gareplay.cli;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.gareplay.server.edge.EdgeServer;
-import org.gareplay.server.net.Shutdown;
+import org.gareplay.server.transport.Shutdown;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

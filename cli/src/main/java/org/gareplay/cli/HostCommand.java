@@ -8,7 +8,7 @@ import org.gareplay.emulator.harness.NodeId;
 import org.gareplay.emulator.realtime.ResourceStack;
 import org.gareplay.emulator.realtime.control.ProcessId;
 import org.gareplay.emulator.realtime.host.Host;
-import org.gareplay.server.net.Address;
+import org.gareplay.server.transport.Address;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,7 +1,7 @@
 package org.gareplay.cli;
 
 import java.nio.file.Path;
-import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.transport.KeyDirectory;
 import picocli.CommandLine.Option;
 
 /** The option that locates the key directory. */

@@ -1,7 +1,7 @@
 package org.gareplay.cli;
 
-import org.gareplay.server.net.Address;
-import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.KeyDirectory;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

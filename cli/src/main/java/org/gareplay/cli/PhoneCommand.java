@@ -18,7 +18,7 @@ import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.Sha256;
-import org.gareplay.server.net.Address;
+import org.gareplay.server.transport.Address;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

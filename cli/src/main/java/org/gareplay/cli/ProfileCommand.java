@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.util.Base64;
 import java.util.concurrent.Callable;
 import org.gareplay.client.VenueProfile;
-import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.transport.VenueFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.gareplay.protocol.venue.Ticket;
-import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.transport.KeyDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gareplay.emulator.report.Report;
-import org.gareplay.server.capture.BuiltInCamera;
+import org.gareplay.server.ingest.BuiltInCamera;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -22,13 +22,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.venue.Ticket;
-import org.gareplay.server.net.Address;
-import org.gareplay.server.net.EventLoops;
-import org.gareplay.server.net.KeyDirectory;
-import org.gareplay.server.net.KeyGenerator;
-import org.gareplay.server.net.MessageServer;
-import org.gareplay.server.net.Role;
-import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.EventLoops;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.KeyGenerator;
+import org.gareplay.server.transport.MessageServer;
+import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.VenueFile;
 
 /**
  * Loads one {@code gareplay edge} process with 2,000 heads over loopback TCP. The delay of a stripe

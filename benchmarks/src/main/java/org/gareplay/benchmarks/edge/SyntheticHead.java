@@ -11,7 +11,7 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
-import org.gareplay.server.net.ServerClock;
+import org.gareplay.server.transport.ServerClock;
 
 /** The tower side of a healthy head: it enrols, sends heartbeats and reports each live stripe. */
 @SuppressWarnings(

@@ -13,10 +13,10 @@ import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.server.net.Connection;
-import org.gareplay.server.net.MessageHandler;
-import org.gareplay.server.net.ServerClock;
 import org.gareplay.server.origin.OriginMessage;
+import org.gareplay.server.transport.Connection;
+import org.gareplay.server.transport.MessageHandler;
+import org.gareplay.server.transport.ServerClock;
 
 /** Sends generations of random bytes to an edge, and records when each one left. */
 final class SyntheticOrigin implements MessageHandler {

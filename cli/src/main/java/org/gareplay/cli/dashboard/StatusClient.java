@@ -15,12 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.gareplay.server.edge.EdgeReport;
-import org.gareplay.server.net.Failures;
-import org.gareplay.server.net.Json;
-import org.gareplay.server.net.KeyDirectory;
-import org.gareplay.server.net.Role;
-import org.gareplay.server.net.VenueFile;
 import org.gareplay.server.origin.OriginStatus;
+import org.gareplay.server.transport.Failures;
+import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.VenueFile;
 
 /** Reads the status of every server in a venue file, in parallel. */
 public final class StatusClient {

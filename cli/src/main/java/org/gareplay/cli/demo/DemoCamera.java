@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.LayerChunk;
-import org.gareplay.server.capture.BuiltInCamera;
+import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.runtime.PublisherClient;
 
 /** Publishes one view of the built-in video to an emulated venue until it is closed. */

@@ -9,7 +9,7 @@ import org.gareplay.emulator.channel.ChannelTotals;
 import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.report.Measurements;
 import org.gareplay.emulator.scenario.ProtocolKind;
-import org.gareplay.server.net.Json;
+import org.gareplay.server.transport.Json;
 
 /** Connects the dashboard's seat map and fault buttons to a running emulation. */
 final class DemoVenue implements EmulatedVenue {

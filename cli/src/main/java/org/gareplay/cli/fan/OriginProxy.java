@@ -20,7 +20,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
-import org.gareplay.server.capture.UploadNormaliser;
+import org.gareplay.server.ingest.UploadNormaliser;
 
 /**
  * Forwards the fan's calls to the origin's API, adding the ticket token, which the page never sees.

@@ -30,7 +30,7 @@ import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.server.api.OriginApiClient;
-import org.gareplay.server.capture.BuiltInCamera;
+import org.gareplay.server.ingest.BuiltInCamera;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

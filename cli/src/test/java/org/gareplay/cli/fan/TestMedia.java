@@ -7,9 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.gareplay.server.capture.Recording;
-import org.gareplay.server.capture.Transcoder;
-import org.gareplay.server.capture.VideoFormat;
+import org.gareplay.server.ingest.Recording;
+import org.gareplay.server.ingest.Transcoder;
+import org.gareplay.server.ingest.VideoFormat;
 
 final class TestMedia {
   private TestMedia() {}

@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
-import org.gareplay.server.capture.Transcoder;
-import org.gareplay.server.capture.VideoFormat;
+import org.gareplay.server.ingest.Transcoder;
+import org.gareplay.server.ingest.VideoFormat;
 
 /** A video file, transcoded to a stream's bitrate and repeated for as long as the feed lasts. */
 final class FileVideo {

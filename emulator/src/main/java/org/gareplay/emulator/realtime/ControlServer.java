@@ -6,10 +6,10 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.MessageCodec;
-import org.gareplay.server.net.Connection;
-import org.gareplay.server.net.EventLoops;
-import org.gareplay.server.net.MessageServer;
-import org.gareplay.server.net.Role;
+import org.gareplay.server.transport.Connection;
+import org.gareplay.server.transport.EventLoops;
+import org.gareplay.server.transport.MessageServer;
+import org.gareplay.server.transport.Role;
 import org.jspecify.annotations.Nullable;
 
 /** The medium's TCP listener. Its own thread encodes and decodes, to keep that off the medium's. */

@@ -24,11 +24,11 @@ import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.scenario.Venue;
-import org.gareplay.server.net.Address;
-import org.gareplay.server.net.EventLoops;
-import org.gareplay.server.net.KeyDirectory;
-import org.gareplay.server.net.MessageClient;
-import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.EventLoops;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.MessageClient;
+import org.gareplay.server.transport.VenueFile;
 
 /**
  * The edge side of the tower model: one TCP connection per phone and edge, as in a venue, all on

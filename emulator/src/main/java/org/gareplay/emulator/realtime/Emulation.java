@@ -36,13 +36,13 @@ import org.gareplay.emulator.scenario.Venue;
 import org.gareplay.emulator.tower.Tower;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.radio.RadioProfile;
-import org.gareplay.server.net.Address;
-import org.gareplay.server.net.KeyDirectory;
-import org.gareplay.server.net.KeyGenerator;
-import org.gareplay.server.net.ServerClock;
-import org.gareplay.server.net.VenueFile;
 import org.gareplay.server.runtime.PublisherClient;
 import org.gareplay.server.storage.Directories;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.KeyGenerator;
+import org.gareplay.server.transport.ServerClock;
+import org.gareplay.server.transport.VenueFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -3,8 +3,8 @@ package org.gareplay.emulator.realtime;
 import java.nio.file.Path;
 import java.util.Map;
 import org.gareplay.emulator.harness.NodeId;
-import org.gareplay.server.net.Address;
-import org.gareplay.server.net.KeyDirectory;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.KeyDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**

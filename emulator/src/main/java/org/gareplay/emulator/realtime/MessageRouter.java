@@ -3,7 +3,7 @@ package org.gareplay.emulator.realtime;
 import java.util.HashMap;
 import java.util.Map;
 import org.gareplay.emulator.realtime.control.Message;
-import org.gareplay.server.net.Connection;
+import org.gareplay.server.transport.Connection;
 import org.jspecify.annotations.Nullable;
 
 /** Dispatches incoming messages on the medium's event loop, during start-up and during the run. */

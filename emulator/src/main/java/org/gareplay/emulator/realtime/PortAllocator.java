@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.gareplay.server.net.Address;
+import org.gareplay.server.transport.Address;
 
 /** Chooses server ports in advance, because replicas must know each other's across restarts. */
 final class PortAllocator implements Closeable {

@@ -14,9 +14,9 @@ import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.ProcessId;
 import org.gareplay.emulator.realtime.radio.RadioServer;
 import org.gareplay.emulator.realtime.radio.RadioSession;
-import org.gareplay.server.net.Address;
-import org.gareplay.server.net.Connection;
-import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.Connection;
+import org.gareplay.server.transport.VenueFile;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks the hosts and node processes of a run, and takes each process through its start-up. */

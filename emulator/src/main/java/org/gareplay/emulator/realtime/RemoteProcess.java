@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.radio.RadioSession;
-import org.gareplay.server.net.Connection;
+import org.gareplay.server.transport.Connection;
 import org.jspecify.annotations.Nullable;
 
 /** The medium's record of one incarnation of a node process. */

@@ -14,15 +14,15 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.protocol.venue.Ticket;
-import org.gareplay.server.capture.FfmpegMissingException;
-import org.gareplay.server.capture.InvalidVideoException;
-import org.gareplay.server.net.HttpService;
-import org.gareplay.server.net.KeyDirectory;
-import org.gareplay.server.net.Role;
+import org.gareplay.server.ingest.FfmpegMissingException;
+import org.gareplay.server.ingest.InvalidVideoException;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.CommandResult;
 import org.gareplay.server.storage.StorageFormatException;
+import org.gareplay.server.transport.HttpService;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.Role;
 
 /** Registers routes below {@code /api/v1/} with authentication, error mapping and timing. */
 final class ApiRouter {

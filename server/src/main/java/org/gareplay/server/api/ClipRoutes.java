@@ -12,7 +12,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.gareplay.server.capture.UploadNormaliser;
+import org.gareplay.server.ingest.UploadNormaliser;
 import org.gareplay.server.origin.Catalogue;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.protocol.record.Manifest;
-import org.gareplay.server.capture.UploadCamera;
+import org.gareplay.server.ingest.UploadCamera;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.CommandException;

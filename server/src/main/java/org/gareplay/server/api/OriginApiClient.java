@@ -13,11 +13,11 @@ import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
-import org.gareplay.server.capture.UploadNormaliser;
-import org.gareplay.server.net.Json;
-import org.gareplay.server.net.KeyDirectory;
-import org.gareplay.server.net.Role;
-import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.ingest.UploadNormaliser;
+import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.VenueFile;
 import org.jspecify.annotations.Nullable;
 
 /**

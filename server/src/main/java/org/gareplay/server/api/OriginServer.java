@@ -12,12 +12,12 @@ import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.server.net.HttpService;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.OriginStatus;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
+import org.gareplay.server.transport.HttpService;
 
 /** An origin process: one replica and its HTTP API. */
 public final class OriginServer implements AutoCloseable {

@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import org.gareplay.media.Segment;
 import org.gareplay.protocol.record.SegmentId;
-import org.gareplay.server.capture.Thumbnails;
+import org.gareplay.server.ingest.Thumbnails;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.runtime.OriginReplica;
 

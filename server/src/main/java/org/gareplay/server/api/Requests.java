@@ -7,8 +7,8 @@ import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Objects;
-import org.gareplay.server.net.Json;
 import org.gareplay.server.origin.Names;
+import org.gareplay.server.transport.Json;
 import org.jspecify.annotations.Nullable;
 
 /** Reads bounded request bodies and parameters, with errors that name the field. */

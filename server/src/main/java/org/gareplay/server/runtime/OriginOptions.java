@@ -5,11 +5,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.server.net.KeyDirectory;
-import org.gareplay.server.net.ServerClock;
-import org.gareplay.server.net.VenueFile;
 import org.gareplay.server.replication.ReplicaConfig;
 import org.gareplay.server.replication.StartMode;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.ServerClock;
+import org.gareplay.server.transport.VenueFile;
 
 /** The settings of an origin process. */
 public record OriginOptions(

@@ -15,11 +15,6 @@ import java.util.function.Function;
 import org.gareplay.protocol.record.GenerationCutter;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.WireWriter;
-import org.gareplay.server.net.Connection;
-import org.gareplay.server.net.MessageClient;
-import org.gareplay.server.net.MessageServer;
-import org.gareplay.server.net.Role;
-import org.gareplay.server.net.VenueFile;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.CommandResult;
@@ -31,6 +26,11 @@ import org.gareplay.server.origin.OriginStatus;
 import org.gareplay.server.origin.Upload;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.storage.StorageFormatException;
+import org.gareplay.server.transport.Connection;
+import org.gareplay.server.transport.MessageClient;
+import org.gareplay.server.transport.MessageServer;
+import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.VenueFile;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link Origin} on real sockets and files. Thread-safe. */

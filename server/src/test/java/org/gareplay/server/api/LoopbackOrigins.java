@@ -22,16 +22,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.venue.Ticket;
-import org.gareplay.server.capture.Recording;
-import org.gareplay.server.net.Address;
-import org.gareplay.server.net.Json;
-import org.gareplay.server.net.KeyDirectory;
-import org.gareplay.server.net.KeyGenerator;
-import org.gareplay.server.net.Role;
-import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.KeyGenerator;
+import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.VenueFile;
 
 /** Three origin servers on loopback ports, with real files. */
 final class LoopbackOrigins implements AutoCloseable {

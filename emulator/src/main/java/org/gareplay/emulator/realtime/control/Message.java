@@ -10,8 +10,8 @@ import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.radio.RadioProfile;
-import org.gareplay.server.net.Address;
-import org.gareplay.server.net.VenueFile;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.VenueFile;
 
 /** A message on the TCP connection between the medium and a host or a node process. */
 public sealed interface Message {

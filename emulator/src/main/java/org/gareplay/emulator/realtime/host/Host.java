@@ -12,12 +12,12 @@ import java.util.function.Consumer;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.MessageCodec;
 import org.gareplay.emulator.realtime.control.ProcessId;
-import org.gareplay.server.net.Address;
-import org.gareplay.server.net.EventLoops;
-import org.gareplay.server.net.KeyDirectory;
-import org.gareplay.server.net.MessageClient;
-import org.gareplay.server.net.Role;
 import org.gareplay.server.storage.Directories;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.EventLoops;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.MessageClient;
+import org.gareplay.server.transport.Role;
 
 /**
  * Supervises the node processes of one role on one machine. The medium can make it start, pause and

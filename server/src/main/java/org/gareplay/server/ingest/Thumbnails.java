@@ -1,0 +1,34 @@
+package org.gareplay.server.ingest;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Renders preview pictures. */
+public final class Thumbnails {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private Thumbnails() {}
+
+  /** Returns the first frame of a segment or an MP4 file as a JPEG of at most 480x480 pixels. */
+  public static byte[] createJpeg(byte[] segmentOrMp4) throws IOException {
+    Path file = Files.createTempFile("gareplay-thumbnail", ".mp4");
+    try {
+      List<String> arguments =
+          FfmpegArguments.buildFileInput(
+              List.of("-nostdin", "-threads", "1", "-f", "mov"), Files.write(file, segmentOrMp4));
+      arguments.addAll(
+          FfmpegArguments.formatArguments(
+              "-frames:v 1 -vf scale=480:480:force_original_aspect_ratio=decrease -threads 1 -q:v 4 -f mjpeg pipe:1"));
+      try (FfmpegProcess process = new FfmpegProcess("ffmpeg", arguments).setTimeout(TIMEOUT)) {
+        byte[] jpeg = process.getStandardOutput().readAllBytes();
+        process.checkExit("the segment");
+        return jpeg;
+      }
+    } finally {
+      Files.delete(file);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package org.gareplay.server.transport;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** Creates and stops the threads that run sockets and state machines. */
+public final class EventLoops {
+  private EventLoops() {}
+
+  public static EventLoop createEventLoop(String name) {
+    return createGroup(name, 1).next();
+  }
+
+  public static EventLoopGroup createGroup(String name, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+  }
+
+  /** Runs the queued tasks, closes all sockets and waits. Must be called from another thread. */
+  public static void stopEventLoop(EventLoopGroup loop) {
+    loop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

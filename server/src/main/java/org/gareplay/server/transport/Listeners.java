@@ -1,0 +1,65 @@
+package org.gareplay.server.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/** Opens listening sockets, with TLS where the address requires it. */
+final class Listeners {
+  private Listeners() {}
+
+  /**
+   * Binds {@code address} on {@code loop}, and runs each accepted channel on one of {@code
+   * workers}.
+   */
+  static Channel bindListener(
+      EventLoop loop,
+      EventLoopGroup workers,
+      Address address,
+      KeyDirectory keys,
+      Consumer<Channel> initializer)
+      throws IOException {
+    SslContext tlsContext =
+        address.usesTls()
+            ? SslContextBuilder.forServer(keys.createKeyManagerFactory(address.host())).build()
+            : null;
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loop, workers)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (tlsContext != null) {
+                      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+                    }
+                    initializer.accept(channel);
+                  }
+                })
+            .bind(address.getBindHost(), address.port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw createBindError(address, binding.cause());
+    }
+    return binding.channel();
+  }
+
+  static IOException createBindError(Address address, Throwable cause) {
+    return new IOException(
+        "cannot listen on " + address + ": " + Failures.describeFailure(cause), cause);
+  }
+
+  static int getPort(Channel listener) {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+}

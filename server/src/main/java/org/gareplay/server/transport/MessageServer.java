@@ -1,0 +1,115 @@
+package org.gareplay.server.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts {@link MessageClient}s that present the token of an allowed role. Thread-safe. */
+public final class MessageServer implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(MessageServer.class);
+
+  private final Map<Role, String> tokens = new EnumMap<>(Role.class);
+  private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
+  private final MessageHandler handler;
+  private final Channel listener;
+  private int lastConnectionId;
+  private volatile boolean closed;
+
+  private MessageServer(
+      EventLoop loop, Address address, KeyDirectory keys, Set<Role> roles, MessageHandler handler)
+      throws IOException {
+    for (Role role : roles) {
+      tokens.put(role, keys.readToken(role));
+    }
+    this.handler = handler;
+    listener =
+        Listeners.bindListener(
+            loop, loop, address, keys, channel -> new AcceptedPeer().attachTo(channel));
+  }
+
+  /** Starts listening; {@code handler} runs on {@code loop}. Must be called from another thread. */
+  public static MessageServer listenForPeers(
+      EventLoop loop, Address address, KeyDirectory keys, Set<Role> roles, MessageHandler handler)
+      throws IOException {
+    return new MessageServer(loop, address, keys, roles, handler);
+  }
+
+  public int getPort() {
+    return Listeners.getPort(listener);
+  }
+
+  /** Sends a non-empty message; it is lost silently if the connection is closed. */
+  public void sendMessage(int connectionId, byte[] message) {
+    Connection connection = connections.get(connectionId);
+    if (connection != null) {
+      connection.sendMessage(message);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    connections.values().forEach(Connection::close);
+    if (listener.isOpen()) {
+      ChannelFuture closing = listener.close();
+      if (!listener.eventLoop().inEventLoop()) {
+        closing.awaitUninterruptibly();
+      }
+    }
+  }
+
+  private final class AcceptedPeer extends PeerHandler {
+    @Override
+    @Nullable Connection onHandshake(Channel channel, String text) {
+      if (closed) {
+        return refusePeer(channel, "server is stopping");
+      }
+      String[] fields = text.split(" ", -1);
+      if (fields.length != 3 || !fields[0].equals(PROTOCOL_VERSION)) {
+        return refusePeer(channel, "expected protocol " + PROTOCOL_VERSION);
+      }
+      for (Map.Entry<Role, String> token : tokens.entrySet()) {
+        if (token.getKey().name().equals(fields[1])
+            && KeyDirectory.matchesToken(fields[2], token.getValue())) {
+          Connection connection = new Connection(++lastConnectionId, channel, token.getKey());
+          sendText(channel, ACCEPTED);
+          connections.put(connection.getId(), connection);
+          return connection;
+        }
+      }
+      return refusePeer(channel, "invalid token");
+    }
+
+    private @Nullable Connection refusePeer(Channel channel, String reason) {
+      logger
+          .atWarn()
+          .addKeyValue("peer", channel.remoteAddress())
+          .addKeyValue("reason", reason)
+          .log("connection refused");
+      sendText(channel, reason);
+      closeChannel(channel, reason);
+      return null;
+    }
+
+    @Override
+    void onMessage(Connection connection, byte[] message) {
+      handler.onMessage(connection, message);
+    }
+
+    @Override
+    void onClosed(@Nullable Connection connection, String reason) {
+      if (connection != null) {
+        connections.remove(connection.getId());
+        handler.onClosed(connection);
+      }
+    }
+  }
+}

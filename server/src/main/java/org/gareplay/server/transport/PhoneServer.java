@@ -1,0 +1,243 @@
+package org.gareplay.server.transport;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
+
+/**
+ * Accepts the connections of phones, which are untrusted. Sockets and TLS run on worker threads;
+ * the event loop runs the state machine, and helps only with bursts of writes.
+ *
+ * <p>A connection is enrolled once it sends an authentic ticket. Each ticket keeps only its newest
+ * connection, and the oldest unenrolled connection gives way to a new one, so the number of
+ * connections is bounded and idle sockets cannot lock fans out.
+ */
+public final class PhoneServer implements AutoCloseable {
+  public static final int NOT_ENROLLED = -1;
+
+  /**
+   * Resource limits; all but {@code unenrolledCount} apply to each connection.
+   *
+   * @param messagesPerSecond rate above which messages are dropped
+   * @param queuedBytes unsent bytes above which the connection is closed
+   */
+  public record Limits(
+      int unenrolledCount,
+      int messageBytes,
+      int unenrolledMessagesPerSecond,
+      int messagesPerSecond,
+      int queuedBytes,
+      Duration idleTimeout) {
+    public static final Limits DEFAULT =
+        new Limits(8192, 4096, 50, 500, 4 << 20, Duration.ofSeconds(60));
+  }
+
+  /**
+   * Where and how to listen.
+   *
+   * @param authenticator returns the phone whose authentic ticket a message carries, or {@link
+   *     #NOT_ENROLLED}; must be thread-safe
+   */
+  public record Options(
+      Address address, KeyDirectory keys, Limits limits, ToIntFunction<byte[]> authenticator) {}
+
+  private final EventLoop loop;
+  private final Options options;
+  private final MessageHandler handler;
+  private final MeterRegistry registry;
+  private final EventLoopGroup workers;
+  private final InputLagMonitor lagMonitor;
+  private final Channel listener;
+  private final AtomicInteger lastConnectionId = new AtomicInteger();
+  private final Map<Integer, SocketWriter> writersById = new ConcurrentHashMap<>();
+  private final WriteScheduler writeScheduler;
+  private final Map<Integer, Connection> connectionsByPhone = new ConcurrentHashMap<>();
+  private final Set<Connection> unenrolled = Collections.synchronizedSet(new LinkedHashSet<>());
+
+  /** Starts listening; {@code handler} runs on {@code loop}. Must be called from another thread. */
+  public PhoneServer(
+      EventLoop loop, Options options, MeterRegistry registry, MessageHandler handler)
+      throws IOException {
+    this.loop = loop;
+    this.options = options;
+    this.registry = registry;
+    this.handler = handler;
+    Gauge.builder("gareplay.edge.connections", connectionsByPhone, Map::size)
+        .tag("state", "enrolled")
+        .register(registry);
+    Gauge.builder("gareplay.edge.connections", unenrolled, Set::size)
+        .tag("state", "unenrolled")
+        .register(registry);
+    workers =
+        EventLoops.createGroup(
+            "phone-io", Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1)));
+    writeScheduler = new WriteScheduler(loop);
+    lagMonitor = new InputLagMonitor(loop, workers);
+    try {
+      listener =
+          Listeners.bindListener(
+              workers.next(), workers, options.address(), options.keys(), this::acceptChannel);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public int getPort() {
+    return Listeners.getPort(listener);
+  }
+
+  /** Returns how long an unhandled message may have waited. Call it on the event loop. */
+  public long getInputLagUs() {
+    return lagMonitor.getLagUs();
+  }
+
+  /** Sends a message from the event loop; it is lost silently if the connection is closed. */
+  public void sendMessage(int connectionId, byte[] message) {
+    sendMessage(connectionId, new OutboundMessage(message.length, output -> output.put(message)));
+  }
+
+  /**
+   * Sends a message like {@link #sendMessage(int, byte[])}, and serialises it when it is written.
+   */
+  public void sendMessage(int connectionId, OutboundMessage message) {
+    SocketWriter writer = writersById.get(connectionId);
+    if (writer != null) {
+      writeScheduler.addMessage(writer, message);
+    }
+  }
+
+  @Override
+  public void close() {
+    EventLoops.stopEventLoop(workers);
+  }
+
+  private void acceptChannel(Channel channel) {
+    Limits limits = options.limits();
+    Connection connection = new Connection(lastConnectionId.incrementAndGet(), channel, null);
+    writersById.put(connection.getId(), new SocketWriter(channel));
+    channel
+        .config()
+        .setWriteBufferWaterMark(
+            new WriteBufferWaterMark(limits.queuedBytes(), limits.queuedBytes()));
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(limits.idleTimeout().toMillis(), 0, 0, TimeUnit.MILLISECONDS),
+            new FrameDecoder(limits.messageBytes()),
+            new PhoneHandler(connection));
+    Connection oldest;
+    synchronized (unenrolled) {
+      unenrolled.add(connection);
+      if (unenrolled.size() <= limits.unenrolledCount()) {
+        return;
+      }
+      oldest = unenrolled.iterator().next();
+      unenrolled.remove(oldest);
+    }
+    closeConnection(oldest, "unenrolled_limit");
+  }
+
+  private void closeConnection(Connection connection, String reason) {
+    registry.counter("gareplay.edge.connections.closed", "reason", reason).increment();
+    connection.close();
+  }
+
+  private final class PhoneHandler extends SimpleChannelInboundHandler<byte[]> {
+    private final Connection connection;
+    private final AtomicInteger pendingMessageCount = new AtomicInteger();
+    private int phoneId = NOT_ENROLLED;
+    private long windowStartNs = System.nanoTime();
+    private int windowMessageCount;
+
+    PhoneHandler(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, byte[] message) {
+      if (!admitMessage()) {
+        registry.counter("gareplay.edge.uplink.dropped").increment();
+        return;
+      }
+      if (phoneId == NOT_ENROLLED) {
+        enrolConnection(message);
+      }
+      pendingMessageCount.incrementAndGet();
+      loop.execute(
+          () -> {
+            pendingMessageCount.decrementAndGet();
+            handler.onMessage(connection, message);
+          });
+    }
+
+    /** Bounds both the message rate and this connection's backlog on the event loop. */
+    private boolean admitMessage() {
+      long nowNs = System.nanoTime();
+      if (nowNs - windowStartNs >= TimeUnit.SECONDS.toNanos(1)) {
+        windowStartNs = nowNs;
+        windowMessageCount = 0;
+      }
+      int limit =
+          phoneId == NOT_ENROLLED
+              ? options.limits().unenrolledMessagesPerSecond()
+              : options.limits().messagesPerSecond();
+      return ++windowMessageCount <= limit && pendingMessageCount.get() < limit;
+    }
+
+    private void enrolConnection(byte[] message) {
+      phoneId = options.authenticator().applyAsInt(message);
+      if (phoneId != NOT_ENROLLED) {
+        unenrolled.remove(connection);
+        Connection previous = connectionsByPhone.put(phoneId, connection);
+        if (previous != null) {
+          closeConnection(previous, "replaced");
+        }
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof IdleStateEvent) {
+        closeConnection(connection, "idle");
+      }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (!context.channel().isWritable()) {
+        closeConnection(connection, "write_queue_full");
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      closeConnection(connection, cause instanceof IOException ? "reset" : "malformed");
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      writersById.remove(connection.getId());
+      connectionsByPhone.remove(phoneId, connection);
+      unenrolled.remove(connection);
+      loop.execute(() -> handler.onClosed(connection));
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package org.gareplay.server.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.imageio.ImageIO;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UploadNormaliserTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-f mp4",
+        "-f lavfi -i sine=d=0.2 -c:a pcm_s16le -f mov",
+        "-f lavfi -i sine=d=3 -f mp4",
+        "-f lavfi -i sine=d=0.5 -live 1 -f webm",
+        "-f mpegts"
+      })
+  void keepsVideoDurationWithAnyAudioAndContainer(String options) throws IOException {
+    Recording recording =
+        UploadNormaliser.normaliseUpload(
+            createUpload("-f lavfi -i testsrc2=s=160x90:r=50:d=0.5 " + options));
+    assertThat(recording.getDurationMs()).isBetween(450, 550);
+    assertThat(TestVideos.convertVideo(saveRecording(recording), "-vn -ac 1 -ar 1000 -f u8").length)
+        .isBetween(400, 600);
+  }
+
+  @Test
+  void appliesRotationAndRemovesLocation() throws IOException {
+    Path upload =
+        createUpload(
+            "-f lavfi -i color=black:s=160x90:d=0.2,drawbox=w=80:c=white:t=fill -metadata location=+51.5334-000.1255/ -f mov");
+    byte[] bytes = Files.readAllBytes(upload);
+    String text = new String(bytes, StandardCharsets.ISO_8859_1);
+    // A clockwise quarter turn in the track's matrix moves the white left half to the top.
+    ByteBuffer.wrap(bytes)
+        .position(text.indexOf("tkhd") + 44)
+        .asIntBuffer()
+        .put(new int[] {0, 1 << 16, 0, -1 << 16, 0});
+    byte[] output = UploadNormaliser.normaliseUpload(Files.write(upload, bytes)).toMp4();
+
+    assertThat(text).contains("51.5334");
+    assertThat(new String(output, StandardCharsets.ISO_8859_1)).doesNotContain("51.5334", "loci");
+    var picture = ImageIO.read(new ByteArrayInputStream(Thumbnails.createJpeg(output)));
+    assertThat(picture.getWidth() + "x" + picture.getHeight()).isEqualTo("270x480");
+    assertThat(picture.getRGB(200, 100) & 0xff).isGreaterThan(230);
+    assertThat(picture.getRGB(70, 380) & 0xff).isLessThan(25);
+  }
+
+  /** The signals are the 18 % grey card of ITU-R BT.2408, which is about 118 in sRGB. */
+  @ParameterizedTest
+  @CsvSource({"arib-std-b67,0x616161", "smpte2084,0x616161"})
+  void toneMapsHighDynamicRange(String transfer, String colour) throws IOException {
+    Path upload =
+        createUpload(
+            "-f lavfi -i color="
+                + colour
+                + ":s=160x90:d=0.1 -vf format=yuv420p10le,setparams=color_trc="
+                + transfer
+                + " -f mp4");
+    Path output = saveRecording(UploadNormaliser.normaliseUpload(upload));
+    assertThat(TestVideos.convertVideo(output, "-an -s 2x2 -pix_fmt rgb24 -f rawvideo")[0] & 0xff)
+        .isBetween(115, 150);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "color=s=64x2:r=1:d=66 -f mp4|longer than the limit of 64 s",
+        "color=s=64x2:r=1:d=600 -live 1 -f matroska|longer than the limit of 64 s",
+        "color=s=4400x2400 -frames:v 1 -preset ultrafast -f mp4|resolution is 4400x2400",
+        "sine=d=1 -f mp4|has no video stream",
+        "color -frames:v 1 -f image2 -c:v png|cannot read the upload"
+      })
+  void rejectsUnsupportedUpload(String source, String expectedMessage) throws IOException {
+    assertRejected(createUpload("-f lavfi -i " + source), expectedMessage);
+  }
+
+  @Test
+  void rejectsUploadAboveSizeLimit() throws IOException {
+    Path upload = directory.resolve("upload");
+    try (RandomAccessFile file = new RandomAccessFile(upload.toFile(), "rw")) {
+      file.setLength(UploadNormaliser.MAX_UPLOAD_BYTES + 1L);
+    }
+    assertRejected(upload, "the limit is " + UploadNormaliser.MAX_UPLOAD_BYTES);
+  }
+
+  @Test
+  void playlistCannotOpenAnotherFile() throws IOException {
+    TestVideos.createVideo(directory.resolve("other.ts"), "-f lavfi -i testsrc2=d=0.2");
+    Path playlist =
+        Files.writeString(directory.resolve("upload"), "ffconcat version 1.0\nfile other.ts\n");
+    assertThat(Transcoder.transcodeFile(playlist, new VideoFormat(64, 36, 1), 1).segments())
+        .as("result without restrictions")
+        .hasSize(1);
+    assertRejected(playlist, "cannot read the upload");
+  }
+
+  @Test
+  void playlistCannotOpenUrl() throws IOException {
+    try (ServerSocketChannel server = ServerSocketChannel.open()) {
+      server
+          .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+          .configureBlocking(false);
+      String playlist =
+          "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\nhttp://localhost:%d/0.ts\n#EXT-X-ENDLIST\n";
+      assertRejected(
+          Files.writeString(
+              directory.resolve("upload.m3u8"), playlist.formatted(server.socket().getLocalPort())),
+          "cannot read the upload");
+      assertThat(server.accept()).isNull();
+    }
+  }
+
+  private void assertRejected(Path upload, String expectedMessage) {
+    assertThatThrownBy(() -> UploadNormaliser.normaliseUpload(upload))
+        .isInstanceOf(InvalidVideoException.class)
+        .hasMessageContaining(expectedMessage)
+        .hasMessageNotContaining(directory.toString());
+  }
+
+  private Path createUpload(String options) throws IOException {
+    return TestVideos.createVideo(directory.resolve("upload"), options);
+  }
+
+  private Path saveRecording(Recording recording) throws IOException {
+    return Files.write(directory.resolve("output.mp4"), recording.toMp4());
+  }
+}
