@@ -2,7 +2,7 @@ package org.gareplay.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import org.gareplay.cli.dashboard.DashboardServer;
+import org.gareplay.server.dashboard.DashboardServer;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.Shutdown;
 import picocli.CommandLine.Command;

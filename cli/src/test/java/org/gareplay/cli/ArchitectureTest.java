@@ -1,6 +1,8 @@
 package org.gareplay.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +23,11 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(location -> !location.contains("/test-classes/"))
           .importPackages("org.gareplay");
+
+  /** The demo, the commands that run or evaluate experiments, and their options. */
+  private static final String EXPERIMENT_CLASS_NAME =
+      "org\\.gareplay\\.cli\\.(demo\\.|(Batch|Experiment|RealTime|Scenario)Options|"
+          + "(Calibrate|Campaign|Check|Compare|Emulate|Host|Medium|Search|Simulate|Sweep)Command).*";
 
   /** Sockets, files, threads, the system clock, unseeded randomness and process-wide settings. */
   private static final Pattern NONDETERMINISTIC_MEMBER =
@@ -78,6 +85,21 @@ class ArchitectureTest {
         .mayOnlyBeAccessedByLayers("cli")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
+        .check(MAIN_CLASSES);
+  }
+
+  @Test
+  void deploymentCommandsDoNotDependOnTheEmulator() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.gareplay.cli..")
+        .and()
+        .haveNameNotMatching(EXPERIMENT_CLASS_NAME)
+        .and()
+        .doNotBelongToAnyOf(Main.class)
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("org.gareplay.emulator..").or(nameMatching(EXPERIMENT_CLASS_NAME)))
         .check(MAIN_CLASSES);
   }
 

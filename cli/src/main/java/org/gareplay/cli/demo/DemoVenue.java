@@ -4,11 +4,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
-import org.gareplay.cli.dashboard.EmulatedVenue;
 import org.gareplay.emulator.channel.ChannelTotals;
 import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.report.Measurements;
 import org.gareplay.emulator.scenario.ProtocolKind;
+import org.gareplay.server.dashboard.EmulatedVenue;
 import org.gareplay.server.transport.Json;
 
 /** Connects the dashboard's seat map and fault buttons to a running emulation. */

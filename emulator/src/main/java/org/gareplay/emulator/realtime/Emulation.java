@@ -41,6 +41,7 @@ import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
+import org.gareplay.server.transport.ResourceStack;
 import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.VenueFile;
 import org.slf4j.Logger;

@@ -1,4 +1,4 @@
-package org.gareplay.emulator.realtime;
+package org.gareplay.server.transport;
 
 import java.util.ArrayDeque;
 import java.util.Deque;

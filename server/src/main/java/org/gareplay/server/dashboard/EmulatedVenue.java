@@ -1,4 +1,4 @@
-package org.gareplay.cli.dashboard;
+package org.gareplay.server.dashboard;
 
 import java.util.List;
 import org.gareplay.protocol.phone.Outcome;

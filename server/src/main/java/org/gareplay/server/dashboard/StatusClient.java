@@ -1,4 +1,4 @@
-package org.gareplay.cli.dashboard;
+package org.gareplay.server.dashboard;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;

@@ -1,4 +1,4 @@
-package org.gareplay.cli.dashboard;
+package org.gareplay.server.dashboard;
 
 import io.javalin.Javalin;
 import io.javalin.http.BadGatewayResponse;

@@ -1,4 +1,4 @@
-package org.gareplay.cli.dashboard;
+package org.gareplay.cli;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,12 +17,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.gareplay.cli.Main;
 import org.gareplay.cli.fan.TestBrowser;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.server.api.OriginApiClient;
 import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.dashboard.DashboardServer;
 import org.gareplay.server.edge.EdgeReport;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
