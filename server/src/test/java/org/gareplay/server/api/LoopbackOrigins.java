@@ -33,7 +33,7 @@ import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.Role;
 import org.gareplay.server.transport.VenueFile;
 
-/** Three origin servers on loopback ports, with real files. */
+/** Three origin servers on loopback ports. They keep the keys and data that a directory holds. */
 final class LoopbackOrigins implements AutoCloseable {
   final OriginServer[] servers = new OriginServer[3];
   final KeyDirectory keys;
