@@ -5,9 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.function.Consumer;
 import org.gareplay.emulator.json.Json;
+import org.gareplay.emulator.scenario.Point;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.Venue;
-import org.gareplay.protocol.venue.VenueMap;
 
 /** Draws overlapping events of every kind for a scenario that has none. */
 final class FaultGenerator {
@@ -109,7 +109,7 @@ final class FaultGenerator {
 
   /** Walks to a block's centre, fast enough to arrive before the quiet phase. */
   private void addWalk(ObjectNode event) {
-    VenueMap.Block destination = draws.drawChoice(venue.map().blocks());
+    Point destination = draws.drawChoice(venue.clusters()).centre();
     double spreadM = 3;
     double maxDistanceM =
         venue.phones().stream()

@@ -125,8 +125,9 @@ public final class Channel {
   }
 
   /**
-   * Queues a frame. It reaches the MAC after the host latency, but not before {@link #getTimeUs}.
-   * Its rate and power are lowered to the limits in force when it is transmitted.
+   * Queues a frame. It reaches the MAC after the host latency and the send jitter, but not before
+   * {@link #getTimeUs}. Its rate and power are lowered to the limits in force when it is
+   * transmitted.
    *
    * @return false if the frame was dropped because the queue is full or the phone is off
    */
@@ -142,7 +143,8 @@ public final class Channel {
     if (station.getReadyUs() == Station.NEVER_US) {
       mediumAccess.markChanged(station);
     }
-    station.enqueueFrame(frame, Math.max(timeUs, nowUs + environment.config.hostLatencyUs()));
+    long delayUs = environment.config.hostLatencyUs() + station.drawJitterUs(nowUs);
+    station.enqueueFrame(frame, Math.max(timeUs, nowUs + delayUs));
     return true;
   }
 
@@ -170,6 +172,39 @@ public final class Channel {
   public void setPosition(int phone, double xM, double yM) {
     stations[phone].bank.setPosition(stations[phone].bankIndex, xM, yM);
     mediumAccess.markChanged(stations[phone]);
+  }
+
+  /** Sets a phone's height, which is 0 initially. Interferers are at height 0. */
+  public void setHeight(int phone, double zM) {
+    stations[phone].bank.zM[stations[phone].bankIndex] = (float) zM;
+    environment.hasHeights |= zM != 0;
+    mediumAccess.markChanged(stations[phone]);
+  }
+
+  public void setImpairments(int phone, RadioImpairments impairments) {
+    PhoneStation station = stations[phone];
+    station.impairments = impairments;
+    station.bank.bodyGains[station.bankIndex] =
+        (float) Decibels.toLinear(-impairments.bodyLossDb());
+    getPartition(phone).rssiBiasesDb[station.bankIndex] = (float) impairments.rssiBiasDb();
+    environment.hasBodyLosses |= impairments.bodyLossDb() != 0;
+    mediumAccess.markChanged(station);
+  }
+
+  /** A scanning radio receives nothing and holds its queue; a transmission on the air completes. */
+  public void setScanning(int phone, boolean isScanning) {
+    stations[phone].setScanning(isScanning, timeUs);
+    updateReceiver(stations[phone]);
+  }
+
+  /** Returns whether {@code receiver} detects {@code sender} at full power, on a median link. */
+  public boolean isInRange(int sender, int receiver) {
+    PhoneStation station = stations[receiver];
+    double powerMw =
+        stations[sender].getRadiatedMw(environment.settings.maxPowerDbm())
+            * environment.propagation.computeMedianGain(stations[sender], station)
+            * station.bank.bodyGains[station.bankIndex];
+    return powerMw >= environment.thresholds.detectionMw();
   }
 
   /** Powering off discards the queue; a transmission that is on the air completes. */
@@ -252,7 +287,10 @@ public final class Channel {
   }
 
   private void updateReceiver(PhoneStation station) {
-    station.bank.setEnabled(station.bankIndex, station.isPowered && !station.isReceiveCut, timeUs);
+    station.bank.setEnabled(
+        station.bankIndex,
+        station.isPowered && !station.isReceiveCut && !station.isScanning(),
+        timeUs);
     mediumAccess.markChanged(station);
     isCarrierStale = true;
   }

@@ -23,10 +23,12 @@ public record ChannelSettings(
     @Nullable Double captureDb,
     double corruptShare,
     double duplicateShare,
-    double lateShare) {
+    double lateShare,
+    boolean powerControl,
+    boolean rssi) {
 
   /** Returns the settings that a phone's radio driver reports. */
   public RadioProfile getRadioProfile() {
-    return new RadioProfile(widthMhz, maxRate, (int) Math.floor(maxPowerDbm));
+    return new RadioProfile(widthMhz, maxRate, (int) Math.floor(maxPowerDbm), powerControl, rssi);
   }
 }

@@ -8,7 +8,8 @@ final class CounterRandom {
     FADING,
     BACKOFF,
     TRANSMISSION,
-    BASE_LOSS;
+    BASE_LOSS,
+    SEND_JITTER;
 
     long createKey(long seed, long counter) {
       return hash(hash(seed, name().hashCode()), counter);

@@ -11,6 +11,10 @@ final class Environment {
   Thresholds thresholds;
   Propagation propagation;
 
+  // Propagation skips these terms until a phone has one.
+  boolean hasHeights;
+  boolean hasBodyLosses;
+
   Environment(ChannelConfig config) {
     this.config = config;
     setSettings(config.settings());

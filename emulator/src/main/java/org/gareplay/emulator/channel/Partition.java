@@ -3,6 +3,8 @@ package org.gareplay.emulator.channel;
 import static org.gareplay.emulator.channel.BitMasks.getLowestIndex;
 import static org.gareplay.emulator.channel.BitMasks.getSignBit;
 
+import org.gareplay.protocol.radio.RadioProfile;
+
 /**
  * The parallel phase of a window for a range of consecutive nodes: resolves their receptions,
  * applies base loss and keeps their counters. Partitions share no mutable state.
@@ -19,6 +21,7 @@ final class Partition {
   final FrameFaults faults = new FrameFaults();
   final IntervalUnion heardTime;
   final IntervalUnion controlTime;
+  final float[] rssiBiasesDb;
   long queueDropCount;
   long deliveryCount;
   long nearReceptionCount;
@@ -37,6 +40,7 @@ final class Partition {
     baseLoss = new BaseLoss(environment.config.seed(), firstNode, xM.length);
     heardTime = new IntervalUnion(xM.length);
     controlTime = new IntervalUnion(xM.length);
+    rssiBiasesDb = new float[xM.length];
   }
 
   void runWindow(long endUs, FrameSink sink) {
@@ -84,6 +88,7 @@ final class Partition {
   private void deliverDecoded(AirEvent event, FrameSink sink) {
     ReceiverBank.Signal signal = receivers.getSignal(event.transmission().signalIndex);
     long timeUs = event.timeUs();
+    boolean hasRssi = environment.profile.rssi();
     for (int word = 0; word < signal.near.length; word++) {
       if ((receivers.decoded[word] | signal.near[word]) == 0) {
         continue;
@@ -97,8 +102,11 @@ final class Partition {
           faults.wrapSink(sink, environment.settings, getFrameKey(event, FAULT_COUNTER));
       for (long bits = delivered; bits != 0; bits &= bits - 1) {
         int index = getLowestIndex(word, bits);
-        target.onFrame(
-            firstNode + index, timeUs, frame, Decibels.fromLinear(signal.powersMw[index]));
+        float rssiDbm =
+            hasRssi
+                ? Decibels.fromLinear(signal.powersMw[index]) + rssiBiasesDb[index]
+                : RadioProfile.NO_RSSI;
+        target.onFrame(firstNode + index, timeUs, frame, rssiDbm);
       }
     }
   }

@@ -13,6 +13,7 @@ final class PhoneStation extends Station {
   boolean isTransmitCut;
   boolean isReceiveCut;
   long transmitUs;
+  RadioImpairments impairments = RadioImpairments.NONE;
 
   private final Environment environment;
   private final ArrayDeque<QueuedFrame> queue = new ArrayDeque<>(0);
@@ -21,6 +22,13 @@ final class PhoneStation extends Station {
   private final ArrayDeque<Long> startTimesUs = new ArrayDeque<>(0);
 
   private long readyUs = NEVER_US;
+  private boolean isScanning;
+
+  // The frames that one transmission can aggregate, if queued at one instant, share one delay.
+  private long jitterDrawnAtUs;
+  private int jitterFrameCount;
+  private long jitterDrawCount;
+  private long jitterUs;
 
   PhoneStation(Environment environment, ReceiverBank bank, int bankIndex) {
     super(environment.config.seed(), bank, bankIndex);
@@ -32,6 +40,41 @@ final class PhoneStation extends Station {
       readyUs = frameReadyUs;
     }
     queue.add(new QueuedFrame(frame, frameReadyUs));
+  }
+
+  /** Returns the extra delay to the MAC of a frame that is sent at {@code nowUs}. */
+  long drawJitterUs(long nowUs) {
+    if (impairments.sendJitterMs() == 0) {
+      return 0;
+    }
+    if (jitterFrameCount == 0 || nowUs != jitterDrawnAtUs) {
+      long key = CounterRandom.Stream.SEND_JITTER.createKey(environment.config.seed(), node);
+      jitterUs =
+          Math.round(
+              1000
+                  * impairments.sendJitterMs()
+                  * CounterRandom.drawUniform(key, jitterDrawCount++));
+      jitterDrawnAtUs = nowUs;
+      jitterFrameCount = environment.profile.getAggregation();
+    }
+    jitterFrameCount--;
+    return jitterUs;
+  }
+
+  boolean isScanning() {
+    return isScanning;
+  }
+
+  /** Holds the queue during a scan; the frames contend afresh when it ends. */
+  void setScanning(boolean scanning, long nowUs) {
+    isScanning = scanning;
+    readyUs = Math.max(readyUs, nowUs);
+    resetAccess(bank.isBusy(bankIndex));
+  }
+
+  /** Returns the power that leaves the phone's body for a nominal power. */
+  double getRadiatedMw(double powerDbm) {
+    return Decibels.toLinear(powerDbm + impairments.txBiasDb() - impairments.bodyLossDb());
   }
 
   int getQueuedFrameCount(long nowUs) {
@@ -50,7 +93,7 @@ final class PhoneStation extends Station {
 
   @Override
   long getReadyUs() {
-    return readyUs;
+    return isScanning ? NEVER_US : readyUs;
   }
 
   @Override
@@ -82,12 +125,15 @@ final class PhoneStation extends Station {
     return new Transmission.Waveform(
         Arrays.copyOf(frames, frameCount),
         Arrays.copyOf(endOffsetsUs, frameCount),
-        isTransmitCut ? 0 : Decibels.toLinear(limitPowerDbm(first)),
+        isTransmitCut ? 0 : getRadiatedMw(limitPowerDbm(first)),
         ErrorModel.getCurveOffset(rate),
         profile.getAggregation());
   }
 
   private double limitPowerDbm(Frame frame) {
-    return Math.min(frame.powerDbm(), environment.settings.maxPowerDbm());
+    double maxPowerDbm = environment.settings.maxPowerDbm();
+    return environment.settings.powerControl()
+        ? Math.min(frame.powerDbm(), maxPowerDbm)
+        : maxPowerDbm;
   }
 }

@@ -59,8 +59,15 @@ final class Propagation {
   void computePowers(Transmission transmission, ReceiverBank receivers, double[] powersMw) {
     int count = receivers.size;
     Buffers buffers = receivers.buffers;
-    computeSquaredDistances(transmission, receivers, buffers.squaredDistances);
+    if (receivers.environment.hasHeights) {
+      computeSquaredDistancesWithHeights(transmission, receivers, buffers.squaredDistances);
+    } else {
+      computeSquaredDistances(transmission, receivers, buffers.squaredDistances);
+    }
     computeMedianPowers((float) (transmission.powerMw * GAIN_AT_1_M), buffers, count);
+    if (receivers.environment.hasBodyLosses) {
+      multiplyElements(buffers.medianPowersMw, receivers.bodyGains, count);
+    }
     int blockKey = (int) CounterRandom.hash(fadingKey, transmission.startUs / coherenceUs);
     hashSums(receivers.linkKeys, transmission.linkKey, buffers.linkHashes, count);
     hashSums(buffers.linkHashes, blockKey, buffers.fadingHashes, count);
@@ -73,6 +80,37 @@ final class Propagation {
           powersMw[index] *= gain;
         }
       }
+    }
+  }
+
+  /** Returns the gain between two nodes without shadowing, fading and body losses. */
+  double computeMedianGain(Station first, Station second) {
+    float firstX = first.bank.xM[first.bankIndex];
+    float firstY = first.bank.yM[first.bankIndex];
+    float secondX = second.bank.xM[second.bankIndex];
+    float secondY = second.bank.yM[second.bankIndex];
+    double distanceM =
+        StrictMath.hypot(
+            StrictMath.hypot(firstX - secondX, firstY - secondY),
+            first.bank.zM[first.bankIndex] - second.bank.zM[second.bankIndex]);
+    double gain =
+        GAIN_AT_1_M
+            / StrictMath.pow(Math.max(1, distanceM), 2.0 * scaledHalfExponent / EXPONENT_SCALE);
+    for (Wall wall : walls) {
+      if (wall.intersectsLink(firstX, firstY, secondX, secondY)) {
+        gain *= Decibels.toLinear(-wall.lossDb());
+      }
+    }
+    return gain;
+  }
+
+  private static void computeSquaredDistancesWithHeights(
+      Transmission transmission, ReceiverBank receivers, float[] squaredDistances) {
+    for (int index = 0; index < receivers.size; index++) {
+      float deltaX = receivers.xM[index] - transmission.xM;
+      float deltaY = receivers.yM[index] - transmission.yM;
+      float deltaZ = receivers.zM[index] - transmission.zM;
+      squaredDistances[index] = Math.max(1f, deltaX * deltaX + deltaY * deltaY + deltaZ * deltaZ);
     }
   }
 
@@ -105,6 +143,12 @@ final class Propagation {
         factors = buffers.roots;
         digit /= 2;
       }
+    }
+  }
+
+  private static void multiplyElements(float[] values, float[] factors, int count) {
+    for (int index = 0; index < count; index++) {
+      values[index] *= factors[index];
     }
   }
 

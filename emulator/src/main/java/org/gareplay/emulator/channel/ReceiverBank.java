@@ -49,6 +49,11 @@ final class ReceiverBank {
   final int[] nodes;
   final float[] xM;
   final float[] yM;
+  final float[] zM;
+
+  /** The linear gain of each receiver's body loss. */
+  final float[] bodyGains;
+
   final int[] linkKeys;
   final Propagation.Buffers buffers;
 
@@ -58,7 +63,7 @@ final class ReceiverBank {
   /** After {@link #finishFrame}: the receivers that decoded the frame. */
   final long[] decoded;
 
-  private final Environment environment;
+  final Environment environment;
   private final long[] enabled;
   private final long[] transmitting;
   private final double[] totalMw;
@@ -82,6 +87,8 @@ final class ReceiverBank {
     nodes = new int[capacity];
     xM = new float[capacity];
     yM = new float[capacity];
+    zM = new float[capacity];
+    bodyGains = new float[capacity];
     linkKeys = new int[capacity];
     buffers = new Propagation.Buffers(capacity);
     heard = createMask(capacity);
@@ -104,6 +111,7 @@ final class ReceiverBank {
     int index = size++;
     nodes[index] = node;
     setPosition(index, x, y);
+    bodyGains[index] = 1;
     linkKeys[index] = (int) CounterRandom.Stream.LINK.createKey(environment.config.seed(), node);
     setBit(enabled, index, true);
     errorEndUs[index] = NEVER_US;
@@ -131,6 +139,8 @@ final class ReceiverBank {
     nodes[index] = source.nodes[sourceIndex];
     xM[index] = source.xM[sourceIndex];
     yM[index] = source.yM[sourceIndex];
+    zM[index] = source.zM[sourceIndex];
+    bodyGains[index] = source.bodyGains[sourceIndex];
     linkKeys[index] = source.linkKeys[sourceIndex];
     setBit(enabled, index, source.isEnabled(sourceIndex));
     setBit(transmitting, index, getBit(source.transmitting, sourceIndex));

@@ -30,6 +30,7 @@ final class Transmission {
   final long endUs;
   final float xM;
   final float yM;
+  final float zM;
   final int linkKey;
   final double powerMw;
   final int curveOffset;
@@ -49,6 +50,7 @@ final class Transmission {
     this.startUs = startUs;
     this.xM = station.bank.xM[station.bankIndex];
     this.yM = station.bank.yM[station.bankIndex];
+    this.zM = station.bank.zM[station.bankIndex];
     this.linkKey = station.bank.linkKeys[station.bankIndex];
     this.powerMw = waveform.powerMw();
     this.curveOffset = waveform.curveOffset();

@@ -4,15 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.HdrHistogram.Histogram;
-import org.gareplay.emulator.channel.ChannelSettings;
 import org.jspecify.annotations.Nullable;
 
 /** Samples the difference between the protocol clocks of recent senders within radio range. */
 final class ClockErrorMeter {
   private static final long SAMPLE_INTERVAL_US = 1_000_000;
   private static final int PARTNER_DRAW_COUNT = 64;
-  private static final double REFERENCE_LOSS_DB = 46.7;
-  private static final double DETECTION_SNR_DB = 12;
 
   private final RunContext context;
   private final RecentTransmissions transmissions;
@@ -47,25 +44,15 @@ final class ClockErrorMeter {
         senders.add(new Sender(phone, sample.clockOffsetUs()));
       }
     }
-    double rangeM = computeRangeM(context.channel.getSettings());
+
     for (Sender sender : senders) {
       for (int draw = 0; draw < PARTNER_DRAW_COUNT; draw++) {
         Sender partner = senders.get(random.nextInt(senders.size()));
         if (partner.phone().index != sender.phone().index
-            && sender.phone().getDistanceM(partner.phone().position) <= rangeM) {
+            && context.channel.isInRange(sender.phone().index, partner.phone().index)) {
           errorsUs.recordValue(Math.abs(sender.clockOffsetUs() - partner.clockOffsetUs()));
         }
       }
     }
-  }
-
-  /** Returns the median distance at which a preamble sent at full power is detected. */
-  private static double computeRangeM(ChannelSettings radio) {
-    double budgetDb =
-        radio.maxPowerDbm()
-            - REFERENCE_LOSS_DB
-            - radio.getRadioProfile().getNoiseDbm()
-            - DETECTION_SNR_DB;
-    return StrictMath.pow(10, budgetDb / (10 * radio.pathLossExponent()));
   }
 }

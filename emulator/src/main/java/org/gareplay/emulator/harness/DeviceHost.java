@@ -12,8 +12,12 @@ final class DeviceHost implements PhoneHost {
   final PhoneHost links;
   double batteryLevel;
   @Nullable Adversary adversary;
+  boolean isWithholding;
 
-  DeviceHost(PhoneHost links, double batteryLevel) {
+  private final ProtocolPlugin plugin;
+
+  DeviceHost(ProtocolPlugin plugin, PhoneHost links, double batteryLevel) {
+    this.plugin = plugin;
     this.links = links;
     this.batteryLevel = batteryLevel;
   }
@@ -25,6 +29,9 @@ final class DeviceHost implements PhoneHost {
 
   @Override
   public void sendFrame(byte[] frame, Rate rate, int powerDbm) {
+    if (isWithholding && plugin.countControlBytes(frame) < frame.length) {
+      return;
+    }
     byte[] sent = adversary == null ? frame : adversary.tamperFrame(frame);
     if (sent != null) {
       links.sendFrame(sent, rate, powerDbm);

@@ -50,7 +50,7 @@ public final class EmulatedPhone implements PhoneNode {
     this.outputSink = outputSink;
     config = setup.config();
     clock = new PhoneClock(setup.clockOffsetUs(), setup.clockDriftPpm());
-    host = new DeviceHost(links, setup.batteryLevel());
+    host = new DeviceHost(plugin, links, setup.batteryLevel());
     node = plugin.createPhone(config, host, new HashingListener(), store, engine);
   }
 
@@ -70,6 +70,8 @@ public final class EmulatedPhone implements PhoneNode {
       ensureAdversary().setPollution(pollution.share(), pollution.sameError());
     } else if (command instanceof PhoneCommand.SetForgery forgery) {
       ensureAdversary().setForgeryKinds(nowUs, forgery.kinds());
+    } else if (command instanceof PhoneCommand.SetWithholding withholding) {
+      host.isWithholding = withholding.isWithholding();
     }
   }
 

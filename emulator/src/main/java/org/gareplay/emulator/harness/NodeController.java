@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.Set;
 import org.gareplay.emulator.scenario.Action;
+import org.gareplay.emulator.scenario.OutageSettings;
 import org.gareplay.emulator.scenario.PhoneProfile;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.tower.Tower;
@@ -24,12 +25,16 @@ final class NodeController {
   private final String ticketSecretHex;
   private final byte[] signingKey;
   private final String publicKeyHex;
+  private final RecurringOutages scans;
+  private final RecurringOutages stalls;
   private boolean isRunStarted;
 
   NodeController(RunContext context, Harness.Options options, Fans fans, HeadMonitor headMonitor) {
     this.context = context;
     this.fans = fans;
     this.headMonitor = headMonitor;
+    scans = RecurringOutages.createScans(context.scenario, context.scheduler, context.channel);
+    stalls = RecurringOutages.createStalls(context.scenario, context.scheduler, context.tower);
     ticketSecretHex = options.ticketSecretHex();
     signingKey = HexFormat.of().parseHex(options.signingKeyHex());
     publicKeyHex = HexFormat.of().formatHex(SignedRecord.derivePublicKey(signingKey));
@@ -41,6 +46,7 @@ final class NodeController {
     context.replicas.forEach(this::reconcileNode);
     context.edges.forEach(this::reconcileNode);
     context.phones.forEach(this::reconcileNode);
+    reconcileStalls();
   }
 
   void applyAction(NodeState node, Action action) {
@@ -63,11 +69,17 @@ final class NodeController {
     context.channel.setSettings(scenario.radio());
     context.tower.setSettings(context.getNowUs(), scenario.tower());
     context.replicas.forEach(this::reconcileNode);
+    reconcileStalls();
     for (NodeState edge : context.edges) {
       if (edge.isStarted) {
         context.driver.setEdgeCapacity(edge.id.index(), createCapacity(edge.id.index()));
       }
     }
+  }
+
+  private void reconcileStalls() {
+    OutageSettings settings = context.overrides.getGlobalScenario().tower().stalls();
+    context.phones.forEach(phone -> stalls.setSettings(phone.index, settings));
   }
 
   private void reconcileNode(NodeState node) {
@@ -102,17 +114,25 @@ final class NodeController {
     if (phone.isStarted && phone.hasBeenAdversary) {
       reconcileAdversary(phone);
     }
+    phone.hasWithheldVideo |= phone.isWithholding();
+    if (phone.isStarted && phone.hasWithheldVideo) {
+      context.driver.sendCommand(
+          phone.index, new PhoneCommand.SetWithholding(phone.isWithholding()));
+    }
     headMonitor.onPhoneChanged(phone, headSample);
     fans.getFan(phone.index).onPhoneChanged(phone.startCount > previousStartCount);
   }
 
   private void reconcileProfile(PhoneState phone) {
     PhoneProfile previous = phone.profile;
-    PhoneProfile profile = context.overrides.getNodeScenario(phone).drawPhone(phone.index);
+    Scenario scenario = context.overrides.getNodeScenario(phone);
+    scans.setSettings(phone.index, scenario.phones().scans());
+    PhoneProfile profile = scenario.drawPhone(phone.index);
     if (phone.startCount > 0 && profile.equals(previous)) {
       return;
     }
     phone.profile = profile;
+    context.channel.setImpairments(phone.index, profile.impairments());
     context.channel.setBaseLoss(phone.index, profile.loss(), profile.lossBurstMs());
     context.tower.setPhoneRates(
         context.getNowUs(), phone.index, profile.downlinkMbps(), profile.uplinkMbps());
@@ -199,7 +219,7 @@ final class NodeController {
     return new EdgeConfig.Capacity(
         scenario.radio().getRadioProfile(),
         scenario.tower().sectorMbps(),
-        Tower.getDownloaderLimit(phoneCount));
+        scenario.declared().getDeclaredLimit(Tower.getDownloaderLimit(phoneCount)));
   }
 
   private static long getClockOffsetUs(PhoneState phone) {

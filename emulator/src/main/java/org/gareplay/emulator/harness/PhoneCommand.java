@@ -26,4 +26,7 @@ public sealed interface PhoneCommand {
 
   /** Sets what the phone forges; an empty set ends the attack. */
   record SetForgery(Set<Action.ForgeKind> kinds) implements PhoneCommand {}
+
+  /** Sets whether the device drops the video frames that the protocol sends. */
+  record SetWithholding(boolean isWithholding) implements PhoneCommand {}
 }

@@ -14,6 +14,7 @@ final class PhoneState extends NodeState {
   Point position;
   double batteryLevel;
   boolean hasBeenAdversary;
+  boolean hasWithheldVideo;
 
   /** The share of the capacity used since the start of the run. */
   double batteryDrain;
@@ -38,6 +39,10 @@ final class PhoneState extends NodeState {
         && profile.uplinkMbps() > 0;
   }
 
+  boolean isWithholding() {
+    return hasAction(Action.Withhold.class);
+  }
+
   boolean isAdversary() {
     return hasAction(Action.Pollute.class) || hasAction(Action.Forge.class);
   }
@@ -46,10 +51,12 @@ final class PhoneState extends NodeState {
   boolean isDegraded() {
     return !isOperational()
         || isAdversary()
+        || isWithholding()
         || hasAction(Action.Walk.class)
         || profile.downlinkMbps() < initialProfile.downlinkMbps()
         || profile.uplinkMbps() < initialProfile.uplinkMbps()
-        || profile.loss() > initialProfile.loss();
+        || profile.loss() > initialProfile.loss()
+        || !profile.impairments().equals(initialProfile.impairments());
   }
 
   double getDistanceM(Point point) {

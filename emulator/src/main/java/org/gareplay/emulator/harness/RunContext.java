@@ -56,6 +56,7 @@ final class RunContext {
         IntStream.range(0, seats.size())
             .mapToObj(phone -> new PhoneState(phone, seats.get(phone), scenario.drawPhone(phone)))
             .toList();
+    phones.forEach(phone -> channel.setHeight(phone.index, phone.seat.zM()));
     edges = createServers(NodeId.Kind.EDGE, scenario.tower().getEdgeCount());
     replicas = createServers(NodeId.Kind.ORIGIN, scenario.origin().replicaCount());
   }

@@ -296,7 +296,9 @@ public final class Emulation implements AutoCloseable {
         new EdgeConfig.Capacity(
             scenario.radio().getRadioProfile(),
             scenario.tower().sectorMbps(),
-            Tower.getDownloaderLimit(seats.getSectorPhoneCount(0)));
+            scenario
+                .declared()
+                .getDeclaredLimit(Tower.getDownloaderLimit(seats.getSectorPhoneCount(0))));
     return callOnLoop(
         () -> {
           try (PortAllocator ports = new PortAllocator()) {

@@ -62,6 +62,9 @@ public sealed interface Action {
   /** Makes the target send false messages. */
   record Forge(Set<ForgeKind> kinds) implements Action {}
 
+  /** Drops the video frames of the target, which keeps sending its control traffic. */
+  record Withhold() implements Action {}
+
   /**
    * Changes settings during the run.
    *

@@ -9,6 +9,9 @@ public sealed interface Area {
   /** Returns the phone counts of the cells; the list repeats if it is shorter. */
   List<Integer> phoneCounts();
 
+  /** Returns the height of all its phones. */
+  double zM();
+
   int getCellCount();
 
   Point getCellCentre(int cell);
@@ -25,7 +28,7 @@ public sealed interface Area {
   }
 
   /** A single circular cell. */
-  record Disc(Point centre, double radiusM, List<Integer> phoneCounts) implements Area {
+  record Disc(Point centre, double radiusM, List<Integer> phoneCounts, double zM) implements Area {
     @Override
     public int getCellCount() {
       return 1;
@@ -50,7 +53,8 @@ public sealed interface Area {
       int rowCount,
       double widthM,
       double heightM,
-      List<Integer> phoneCounts)
+      List<Integer> phoneCounts,
+      double zM)
       implements Area {
     @Override
     public int getCellCount() {
@@ -82,7 +86,8 @@ public sealed interface Area {
       int ringCount,
       double ringDepthM,
       int arcCount,
-      List<Integer> phoneCounts)
+      List<Integer> phoneCounts,
+      double zM)
       implements Area {
     @Override
     public int getCellCount() {

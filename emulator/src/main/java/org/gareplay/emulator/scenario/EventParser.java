@@ -40,6 +40,7 @@ final class EventParser {
     INTERFERE("x_m y_m power_dbm on_ms period_ms carrier_sense"),
     POLLUTE("share same_error"),
     FORGE("kinds"),
+    WITHHOLD(""),
     SET("values");
 
     private final String keys;
@@ -85,10 +86,11 @@ final class EventParser {
       event.rejectUnknownKeys(
           Stream.of(Kind.values())
               .map(kind -> kind.keys)
+              .filter(keys -> !keys.isEmpty())
               .collect(Collectors.joining(" ", COMMON_KEYS + " ", "")));
     }
     Kind kind = event.getMember("action").getEnum(Kind.class);
-    event.rejectUnknownKeys(COMMON_KEYS + " " + kind.keys);
+    event.rejectUnknownKeys((COMMON_KEYS + " " + kind.keys).trim());
     return kind;
   }
 
@@ -99,7 +101,8 @@ final class EventParser {
   private ScenarioEvent readEvent(JsonField event, Kind kind, Range atS) {
     Target target = readTarget(event.getMember("target"));
     if (!target.role().isPhone()
-        && EnumSet.of(Kind.WALK, Kind.SUBSCRIBE, Kind.POLLUTE, Kind.FORGE).contains(kind)) {
+        && EnumSet.of(Kind.WALK, Kind.SUBSCRIBE, Kind.POLLUTE, Kind.FORGE, Kind.WITHHOLD)
+            .contains(kind)) {
       throw event
           .getMember("target")
           .getMember("role")
@@ -138,6 +141,7 @@ final class EventParser {
               Fields.readShare(event.getMember("share", 1)),
               event.getMember("same_error", false).getBoolean());
       case FORGE -> new Action.Forge(readEnumSet(event.getMember("kinds"), Action.ForgeKind.class));
+      case WITHHOLD -> new Action.Withhold();
       case SET -> new Action.SetValues(readValues(event.getMember("values"), role));
     };
   }

@@ -45,34 +45,38 @@ final class LayoutParser {
     if (!area.getMember("shape").isPresent()) {
       // Names a misspelling of "shape" rather than its absence.
       area.rejectUnknownKeys(
-          "shape phones x_m y_m radius_m columns rows width_m height_m inner_radius_m rings ring_depth_m arcs");
+          "shape phones x_m y_m z_m radius_m columns rows width_m height_m inner_radius_m rings ring_depth_m arcs");
     }
+    double zM = Fields.readCoordinateM(area.getMember("z_m", 0));
     return switch (area.getMember("shape").getEnum(Shape.class)) {
       case DISC -> {
-        area.rejectUnknownKeys("shape radius_m phones x_m y_m");
+        area.rejectUnknownKeys("shape radius_m phones x_m y_m z_m");
         yield new Area.Disc(
             Fields.readPosition(area),
             Fields.readLengthM(area.getMember("radius_m")),
-            readPhoneCounts(area));
+            readPhoneCounts(area),
+            zM);
       }
       case GRID -> {
-        area.rejectUnknownKeys("shape columns rows width_m height_m phones x_m y_m");
+        area.rejectUnknownKeys("shape columns rows width_m height_m phones x_m y_m z_m");
         yield new Area.Grid(
             Fields.readPosition(area),
             readCellCount(area, "columns"),
             readCellCount(area, "rows"),
             Fields.readLengthM(area.getMember("width_m")),
             Fields.readLengthM(area.getMember("height_m")),
-            readPhoneCounts(area));
+            readPhoneCounts(area),
+            zM);
       }
       case BOWL -> {
-        area.rejectUnknownKeys("shape inner_radius_m rings ring_depth_m arcs phones");
+        area.rejectUnknownKeys("shape inner_radius_m rings ring_depth_m arcs phones z_m");
         yield new Area.Bowl(
             area.getMember("inner_radius_m").getDouble(0, Limits.MAX_DISTANCE_M),
             readCellCount(area, "rings"),
             Fields.readLengthM(area.getMember("ring_depth_m")),
             readCellCount(area, "arcs"),
-            readPhoneCounts(area));
+            readPhoneCounts(area),
+            zM);
       }
     };
   }

@@ -1,5 +1,7 @@
 package org.gareplay.emulator.scenario;
 
+import org.gareplay.emulator.channel.RadioImpairments;
+
 /** The values that one phone drew from {@link PhoneSettings}. */
 public record PhoneProfile(
     double loss,
@@ -9,7 +11,8 @@ public record PhoneProfile(
     double clockOffsetMs,
     double clockDriftPpm,
     double battery,
-    double cacheMb) {
+    double cacheMb,
+    RadioImpairments impairments) {
   public long getCacheBytes() {
     return (long) (cacheMb * 1e6);
   }

@@ -9,4 +9,9 @@ public record PhoneSettings(
     Range clockOffsetMs,
     Range clockDriftPpm,
     Range battery,
-    Range cacheMb) {}
+    Range cacheMb,
+    Range bodyLossDb,
+    Range txBiasDb,
+    Range rssiBiasDb,
+    Range sendJitterMs,
+    OutageSettings scans) {}

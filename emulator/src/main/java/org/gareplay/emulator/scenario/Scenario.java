@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.channel.ChannelSettings;
+import org.gareplay.emulator.channel.RadioImpairments;
 import org.gareplay.emulator.channel.Wall;
 
 /**
@@ -29,6 +30,7 @@ public record Scenario(
     OriginSettings origin,
     List<Area> layout,
     List<Wall> walls,
+    DeclaredSettings declared,
     List<StreamSettings> streams,
     List<ClipSettings> clips,
     ChannelSettings radio,
@@ -88,7 +90,12 @@ public record Scenario(
         phones.clockOffsetMs().drawValue(random),
         phones.clockDriftPpm().drawValue(random),
         phones.battery().drawValue(random),
-        phones.cacheMb().drawValue(random));
+        phones.cacheMb().drawValue(random),
+        new RadioImpairments(
+            phones.bodyLossDb().drawValue(random),
+            phones.txBiasDb().drawValue(random),
+            phones.rssiBiasDb().drawValue(random),
+            phones.sendJitterMs().drawValue(random)));
   }
 
   /** Returns, for each phone, the index of the stream that it starts on, or -1 if it is idle. */

@@ -51,7 +51,7 @@ public final class ScenarioParser {
     }
     values.forEach((path, value) -> Overrides.setValue(document, path, value));
     root.rejectUnknownKeys(
-        "seed duration_s warmup_s protocol playout_delay_ms origin layout walls streams clips radio tower phones events");
+        "seed duration_s warmup_s protocol playout_delay_ms origin layout walls declared streams clips radio tower phones events");
     List<Area> layout = LayoutParser.readLayout(root.getMember("layout"));
     List<StreamSettings> streams = ContentParser.readStreams(root.getMember("streams"), directory);
     int clusterCount = layout.stream().mapToInt(Area::getCellCount).sum();
@@ -68,6 +68,7 @@ public final class ScenarioParser {
             layout,
             root.getMember("walls", List.of())
                 .getList(0, Limits.MAX_WALL_COUNT, LayoutParser::readWall),
+            SettingsParser.readDeclared(root.getMember("declared")),
             streams,
             ContentParser.readClips(root.getMember("clips", List.of()), streams),
             SettingsParser.readRadio(root.getMember("radio")),

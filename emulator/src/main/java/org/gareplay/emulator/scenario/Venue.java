@@ -2,6 +2,7 @@ package org.gareplay.emulator.scenario;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.random.RandomGenerator;
 import org.gareplay.protocol.venue.VenueMap;
 
@@ -9,14 +10,14 @@ import org.gareplay.protocol.venue.VenueMap;
  * A layout with drawn phone positions. Phones are numbered cluster by cluster.
  *
  * @param phones indexed by phone identifier; known to the emulator only
- * @param map the public seating plan, which phones and edges may read
+ * @param map the declared seating plan, which phones and edges may read
  */
 public record Venue(List<Seat> phones, List<Cluster> clusters, VenueMap map) {
   /** The initial position, cluster and tower sector of one phone. */
-  public record Seat(double xM, double yM, int cluster, int sector) {}
+  public record Seat(double xM, double yM, double zM, int cluster, int sector) {}
 
-  /** The contiguous range of phones that start in one cluster. */
-  public record Cluster(int firstPhone, int phoneCount, int sector) {}
+  /** The contiguous range of phones that start in one cluster, and its true centre. */
+  public record Cluster(int firstPhone, int phoneCount, int sector, Point centre) {}
 
   static Venue drawVenue(Scenario scenario) {
     List<Seat> phones = new ArrayList<>();
@@ -28,12 +29,17 @@ public record Venue(List<Seat> phones, List<Cluster> clusters, VenueMap map) {
         int cluster = clusters.size();
         int sector = cluster * scenario.tower().sectorCount() / clusterCount;
         Point centre = area.getCellCentre(cell);
-        blocks.add(new VenueMap.Block(centre.xM(), centre.yM(), sector));
-        clusters.add(new Cluster(phones.size(), area.getPhoneCount(cell), sector));
+        Point declaredCentre =
+            scenario
+                .declared()
+                .drawDeclaredCentre(
+                    centre, new Random(scenario.createRandom("map error", cluster).nextLong()));
+        blocks.add(new VenueMap.Block(declaredCentre.xM(), declaredCentre.yM(), sector));
+        clusters.add(new Cluster(phones.size(), area.getPhoneCount(cell), sector, centre));
         RandomGenerator random = scenario.createRandom("positions", cluster);
         for (int index = 0; index < area.getPhoneCount(cell); index++) {
           Point position = area.drawPosition(cell, random);
-          phones.add(new Seat(position.xM(), position.yM(), cluster, sector));
+          phones.add(new Seat(position.xM(), position.yM(), area.zM(), cluster, sector));
         }
       }
     }

@@ -11,6 +11,11 @@ final class Flow {
   /** The phone's own rate limit. One Mbit/s is one bit per microsecond. */
   double limitMbps;
 
+  /** The link holds all messages before this time. */
+  long stalledUntilUs;
+
+  boolean isStalled;
+
   /** The current fair share; valid while the queue is not empty. */
   double rateMbps;
 
@@ -27,5 +32,10 @@ final class Flow {
   Flow(int phone, boolean isDownlink) {
     this.phone = phone;
     this.isDownlink = isDownlink;
+  }
+
+  /** Returns the highest rate at which the flow can transfer now. */
+  double getAvailableMbps() {
+    return isStalled ? 0 : limitMbps;
   }
 }

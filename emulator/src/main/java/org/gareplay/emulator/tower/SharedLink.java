@@ -8,7 +8,7 @@ import java.util.function.ObjLongConsumer;
 /** One direction of a sector: a fluid model of max-min fair sharing between rate-limited flows. */
 final class SharedLink {
   private static final Comparator<Flow> BY_LIMIT =
-      Comparator.comparingDouble(flow -> flow.limitMbps);
+      Comparator.comparingDouble(Flow::getAvailableMbps);
   private static final double ROUNDING_BITS = 1e-6;
   private static final long SECOND_US = 1_000_000;
 
@@ -39,7 +39,7 @@ final class SharedLink {
       transferBits(nowUs);
       flow.remainingBits = 8.0 * message.bytes().length;
       int index = activeFlows.size();
-      while (index > 0 && activeFlows.get(index - 1).limitMbps > flow.limitMbps) {
+      while (index > 0 && BY_LIMIT.compare(activeFlows.get(index - 1), flow) > 0) {
         index--;
       }
       activeFlows.add(index, flow);
@@ -78,6 +78,11 @@ final class SharedLink {
     allocateRates();
   }
 
+  void setStalled(long nowUs, Flow flow, boolean isStalled) {
+    flow.isStalled = isStalled;
+    setLimit(nowUs, flow, flow.limitMbps);
+  }
+
   void setCapacity(long nowUs, double mbps) {
     transferBits(nowUs);
     capacityMbps = mbps;
@@ -113,7 +118,7 @@ final class SharedLink {
     totalRateMbps = 0;
     for (Flow flow : activeFlows) {
       flow.rateMbps =
-          Math.min(flow.limitMbps, (capacityMbps - totalRateMbps) / remainingFlowCount--);
+          Math.min(flow.getAvailableMbps(), (capacityMbps - totalRateMbps) / remainingFlowCount--);
       totalRateMbps += flow.rateMbps;
       if (flow.rateMbps > 0) {
         minRemainingUs = Math.min(minRemainingUs, Math.max(0, flow.remainingBits) / flow.rateMbps);

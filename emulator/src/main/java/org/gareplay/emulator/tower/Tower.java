@@ -97,7 +97,9 @@ public final class Tower {
       if (message.epoch() != flow.epoch || disconnectedEdges.get(message.edgeId())) {
         continue;
       }
-      if (flow.isDownlink) {
+      if (arrival.timeUs() < flow.stalledUntilUs) {
+        arrivals.add(new Arrival(flow.stalledUntilUs, arrival.sequence(), message));
+      } else if (flow.isDownlink) {
         listener.onDownlinkMessage(arrival.timeUs(), message.edgeId(), flow.phone, message.bytes());
       } else {
         listener.onUplinkMessage(arrival.timeUs(), flow.phone, message.edgeId(), message.bytes());
@@ -133,6 +135,24 @@ public final class Tower {
     prepareRateChange(nowUs);
     isDisconnected[phone] = !isConnected;
     dropIfUnreachable(phone);
+  }
+
+  /**
+   * Holds a phone's messages in both directions, those in flight too. The caller calls {@link
+   * #endStall} at {@code endUs}.
+   */
+  public void startStall(long nowUs, int phone, long endUs) {
+    setStalled(nowUs, phone, true);
+    downlinks[phone].stalledUntilUs = endUs;
+    uplinks[phone].stalledUntilUs = endUs;
+  }
+
+  public void endStall(long nowUs, int phone) {
+    setStalled(nowUs, phone, false);
+  }
+
+  public boolean isStalled(int phone) {
+    return downlinks[phone].isStalled;
   }
 
   /** Disconnects an edge from all phones, or reconnects it. */
@@ -184,6 +204,12 @@ public final class Tower {
 
   private Sector getSector(int phone) {
     return sectors[phoneSectors[phone]];
+  }
+
+  private void setStalled(long nowUs, int phone, boolean isStalled) {
+    prepareRateChange(nowUs);
+    getSector(phone).downlink.setStalled(timeUs, downlinks[phone], isStalled);
+    getSector(phone).uplink.setStalled(timeUs, uplinks[phone], isStalled);
   }
 
   private void sendMessage(long nowUs, Flow flow, int edgeId, byte[] bytes, boolean isVideo) {

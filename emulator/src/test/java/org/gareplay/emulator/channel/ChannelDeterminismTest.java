@@ -31,7 +31,8 @@ class ChannelDeterminismTest {
   private static Result runTraffic(long seed, int threadCount, int partitionSize, int windowUs) {
     SplittableRandom random = new SplittableRandom(0);
     ChannelSettings settings =
-        new ChannelSettings(40, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0.01, 0.01, 0);
+        new ChannelSettings(
+            40, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0.01, 0.01, 0, true, true);
     Channel channel =
         new Channel(
             new ChannelConfig(seed, settings, List.of(), 500, partitionSize),

@@ -22,6 +22,8 @@ final class ChannelFixture {
   double corruptShare;
   double duplicateShare;
   double lateShare;
+  boolean powerControl = true;
+  boolean rssi = true;
   int hostLatencyUs;
   List<Wall> walls = List.of();
 
@@ -41,7 +43,9 @@ final class ChannelFixture {
         captureDb,
         corruptShare,
         duplicateShare,
-        lateShare);
+        lateShare,
+        powerControl,
+        rssi);
   }
 
   Channel createChannel(double... xM) {

@@ -65,8 +65,11 @@ class ScenarioParserTest {
         .containsExactly(1L, 60.0, 6.0, ProtocolKind.GAREPLAY, 2000);
     assertThat(scenario.origin()).isEqualTo(new OriginSettings(3, 5));
     assertThat(scenario.radio())
-        .isEqualTo(new ChannelSettings(20, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0, 0, 0));
-    assertThat(scenario.tower()).isEqualTo(new TowerSettings(1, 2, 100, new Range(20, 40)));
+        .isEqualTo(
+            new ChannelSettings(
+                20, Rate.MBPS_54, 15, 3, 4, 6.0, 50, -82, 10.0, 0, 0, 0, true, true));
+    assertThat(scenario.tower())
+        .isEqualTo(new TowerSettings(1, 2, 100, new Range(20, 40), OutageSettings.NONE));
     assertThat(scenario.phones())
         .isEqualTo(
             new PhoneSettings(
@@ -77,7 +80,12 @@ class ScenarioParserTest {
                 new Range(-500, 500),
                 new Range(-50, 50),
                 new Range(0.3, 1),
-                Range.of(200)));
+                Range.of(200),
+                Range.of(0),
+                Range.of(0),
+                Range.of(0),
+                Range.of(0),
+                OutageSettings.NONE));
     assertThat(scenario.streams())
         .containsExactly(
             new StreamSettings(

@@ -3,12 +3,15 @@ package org.gareplay.emulator.simulate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.ClipSettings;
+import org.gareplay.emulator.scenario.Range;
+import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.record.GenerationCutter;
 import org.junit.jupiter.api.Test;
@@ -17,6 +20,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that have broken other peer-delivery, multicast and streaming systems. */
 class SystemFaultTest extends SimulationFixture {
+  @Test
+  void withholdingHeadSendsOnlyControlFrames() throws IOException {
+    Scenario scenario =
+        createSmallScenario(
+            "duration_s=12",
+            "events=[{'at_s':5,'action':'withhold','target':{'role':'head','count':1}}]");
+    Simulation.runSimulation(
+        scenario,
+        new SimulationOptions(
+            outputDirectory,
+            1,
+            SimulationOptions.PayloadMode.AUTO,
+            false,
+            new Range(5, 8),
+            timeS -> {}));
+    String head = readEvents(HistoryEvent.Fault.class).get(0).phones().get(0).toString();
+    assertThat(
+            Files.readAllLines(outputDirectory.resolve("transmissions.csv")).stream()
+                .map(line -> line.split(",", -1))
+                .filter(row -> row[1].equals(head))
+                .map(row -> row[2]))
+        .isNotEmpty()
+        .doesNotContain("Data");
+  }
+
   private static final String BLACKOUT =
       """
       {'at_s': %s, 'duration_s': %s, 'action': 'cut', 'links': ['radio_tx', 'radio_rx', 'tower'],

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gareplay.emulator.scenario.OutageSettings;
 import org.gareplay.emulator.scenario.Range;
 import org.gareplay.emulator.scenario.TowerSettings;
 import org.junit.jupiter.api.Test;
@@ -143,10 +144,30 @@ class TowerTest {
     assertThat(tower.getDownlinkMbps(1)).containsExactly(new double[] {0.2, 0}, within(1e-9));
   }
 
+  @Test
+  void stall_holdsQueuedAndInFlightMessagesOfOnePhoneInOrder() {
+    tower = createTower(100, Range.of(30));
+    tower.sendDownlink(0, 0, 0, new byte[1000], false);
+    tower.sendUplink(0, 0, 0, new byte[100]);
+    tower.sendDownlink(0, 0, 1, new byte[1000], false);
+    tower.startStall(10_000, 0, 500_000);
+    tower.sendDownlink(20_000, 0, 0, new byte[2000], false);
+    runUntil(500_000);
+    tower.endStall(500_000, 0);
+    runUntil(1_000_000);
+    assertThat(downlinks)
+        .containsExactly(
+            new Delivery(31_000, 1, 0, 1000),
+            new Delivery(500_000, 0, 0, 1000),
+            new Delivery(532_000, 0, 0, 2000));
+    assertThat(uplinks).containsExactly(new Delivery(500_000, 0, 0, 100));
+  }
+
   private static Tower createTower(double sectorMbps, Range delayMs) {
     int[] sectors =
         IntStream.range(0, 2 * PHONES_PER_SECTOR).map(phone -> phone / PHONES_PER_SECTOR).toArray();
-    Tower tower = new Tower(new TowerSettings(2, 2, sectorMbps, delayMs), sectors, 1);
+    Tower tower =
+        new Tower(new TowerSettings(2, 2, sectorMbps, delayMs, OutageSettings.NONE), sectors, 1);
     for (int phone = 0; phone < sectors.length; phone++) {
       tower.setPhoneRates(0, phone, 8, 0.5);
     }

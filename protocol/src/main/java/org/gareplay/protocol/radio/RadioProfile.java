@@ -1,12 +1,26 @@
 package org.gareplay.protocol.radio;
 
-/** The channel settings that a radio driver reports to the protocol. */
-public record RadioProfile(int widthMhz, Rate maxRate, int maxPowerDbm) {
+/**
+ * The channel settings that a radio driver reports to the protocol.
+ *
+ * @param powerControl if false, every frame leaves at {@code maxPowerDbm}
+ * @param rssi if false, every frame arrives with the signal strength {@link #NO_RSSI}
+ */
+public record RadioProfile(
+    int widthMhz, Rate maxRate, int maxPowerDbm, boolean powerControl, boolean rssi) {
+  /** The signal strength of a frame that the radio did not measure; see {@link Float#isNaN}. */
+  public static final float NO_RSSI = Float.NaN;
+
   public static final int MAX_FRAME_BYTES = 1472;
   public static final int LINK_HEADER_BYTES = 64;
 
   /** DIFS plus the mean DCF backoff. */
   public static final int MEAN_ACCESS_DELAY_US = 102;
+
+  /** Creates the profile of a radio that controls its power and measures signal strengths. */
+  public RadioProfile(int widthMhz, Rate maxRate, int maxPowerDbm) {
+    this(widthMhz, maxRate, maxPowerDbm, true, true);
+  }
 
   /** Returns how many frames one transmission may aggregate; also the data rate multiplier. */
   public int getAggregation() {

@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.gareplay.client.Radio;
+import org.gareplay.protocol.radio.RadioProfile;
 
 /**
  * A ring of the frames that the phones of one process received. One thread appends each frame once,
@@ -16,6 +17,9 @@ final class DeliveryLog {
 
   /** The signal strength for a phone that did not receive the frame. */
   static final short NOT_RECEIVED = Short.MIN_VALUE;
+
+  /** The signal strength of a frame that the radio did not measure. */
+  private static final short NOT_MEASURED = Short.MAX_VALUE;
 
   private static final int TRIM_INTERVAL = 128;
 
@@ -63,6 +67,14 @@ final class DeliveryLog {
     }
   }
 
+  static short encodeRssi(float rssiDbm) {
+    return Float.isNaN(rssiDbm) ? NOT_MEASURED : (short) Math.round(100 * rssiDbm);
+  }
+
+  private static float decodeRssi(short centiDbm) {
+    return centiDbm == NOT_MEASURED ? RadioProfile.NO_RSSI : centiDbm / 100f;
+  }
+
   private static int toIndex(long position) {
     return (int) position & (CAPACITY - 1);
   }
@@ -85,7 +97,9 @@ final class DeliveryLog {
             lostCount.incrementAndGet();
           } else if (delivery.rssiCentiDbm[phoneIndex] != NOT_RECEIVED) {
             receiver.onFrame(
-                delivery.frame, delivery.rssiCentiDbm[phoneIndex] / 100f, delivery.receivedAtNs);
+                delivery.frame,
+                decodeRssi(delivery.rssiCentiDbm[phoneIndex]),
+                delivery.receivedAtNs);
           }
         }
       } finally {

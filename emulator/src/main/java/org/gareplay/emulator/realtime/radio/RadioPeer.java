@@ -38,7 +38,10 @@ final class RadioPeer {
   }
 
   void addReception(int phone, long timeNs, byte[] frame, float rssiDbm) {
-    findDelivery(timeNs, frame).receivers.writeInt16(phone).writeInt16(Math.round(100 * rssiDbm));
+    findDelivery(timeNs, frame)
+        .receivers
+        .writeInt16(phone)
+        .writeInt16(DeliveryLog.encodeRssi(rssiDbm));
   }
 
   /**
