@@ -13,6 +13,7 @@
     <module>protocol</module>
     <module>client</module>
     <module>server</module>
+    <module>player</module>
     <module>emulator</module>
     <module>cli</module>
     <module>benchmarks</module>

@@ -9,10 +9,10 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
-import org.gareplay.cli.fan.FanServer;
 import org.gareplay.client.ClientBuilder;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.MulticastRadio;
+import org.gareplay.player.FanServer;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
@@ -95,15 +95,20 @@ final class PhoneCommand implements Callable<Integer> {
       client.addListener(printer);
       client.setDutyLimits(limits);
       if (fanPort != null) {
-        // The fan server calls the origin with the default context.
-        SSLContext.setDefault(deployment.getKeys().createClientTlsContext());
+        SSLContext originTls = deployment.getKeys().createClientTlsContext();
         List<URI> originApis = deployment.readVenue().listOriginApis();
         FanServer server =
             resources.addResource(
                 FanServer.start(
                     client,
                     new FanServer.Options(
-                        Address.LOOPBACK_HOST, fanPort, originApis, ticketToken, stream, limits)));
+                        Address.LOOPBACK_HOST,
+                        fanPort,
+                        originApis,
+                        ticketToken,
+                        stream,
+                        limits,
+                        originTls)));
         printer.output.println(
             "Fan page: " + new Address(Address.LOOPBACK_HOST, server.getPort()).toHttpUri() + "/");
       }

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
   private static final JavaClasses MAIN_CLASSES =
       new ClassFileImporter()
-          .withImportOption(location -> !location.contains("/test-classes/"))
+          .withImportOption(
+              location -> !location.contains("/test-classes/") && !location.contains("-tests.jar"))
           .importPackages("org.gareplay");
 
   /** The demo, the commands that run or evaluate experiments, and their options. */
@@ -67,7 +68,7 @@ class ArchitectureTest {
   void modulesDependOnlyOnLowerModules() {
     var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        List.of("codec", "media", "protocol", "client", "server", "emulator", "cli")) {
+        List.of("codec", "media", "protocol", "client", "player", "server", "emulator", "cli")) {
       architecture = architecture.layer(module).definedBy("org.gareplay." + module + "..");
     }
     architecture
@@ -79,6 +80,8 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("codec", "media")
         .whereLayer("client")
         .mayOnlyAccessLayers("codec", "media", "protocol")
+        .whereLayer("player")
+        .mayOnlyAccessLayers("media", "protocol", "client")
         .whereLayer("server")
         .mayOnlyAccessLayers("codec", "media", "protocol")
         .whereLayer("emulator")

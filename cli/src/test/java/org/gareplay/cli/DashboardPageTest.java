@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.gareplay.cli.fan.TestBrowser;
+import org.gareplay.player.TestBrowser;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.server.api.OriginApiClient;

@@ -12,7 +12,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import org.gareplay.cli.Main;
-import org.gareplay.cli.fan.TestBrowser;
+import org.gareplay.player.TestBrowser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

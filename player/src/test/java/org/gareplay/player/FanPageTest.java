@@ -1,4 +1,4 @@
-package org.gareplay.cli.fan;
+package org.gareplay.player;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatList;

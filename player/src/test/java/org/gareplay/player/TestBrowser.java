@@ -1,4 +1,4 @@
-package org.gareplay.cli.fan;
+package org.gareplay.player;
 
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserType;

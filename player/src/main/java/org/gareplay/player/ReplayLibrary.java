@@ -1,4 +1,4 @@
-package org.gareplay.cli.fan;
+package org.gareplay.player;
 
 import java.util.HashMap;
 import java.util.List;
@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.gareplay.media.Segment;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SegmentId;
@@ -106,7 +107,7 @@ final class ReplayLibrary {
     return publishedBySequence.headMap(beforeSequence, false).descendingMap().values().stream()
         .limit(limit)
         .map(this::summariseClip)
-        .toList();
+        .collect(Collectors.toList());
   }
 
   synchronized @Nullable ClipSummary findSummary(String name) {

@@ -1,4 +1,4 @@
-package org.gareplay.cli.fan;
+package org.gareplay.cli.demo;
 
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,4 +1,4 @@
-package org.gareplay.cli.fan;
+package org.gareplay.player;
 
 import java.util.ArrayList;
 import java.util.List;

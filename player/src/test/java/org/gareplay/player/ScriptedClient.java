@@ -1,4 +1,4 @@
-package org.gareplay.cli.fan;
+package org.gareplay.player;
 
 import java.io.IOException;
 import java.net.URI;
@@ -19,7 +19,7 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 
 /** A client whose outcomes the test chooses, and which records the commands that it receives. */
-final class ScriptedClient implements GaReplayClient {
+public final class ScriptedClient implements GaReplayClient {
   static final String TICKET_TOKEN = "test-ticket";
   static final String MAIN_STREAM = "main";
   static final String GOAL_STREAM = "goal <b>\"2\"";
@@ -31,7 +31,7 @@ final class ScriptedClient implements GaReplayClient {
   volatile DutyLimits limits = DutyLimits.DEFAULT;
   private volatile PhoneListener listener;
 
-  FanServer startServer(int port, URI... originApis) throws IOException {
+  public FanServer startServer(int port, URI... originApis) throws IOException {
     return FanServer.start(
         this,
         new FanServer.Options(
@@ -42,7 +42,7 @@ final class ScriptedClient implements GaReplayClient {
     return Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes());
   }
 
-  void playSegment(int number, Outcome outcome, LayerChunk chunk) {
+  public void playSegment(int number, Outcome outcome, LayerChunk chunk) {
     byte[] bytes =
         switch (outcome) {
           case FULL -> joinChunk(chunk);
@@ -52,7 +52,7 @@ final class ScriptedClient implements GaReplayClient {
     listener.onSegmentPlayed(stream, number, outcome, bytes, 0);
   }
 
-  void publishDirectory(int playoutDelayMs, boolean stopped) {
+  public void publishDirectory(int playoutDelayMs, boolean stopped) {
     listener.onDirectoryChanged(
         new Directory(
             1,

@@ -1,9 +1,9 @@
-package org.gareplay.cli.fan;
+package org.gareplay.player;
 
-import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Locale;
+import org.apache.hc.core5.net.PercentCodec;
 import org.gareplay.media.Segment;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.record.Manifest;
@@ -68,7 +68,7 @@ final class LiveOutput {
             + "\n",
         outcome.name().toLowerCase(Locale.ROOT)
             + " "
-            + URLEncoder.encode(stream, StandardCharsets.UTF_8));
+            + PercentCodec.encode(stream, StandardCharsets.UTF_8));
     return segment;
   }
 

@@ -1,9 +1,13 @@
-package org.gareplay.cli.fan;
+package org.gareplay.player;
 
-import java.util.List;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collections;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Segment;
+import org.gareplay.player.http.Exchange;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
@@ -19,26 +23,12 @@ import org.slf4j.LoggerFactory;
 final class FanSession implements PhoneListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(FanSession.class);
 
-  /** The body of {@code GET /api/state}. */
-  record State(
-      long nowMs,
-      long startedAtMs,
-      @Nullable String stream,
-      List<Directory.Entry> streams,
-      int playoutDelayMs,
-      long catalogueVersion,
-      boolean head,
-      boolean sharingAvailable,
-      boolean unplayable,
-      @Nullable Failure failure,
-      FanSettings settings) {}
-
   private final long startedAtMs = System.currentTimeMillis();
   private final LiveOutput live = new LiveOutput(startedAtMs);
   private final GaReplayClient client;
   private final ReplayLibrary replays;
   private final boolean sharingAvailable;
-  private Directory directory = new Directory(0, 0, 0, List.of());
+  private Directory directory = new Directory(0, 0, 0, Collections.emptyList());
   private @Nullable String stream;
   private DutyLimits limits;
   private boolean unplayable;
@@ -60,19 +50,28 @@ final class FanSession implements PhoneListener {
     return replays;
   }
 
-  synchronized State getState(PhoneStatus status) {
-    return new State(
-        System.currentTimeMillis(),
-        startedAtMs,
-        stream,
-        directory.streams(),
-        directory.playoutDelayMs(),
-        replays.getVersion(),
-        status.head(),
-        sharingAvailable,
-        unplayable,
-        failure,
-        FanSettings.fromLimits(limits));
+  /** Returns the body of {@code GET /api/state}. */
+  synchronized JsonNode describeState(PhoneStatus status) {
+    ObjectNode state =
+        Exchange.createObject()
+            .put("now_ms", System.currentTimeMillis())
+            .put("started_at_ms", startedAtMs)
+            .put("stream", stream)
+            .put("playout_delay_ms", directory.playoutDelayMs())
+            .put("catalogue_version", replays.getVersion())
+            .put("head", status.head())
+            .put("sharing_available", sharingAvailable)
+            .put("unplayable", unplayable)
+            .put("failure", failure == null ? null : failure.name());
+    ArrayNode streams = state.putArray("streams");
+    for (Directory.Entry entry : directory.streams()) {
+      streams
+          .addObject()
+          .put("stream_id", entry.streamId())
+          .put("name", entry.name())
+          .put("stopped", entry.stopped());
+    }
+    return state.set("settings", FanSettings.formatLimits(limits));
   }
 
   synchronized void subscribeStream(@Nullable String name) {

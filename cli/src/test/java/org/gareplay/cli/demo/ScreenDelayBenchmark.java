@@ -1,4 +1,4 @@
-package org.gareplay.cli.fan;
+package org.gareplay.cli.demo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +17,9 @@ import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.player.FanServer;
+import org.gareplay.player.ScriptedClient;
+import org.gareplay.player.TestBrowser;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.server.ingest.Camera;

@@ -1,4 +1,4 @@
-package org.gareplay.cli.fan;
+package org.gareplay.player;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,93 @@
+package org.gareplay.player;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.hc.core5.http.HttpStatus;
+import org.gareplay.client.GaReplayClient;
+import org.gareplay.player.http.Exchange;
+import org.gareplay.player.http.HttpError;
+import org.gareplay.player.http.Router;
+import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.record.Directory;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON API of the fan page. */
+final class FanApi {
+  private static final int CLIP_PAGE_SIZE = 20;
+  private static final int STATUS_TIMEOUT_SECONDS = 5;
+
+  private FanApi() {}
+
+  static void addRoutes(Router router, GaReplayClient client, FanSession session) {
+    ReplayLibrary replays = session.getReplays();
+    router.addRoute(
+        "GET /api/state",
+        exchange -> exchange.sendJson(session.describeState(awaitStatus(client))));
+    router.addRoute(
+        "PUT /api/subscription",
+        exchange -> {
+          session.subscribeStream(parseStream(exchange.readJson().path("stream")));
+          exchange.setStatus(HttpStatus.SC_NO_CONTENT);
+        });
+    router.addRoute(
+        "PUT /api/settings",
+        exchange -> {
+          session.setDutyLimits(FanSettings.parseLimits(exchange.readJson()));
+          exchange.setStatus(HttpStatus.SC_NO_CONTENT);
+        });
+    router.addRoute("GET /api/clips", exchange -> listClips(exchange, replays));
+    router.addRoute(
+        "GET /api/clips/*",
+        exchange ->
+            exchange.sendJson(
+                describeClip(
+                    HttpError.requireFound(replays.findSummary(exchange.getPathText()), "clip"))));
+  }
+
+  private static PhoneStatus awaitStatus(GaReplayClient client) throws InterruptedException {
+    try {
+      return client.getStatus().get(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (CancellationException | ExecutionException | TimeoutException e) {
+      throw new HttpError(HttpStatus.SC_SERVICE_UNAVAILABLE, "the phone does not answer: " + e);
+    }
+  }
+
+  private static @Nullable String parseStream(JsonNode stream) {
+    if (stream.isNull()) {
+      return null;
+    }
+    int byteCount =
+        stream.isTextual() ? stream.textValue().getBytes(StandardCharsets.UTF_8).length : 0;
+    if (byteCount == 0 || byteCount > Directory.MAX_NAME_BYTES) {
+      throw new IllegalArgumentException(
+          "stream must have 1 to " + Directory.MAX_NAME_BYTES + " bytes, or be null");
+    }
+    return stream.textValue();
+  }
+
+  private static void listClips(Exchange exchange, ReplayLibrary replays) {
+    long before = exchange.getQueryNumber("before", Integer.MAX_VALUE);
+    List<ReplayLibrary.ClipSummary> clips =
+        replays.listClips((int) Math.min(before, Integer.MAX_VALUE), CLIP_PAGE_SIZE + 1);
+    ObjectNode page = Exchange.createObject().put("has_more", clips.size() > CLIP_PAGE_SIZE);
+    ArrayNode rows = page.putArray("clips");
+    clips.stream().limit(CLIP_PAGE_SIZE).forEach(clip -> rows.add(describeClip(clip)));
+    exchange.sendJson(page);
+  }
+
+  private static JsonNode describeClip(ReplayLibrary.ClipSummary clip) {
+    return Exchange.createObject()
+        .put("sequence", clip.sequence())
+        .put("name", clip.name())
+        .put("title", clip.title())
+        .put("duration_ms", clip.durationMs())
+        .put("has_thumbnail", clip.hasThumbnail());
+  }
+}

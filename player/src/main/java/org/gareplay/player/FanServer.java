@@ -1,0 +1,89 @@
+package org.gareplay.player;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.gareplay.client.GaReplayClient;
+import org.gareplay.player.http.LocalServer;
+import org.gareplay.player.http.Router;
+import org.gareplay.protocol.phone.DutyLimits;
+import org.jspecify.annotations.Nullable;
+
+/** A phone's local HTTP server: the fan page, its API, and HLS for any player. */
+public final class FanServer implements AutoCloseable {
+  /**
+   * The server's configuration.
+   *
+   * @param host the address to bind; whoever can connect to it acts as the fan
+   * @param port 0 for an ephemeral port
+   * @param originApis the base URL of each origin replica's HTTP API; empty disables sharing
+   * @param stream the stream that the client is subscribed to at the start
+   * @param limits the limits that the client has at the start
+   * @param originTls trusts the certificates of {@code originApis}; null for the system's trust
+   */
+  public record Options(
+      String host,
+      int port,
+      List<URI> originApis,
+      String ticketToken,
+      @Nullable String stream,
+      DutyLimits limits,
+      @Nullable SSLContext originTls) {
+    public Options(
+        String host,
+        int port,
+        List<URI> originApis,
+        String ticketToken,
+        @Nullable String stream,
+        DutyLimits limits) {
+      this(host, port, originApis, ticketToken, stream, limits, null);
+    }
+  }
+
+  private final GaReplayClient client;
+  private final FanSession session;
+  private final OriginProxy proxy;
+  private final LocalServer server;
+
+  private FanServer(GaReplayClient client, Options options) throws IOException {
+    this.client = client;
+    session = new FanSession(client, options);
+    proxy = new OriginProxy(options.originApis(), options.ticketToken(), options.originTls());
+    Router router = new Router();
+    FanApi.addRoutes(router, client, session);
+    HlsRoutes.addRoutes(router, session.getLivePlaylist(), session.getReplays());
+    proxy.addRoutes(router);
+    PageRoutes.addRoutes(router);
+    try {
+      server = new LocalServer(options.host(), options.port(), router);
+    } catch (IOException e) {
+      proxy.close();
+      String address = options.host() + ":" + options.port();
+      throw new IOException("cannot serve the fan page on " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Starts serving the output of {@code client}.
+   *
+   * @throws IOException if the address cannot be bound
+   */
+  public static FanServer start(GaReplayClient client, Options options) throws IOException {
+    FanServer fanServer = new FanServer(client, options);
+    client.addListener(fanServer.session);
+    return fanServer;
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  /** Stops the server and leaves the client running. */
+  @Override
+  public void close() {
+    client.removeListener(session);
+    server.close();
+    proxy.close();
+  }
+}

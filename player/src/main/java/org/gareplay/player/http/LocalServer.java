@@ -1,0 +1,103 @@
+package org.gareplay.player.http;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetAddress;
+import java.util.regex.Pattern;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.impl.bootstrap.HttpServer;
+import org.apache.hc.core5.http.impl.bootstrap.ServerBootstrap;
+import org.apache.hc.core5.http.io.SocketConfig;
+import org.apache.hc.core5.http.protocol.HttpContext;
+import org.apache.hc.core5.io.CloseMode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An HTTP server without a login, for the pages that it serves itself. One thread a connection. */
+public final class LocalServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LocalServer.class);
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'self'; media-src 'self' blob:; base-uri 'none'; form-action 'none'";
+
+  private final Router router;
+  private final Pattern allowedHosts;
+  private final HttpServer server;
+
+  /**
+   * Starts serving {@code router} on {@code host}; {@code port} 0 selects a free port.
+   *
+   * @throws IOException if the address cannot be bound
+   */
+  public LocalServer(String host, int port, Router router) throws IOException {
+    this.router = router;
+    allowedHosts =
+        Pattern.compile(
+            "(?i)(localhost|[0-9.]+|\\[[0-9a-f:.]+\\]|" + Pattern.quote(host) + ")(:\\d+)?");
+    server =
+        ServerBootstrap.bootstrap()
+            .setLocalAddress(InetAddress.getByName(host))
+            .setListenerPort(port)
+            .setCanonicalHostName(host)
+            .setSocketConfig(SocketConfig.custom().setSoReuseAddress(true).build())
+            .setRequestRouter((request, context) -> this::handleRequest)
+            .create();
+    server.start();
+  }
+
+  public int getPort() {
+    return server.getLocalPort();
+  }
+
+  /** Closes all connections and interrupts the handlers. */
+  @Override
+  public void close() {
+    server.close(CloseMode.IMMEDIATE);
+  }
+
+  private void handleRequest(
+      ClassicHttpRequest request, ClassicHttpResponse response, HttpContext context)
+      throws IOException {
+    response.setCode(HttpStatus.SC_OK);
+    response.setHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    response.setHeader("X-Content-Type-Options", "nosniff");
+    response.setHeader(HttpHeaders.CACHE_CONTROL, "no-store");
+    try {
+      checkSameOrigin(request);
+      router.dispatchRequest(request, response);
+    } catch (HttpError e) {
+      sendError(response, e.getStatus(), e);
+    } catch (IllegalArgumentException e) {
+      sendError(response, HttpStatus.SC_BAD_REQUEST, e);
+    } catch (RuntimeException e) {
+      LOGGER.warn("{} {} failed", request.getMethod(), request.getPath(), e);
+      sendError(response, HttpStatus.SC_INTERNAL_SERVER_ERROR, e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the server is closing");
+    }
+  }
+
+  /** Stops other web sites from acting as the user, directly or through DNS rebinding. */
+  private void checkSameOrigin(ClassicHttpRequest request) {
+    Header host = request.getFirstHeader(HttpHeaders.HOST);
+    if (host == null || !allowedHosts.matcher(host.getValue()).matches()) {
+      throw new HttpError(
+          HttpStatus.SC_FORBIDDEN,
+          "the Host header must be localhost, an IP address or the bound host name");
+    }
+    Header origin = request.getFirstHeader("Origin");
+    if (origin != null && !origin.getValue().equalsIgnoreCase("http://" + host.getValue())) {
+      throw new HttpError(HttpStatus.SC_FORBIDDEN, "cross-origin requests are refused");
+    }
+  }
+
+  private static void sendError(ClassicHttpResponse response, int status, RuntimeException error) {
+    response.setCode(status);
+    response.setEntity(
+        Exchange.createJsonEntity(Exchange.createObject().put("error", error.getMessage())));
+  }
+}
