@@ -3,6 +3,7 @@ package org.gareplay.media;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** One ISO base media box in a buffer, with a bounds-checked cursor over its payload. */
@@ -50,8 +51,9 @@ final class Box {
     return new String(bytes, boxOffset + 4, 4, StandardCharsets.ISO_8859_1);
   }
 
+  /** Returns matching boxes after the cursor, which passes over any fields that precede them. */
   List<Box> getChildren(String childType) {
-    List<Box> children = parseBoxes(bytes, start + HEADER_BYTES, end);
+    List<Box> children = parseBoxes(bytes, position, end);
     children.removeIf(child -> !child.type.equals(childType));
     return children;
   }
@@ -71,6 +73,12 @@ final class Box {
     }
     position += count;
     return this;
+  }
+
+  byte[] readRemainingBytes() {
+    int offset = position;
+    position = end;
+    return Arrays.copyOfRange(bytes, offset, end);
   }
 
   int readInt32() {

@@ -21,7 +21,9 @@ final class FragmentWriter {
 
   private FragmentWriter() {}
 
-  static byte[] writeFragment(InitSegment init, int sequenceNumber, Samples samples) {
+  /** {@code samples} must have video, whose start time gives an increasing sequence number. */
+  static byte[] writeFragment(InitSegment init, Samples samples) {
+    int sequenceNumber = 1 + (int) init.video.convertToMs(samples.video().get(0).decodeTime());
     int videoBytes = countPayloadBytes(samples.video());
     int mdatBytes = Box.HEADER_BYTES + videoBytes + countPayloadBytes(samples.audio());
     int moofBytes =

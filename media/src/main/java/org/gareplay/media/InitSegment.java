@@ -1,11 +1,13 @@
 package org.gareplay.media;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The boxes up to and including {@code moov}, which describe one video and one audio track. */
 final class InitSegment {
   private static final int VIDEO_HANDLER = 0x76696465; // "vide"
   private static final int AUDIO_HANDLER = 0x736f756e; // "soun"
+  private static final int VISUAL_ENTRY_BYTES = 78;
   private static final int MIN_TIMESCALE = 1000;
   private static final int MAX_TIMESCALE = 1_000_000;
 
@@ -13,10 +15,21 @@ final class InitSegment {
   final Track video;
   final Track audio;
 
+  /** The payload of the {@code avcC} box. */
+  final byte[] decoderConfig;
+
+  final SequenceParameters sequence;
+
   private InitSegment(byte[] source, Box movie) {
     bytes = Arrays.copyOf(source, movie.end);
-    video = parseTrack(movie, VIDEO_HANDLER, "video");
-    audio = parseTrack(movie, AUDIO_HANDLER, "audio");
+    Box videoTrack = findTrack(movie, VIDEO_HANDLER, "video");
+    video = parseTrack(movie, videoTrack, "video");
+    audio = parseTrack(movie, findTrack(movie, AUDIO_HANDLER, "audio"), "audio");
+    Box descriptions =
+        videoTrack.getChild("mdia").getChild("minf").getChild("stbl").getChild("stsd");
+    Box entry = descriptions.skipBytes(8).getChild("avc1");
+    decoderConfig = entry.skipBytes(VISUAL_ENTRY_BYTES).getChild("avcC").readRemainingBytes();
+    sequence = new SequenceParameters(decoderConfig);
     if (video.id() == audio.id()) {
       throw new MalformedMediaException("video and audio share track id " + video.id());
     }
@@ -24,6 +37,11 @@ final class InitSegment {
 
   /** Parses the init segment at the start of {@code source}. */
   static InitSegment parse(byte[] source) {
+    return parse(source, null);
+  }
+
+  /** Returns {@code inherited} if {@code source} has no init segment. */
+  static InitSegment parse(byte[] source, @Nullable InitSegment inherited) {
     for (Box box : Box.parseBoxes(source)) {
       if (box.type.equals("moov")) {
         return new InitSegment(source, box);
@@ -32,29 +50,39 @@ final class InitSegment {
         break;
       }
     }
-    throw new MalformedMediaException("no moov box precedes the first fragment");
+    if (inherited == null) {
+      throw new MalformedMediaException("no moov box precedes the first fragment");
+    }
+    return inherited;
   }
 
-  private static Track parseTrack(Box movie, int handler, String name) {
+  long convertToAudioTicks(long videoTicks) {
+    return Math.round((double) videoTicks * audio.timescale() / video.timescale());
+  }
+
+  private static Box findTrack(Box movie, int handler, String name) {
     for (Box track : movie.getChildren("trak")) {
-      Box media = track.getChild("mdia");
-      if (media.getChild("hdlr").skipBytes(8).readInt32() != handler) {
-        continue;
-      }
-      int id = skipTimestamps(track.getChild("tkhd")).readInt32();
-      int timescale = skipTimestamps(media.getChild("mdhd")).readInt32();
-      if (timescale < MIN_TIMESCALE || timescale > MAX_TIMESCALE) {
-        throw new MalformedMediaException("unsupported " + name + " timescale " + timescale);
-      }
-      for (Box defaults : movie.getChild("mvex").getChildren("trex")) {
-        if (defaults.skipBytes(4).readInt32() == id) {
-          defaults.skipBytes(4);
-          return new Track(
-              id, timescale, defaults.readInt32(), defaults.readInt32(), defaults.readInt32());
-        }
+      if (track.getChild("mdia").getChild("hdlr").skipBytes(8).readInt32() == handler) {
+        return track;
       }
     }
-    throw new MalformedMediaException("moov box has no fragmented " + name + " track");
+    throw new MalformedMediaException("moov box has no " + name + " track");
+  }
+
+  private static Track parseTrack(Box movie, Box track, String name) {
+    int id = skipTimestamps(track.getChild("tkhd")).readInt32();
+    int timescale = skipTimestamps(track.getChild("mdia").getChild("mdhd")).readInt32();
+    if (timescale < MIN_TIMESCALE || timescale > MAX_TIMESCALE) {
+      throw new MalformedMediaException("unsupported " + name + " timescale " + timescale);
+    }
+    for (Box defaults : movie.getChild("mvex").getChildren("trex")) {
+      if (defaults.skipBytes(4).readInt32() == id) {
+        defaults.skipBytes(4);
+        return new Track(
+            id, timescale, defaults.readInt32(), defaults.readInt32(), defaults.readInt32());
+      }
+    }
+    throw new MalformedMediaException("the " + name + " track is not fragmented");
   }
 
   private static Box skipTimestamps(Box header) {

@@ -18,6 +18,13 @@ record Sample(
 
   private static final int NON_SYNC_FLAG = 0x00010000;
 
+  /** Sample flags of a frame that depends on earlier frames. */
+  static final int DEPENDENT_FLAGS = 0x01000000 | NON_SYNC_FLAG;
+
+  Sample(byte[] payload, long decodeTime, int duration, int flags) {
+    this(payload, new ByteRange(0, payload.length), decodeTime, duration, flags, 0);
+  }
+
   boolean isKeyFrame() {
     return (flags & NON_SYNC_FLAG) == 0;
   }

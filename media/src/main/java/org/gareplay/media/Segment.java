@@ -1,90 +1,149 @@
 package org.gareplay.media;
 
+import static org.gareplay.media.Silence.AAC_FRAME_TICKS;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A playable, self-contained fMP4 segment: an init segment and the fragments of one group of
- * pictures. It is the source's segment, or a substitute built from verified samples. Immutable.
+ * An fMP4 segment: the source's, or a substitute built from verified samples. One that starts with
+ * a key frame plays by itself; any other continues its predecessor, whose init segment it inherits.
+ * Immutable.
  */
 public final class Segment {
   /** Upper limit on a segment's duration. */
   public static final int MAX_DURATION_MS = 4000;
 
-  /** Players stall on one long frame, so a still picture is repeated at this interval. */
+  /** Players stall on one long frame, so a key frame is repeated at this interval. */
   private static final int STILL_FRAME_MS = 200;
 
-  private static final int AAC_FRAME_TICKS = 1024;
+  /** Skip frames are small, so they are as frequent as a source's frames. */
+  private static final int SKIP_FRAME_MS = 40;
 
-  /** One silent stereo AAC-LC frame. */
-  private static final byte[] SILENT_FRAME = {0x21, 0x10, 0x04, 0x60, (byte) 0x8c, 0x1c};
+  private static final String AAC_LC_CODEC = "mp4a.40.2";
 
   private final InitSegment init;
   private final byte[] bytes;
+  private final int mediaOffset;
   private final Samples samples;
 
-  private Segment(byte[] bytes) {
+  /** The key frame of this segment's group of pictures. */
+  private final Sample keyFrame;
+
+  private Segment(byte[] bytes, @Nullable Segment previous) {
     this.bytes = bytes;
-    init = InitSegment.parse(bytes);
+    init = InitSegment.parse(bytes, previous == null ? null : previous.init);
+    mediaOffset = previous != null && init == previous.init ? 0 : init.bytes.length;
     samples = FragmentParser.parseSamples(init, bytes);
-    if (samples.video().isEmpty() || !getKeyFrame().isKeyFrame()) {
-      throw new MalformedMediaException("segment does not start with a key frame");
-    }
     long durationMs = init.video.convertToMs(samples.getVideoDuration());
     if (durationMs < 1 || durationMs > MAX_DURATION_MS) {
       throw new MalformedMediaException(
           "segment duration " + durationMs + " ms is outside 1 to " + MAX_DURATION_MS);
     }
+    if (startsWithKeyFrame()) {
+      keyFrame = samples.video().get(0);
+    } else if (previous != null) {
+      keyFrame = previous.keyFrame;
+    } else {
+      throw new MalformedMediaException("segment does not start with a key frame");
+    }
+  }
+
+  /** Parses a source segment that starts with a key frame. */
+  public static Segment parse(byte[] bytes) {
+    return parse(bytes, null);
   }
 
   /**
    * Parses a source segment. {@code bytes} is retained and must not change.
    *
-   * @throws MalformedMediaException if it is not a self-contained fMP4 segment
+   * @param previous the predecessor, which a segment without a key frame requires
+   * @throws MalformedMediaException if {@code bytes} is not such a segment
    */
-  public static Segment parse(byte[] bytes) {
-    return new Segment(bytes);
+  public static Segment parse(byte[] bytes, @Nullable Segment previous) {
+    return new Segment(bytes, previous);
+  }
+
+  /** Builds the key-only substitute of a segment that starts with a key frame. */
+  public static Segment fromKeyLayer(byte[] keyLayer) {
+    return fromKeyLayer(keyLayer, null);
   }
 
   /**
-   * Builds a key-only segment: the source's audio and timing, with its key frame as a still
-   * picture.
+   * Builds a key-only segment: the source's audio and timing with a still picture, which is its key
+   * frame or else the last picture of {@code previous}.
    *
    * @throws MalformedMediaException if {@code keyLayer} lacks any of these
    */
-  public static Segment fromKeyLayer(byte[] keyLayer) {
-    Segment source = new Segment(Layers.expandKeyLayer(keyLayer));
-    List<Sample> keySamples = new ArrayList<>(source.samples.audio());
-    keySamples.add(source.getKeyFrame());
-    checkDisjoint(keySamples, Layers.getDependentRanges(keyLayer));
-    return source.createStill(
-        source.getKeyFrame().decodeTime(),
-        source.samples.getVideoDuration(),
-        source.samples.audio());
+  public static Segment fromKeyLayer(byte[] keyLayer, @Nullable Segment previous) {
+    Segment source = new Segment(Layers.expandKeyLayer(keyLayer), previous);
+    List<ByteRange> dependentRanges = Layers.getDependentRanges(keyLayer);
+    List<Sample> audio = source.samples.audio();
+    checkDisjoint(audio, dependentRanges);
+    long startTime = source.getStartTime();
+    long duration = source.samples.getVideoDuration();
+    if (previous != null && !source.startsWithKeyFrame()) {
+      return previous.createSuccessor(previous.repeatLastPicture(startTime, duration), audio);
+    }
+    checkDisjoint(source.samples.video().subList(0, 1), dependentRanges);
+    return source.createSuccessor(source.repeatKeyFrame(startTime, duration), audio);
   }
 
-  /** Builds a substitute for a skipped successor: this segment's key frame, with silence. */
+  /**
+   * Builds a substitute for a skipped successor that plays by itself: the key frame of this group
+   * of pictures, with silence.
+   */
   public Segment createFiller(int durationMs) {
-    long startTime = getKeyFrame().decodeTime() + samples.getVideoDuration();
     long duration = init.video.convertToTicks(durationMs);
-    long audioTime = convertToAudioTicks(startTime);
-    if (!samples.audio().isEmpty()) {
-      // Staying on the source's AAC frame grid leaves no gap before the next source segment.
-      long audioEndTime = samples.audio().get(samples.audio().size() - 1).getEndTime();
-      if (Math.abs((double) audioEndTime - audioTime) < init.audio.timescale()) {
-        audioTime = audioEndTime;
-      }
-    }
-    return createStill(
-        startTime, duration, createSilence(audioTime, convertToAudioTicks(startTime + duration)));
+    return createSuccessor(repeatKeyFrame(getEndTime(), duration), continueWithSilence(duration));
+  }
+
+  /**
+   * Builds a substitute for a skipped successor that holds this segment's last picture, with
+   * silence. It plays only after this segment.
+   */
+  public Segment createFreeze(int durationMs) {
+    long duration = init.video.convertToTicks(durationMs);
+    return createSuccessor(
+        repeatLastPicture(getEndTime(), duration), continueWithSilence(duration));
   }
 
   /** Builds a one-frame MP4 file of the key frame at time 0, which a browser shows as a picture. */
   public byte[] createThumbnail() {
     long duration = init.video.convertToTicks(STILL_FRAME_MS);
-    return createStill(0, duration, createSilence(0, convertToAudioTicks(duration))).bytes;
+    List<Sample> audio = Silence.createSamples(0, init.convertToAudioTicks(duration));
+    return ByteArrays.concatenateBytes(
+        init.bytes, createSuccessor(repeatKeyFrame(0, duration), audio).bytes);
+  }
+
+  /**
+   * Returns this segment with timestamps that continue those of {@code previous}, or start at 0.
+   * Audio stays within half a frame of the video: frames that would overlap are dropped, and a gap
+   * is filled with silence.
+   */
+  public Segment moveAfter(@Nullable Segment previous) {
+    long videoShift = (previous == null ? 0 : previous.getEndTime()) - getStartTime();
+    List<Sample> video = new ArrayList<>();
+    for (Sample frame : samples.video()) {
+      video.add(frame.withTiming(frame.decodeTime() + videoShift, frame.duration()));
+    }
+    long audioShift = init.convertToAudioTicks(videoShift) + AAC_FRAME_TICKS / 2;
+    long audioTime = previous == null ? 0 : previous.getAudioEndTime();
+    long maxGap = init.audio.convertToTicks(MAX_DURATION_MS);
+    List<Sample> audio = new ArrayList<>();
+    for (Sample frame : samples.audio()) {
+      long gap = frame.decodeTime() + audioShift - audioTime;
+      if (gap >= 0 && gap < maxGap) {
+        long frameTime = audioTime + gap / AAC_FRAME_TICKS * AAC_FRAME_TICKS;
+        audio.addAll(Silence.createSamples(audioTime, frameTime));
+        audio.add(frame.withTiming(frameTime, AAC_FRAME_TICKS));
+        audioTime = frameTime + AAC_FRAME_TICKS;
+      }
+    }
+    return createSuccessor(video, audio);
   }
 
   /** Returns the resource of an HLS {@code EXT-X-MAP} tag. */
@@ -92,59 +151,103 @@ public final class Segment {
     return init.bytes.clone();
   }
 
-  /** Returns the HLS media segment: all bytes after {@link #getInitBytes}. */
+  /** Returns the fragments, which follow {@link #getInitBytes}. */
   public byte[] getMediaBytes() {
-    return Arrays.copyOfRange(bytes, init.bytes.length, bytes.length);
+    return Arrays.copyOfRange(bytes, mediaOffset, bytes.length);
+  }
+
+  /** Returns the RFC 6381 {@code codecs} parameter. */
+  public String getCodecs() {
+    return init.sequence.codec + "," + AAC_LC_CODEC;
+  }
+
+  public int getWidth() {
+    return init.sequence.width;
+  }
+
+  public int getHeight() {
+    return init.sequence.height;
   }
 
   public int getDurationMs() {
     return (int) init.video.convertToMs(samples.getVideoDuration());
   }
 
-  /** Returns the key frame's time on the camera's timeline. */
+  /** Returns the first frame's time on the camera's timeline. */
   public long getStartMs() {
-    return init.video.convertToMs(getKeyFrame().decodeTime());
+    return init.video.convertToMs(getStartTime());
   }
 
-  /** Returns whether this segment continues the encoding and the timeline of {@code previous}. */
+  public boolean startsWithKeyFrame() {
+    return samples.video().get(0).isKeyFrame();
+  }
+
+  /** Returns whether this segment continues the timeline of {@code previous}, in any rendition. */
   public boolean isContinuationOf(Segment previous) {
-    long gapMs = getStartMs() - previous.getStartMs() - previous.getDurationMs();
-    return Math.abs(gapMs) <= 1 && Arrays.equals(init.bytes, previous.init.bytes);
+    return Math.abs(getStartMs() - previous.getStartMs() - previous.getDurationMs()) <= 1;
+  }
+
+  public boolean hasSameInit(Segment other) {
+    return Arrays.equals(init.bytes, other.init.bytes);
   }
 
   Samples getSamples() {
     return samples;
   }
 
-  private Sample getKeyFrame() {
-    return samples.video().get(0);
+  private long getStartTime() {
+    return samples.video().get(0).decodeTime();
   }
 
-  private Segment createStill(long startTime, long duration, List<Sample> audio) {
+  private long getEndTime() {
+    return getStartTime() + samples.getVideoDuration();
+  }
+
+  /** Staying on the source's AAC frame grid leaves no gap before the next source segment. */
+  private long getAudioEndTime() {
+    long videoEndTime = init.convertToAudioTicks(getEndTime());
+    List<Sample> audio = samples.audio();
+    long endTime = audio.isEmpty() ? videoEndTime : audio.get(audio.size() - 1).getEndTime();
+    return Math.abs((double) endTime - videoEndTime) < init.audio.timescale()
+        ? endTime
+        : videoEndTime;
+  }
+
+  private List<Sample> continueWithSilence(long videoDuration) {
+    return Silence.createSamples(
+        getAudioEndTime(), init.convertToAudioTicks(getEndTime() + videoDuration));
+  }
+
+  private List<Sample> repeatKeyFrame(long startTime, long duration) {
     long interval = init.video.convertToTicks(STILL_FRAME_MS);
     List<Sample> video = new ArrayList<>();
     for (long elapsed = 0; elapsed < duration; elapsed += interval) {
       video.add(
-          getKeyFrame()
-              .withTiming(startTime + elapsed, (int) Math.min(interval, duration - elapsed)));
+          keyFrame.withTiming(startTime + elapsed, (int) Math.min(interval, duration - elapsed)));
     }
-    byte[] fragment = FragmentWriter.writeFragment(init, 1, new Samples(video, audio));
-    return new Segment(ByteArrays.concatenateBytes(init.bytes, fragment));
+    return video;
   }
 
-  private long convertToAudioTicks(long videoTicks) {
-    long ticks = Math.round((double) videoTicks * init.audio.timescale() / init.video.timescale());
-    return Math.min(ticks, FragmentParser.MAX_DECODE_TIME);
+  private List<Sample> repeatLastPicture(long startTime, long duration) {
+    SkipFrames frames =
+        new SkipFrames(init.sequence, samples.video().get(samples.video().size() - 1));
+    long interval = init.video.convertToTicks(SKIP_FRAME_MS);
+    List<Sample> video = new ArrayList<>();
+    for (long elapsed = 0; elapsed < duration; elapsed += interval) {
+      int frameDuration = (int) Math.min(interval, duration - elapsed);
+      video.add(
+          new Sample(
+              frames.encodeNextFrame(),
+              startTime + elapsed,
+              frameDuration,
+              Sample.DEPENDENT_FLAGS));
+    }
+    return video;
   }
 
-  private static List<Sample> createSilence(long startTime, long endTime) {
-    List<Sample> silence = new ArrayList<>();
-    ByteRange range = new ByteRange(0, SILENT_FRAME.length);
-    for (long time = startTime; time < endTime; time += AAC_FRAME_TICKS) {
-      silence.add(
-          new Sample(SILENT_FRAME, range, time, AAC_FRAME_TICKS, Sample.INDEPENDENT_FLAGS, 0));
-    }
-    return silence;
+  /** Returns a segment that inherits this segment's init segment and group of pictures. */
+  private Segment createSuccessor(List<Sample> video, List<Sample> audio) {
+    return new Segment(FragmentWriter.writeFragment(init, new Samples(video, audio)), this);
   }
 
   private static void checkDisjoint(List<Sample> keySamples, List<ByteRange> dependentRanges) {

@@ -80,7 +80,7 @@ public final class VideoLoop {
     fragment.audio().addAll(repeatSamples(samples.audio(), audioPeriod, audioIndex, audioEndTime));
     videoIndex += fragment.video().size();
     audioIndex += fragment.audio().size();
-    return FragmentWriter.writeFragment(init, fragmentCount, fragment);
+    return FragmentWriter.writeFragment(init, fragment);
   }
 
   /**

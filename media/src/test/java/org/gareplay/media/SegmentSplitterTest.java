@@ -70,18 +70,9 @@ class SegmentSplitterTest {
       byte[] bytes = TestStream.joinChunk(chunk);
       assertThat(bytes.length).isBetween(245_000, 255_000);
       Samples samples = Segment.parse(bytes).getSamples();
-      videoTime = assertContinuous(samples.video(), videoTime);
-      audioTime = assertContinuous(samples.audio(), audioTime);
+      videoTime = TestStream.assertContinuous(samples.video(), videoTime);
+      audioTime = TestStream.assertContinuous(samples.audio(), audioTime);
     }
     assertThat(audioTime / 48_000).isEqualTo(20);
-  }
-
-  private static long assertContinuous(List<Sample> samples, long startTime) {
-    long expectedTime = startTime;
-    for (Sample sample : samples) {
-      assertThat(sample.decodeTime()).isEqualTo(expectedTime);
-      expectedTime = sample.getEndTime();
-    }
-    return expectedTime;
   }
 }

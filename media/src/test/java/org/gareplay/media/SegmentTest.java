@@ -2,7 +2,9 @@ package org.gareplay.media;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -38,6 +40,37 @@ class SegmentTest {
     assertThat(getAudioTimes(second)).isEqualTo(getAudioTimes(parseSource(2)));
     assertThat(parseSource(3).isContinuationOf(second)).isTrue();
     assertThat(parseSource(3).isContinuationOf(first)).isFalse();
+  }
+
+  @Test
+  void joinedSegmentsStartAtZeroAndContinueAcrossCameraRestart() throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    Mp4Writer writer = new Mp4Writer(file);
+    for (int index : new int[] {2, 3, 0, 1, 3}) {
+      writer.writeSegment(TestStream.joinChunk(chunks.get(index)));
+    }
+    byte[] bytes = file.toByteArray();
+    Samples samples = FragmentParser.parseSamples(InitSegment.parse(bytes), bytes);
+    assertThat(samples.video()).hasSize(300);
+    TestStream.assertContinuous(samples.video(), 0);
+    assertThat(TestStream.assertContinuous(samples.audio(), 0)).isCloseTo(480_000, within(2048L));
+  }
+
+  @Test
+  void freezeHasTimestampsOfSkippedSegmentAndNoKeyFrame() {
+    Segment freeze = parseSource(0).createFreeze(2000);
+    assertThat(freeze.startsWithKeyFrame()).isFalse();
+    assertThat(getAudioTimes(freeze)).isEqualTo(getAudioTimes(parseSource(1)));
+    assertThat(parseSource(2).isContinuationOf(freeze)).isTrue();
+    assertThat(getPayloads(freeze.createFiller(200).getSamples().video()))
+        .containsExactly(getKeyFrame(parseSource(0)));
+  }
+
+  @Test
+  void readsCodecsAndCroppedSize() {
+    Segment segment = parseSource(0);
+    assertThat(segment.getCodecs()).isEqualTo("avc1.64000a,mp4a.40.2");
+    assertThat(List.of(segment.getWidth(), segment.getHeight())).containsExactly(32, 18);
   }
 
   @Test

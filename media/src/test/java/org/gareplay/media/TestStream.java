@@ -1,5 +1,7 @@
 package org.gareplay.media;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,5 +49,14 @@ final class TestStream {
 
   static byte[] joinChunk(LayerChunk chunk) {
     return Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes());
+  }
+
+  static long assertContinuous(List<Sample> samples, long startTime) {
+    long expectedTime = startTime;
+    for (Sample sample : samples) {
+      assertThat(sample.decodeTime()).isEqualTo(expectedTime);
+      expectedTime = sample.getEndTime();
+    }
+    return expectedTime;
   }
 }
