@@ -1,14 +1,19 @@
 package org.gareplay.protocol.record;
 
+import java.util.Collections;
 import java.util.List;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
 /**
- * One change to the clip catalogue: a replay as a signed list of segment hashes, or its withdrawal.
- * For each {@code name}, the entry with the highest {@code sequence} holds.
+ * One change to the clip catalogue: a replay as a list of saved segments, or its withdrawal. For
+ * each {@code name}, the entry with the highest {@code sequence} holds. The segments' manifests
+ * carry the hashes, and the first segment starts with a key frame.
  *
  * @param sequence position in the catalogue log of the match: 1, 2, 3 and so on without gaps
+ * @param runs the segment numbers, ascending
+ * @param segmentHashes the hashes of the top rendition if there are at most 32, otherwise empty
  */
 public record ClipEntry(
     long matchId,
@@ -17,30 +22,109 @@ public record ClipEntry(
     String title,
     boolean withdrawn,
     int durationMs,
-    SegmentId firstSegment,
+    StreamFormat format,
+    int streamId,
+    List<Run> runs,
     List<Sha256> segmentHashes)
     implements RecordBody {
+  public static final int MAX_DURATION_MS = 64_000;
   public static final int MAX_SEGMENT_COUNT = 32;
+
+  /** Keeps the record within one frame. */
+  public static final int MAX_RUN_COUNT = 160;
+
   public static final int MAX_TITLE_BYTES = 200;
   static final int TYPE_CODE = 4;
 
   /** Phones keep up with this many of the newest entries, and look up older clips by name. */
   public static final int SYNCHRONISED_COUNT = 64;
 
-  public SegmentId getSegment(int index) {
-    return new SegmentId(firstSegment.streamId(), firstSegment.number() + index);
+  /** Segments with consecutive numbers. */
+  public record Run(int firstNumber, int count) {
+    public static Run readFrom(WireReader reader) {
+      int firstNumber = reader.readInt32("first number", 0, SegmentId.MAX_NUMBER);
+      int maxCount =
+          Math.min(
+              getMaxSegmentCount(StreamFormat.MIN_SEGMENT_MS),
+              SegmentId.MAX_NUMBER - firstNumber + 1);
+      return new Run(
+          firstNumber, WireReader.checkRange("run length", reader.readUint16(), 1, maxCount));
+    }
+
+    public static void writeRun(WireWriter writer, Run run) {
+      writer.writeInt32(run.firstNumber).writeInt16(run.count);
+    }
   }
 
-  static ClipEntry readFrom(WireReader reader) {
-    return new ClipEntry(
-        reader.readInt64(),
-        reader.readInt32("clip sequence", 1, 1 << 24),
-        reader.readString(),
-        reader.readString(),
-        reader.readBoolean(),
-        reader.readInt32(),
-        SegmentId.readFrom(reader),
-        reader.readList(MAX_SEGMENT_COUNT, Sha256::readFrom));
+  /** Describes consecutive segments of {@link StreamFormat#BASIC}. */
+  public ClipEntry(
+      long matchId,
+      int sequence,
+      String name,
+      String title,
+      boolean withdrawn,
+      int durationMs,
+      SegmentId firstSegment,
+      List<Sha256> segmentHashes) {
+    this(
+        matchId,
+        sequence,
+        name,
+        title,
+        withdrawn,
+        durationMs,
+        StreamFormat.BASIC,
+        firstSegment.streamId(),
+        Collections.singletonList(new Run(firstSegment.number(), segmentHashes.size())),
+        segmentHashes);
+  }
+
+  /** Returns how many segments of {@code segmentMs} the longest clip has. */
+  public static int getMaxSegmentCount(int segmentMs) {
+    return (MAX_DURATION_MS + segmentMs - 1) / segmentMs;
+  }
+
+  /** Returns the top rendition of the first segment. */
+  public SegmentId firstSegment() {
+    return getSegment(0);
+  }
+
+  public int getSegmentCount() {
+    return runs.stream().mapToInt(Run::count).sum();
+  }
+
+  /** Returns the top rendition of the segment at {@code index} of the clip. */
+  public SegmentId getSegment(int index) {
+    int offset = index;
+    for (Run run : runs) {
+      if (offset >= 0 && offset < run.count) {
+        return new SegmentId(streamId, run.firstNumber + offset);
+      }
+      offset -= run.count;
+    }
+    throw new IndexOutOfBoundsException(
+        "index is " + index + ", but the clip has " + getSegmentCount() + " segments");
+  }
+
+  static ClipEntry readFrom(WireReader reader, long matchId) {
+    ClipEntry entry =
+        new ClipEntry(
+            matchId,
+            reader.readInt32("clip sequence", 1, 1 << 24),
+            reader.readString(),
+            reader.readString(),
+            reader.readBoolean(),
+            reader.readInt32(),
+            StreamFormats.readFormat(reader),
+            reader.readInt32(),
+            reader.readList(MAX_RUN_COUNT, Run::readFrom),
+            reader.readList(MAX_SEGMENT_COUNT, Sha256::readFrom));
+    WireReader.checkRange(
+        "clip segment count",
+        entry.getSegmentCount(),
+        1,
+        getMaxSegmentCount(entry.format.segmentMs()));
+    return entry;
   }
 
   @Override
@@ -50,8 +134,9 @@ public record ClipEntry(
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeInt64(matchId).writeInt32(sequence).writeString(name).writeString(title);
+    writer.writeInt32(sequence).writeString(name).writeString(title);
     writer.writeBoolean(withdrawn).writeInt32(durationMs);
-    firstSegment.writeTo(writer).writeList(segmentHashes, (out, hash) -> hash.writeTo(out));
+    StreamFormats.writeFormat(writer, format).writeInt32(streamId).writeList(runs, Run::writeRun);
+    writer.writeList(segmentHashes, (out, hash) -> hash.writeTo(out));
   }
 }

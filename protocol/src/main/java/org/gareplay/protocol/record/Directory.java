@@ -2,6 +2,7 @@ package org.gareplay.protocol.record;
 
 import java.util.Collections;
 import java.util.List;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,21 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
    *
    * @param streamId random and non-zero, so that records of an earlier match cannot be replayed
    * @param stopped whether an operator stopped it; phones then neither play nor relay it
+   * @param format the format of the stream's next segments; a restarted camera may change it
    */
-  public record Entry(int streamId, String name, boolean stopped) {}
+  public record Entry(int streamId, String name, boolean stopped, StreamFormat format) {
+    public Entry(int streamId, String name, boolean stopped) {
+      this(streamId, name, stopped, StreamFormat.BASIC);
+    }
+  }
 
   public @Nullable Entry findStream(String name) {
     return streams.stream().filter(entry -> entry.name.equals(name)).findFirst().orElse(null);
+  }
+
+  public @Nullable Entry findStream(int streamId) {
+    int rank = getRank(streamId);
+    return rank < 0 ? null : streams.get(rank);
   }
 
   /** Returns the position of the stream in {@link #streams}, or -1 if it is not a live stream. */
@@ -48,13 +59,19 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
     return rank >= 0 && streams.get(rank).stopped;
   }
 
-  static Directory readFrom(WireReader reader) {
+  static Directory readFrom(WireReader reader, long matchId) {
     return new Directory(
         reader.readInt64(),
-        reader.readInt64(),
+        matchId,
         reader.readInt32(),
         reader.readList(
-            MAX_STREAM_COUNT, in -> new Entry(in.readInt32(), in.readString(), in.readBoolean())));
+            MAX_STREAM_COUNT,
+            in ->
+                new Entry(
+                    in.readInt32(),
+                    in.readString(),
+                    in.readBoolean(),
+                    StreamFormats.readFormat(in))));
   }
 
   @Override
@@ -64,10 +81,12 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeInt64(version).writeInt64(matchId).writeInt32(playoutDelayMs);
+    writer.writeInt64(version).writeInt32(playoutDelayMs);
     writer.writeList(
         streams,
         (out, entry) ->
-            out.writeInt32(entry.streamId).writeString(entry.name).writeBoolean(entry.stopped));
+            StreamFormats.writeFormat(
+                out.writeInt32(entry.streamId).writeString(entry.name).writeBoolean(entry.stopped),
+                entry.format));
   }
 }

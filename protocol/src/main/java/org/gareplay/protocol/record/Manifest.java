@@ -6,44 +6,117 @@ import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
 /**
- * Publishes a saved segment. Times are on the origin's clock.
+ * Publishes one rendition of a saved segment. Times are match time. The manifests of a segment's
+ * renditions differ only in their rendition, hashes and generations.
  *
- * @param capturedAtMs end of capture; no later segment of the stream is published before this time
- *     plus its own duration
- * @param deadlineMs publication plus the playout delay, or 0 for a segment of an uploaded clip
+ * @param previousNumber the stream's preceding segment, or -1; the numbers in between do not exist
+ * @param keyFrame whether the segment starts with a key frame; otherwise it plays only after
+ *     segment {@code previousNumber} has played whole in the same rendition
+ * @param capturedAtMs end of capture
+ * @param deadlineMs the playout deadline, or 0 for a segment of an uploaded clip
  * @param last whether the feed ended with this segment; a restarted camera may continue it
+ * @param sha256 hash of the played bytes of the whole segment
+ * @param keySha256 hash of the played bytes of the key layer
  */
 public record Manifest(
     SegmentId segment,
+    int previousNumber,
+    boolean keyFrame,
     int durationMs,
     long capturedAtMs,
     long deadlineMs,
     boolean last,
     Sha256 sha256,
     Sha256 keySha256,
+    Relayed relayed,
     List<GenerationInfo> generations)
     implements RecordBody {
   public static final int NOMINAL_DURATION_MS = 2000;
   public static final int MAX_GENERATION_COUNT = 60;
   static final int TYPE_CODE = 2;
 
+  private static final int LAST_FLAG = 1;
+  private static final int KEY_FRAME_FLAG = 2;
+
+  /**
+   * Describes the bytes that phones relay, so that a phone without the content key can verify them.
+   *
+   * @param keyEpoch the content key that encrypts them, or 0 if they are the played bytes
+   */
+  public record Relayed(int keyEpoch, Sha256 sha256, Sha256 keySha256) {}
+
+  public Manifest {
+    if (relayed.keyEpoch == 0 && !relayed.equals(new Relayed(0, sha256, keySha256))) {
+      throw new IllegalArgumentException("keyEpoch is 0, but relayed and played hashes differ");
+    }
+  }
+
+  /** Describes an unencrypted segment that has a key frame and follows the previous number. */
+  public Manifest(
+      SegmentId segment,
+      int durationMs,
+      long capturedAtMs,
+      long deadlineMs,
+      boolean last,
+      Sha256 sha256,
+      Sha256 keySha256,
+      List<GenerationInfo> generations) {
+    this(
+        segment,
+        segment.number() - 1,
+        true,
+        durationMs,
+        capturedAtMs,
+        deadlineMs,
+        last,
+        sha256,
+        keySha256,
+        new Relayed(0, sha256, keySha256),
+        generations);
+  }
+
   static Manifest readFrom(WireReader reader) {
     SegmentId segment = SegmentId.readFrom(reader);
+    List<GenerationInfo> generations = readGenerations(reader, segment);
+    int previousNumber = reader.readInt32("previous number", -1, segment.number() - 1);
+    int flags = reader.readUint8();
+    int durationMs = reader.readUint16();
+    long capturedAtMs = reader.readInt48();
+    long deadlineMs = reader.readInt48();
+    Sha256 sha256 = Sha256.readFrom(reader);
+    Sha256 keySha256 = Sha256.readFrom(reader);
+    int keyEpoch = reader.readUint16();
+    return new Manifest(
+        segment,
+        previousNumber,
+        (flags & KEY_FRAME_FLAG) != 0,
+        durationMs,
+        capturedAtMs,
+        deadlineMs,
+        (flags & LAST_FLAG) != 0,
+        sha256,
+        keySha256,
+        keyEpoch == 0
+            ? new Relayed(0, sha256, keySha256)
+            : new Relayed(keyEpoch, Sha256.readFrom(reader), Sha256.readFrom(reader)),
+        generations);
+  }
+
+  /** Reads a count and that many generations of {@code segment}. */
+  public static List<GenerationInfo> readGenerations(WireReader reader, SegmentId segment) {
     int count =
         WireReader.checkRange("generation count", reader.readUint8(), 1, MAX_GENERATION_COUNT);
     List<GenerationInfo> generations = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       generations.add(GenerationInfo.readFrom(reader, segment, index));
     }
-    return new Manifest(
-        segment,
-        reader.readUint16(),
-        reader.readInt64(),
-        reader.readInt64(),
-        reader.readBoolean(),
-        Sha256.readFrom(reader),
-        Sha256.readFrom(reader),
-        generations);
+    return generations;
+  }
+
+  public static WireWriter writeGenerations(WireWriter writer, List<GenerationInfo> generations) {
+    writer.writeInt8(generations.size());
+    generations.forEach(generation -> generation.writeTo(writer));
+    return writer;
   }
 
   @Override
@@ -53,13 +126,15 @@ public record Manifest(
 
   @Override
   public void writeTo(WireWriter writer) {
-    segment.writeTo(writer).writeInt8(generations.size());
-    generations.forEach(generation -> generation.writeTo(writer));
-    writer
+    writeGenerations(segment.writeTo(writer), generations)
+        .writeInt32(previousNumber)
+        .writeInt8((last ? LAST_FLAG : 0) | (keyFrame ? KEY_FRAME_FLAG : 0))
         .writeInt16(durationMs)
-        .writeInt64(capturedAtMs)
-        .writeInt64(deadlineMs)
-        .writeBoolean(last);
-    keySha256.writeTo(sha256.writeTo(writer));
+        .writeInt48(capturedAtMs)
+        .writeInt48(deadlineMs);
+    keySha256.writeTo(sha256.writeTo(writer)).writeInt16(relayed.keyEpoch);
+    if (relayed.keyEpoch != 0) {
+      relayed.keySha256.writeTo(relayed.sha256.writeTo(writer));
+    }
   }
 }

@@ -13,7 +13,7 @@ public record RecordKey(Kind kind, long value) {
   public enum Kind {
     /** The announcement or manifest that describes generation {@code value}. */
     GENERATION,
-    /** The manifest of stream {@code value >> 32}, segment {@code (int) value}. */
+    /** The manifest of the segment whose encoding is {@code value}. */
     MANIFEST,
     /** The newest manifest of stream {@code value}. */
     LATEST_MANIFEST,
@@ -30,7 +30,7 @@ public record RecordKey(Kind kind, long value) {
   private static final List<Kind> KINDS = Arrays.asList(Kind.values());
 
   public static RecordKey forManifest(SegmentId segment) {
-    return new RecordKey(Kind.MANIFEST, (long) segment.streamId() << 32 | segment.number());
+    return new RecordKey(Kind.MANIFEST, segment.toBits());
   }
 
   public static RecordKey forClipName(String name) {
@@ -40,7 +40,7 @@ public record RecordKey(Kind kind, long value) {
 
   /** Returns the segment of a {@link Kind#MANIFEST} key. */
   public SegmentId getSegment() {
-    return new SegmentId((int) (value >> 32), (int) value);
+    return SegmentId.fromBits(value);
   }
 
   public static RecordKey readFrom(WireReader reader) {

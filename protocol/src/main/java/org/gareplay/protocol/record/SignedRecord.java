@@ -7,30 +7,45 @@ import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
 /**
- * A {@link RecordBody} in its envelope: type, key index, signing time, body, Ed25519 signature.
- * Parsing does not verify the signature; {@link KeyChain} does.
+ * A {@link RecordBody} in its envelope: version and type, key index, match id, signing time, body,
+ * Ed25519 signature. Parsing does not verify the signature; {@link KeyChain} does.
  */
 public final class SignedRecord {
   public static final int MAX_BYTES = 1440;
 
+  /** Stored in the high four bits of the first byte, which were 0 in version 1. */
+  private static final int VERSION = 2;
+
   private final byte[] bytes;
   private final int keyIndex;
+  private final long matchId;
   private final long signedAtMs;
   private final RecordBody body;
 
-  private SignedRecord(byte[] bytes, int keyIndex, long signedAtMs, RecordBody body) {
+  private SignedRecord(byte[] bytes, int keyIndex, long matchId, long signedAtMs, RecordBody body) {
     this.bytes = bytes;
     this.keyIndex = keyIndex;
+    this.matchId = matchId;
     this.signedAtMs = signedAtMs;
     this.body = body;
   }
 
-  /** Signs {@code body} with a 32-byte Ed25519 private key. The result is deterministic. */
+  /** Signs {@code body} for the match that it names, or for match 0 if it names none. */
   public static SignedRecord signRecord(
       RecordBody body, long signedAtMs, int keyIndex, byte[] privateKey) {
-    WireWriter writer =
-        new WireWriter().writeInt8(body.getTypeCode()).writeInt8(keyIndex).writeInt64(signedAtMs);
-    body.writeTo(writer);
+    return signRecord(body, getNamedMatchId(body, 0), signedAtMs, keyIndex, privateKey);
+  }
+
+  /** Signs {@code body} with a 32-byte Ed25519 private key. The result is deterministic. */
+  public static SignedRecord signRecord(
+      RecordBody body, long matchId, long signedAtMs, int keyIndex, byte[] privateKey) {
+    if (getNamedMatchId(body, matchId) != matchId
+        || (body instanceof Timeline timeline && timeline.timeMs() != signedAtMs)) {
+      throw new IllegalArgumentException(
+          "matchId " + matchId + " or signedAtMs " + signedAtMs + " contradicts " + body);
+    }
+    WireWriter writer = new WireWriter().writeInt8(VERSION << 4 | body.getTypeCode());
+    body.writeTo(writer.writeInt8(keyIndex).writeInt64(matchId).writeInt48(signedAtMs));
     int length = writer.getSize();
     byte[] bytes = Arrays.copyOf(writer.toByteArray(), length + Ed25519.SIGNATURE_SIZE);
     if (bytes.length > MAX_BYTES) {
@@ -38,26 +53,37 @@ public final class SignedRecord {
           "record has " + bytes.length + " bytes, limit is " + MAX_BYTES);
     }
     Ed25519.sign(privateKey, 0, bytes, 0, length, bytes, length);
-    return new SignedRecord(bytes, keyIndex, signedAtMs, body);
+    return new SignedRecord(bytes, keyIndex, matchId, signedAtMs, body);
+  }
+
+  private static long getNamedMatchId(RecordBody body, long defaultMatchId) {
+    if (body instanceof Directory directory) {
+      return directory.matchId();
+    }
+    return body instanceof ClipEntry clip ? clip.matchId() : defaultMatchId;
   }
 
   /** Parses and retains {@code bytes}. */
   public static SignedRecord parseRecord(byte[] bytes) {
     WireReader.checkRange("record length", bytes.length, Ed25519.SIGNATURE_SIZE, MAX_BYTES);
     WireReader reader = new WireReader(bytes, 0, bytes.length - Ed25519.SIGNATURE_SIZE);
-    int typeCode = reader.readUint8();
+    int versionAndType = reader.readUint8();
+    WireReader.checkRange("record version", Math.max(1, versionAndType >> 4), VERSION, VERSION);
+    int typeCode = versionAndType & 0xf;
     int keyIndex = reader.readUint8();
-    long signedAtMs = reader.readInt64();
+    long matchId = reader.readInt64();
+    long signedAtMs = reader.readInt48();
     RecordBody body =
         switch (typeCode) {
           case GenerationAnnouncement.TYPE_CODE -> GenerationAnnouncement.readFrom(reader);
           case Manifest.TYPE_CODE -> Manifest.readFrom(reader);
-          case Directory.TYPE_CODE -> Directory.readFrom(reader);
-          case ClipEntry.TYPE_CODE -> ClipEntry.readFrom(reader);
+          case Directory.TYPE_CODE -> Directory.readFrom(reader, matchId);
+          case ClipEntry.TYPE_CODE -> ClipEntry.readFrom(reader, matchId);
           case KeyRotation.TYPE_CODE -> KeyRotation.readFrom(reader);
+          case Timeline.TYPE_CODE -> Timeline.readFrom(reader, signedAtMs);
           default -> throw new UnknownTypeException("record", typeCode);
         };
-    return new SignedRecord(bytes, keyIndex, signedAtMs, body);
+    return new SignedRecord(bytes, keyIndex, matchId, signedAtMs, body);
   }
 
   public static byte[] derivePublicKey(byte[] privateKey) {
@@ -80,6 +106,12 @@ public final class SignedRecord {
     return keyIndex;
   }
 
+  /** Returns the match that the record belongs to. It is void in any other match. */
+  public long getMatchId() {
+    return matchId;
+  }
+
+  /** Returns the match time of signing. */
   public long getSignedAtMs() {
     return signedAtMs;
   }

@@ -74,6 +74,10 @@ public final class WireReader {
     return checkRange(field, readInt32(), minimum, maximum);
   }
 
+  public long readInt48() {
+    return (long) (short) readUint16() << 32 | (readInt32() & 0xffffffffL);
+  }
+
   public long readInt64() {
     return (long) readInt32() << 32 | (readInt32() & 0xffffffffL);
   }

@@ -40,6 +40,10 @@ public final class WireWriter {
     return writeInt16(value >> 16).writeInt16(value);
   }
 
+  public WireWriter writeInt48(long value) {
+    return writeInt16((int) (value >> 32)).writeInt32((int) value);
+  }
+
   public WireWriter writeInt64(long value) {
     return writeInt32((int) (value >> 32)).writeInt32((int) value);
   }

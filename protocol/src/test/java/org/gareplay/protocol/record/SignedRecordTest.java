@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.util.encoders.Hex;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The golden bytes are the format of docs/wire-format.md; deployed phones depend on them. */
 class SignedRecordTest {
   private static final byte[] PRIVATE_KEY = new byte[32];
+  private static final long MATCH_ID = 1;
   private static final SegmentId SEGMENT = new SegmentId(77, 5);
   private static final GenerationInfo GENERATION =
       new GenerationInfo(SEGMENT, 0, true, 0x100, 1, 2);
@@ -30,40 +32,83 @@ class SignedRecordTest {
   private static final Sha256 HASH = Sha256.fromDigest(Hex.decode(HASH_HEX));
 
   static Stream<Arguments> listBodies() {
+    Sha256 zero = new Sha256(0, 0, 0, 0);
+    StreamFormat format = new StreamFormat(200, 1000, List.of(70_000, 400));
+    String formatHex = "00c8 03e8 02 011170 000190";
+    SegmentId reduced = SEGMENT.withRendition(7);
     return Stream.of(
         arguments(
-            new GenerationAnnouncement(GENERATION), "01", "0000004d 00000005 00" + GENERATION_HEX),
+            new GenerationAnnouncement(GENERATION, true),
+            "21",
+            "0000004d 00000005 00" + GENERATION_HEX + "01"),
         arguments(
-            new Manifest(
-                SEGMENT, 2000, 3, 4, true, HASH, new Sha256(0, 0, 0, 0), List.of(GENERATION)),
-            "02",
+            new Manifest(SEGMENT, 2000, 3, 4, true, HASH, zero, List.of(GENERATION)),
+            "22",
             "0000004d 00000005 01"
                 + GENERATION_HEX
-                + "07d0 0000000000000003 0000000000000004 01"
+                + "00000004 03 07d0 000000000003 000000000004"
                 + HASH_HEX
-                + "00".repeat(32)),
+                + "00".repeat(32)
+                + "0000"),
         arguments(
-            new Directory(1, 2, 2000, List.of(new Directory.Entry(77, "é", true))),
-            "03",
-            "0000000000000001 0000000000000002 000007d0 0001 0000004d 02c3a9 01"),
+            new Manifest(
+                reduced,
+                1,
+                false,
+                200,
+                -3,
+                4,
+                false,
+                HASH,
+                zero,
+                new Manifest.Relayed(6, zero, HASH),
+                List.of(new GenerationInfo(reduced, 0, true, 0x100, 1, 2))),
+            "22",
+            "0000004d e0000005 01"
+                + GENERATION_HEX
+                + "00000001 00 00c8 fffffffffffd 000000000004"
+                + (HASH_HEX + "00".repeat(32))
+                + "0006"
+                + ("00".repeat(32) + HASH_HEX)),
         arguments(
-            new ClipEntry(1, 2, "a", "B", true, 2000, SEGMENT, List.of(HASH)),
-            "04",
-            "0000000000000001 00000002 0161 0142 01 000007d0 0000004d 00000005 0001" + HASH_HEX),
-        arguments(new KeyRotation(HASH_HEX), "05", HASH_HEX));
+            new Directory(1, MATCH_ID, 2000, List.of(new Directory.Entry(77, "é", true, format))),
+            "23",
+            "0000000000000001 000007d0 0001 0000004d 02c3a9 01" + formatHex),
+        arguments(
+            new ClipEntry(
+                MATCH_ID,
+                2,
+                "a",
+                "B",
+                true,
+                2000,
+                format,
+                77,
+                List.of(new ClipEntry.Run(5, 3), new ClipEntry.Run(9, 7)),
+                List.of()),
+            "24",
+            "00000002 0161 0142 01 000007d0"
+                + formatHex
+                + "0000004d 0002 00000005 0003 00000009 0007 0000"),
+        arguments(new KeyRotation(HASH_HEX), "25", HASH_HEX),
+        arguments(
+            new Timeline(9, 2000, List.of(new Timeline.Stream(77, 5, true, 3, 200))),
+            "26",
+            "000007d0 0001 0000004d 00000005 01 000000000003 00c8"));
   }
 
   @ParameterizedTest
   @MethodSource("listBodies")
   void shouldMatchGoldenBytesAndIgnoreAppendedFields(
       RecordBody body, String typeHex, String bodyHex) {
-    String hex = typeHex + "02 0000000000000009" + bodyHex;
+    String hex = typeHex + "02 0000000000000001 000000000009" + bodyHex;
     byte[] bytes = signBody(body).getBytes();
     SignedRecord parsed = SignedRecord.parseRecord(bytes);
 
     assertThat(Arrays.copyOf(bytes, bytes.length - 64)).isEqualTo(Hex.decode(hex));
     assertThat(parsed.getBody()).isEqualTo(body);
     assertThat(parsed.getKeyIndex()).isEqualTo(2);
+    assertThat(parsed.getMatchId()).isEqualTo(MATCH_ID);
     assertThat(parsed.getSignedAtMs()).isEqualTo(9);
     assertThat(SignedRecord.parseRecord(Hex.decode(hex + "abcd" + "00".repeat(64))).getBody())
         .isEqualTo(body);
@@ -74,8 +119,8 @@ class SignedRecordTest {
     assertThat(signBody(new KeyRotation(HASH_HEX)).getBytes())
         .endsWith(
             Hex.decode(
-                "8798ef993f96d4d4ef30be682b9b11c877bdac8771fe7068658a6a1fe34954d4"
-                    + "339f7675c76b84c276844418e799f1cdfa462c90c0c6bd37b154bca1e9e4d305"));
+                "8e48106387ff08f6c4a4372927f4b22e1687ffc52bdd15ee5efaf9cace2cef4c"
+                    + "787fc7a5ccd6a81b93529149a3e0ce061aad00f953ef82ae9bb6ce2aeaaa4b0e"));
   }
 
   @Test
@@ -96,7 +141,7 @@ class SignedRecordTest {
   @Test
   void shouldDistinguishUnknownTypeFromMalformedRecord() {
     byte[] bytes = new byte[100];
-    bytes[0] = 99;
+    bytes[0] = 0x2f;
 
     assertThatThrownBy(() -> SignedRecord.parseRecord(bytes))
         .isInstanceOf(UnknownTypeException.class);
@@ -105,25 +150,39 @@ class SignedRecordTest {
   }
 
   @Test
+  void shouldNameTheVersionOfAnOldRecord() {
+    byte[] bytes = new byte[100];
+    bytes[0] = 5;
+
+    assertThatThrownBy(() -> SignedRecord.parseRecord(bytes))
+        .hasMessage("record version is 1, expected 2 to 2");
+  }
+
+  @Test
   void shouldFitLargestRecordsInOneFrame() {
     String name = "n".repeat(Directory.MAX_NAME_BYTES);
+    StreamFormat format =
+        new StreamFormat(100, 100, Collections.nCopies(StreamFormat.MAX_RENDITION_COUNT, 1));
     List<RecordBody> bodies =
         List.of(
             new Manifest(
                 SEGMENT,
+                4,
+                true,
                 1,
                 1,
                 1,
                 false,
                 HASH,
                 HASH,
+                new Manifest.Relayed(1, HASH, HASH),
                 Collections.nCopies(Manifest.MAX_GENERATION_COUNT, GENERATION)),
             new Directory(
                 1,
                 1,
                 1,
                 Collections.nCopies(
-                    Directory.MAX_STREAM_COUNT, new Directory.Entry(1, name, false))),
+                    Directory.MAX_STREAM_COUNT, new Directory.Entry(1, name, false, format))),
             new ClipEntry(
                 1,
                 1,
@@ -131,8 +190,10 @@ class SignedRecordTest {
                 "t".repeat(ClipEntry.MAX_TITLE_BYTES),
                 false,
                 1,
-                SEGMENT,
-                Collections.nCopies(ClipEntry.MAX_SEGMENT_COUNT, HASH)));
+                format,
+                1,
+                Collections.nCopies(ClipEntry.MAX_RUN_COUNT, new ClipEntry.Run(1, 1)),
+                List.of()));
 
     for (RecordBody body : bodies) {
       assertThat(new Frame(0, 0, true, 0, 0, new FrameBody.RecordCopy(signBody(body))).toBytes())
@@ -146,6 +207,6 @@ class SignedRecordTest {
   }
 
   private static SignedRecord signBody(RecordBody body) {
-    return SignedRecord.signRecord(body, 9, 2, PRIVATE_KEY);
+    return SignedRecord.signRecord(body, MATCH_ID, 9, 2, PRIVATE_KEY);
   }
 }

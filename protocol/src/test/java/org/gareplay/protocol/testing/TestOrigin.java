@@ -62,7 +62,7 @@ public final class TestOrigin {
 
   public SignedRecord signRecord(RecordBody body) {
     return SignedRecord.signRecord(
-        body, network.getNowUs() / 1000, keyIndex, getPrivateKey(keyIndex));
+        body, matchId, network.getNowUs() / 1000, keyIndex, getPrivateKey(keyIndex));
   }
 
   public SignedRecord publishRecord(RecordBody body) {

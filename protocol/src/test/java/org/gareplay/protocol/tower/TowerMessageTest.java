@@ -73,7 +73,7 @@ class TowerMessageTest {
             "04 00005000 00001000 00000400 0001 00000005 01 18 fd 0001 00000009 8001"),
         arguments(
             new DownlinkMessage.RecordDelivery(record, 3),
-            "05 00000060" + Hex.toHexString(record.getBytes()) + "03"),
+            "05 0000005e" + Hex.toHexString(record.getBytes()) + "03"),
         arguments(
             new DownlinkMessage.NotPublished(SEGMENT, 9), "06 0000004d 00000005 0000000000000009"),
         arguments(

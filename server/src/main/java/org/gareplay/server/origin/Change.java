@@ -19,11 +19,11 @@ record Change(
     this(requestId, record, clip, new byte[0]);
   }
 
-  static Change parseChange(byte[] bytes) {
+  static Change parseChange(byte[] bytes, Signer signer) {
     WireReader in = new WireReader(bytes);
     return new Change(
         in.readInt64(),
-        in.readBoolean() ? SignedRecord.parseRecord(in.readBlob()) : null,
+        in.readBoolean() ? signer.loadRecord(in.readBlob()) : null,
         in.readBoolean() ? Clip.readFrom(in) : null,
         in.readBlob());
   }

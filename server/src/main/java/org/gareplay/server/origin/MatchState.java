@@ -57,7 +57,7 @@ public final class MatchState {
 
   private void applyDirectory(SignedRecord record, Directory directory) {
     if (directoryRecord == null) {
-      signer.checkFirstKey(record);
+      signer.startMatch(record);
       log.setDataSetId(directory.matchId());
     }
     directoryRecord = record;
@@ -158,7 +158,7 @@ public final class MatchState {
   }
 
   SignedRecord readRecord(int logIndex) {
-    return Objects.requireNonNull(Change.parseChange(log.readPayload(logIndex)).record());
+    return Objects.requireNonNull(Change.parseChange(log.readPayload(logIndex), signer).record());
   }
 
   private int getLogIndex(SegmentId segment) {

@@ -200,7 +200,7 @@ public final class Origin {
   private final class LogListener implements ReplicatedLog.Listener {
     @Override
     public void applyEntry(int index, byte[] payload) {
-      Change change = Change.parseChange(payload);
+      Change change = Change.parseChange(payload, state.getSigner());
       state.applyChange(index, change);
       SignedRecord record = change.record();
       Manifest manifest = record != null && record.getBody() instanceof Manifest body ? body : null;

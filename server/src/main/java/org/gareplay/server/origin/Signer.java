@@ -3,10 +3,13 @@ package org.gareplay.server.origin;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Predicate;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.KeyChain;
 import org.gareplay.protocol.record.KeyRotation;
 import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.storage.StorageFormatException;
 
 /** The origin's private keys. */
@@ -22,6 +25,8 @@ final class Signer {
   /** While a rotation is being committed: the last time at which the current key is valid. */
   private long maxSigningTimeMs = Long.MAX_VALUE;
 
+  private long matchId;
+
   Signer(byte[] firstKey) {
     privateKeys.add(firstKey);
   }
@@ -33,7 +38,11 @@ final class Signer {
       keyIndex++;
     }
     return SignedRecord.signRecord(
-        body, Math.min(nowMs, maxSigningTimeMs), keyIndex, privateKeys.get(keyIndex));
+        body,
+        body instanceof Directory directory ? directory.matchId() : matchId,
+        Math.min(nowMs, maxSigningTimeMs),
+        keyIndex,
+        privateKeys.get(keyIndex));
   }
 
   SignedRecord signRotation(byte[] nextKey, long nowMs) {
@@ -46,7 +55,7 @@ final class Signer {
     maxSigningTimeMs = nowMs + KeyChain.ROTATION_OVERLAP_MS;
     KeyRotation rotation =
         new KeyRotation(HexFormat.of().formatHex(SignedRecord.derivePublicKey(nextKey)));
-    return SignedRecord.signRecord(rotation, nowMs, keyIndex, privateKeys.get(keyIndex));
+    return SignedRecord.signRecord(rotation, matchId, nowMs, keyIndex, privateKeys.get(keyIndex));
   }
 
   void clearPendingRotation() {
@@ -59,8 +68,31 @@ final class Signer {
     privateKeys.add(privateKey);
   }
 
-  void checkFirstKey(SignedRecord firstRecord) {
-    if (!firstRecord.isSignedBy(SignedRecord.derivePublicKey(privateKeys.get(0)))) {
+  /** Parses a record of the log, and signs it again if it has version 1. */
+  SignedRecord loadRecord(byte[] bytes) {
+    if (!LegacyRecord.isLegacy(bytes)) {
+      return SignedRecord.parseRecord(bytes);
+    }
+    LegacyRecord legacy = LegacyRecord.parseRecord(bytes);
+    if (matchId == 0) {
+      checkFirstKey(legacy::isSignedBy);
+    }
+    int keyIndex = WireReader.checkRange("key index", legacy.keyIndex(), 0, rotations.size());
+    return SignedRecord.signRecord(
+        legacy.body(),
+        legacy.body() instanceof Directory directory ? directory.matchId() : matchId,
+        legacy.signedAtMs(),
+        keyIndex,
+        privateKeys.get(keyIndex));
+  }
+
+  void startMatch(SignedRecord firstDirectory) {
+    checkFirstKey(firstDirectory::isSignedBy);
+    matchId = firstDirectory.getMatchId();
+  }
+
+  private void checkFirstKey(Predicate<byte[]> isSignedBy) {
+    if (!isSignedBy.test(SignedRecord.derivePublicKey(privateKeys.get(0)))) {
       throw new StorageFormatException(
           "the match was signed with a different key; use its keys or a new data directory");
     }
