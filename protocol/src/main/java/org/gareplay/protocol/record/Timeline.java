@@ -22,7 +22,7 @@ public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams)
   /**
    * The progress and the schedule of one live stream. Number {@code n} stands for the capture
    * interval that starts at {@code epochMs + n * segmentMs}. The schedule changes only with the
-   * stream's format, or when the source runs faster than real time.
+   * stream's format, or moves earlier when a segment is ready before its interval ends.
    *
    * @param latestNumber the latest published segment
    * @param ended whether the feed ended with that segment; a restarted camera may continue it
@@ -40,8 +40,8 @@ public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams)
 
   /**
    * Returns a lower bound on the deadline of {@code number}, if such a segment is ever published.
-   * The bound stays valid when later timelines appear. For a number that is published already, the
-   * last timeline that did not cover it gives the better bound.
+   * A number that was above {@code latestNumber} in an earlier timeline also has a deadline of at
+   * least that timeline's time plus the playout delay.
    */
   public long getEarliestDeadlineMs(Stream stream, int number) {
     long scheduledEndMs = stream.getScheduledEndMs(number);
