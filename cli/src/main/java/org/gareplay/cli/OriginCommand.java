@@ -39,8 +39,15 @@ final class OriginCommand implements Callable<Integer> {
   @Option(
       names = "--restored",
       description =
-          "The data directory may be an old copy: wait for both other replicas and catch up before voting.")
+          "The data directory may be an old copy. This is the default; it overrides --disk-is-current.")
   private boolean restored;
+
+  @Option(
+      names = "--disk-is-current",
+      description =
+          "Start with one other replica instead of both. Use it once, if a replica is lost for good;"
+              + " on an old copy of the data directory it loses acknowledged data.")
+  private boolean diskIsCurrent;
 
   @Override
   public Integer call() throws IOException {
@@ -51,7 +58,7 @@ final class OriginCommand implements Callable<Integer> {
             replicaId,
             dataDirectory,
             playoutDelayMs,
-            restored ? StartMode.RESTORED : StartMode.NORMAL,
+            diskIsCurrent && !restored ? StartMode.CURRENT_DISK : StartMode.NORMAL,
             OriginOptions.Hooks.NONE);
     try (OriginServer server = OriginServer.start(options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));

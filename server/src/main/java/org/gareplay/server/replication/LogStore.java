@@ -6,10 +6,12 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -30,6 +32,7 @@ final class LogStore implements RaftStore {
   private static final int FORMAT_VERSION = 1;
   private static final int STATE_RECORD = 1;
   private static final int ENTRY_RECORD = 2;
+  private static final int COMMIT_RECORD = 3;
   private static final int MAX_RECORD_BYTES = 4096;
   private static final int READ_WINDOW_BYTES = 1 << 20;
 
@@ -42,6 +45,13 @@ final class LogStore implements RaftStore {
   private final long loadedBytes;
   private long writtenBytes;
   private long durableBytes;
+
+  /** The end of the last record that must be durable before this replica confirms anything. */
+  private long requiredBytes;
+
+  /** An index that is committed; MicroRaft itself forgets its commit index in a restart. */
+  private long commitIndex;
+
   private int term;
   private int votedReplicaId = -1;
   private long dataSetId;
@@ -60,7 +70,7 @@ final class LogStore implements RaftStore {
       throw new StorageFormatException(
           "origin log has a malformed record at byte " + writtenBytes + ": " + e.getMessage());
     }
-    trusted = config.replicaCount() == 1 || (trusted && config.startMode() != StartMode.RESTORED);
+    trusted |= config.replicaCount() == 1;
     loadedBytes = writtenBytes;
     disk.truncateFile(FILE_NAME, writtenBytes);
     // After a process crash the file may be only in the page cache, so sync before relying on it.
@@ -109,8 +119,14 @@ final class LogStore implements RaftStore {
   }
 
   private void loadRecord(WireReader record, int frameBytes) {
-    if (record.readUint8() == ENTRY_RECORD) {
-      addEntry(RaftCodec.readEntry(record), writtenBytes, frameBytes);
+    int type = record.readUint8();
+    if (type == ENTRY_RECORD) {
+      LogEntry entry = RaftCodec.readEntry(record);
+      // Release 0.1.0 could replace committed entries.
+      commitIndex = Math.min(commitIndex, entry.getIndex() - 1);
+      addEntry(entry, writtenBytes, frameBytes);
+    } else if (type == COMMIT_RECORD) {
+      commitIndex = Math.max(commitIndex, record.readInt32("commit index", 0, entries.size()));
     } else {
       int replicaId = record.readUint8();
       int replicaCount = record.readUint8();
@@ -145,6 +161,7 @@ final class LogStore implements RaftStore {
           disk.readBytes(FILE_NAME, offset, (int) Math.min(READ_WINDOW_BYTES, size - offset)));
     }
     entries.clear();
+    commitIndex = 0;
     writtenBytes = 0;
     trusted = false;
   }
@@ -159,18 +176,30 @@ final class LogStore implements RaftStore {
     Operation operation = Operation.fromEntry(entry);
     operation.frameOffset = frameOffset;
     operation.frameBytes = frameBytes;
+    CRC32C checksum = new CRC32C();
+    checksum.update(ByteBuffer.allocate(4).putInt(0, getPrefixChecksum(entry.getIndex() - 1)));
+    checksum.update(Objects.requireNonNull(operation.payload));
+    operation.prefixChecksum = (int) checksum.getValue();
     operation.payload = null;
+    commitIndex = Math.max(commitIndex, Math.min(operation.knownCommitIndex, entry.getIndex() - 1));
   }
 
   private WireWriter startRecord(int type) {
     return new WireWriter().writeInt8(FORMAT_VERSION).writeInt64(durableBytes).writeInt8(type);
   }
 
-  private int writeRecord(WireWriter record) {
+  private int appendRecord(WireWriter record) {
     byte[] frame = Frames.encodeFrame(record.toByteArray());
     disk.appendBytes(FILE_NAME, frame);
     writtenBytes += frame.length;
+    return frame.length;
+  }
+
+  /** Appends {@code record} and requests a sync. Returns the size of its frame. */
+  private int writeRecord(WireWriter record) {
+    int frameBytes = appendRecord(record);
     long endOffset = writtenBytes;
+    requiredBytes = endOffset;
     context.runAfterSync(
         () -> {
           durableBytes = endOffset;
@@ -179,7 +208,7 @@ final class LogStore implements RaftStore {
             deferredActions.remove().action.run();
           }
         });
-    return frame.length;
+    return frameBytes;
   }
 
   private void writeState() {
@@ -195,7 +224,7 @@ final class LogStore implements RaftStore {
   }
 
   boolean isDurable() {
-    return durableBytes == writtenBytes;
+    return durableBytes == requiredBytes;
   }
 
   /** Runs {@code action} once all records so far are durable. */
@@ -203,7 +232,7 @@ final class LogStore implements RaftStore {
     if (isDurable()) {
       action.run();
     } else {
-      deferredActions.add(new DeferredAction(writtenBytes, action));
+      deferredActions.add(new DeferredAction(requiredBytes, action));
     }
   }
 
@@ -221,6 +250,22 @@ final class LogStore implements RaftStore {
       index--;
     }
     return index;
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  /** Needs no sync of its own: a commit index that a power loss reverts is still a valid one. */
+  void advanceCommitIndex(long index) {
+    if (index > commitIndex) {
+      commitIndex = index;
+      appendRecord(startRecord(COMMIT_RECORD).writeInt32((int) index));
+    }
+  }
+
+  int getPrefixChecksum(long index) {
+    return index == 0 ? 0 : Operation.fromEntry(getEntry(index)).prefixChecksum;
   }
 
   List<LogEntry> getEntries() {
@@ -282,7 +327,7 @@ final class LogStore implements RaftStore {
     }
   }
 
-  /** Returns whether the log holds every entry and vote that this replica ever confirmed. */
+  /** Returns false from the evidence that this replica lost data until it has caught up. */
   boolean isTrusted() {
     return trusted;
   }
@@ -312,6 +357,7 @@ final class LogStore implements RaftStore {
   /** Needs no record: the replacing entry follows at once, and implies the truncation. */
   @Override
   public void truncateLogEntriesFrom(long index) {
+    WireReader.checkRange("replaced index", (int) index, (int) commitIndex + 1, Integer.MAX_VALUE);
     entries.subList((int) index - 1, entries.size()).clear();
   }
 

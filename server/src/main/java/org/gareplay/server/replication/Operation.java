@@ -16,6 +16,9 @@ final class Operation {
   long frameOffset;
   int frameBytes;
 
+  /** The CRC-32C of the payloads of the log up to and including this entry. */
+  int prefixChecksum;
+
   Operation(long knownCommitIndex, @Nullable BlobId blob, byte[] payload) {
     WireReader.checkRange("entry size", payload.length, 0, MAX_PAYLOAD_BYTES);
     this.knownCommitIndex = knownCommitIndex;

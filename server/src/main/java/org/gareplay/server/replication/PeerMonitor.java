@@ -13,9 +13,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Exchanges status with the peers, and decides what a restarted replica may do.
  *
- * <p>Raft assumes that a replica never forgets a vote or an acknowledged entry. A replica that may
- * have forgotten one is untrusted: it stays silent until it knows every peer's term and log end,
- * never votes in those terms, and never supports a candidate whose log ends earlier.
+ * <p>Raft assumes that a replica never forgets a vote or an acknowledged entry, but a restarted
+ * replica cannot tell whether its disk is an old copy. So it stays silent until it knows every
+ * peer's term and log end, never votes again in those terms, and never supports a candidate whose
+ * log ends earlier. See journal/origin-recovery.md for the alternatives.
  */
 final class PeerMonitor {
   /** Space that segments leave free, so that the log can still record votes and commands. */
@@ -78,7 +79,8 @@ final class PeerMonitor {
     writer.writeInt64(incarnation).writeInt64(store.getDataSetId()).writeInt64(peer.incarnation);
     store.getLastPosition().writeTo(writer.writeInt32(store.getTerm()));
     writer.writeInt64(voting ? store.getDurableBytes() : 0).writeInt64(peer.witnessedBytes);
-    writer.writeBoolean(diskFull).writeBoolean(voting && !isDiskDegraded());
+    boolean electable = voting && coversPeerLogs(store.getLastPosition());
+    writer.writeBoolean(diskFull).writeBoolean(electable && !isDiskDegraded());
     context.sendToReplica(replicaId, writer.toByteArray());
   }
 
@@ -131,16 +133,17 @@ final class PeerMonitor {
     if (joined || !store.isDurable()) {
       return false;
     }
-    long answerCount = peers.values().stream().filter(peer -> peer.position != null).count();
+    int silentCount = listUnansweredPeerIds().size();
     joined =
-        answerCount == peers.size()
-            || (store.isTrusted()
-                && answerCount > 0
+        silentCount == 0
+            || (isDiskCurrent()
+                && silentCount < peers.size()
                 && context.getNowUs() >= startUs + PEER_TIMEOUT_US);
     if (joined) {
       int term =
           peers.values().stream().mapToInt(peer -> peer.term).reduce(store.getTerm(), Math::max);
-      if (term > store.getTerm() || (term > 0 && !store.isTrusted())) {
+      if (term > store.getTerm()
+          || (term > 0 && store.getVotedReplicaId() < 0 && !isDiskCurrent())) {
         // A recorded vote for itself stands in for any vote that the replica has forgotten.
         store.setVote(term, context.getConfig().replicaId());
       }
@@ -148,12 +151,23 @@ final class PeerMonitor {
     return joined;
   }
 
+  /** Returns whether the operator declared the disk current, and no evidence contradicts that. */
+  private boolean isDiskCurrent() {
+    StartMode mode = context.getConfig().startMode();
+    return store.isTrusted() && (mode == StartMode.CURRENT_DISK || mode == StartMode.NEW_CLUSTER);
+  }
+
+  /** Returns the peers that have not reported their log end since this replica started. */
+  List<Integer> listUnansweredPeerIds() {
+    return peers.keySet().stream().filter(id -> getPeer(id).position == null).toList();
+  }
+
   /**
    * Returns whether a log that ends at {@code position} has all that the peers had at the restart.
    */
   boolean coversPeerLogs(LogPosition position) {
     for (Peer peer : peers.values()) {
-      boolean relevant = !store.isTrusted() || isReachable(peer);
+      boolean relevant = !isDiskCurrent() || isReachable(peer);
       if (relevant && peer.position != null && !position.isAtLeast(peer.position)) {
         return false;
       }

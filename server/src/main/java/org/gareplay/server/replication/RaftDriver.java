@@ -25,15 +25,17 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.storage.StorageFormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives one MicroRaft node, and filters its messages to add three guarantees:
+ * Drives one MicroRaft node, and filters its messages to add four guarantees:
  *
  * <ul>
  *   <li>No vote, acknowledgement or commit index leaves before the writes behind it are durable.
  *   <li>An uncommitted entry enters the log only after its blob is durable.
  *   <li>A replica that lost data supports no candidate that may lack that data.
+ *   <li>A leader whose log contradicts a committed entry stops the replica, and replaces nothing.
  * </ul>
  */
 final class RaftDriver implements Transport, StateMachine {
@@ -60,9 +62,6 @@ final class RaftDriver implements Transport, StateMachine {
    */
   private long earliestElectionUs;
 
-  /** An index that is committed; MicroRaft itself forgets its commit index in a restart. */
-  private long knownCommitIndex;
-
   private long sentCommitIndex;
 
   /** Up to this index, the entries of the latest request are committed and need no blob yet. */
@@ -83,11 +82,6 @@ final class RaftDriver implements Transport, StateMachine {
     scheduler = new RaftScheduler(context);
     earliestElectionUs =
         context.getNowUs() + context.getConfig().replicaId() * ELECTION_TIMEOUT_MS * 1000;
-    knownCommitIndex =
-        store.getEntries().stream()
-            .mapToLong(entry -> Operation.fromEntry(entry).knownCommitIndex)
-            .max()
-            .orElse(0);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -162,7 +156,7 @@ final class RaftDriver implements Transport, StateMachine {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The entry is applied, or the leadership ends.
   void proposeEntry(byte[] payload, @Nullable BlobId blob) {
-    node.replicate(new Operation(knownCommitIndex, blob, payload));
+    node.replicate(new Operation(store.getCommitIndex(), blob, payload));
   }
 
   long getNextTimerUs() {
@@ -182,7 +176,7 @@ final class RaftDriver implements Transport, StateMachine {
       // The election is over.
       earliestElectionUs = Math.min(earliestElectionUs, context.getNowUs());
     }
-    knownCommitIndex = Math.max(knownCommitIndex, getCommitIndex());
+    store.advanceCommitIndex(getCommitIndex());
     if (isLeader() && getCommitIndex() > sentCommitIndex) {
       // The local fsync finished last, after MicroRaft had already announced the commit.
       sentCommitIndex = getCommitIndex();
@@ -202,6 +196,7 @@ final class RaftDriver implements Transport, StateMachine {
     long senderCommitIndex = RaftCodec.readIndex(reader);
     RaftMessage message = RaftCodec.readMessage(reader, new ReplicaEndpoint(replicaId));
     if (message instanceof AppendEntriesRequest request) {
+      checkLeaderLog(request, reader.readInt32());
       leaderCommitIndex = senderCommitIndex;
       onAppendRequest(request);
     } else if (message instanceof AppendEntriesFailureResponse response) {
@@ -209,6 +204,39 @@ final class RaftDriver implements Transport, StateMachine {
     } else if (isSupportable(message)) {
       node.handle(message);
     }
+  }
+
+  /**
+   * Throws if the leader's history is not this replica's. That needs a majority that lost data, and
+   * such a majority may also reuse a term, which only {@code previousChecksum} reveals.
+   */
+  private void checkLeaderLog(AppendEntriesRequest request, int previousChecksum) {
+    if (request.getTerm() < getTerm()) {
+      return;
+    }
+    long previousIndex = request.getPreviousLogIndex();
+    if (previousIndex <= store.getEntries().size()) {
+      boolean sameTerm = store.getPosition(previousIndex).term() == request.getPreviousLogTerm();
+      if (sameTerm
+          ? store.getPrefixChecksum(previousIndex) != previousChecksum
+          : previousIndex <= store.getCommitIndex()) {
+        throw createDivergenceError(request, previousIndex);
+      }
+    }
+    for (LogEntry entry : request.getLogEntries()) {
+      if (entry.getIndex() <= store.getCommitIndex()
+          && store.getPosition(entry.getIndex()).term() != entry.getTerm()) {
+        throw createDivergenceError(request, entry.getIndex());
+      }
+    }
+  }
+
+  private static StorageFormatException createDivergenceError(RaftMessage request, long index) {
+    return new StorageFormatException(
+        ("the log of leader %s contradicts this replica's at index %d, because other replicas ran"
+                + " on old disks; this data directory may hold the only copy of"
+                + " acknowledged data, so keep it and restart on an empty one")
+            .formatted(request.getSender().getId(), index));
   }
 
   /** Returns false for the request of a candidate that may lack entries that this replica lost. */
@@ -301,8 +329,11 @@ final class RaftDriver implements Transport, StateMachine {
   private void sendNow(RaftEndpoint target, RaftMessage message) {
     try {
       WireWriter writer = PeerMessageType.RAFT.startMessage();
-      writer.writeInt32(store.getEntries().size()).writeInt32((int) knownCommitIndex);
+      writer.writeInt32(store.getEntries().size()).writeInt32((int) store.getCommitIndex());
       RaftCodec.writeMessage(writer, message, store);
+      if (message instanceof AppendEntriesRequest request) {
+        writer.writeInt32(store.getPrefixChecksum(request.getPreviousLogIndex()));
+      }
       context.sendToReplica(ReplicaEndpoint.getReplicaId(target), writer.toByteArray());
     } catch (RuntimeException e) {
       failure = e;
@@ -316,7 +347,7 @@ final class RaftDriver implements Transport, StateMachine {
 
   @Override
   public Object getNewTermOperation() {
-    return new Operation(knownCommitIndex, null, new byte[0]);
+    return new Operation(store.getCommitIndex(), null, new byte[0]);
   }
 
   /** Does nothing: {@link ReplicatedLog} applies entries up to {@link #getCommitIndex}. */

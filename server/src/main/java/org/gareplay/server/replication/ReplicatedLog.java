@@ -109,10 +109,12 @@ public final class ReplicatedLog {
     if (caughtUp || !peers.coversPeerLogs(store.getPosition(appliedIndex))) {
       return;
     }
-    if (!store.isTrusted() && blobs.isRepaired()) {
-      store.setTrusted(true);
+    if (blobs.isRepaired() || context.getConfig().replicaCount() == 1) {
+      if (!store.isTrusted()) {
+        store.setTrusted(true);
+      }
+      caughtUp = appliedIndex > 0;
     }
-    caughtUp = store.isTrusted() && appliedIndex > 0;
   }
 
   private void updateLeadership(RaftDriver driver, Listener listener) {
@@ -155,9 +157,11 @@ public final class ReplicatedLog {
   /** Returns why this replica cannot help to publish now, or null if it can. */
   public @Nullable String findProblem() {
     if (raft == null) {
-      return store.isTrusted()
-          ? "waiting for another replica"
-          : "the data directory is new, damaged or outdated; waiting for both other replicas";
+      return "waiting for replicas "
+          + peers.listUnansweredPeerIds()
+          + (store.isTrusted()
+              ? ", which may hold newer data; if one is lost for good, see --disk-is-current"
+              : ", because the data directory is new, damaged or outdated");
     }
     if (getLeaderId() < 0) {
       return "no leader: a majority of the replicas must be reachable";

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class OriginCampaignTest {
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("origin.seeds", 60));
+    return IntStream.range(0, Integer.getInteger("origin.seeds", 70));
   }
 
   @ParameterizedTest
@@ -41,6 +42,7 @@ class OriginCampaignTest {
     try (VirtualCluster cluster = new VirtualCluster(3, seed)) {
       List<String> clipNames = new ArrayList<>();
       Set<Integer> rebuildingIds = new HashSet<>();
+      SimulatedDisk[] backups = new SimulatedDisk[3];
       while (cluster.nowUs < 40_000_000) {
         // A quarter of the faults occur just after a chunk, when a commit may be in progress.
         cluster.advanceMs(
@@ -49,9 +51,10 @@ class OriginCampaignTest {
                 : 200 - cluster.nowUs / 1000 % 200 + cluster.random.nextInt(15));
         rebuildingIds.removeIf(
             id -> cluster.nodes.get(id).running && cluster.getRole(id) == Role.FOLLOWER);
-        injectFault(cluster, rebuildingIds);
+        injectFault(cluster, rebuildingIds, backups);
         cutClip(cluster, clipNames);
       }
+      Arrays.stream(backups).filter(Objects::nonNull).forEach(SimulatedDisk::close);
       cluster.lossShare = 0;
       for (VirtualCluster.Node node : cluster.nodes) {
         repairNode(cluster, node);
@@ -67,11 +70,12 @@ class OriginCampaignTest {
     }
   }
 
-  private static void injectFault(VirtualCluster cluster, Set<Integer> rebuildingIds) {
+  private static void injectFault(
+      VirtualCluster cluster, Set<Integer> rebuildingIds, SimulatedDisk[] backups) {
     SplittableRandom random = cluster.random;
     int id = random.nextInt(4) == 0 ? Math.max(0, cluster.getLeaderId()) : random.nextInt(EDGE + 1);
     VirtualCluster.Node node = cluster.nodes.get(id);
-    switch (random.nextInt(36)) {
+    switch (random.nextInt(39)) {
       case 0, 1 -> cluster.crashNode(id);
       case 2 ->
           IntStream.range(0, 3)
@@ -95,8 +99,38 @@ class OriginCampaignTest {
       case 7 -> node.fsyncUs = random.nextInt(1, 600_000);
       case 8 -> cluster.nodes.get(id % 3).disk.setFreeBytes(1 << 20);
       case 9 -> cluster.lossShare = random.nextBoolean() ? 0.05 : 0;
+      case 10, 11 -> {
+        if (backups[id % 3] == null) {
+          backups[id % 3] = cluster.copyDisk(id % 3);
+        }
+      }
+      case 12 -> {
+        if (backups[id % 3] != null && rebuildingIds.isEmpty() && rebuildingIds.add(id % 3)) {
+          restoreBackup(cluster, id % 3, backups[id % 3]);
+          backups[id % 3] = null;
+        }
+      }
       default -> repairNode(cluster, node);
     }
+  }
+
+  /**
+   * Restarts a replica on an old disk. In half of the cases, one peer first misses some commits and
+   * restarts too, and the other crashes: no running process then knows the newest entries.
+   */
+  private static void restoreBackup(VirtualCluster cluster, int id, SimulatedDisk backup) {
+    if (cluster.random.nextBoolean()) {
+      int laggingId = (id + 1) % 3;
+      int currentId = (id + 2) % 3;
+      cluster.crashNode(laggingId);
+      repairNode(cluster, cluster.nodes.get(id));
+      repairNode(cluster, cluster.nodes.get(currentId));
+      cluster.advanceMs(cluster.random.nextInt(4000));
+      cluster.crashNode(currentId);
+      repairNode(cluster, cluster.nodes.get(laggingId));
+    }
+    cluster.replaceDisk(id, backup);
+    cluster.startNode(id);
   }
 
   private static void repairNode(VirtualCluster cluster, VirtualCluster.Node node) {

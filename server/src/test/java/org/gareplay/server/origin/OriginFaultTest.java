@@ -174,7 +174,9 @@ class OriginFaultTest {
         publishedCaseCount += published.size();
         IntStream.rangeClosed(0, PUBLISHER).forEach(cluster::crashNode);
         int lostId = replicaCount == 1 ? -1 : cluster.random.nextInt(3);
-        IntStream.range(0, replicaCount).filter(id -> id != lostId).forEach(cluster::startNode);
+        IntStream.range(0, replicaCount)
+            .filter(id -> id != lostId)
+            .forEach(id -> cluster.startNode(id, StartMode.CURRENT_DISK));
         cluster.advanceMs(2500);
 
         cluster.published.keySet().forEach(cluster.feed::fetchSegment);
@@ -217,10 +219,10 @@ class OriginFaultTest {
 
   /** Only the crashed leader and the replica that loses data hold segments 2 and 3. */
   @ParameterizedTest
-  @ValueSource(strings = {"empty", "old", "restored", "corrupt", "truncated"})
+  @ValueSource(strings = {"empty", "old", "old and unnoticed", "corrupt", "truncated"})
   void shouldNotVoteAfterLosingData(String damage) {
     try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
-      cluster.advanceMs(damage.equals("restored") ? 4500 : 2500);
+      cluster.advanceMs(damage.equals("old and unnoticed") ? 4500 : 2500);
       int leaderId = cluster.getLeaderId();
       int damagedId = (leaderId + 1) % 3;
       int laggingId = (leaderId + 2) % 3;
@@ -237,8 +239,7 @@ class OriginFaultTest {
         case "truncated" -> cluster.nodes.get(damagedId).disk.truncateFile("log", 500);
         default -> cluster.replaceDisk(damagedId, oldDisk);
       }
-      cluster.startNode(
-          damagedId, damage.equals("restored") ? StartMode.RESTORED : StartMode.NORMAL);
+      cluster.startNode(damagedId);
       cluster.setIsolated(laggingId, false);
       cluster.advanceMs(5000);
 
