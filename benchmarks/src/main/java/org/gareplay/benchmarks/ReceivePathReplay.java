@@ -11,7 +11,7 @@ import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.Outcome;
-import org.gareplay.protocol.phone.Phone;
+import org.gareplay.protocol.phone.node.Phone;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;

@@ -1,6 +1,7 @@
 package org.gareplay.protocol.content;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.KeyChain;
 import org.gareplay.protocol.record.Manifest;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ContentEngine extends KeyChain.SignatureVerifier {
   int RECODED_SYMBOL_ID = -1;
+
+  /** Returns a random identifier that seeds a dense coefficient vector in any generation. */
+  static int drawCodedSymbolId(SplittableRandom random) {
+    return random.nextInt(GenerationInfo.MAX_SYMBOL_COUNT, Integer.MAX_VALUE);
+  }
 
   GenerationBuffer createBuffer(GenerationInfo generation);
 

@@ -7,11 +7,12 @@ import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
-import org.gareplay.protocol.schedule.Turn;
+import org.gareplay.protocol.radio.Turn;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;

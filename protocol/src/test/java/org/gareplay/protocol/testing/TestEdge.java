@@ -3,11 +3,11 @@ package org.gareplay.protocol.testing;
 import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.protocol.content.RlncContentEngine;
-import org.gareplay.protocol.edge.Edge;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.node.Edge;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.record.SegmentId;
 

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import org.gareplay.protocol.content.RlncContentEngine;
-import org.gareplay.protocol.edge.Edge;
+import org.gareplay.protocol.edge.node.Edge;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;

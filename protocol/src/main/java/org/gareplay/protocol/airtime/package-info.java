@@ -1,0 +1,2 @@
+/** Derives the venue's turns from its map. */
+package org.gareplay.protocol.airtime;

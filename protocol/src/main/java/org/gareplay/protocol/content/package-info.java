@@ -1,0 +1,2 @@
+/** Encodes, decodes and verifies generations. */
+package org.gareplay.protocol.content;

@@ -1,0 +1,2 @@
+/** Appoints heads and replaces those that fail. */
+package org.gareplay.protocol.edge.lease;

@@ -1,0 +1,67 @@
+package org.gareplay.protocol.edge.node;
+
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.Map;
+import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.edge.lease.HeadLeases;
+import org.gareplay.protocol.edge.schedule.ClusterScheduler;
+import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.tower.UplinkMessage;
+
+/** Connects the leases and the scheduler of one seat block. */
+public final class Cluster {
+  final HeadLeases leases;
+  final ClusterScheduler scheduler;
+  private final int block;
+  private final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
+
+  public Cluster(int block, HeadLeases leases, ClusterScheduler scheduler) {
+    this.block = block;
+    this.leases = leases;
+    this.scheduler = scheduler;
+  }
+
+  void removeSession(long nowUs, Session session, boolean planned) {
+    leases.removeSession(nowUs, session, planned, scheduler::onHeadLost);
+    scheduler.onSessionRemoved(nowUs, session);
+  }
+
+  void onStatus(long nowUs, Session session) {
+    Iterator<Integer> counts = session.status.outcomeCounts().iterator();
+    for (Outcome outcome : Outcome.values()) {
+      outcomeCounts.merge(outcome, counts.hasNext() ? counts.next() : 0L, Long::sum);
+    }
+    UplinkMessage.HeadClaim adopted = leases.onStatus(nowUs, session);
+    if (adopted != null) {
+      scheduler.onHeadAdopted(nowUs, adopted);
+    }
+  }
+
+  void onHeartbeat(long nowUs, Session session, UplinkMessage.Heartbeat heartbeat) {
+    Head head = leases.onHeartbeat(nowUs, session, heartbeat);
+    if (head != null) {
+      scheduler.onHeartbeat(head, heartbeat);
+    }
+  }
+
+  /** Maintains the heads and their assignments. {@code towerMbps} is this cluster's allowance. */
+  void updateHeads(long nowUs, int headCount, double towerMbps) {
+    scheduler.updateDemand(nowUs);
+    leases.updateHeads(nowUs, headCount, scheduler.getPlan(), scheduler::onHeadLost);
+    scheduler.updateAssignments(nowUs, towerMbps);
+  }
+
+  public EdgeStatus.Cluster getStatus() {
+    return new EdgeStatus.Cluster(
+        block,
+        leases.getSessions().size(),
+        leases.listHeadIds(),
+        scheduler.getRate().getMbps(),
+        scheduler.getRedundancy(),
+        scheduler.getAirtimeDemand(),
+        new EnumMap<>(outcomeCounts));
+  }
+}

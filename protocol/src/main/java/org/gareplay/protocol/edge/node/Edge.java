@@ -1,0 +1,351 @@
+package org.gareplay.protocol.edge.node;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import org.bouncycastle.util.encoders.Hex;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.admission.ChecksumService;
+import org.gareplay.protocol.edge.admission.DirectDownloads;
+import org.gareplay.protocol.edge.admission.DownloaderBudget;
+import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.edge.catalogue.LiveGeneration;
+import org.gareplay.protocol.edge.schedule.ClipPopularity;
+import org.gareplay.protocol.edge.session.Downlink;
+import org.gareplay.protocol.edge.session.RecordService;
+import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.protocol.wire.Counters;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The GaReplay edge: enrols phones, appoints heads and stripes video to them. All state is soft.
+ */
+public final class Edge implements EdgeNode {
+  private static final long TICK_US = 20_000;
+  private static final long REVIEW_INTERVAL_US = 500_000;
+
+  /** A cluster that gains heads or viewers receives the live generations of this period. */
+  private static final long LIVE_WINDOW_US = 2_000_000;
+
+  /** A timer this late means that the edge was paused, and not that its heads fell silent. */
+  private static final long STALL_US = 50_000;
+
+  /** After a pause of this length, phones may have moved to another edge. */
+  private static final long EDGE_TIMEOUT_US = 250_000;
+
+  private static final int MESSAGES_PER_SECOND = 200;
+
+  private final int edgeId;
+  private final byte[] ticketSecret;
+  private final Downlink downlink;
+  private final DownloaderBudget downloaders;
+  private final Counters counters;
+  private final ContentCatalogue catalogue;
+  private final DirectDownloads directDownloads;
+  private final ChecksumService checksums;
+  private final RecordService records;
+  private final Sector sector;
+  private final Deque<LiveGeneration> liveWindow = new ArrayDeque<>();
+  private final ClipPopularity popularity = new ClipPopularity();
+  private EdgeConfig.Capacity declaredCapacity;
+  private long liveSequence;
+  private long nextTickUs;
+
+  private long reviewedAtUs = Times.NEVER_US;
+
+  public Edge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
+    edgeId = config.edgeId();
+    ticketSecret = Hex.decode(config.ticketSecretHex());
+    catalogue = new ContentCatalogue(host, engine);
+    counters = new Counters();
+    downlink = new Downlink(host, counters);
+    downloaders = new DownloaderBudget();
+    declaredCapacity = config.capacity();
+    Supplier<EdgeConfig.Capacity> capacity = () -> declaredCapacity;
+    SplittableRandom random = new SplittableRandom(config.randomSeed());
+    directDownloads = new DirectDownloads(catalogue, downlink, downloaders, random, counters);
+    checksums = new ChecksumService(catalogue, downlink, capacity, counters, ticketSecret);
+    records = new RecordService(catalogue, downlink);
+    sector =
+        new Sector(
+            config,
+            host,
+            catalogue,
+            downlink,
+            downloaders,
+            capacity,
+            random,
+            counters,
+            directDownloads);
+  }
+
+  @Override
+  public void onPhoneMessage(long nowUs, int connectionId, byte[] bytes) {
+    if (nowUs - nextTickUs > EDGE_TIMEOUT_US) {
+      onTimer(nowUs); // Messages that queued during a pause must not meet the old budget.
+    }
+    UplinkMessage message;
+    try {
+      message = UplinkMessage.parseMessage(bytes);
+    } catch (MalformedMessageException e) {
+      counters.countDrop("messages", e);
+      return;
+    }
+    Session session = sector.findSession(connectionId);
+    if (session != null && !takeAllowance(nowUs, session, 1)) {
+      counters.increment("messages_over_rate");
+    } else if (message instanceof UplinkMessage.Ping ping) {
+      downlink.sendMessage(connectionId, new DownlinkMessage.TimeReply(ping.sentAtUs(), nowUs));
+      resumeDownload(nowUs, session);
+    } else if (message instanceof UplinkMessage.Status status) {
+      onStatus(nowUs, connectionId, session, status);
+    } else if (session != null) {
+      onSessionMessage(nowUs, session, message);
+    } else if (!(message instanceof UplinkMessage.Leave)) {
+      downlink.sendMessage(connectionId, new DownlinkMessage.StatusRequest(nowUs));
+    }
+  }
+
+  /** A removed head that still pings or sends heartbeats may have video queued in the tower. */
+  private void resumeDownload(long nowUs, @Nullable Session session) {
+    if (session != null && downloaders.resumeDownload(nowUs, session.phoneId)) {
+      downlink.sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
+    }
+  }
+
+  private static boolean takeAllowance(long nowUs, Session session, int messageCount) {
+    return session.messageAllowance.tryTake(
+        nowUs, messageCount, MESSAGES_PER_SECOND, 2 * MESSAGES_PER_SECOND);
+  }
+
+  private void onStatus(
+      long nowUs, int connectionId, @Nullable Session existing, UplinkMessage.Status status) {
+    Session session = existing;
+    if (session == null
+        || !session.status.ticket().equals(status.ticket())
+        || session.status.block() != status.block()) {
+      if (!status.ticket().isAuthentic(ticketSecret) || !sector.containsBlock(status.block())) {
+        counters.increment("tickets_rejected");
+        downlink.sendMessage(connectionId, new DownlinkMessage.TicketRejected());
+        return;
+      }
+      if (session != null && session.phoneId != status.ticket().phoneId()) {
+        sector.removeSession(nowUs, session, true);
+      }
+      session = sector.addSession(nowUs, connectionId, status);
+      sector.getCluster(session).scheduler.invalidateDemand();
+      if (status.claim() == null) {
+        downlink.sendMessage(connectionId, new DownlinkMessage.MemberAssignment(false));
+      }
+    } else if (session.status.streamId() != status.streamId()) {
+      sector.getCluster(session).scheduler.invalidateDemand();
+    }
+    downloaders.recordRoundTrip(nowUs, status.requestedAtUs());
+    downloaders.confirmDownload(nowUs, session.phoneId, status.requestedAtUs());
+    session.status = status;
+    session.heardAtUs = nowUs;
+    downlink.sendMessage(connectionId, new DownlinkMessage.TimeReply(status.sentAtUs(), nowUs));
+    List<SignedRecord> updates = catalogue.listUpdates(status);
+    if (takeAllowance(nowUs, session, updates.size())) {
+      for (SignedRecord record : updates) {
+        downlink.sendRecord(session, record, 0);
+      }
+    }
+    sector.getCluster(session).onStatus(nowUs, session);
+  }
+
+  private void onSessionMessage(long nowUs, Session session, UplinkMessage message) {
+    Cluster cluster = sector.getCluster(session);
+    if (message instanceof UplinkMessage.Heartbeat heartbeat) {
+      session.heardAtUs = cluster.leases.isHead(session) ? nowUs : session.heardAtUs;
+      downlink.sendMessage(
+          session.connectionId, new DownlinkMessage.TimeReply(heartbeat.sentAtUs(), nowUs));
+      resumeDownload(nowUs, session);
+      downloaders.recordRoundTrip(nowUs, heartbeat.receivedUpToUs());
+      cluster.onHeartbeat(nowUs, session, heartbeat);
+    } else if (message instanceof UplinkMessage.RecordRequest request) {
+      ClipEntry popular = popularity.countRequest(session.phoneId, request.key());
+      if (popular != null) {
+        sector.getClusters().forEach(served -> served.scheduler.pushClip(nowUs, popular));
+      }
+      records.serveRequest(nowUs, session, request.key());
+    } else if (message instanceof UplinkMessage.SymbolRequest request) {
+      cluster.scheduler.onSymbolRequest(nowUs, session, request.segment());
+      directDownloads.serveRequest(nowUs, session, cluster.scheduler.isSupplied(session), request);
+    } else if (message instanceof UplinkMessage.TimeProofRequest request) {
+      sendTimeProof(nowUs, session, request);
+    } else if (message instanceof UplinkMessage.ChecksumRequest request) {
+      checksums.serveRequest(nowUs, session, request);
+    } else if (message instanceof UplinkMessage.StripeRequest request
+        && cluster.leases.isHead(session)) {
+      cluster.scheduler.onStripeRequest(nowUs, session, request);
+    } else if (message instanceof UplinkMessage.Witness witness
+        && session.standbySinceUs != Times.NEVER_US) {
+      cluster.leases.onWitness(nowUs, witness);
+    } else if (message instanceof UplinkMessage.RadioCheckReport report) {
+      cluster.leases.onRadioCheckReport(nowUs, session, report);
+    } else if (message instanceof UplinkMessage.Neighbourhood neighbourhood) {
+      cluster.scheduler.onNeighbourhood(session, neighbourhood);
+    } else if (message instanceof UplinkMessage.Leave leave) {
+      boolean wholeCluster =
+          leave.failback()
+              && cluster.leases.isHead(session)
+              && !sector.isPreferredEdge(session.status.block());
+      for (Session leaving :
+          wholeCluster
+              ? new ArrayList<>(cluster.leases.getSessions())
+              : Collections.singletonList(session)) {
+        if (leaving != session) {
+          downlink.sendMessage(leaving.connectionId, new DownlinkMessage.Redirect());
+        }
+        sector.removeSession(nowUs, leaving, true);
+      }
+    }
+  }
+
+  private void sendTimeProof(long nowUs, Session relay, UplinkMessage.TimeProofRequest request) {
+    long mac =
+        Ticket.issueTicket(ticketSecret, request.phoneId(), request.ticketBlock())
+            .computeTimeMac(request.nonce(), nowUs);
+    downlink.sendMessage(
+        relay.connectionId,
+        new DownlinkMessage.TimeProofDelivery(
+            new FrameBody.TimeProof(request.nonce(), nowUs, mac)));
+  }
+
+  @Override
+  public void onPhoneDisconnected(long nowUs, int connectionId) {
+    Session session = sector.findSession(connectionId);
+    if (session != null) {
+      sector.removeSession(nowUs, session, false);
+    }
+  }
+
+  @Override
+  public void onGeneration(long nowUs, SignedRecord announcement, byte[] content) {
+    GenerationInfo info = ((GenerationAnnouncement) announcement.getBody()).generation();
+    addLiveGeneration(nowUs, catalogue.addGeneration(nowUs, info, announcement, content));
+  }
+
+  private void addLiveGeneration(long nowUs, ContentCatalogue.@Nullable Entry entry) {
+    if (entry != null) {
+      liveWindow.addLast(new LiveGeneration(liveSequence++, nowUs, entry));
+      sector
+          .getClusters()
+          .forEach(cluster -> cluster.scheduler.stripeLiveGenerations(nowUs, liveWindow));
+    }
+  }
+
+  @Override
+  public void onRecord(long nowUs, SignedRecord record) {
+    if (record.getBody() instanceof Directory && catalogue.getDirectory().equals(Directory.EMPTY)) {
+      records.onFirstDirectory(nowUs);
+    }
+    if (!catalogue.addRecord(record)) {
+      return;
+    }
+    if (record.getBody() instanceof ClipEntry clip
+        && catalogue.getDirectory().getRank(clip.firstSegment().streamId()) < 0) {
+      popularity.addUpload(clip);
+    } else if (record.getBody() instanceof Manifest manifest) {
+      if (1000 * manifest.deadlineMs() < nowUs) {
+        return;
+      }
+      manifest
+          .generations()
+          .forEach(
+              generation -> catalogue.loadGeneration(nowUs, manifest.segment(), generation.id()));
+    }
+    for (Cluster cluster : sector.getClusters()) {
+      cluster.scheduler.invalidateDemand();
+      if (nowUs - 1000 * record.getSignedAtMs() < 5 * LIVE_WINDOW_US) {
+        cluster.scheduler.broadcastRecord(record);
+      }
+    }
+  }
+
+  @Override
+  public void onStoredSegment(long nowUs, SignedRecord record, List<byte[]> contents) {
+    Manifest manifest = (Manifest) record.getBody();
+    for (GenerationInfo info : manifest.generations()) {
+      ContentCatalogue.Entry entry =
+          catalogue.addGeneration(nowUs, info, record, contents.get(info.index()));
+      if (1000 * manifest.deadlineMs() > nowUs) {
+        addLiveGeneration(nowUs, entry);
+      }
+    }
+    onRecord(nowUs, record);
+    records.onManifestLoaded(manifest.segment(), record);
+  }
+
+  @Override
+  public void onTimer(long nowUs) {
+    if (nowUs < nextTickUs) {
+      return;
+    }
+    if (nowUs - nextTickUs > EDGE_TIMEOUT_US) {
+      records.onResumed(nowUs);
+      sector.getClusters().forEach(cluster -> cluster.leases.onEdgeChanged(nowUs));
+    } else if (nowUs - nextTickUs > STALL_US) {
+      sector.getClusters().forEach(cluster -> cluster.leases.resetEvidence(nowUs));
+    }
+    nextTickUs = nowUs + TICK_US;
+    liveWindow.removeIf(generation -> nowUs - generation.receivedAtUs() > LIVE_WINDOW_US);
+    if (nowUs - reviewedAtUs >= REVIEW_INTERVAL_US) {
+      reviewedAtUs = nowUs;
+      sector.reviewSessions(nowUs);
+    }
+    sector.updateHeads(nowUs);
+    for (Cluster cluster : sector.getClusters()) {
+      cluster.scheduler.stripeLiveGenerations(nowUs, liveWindow);
+      cluster.scheduler.stripeReplays(nowUs);
+    }
+  }
+
+  @Override
+  public long getNextTimerUs() {
+    return nextTickUs;
+  }
+
+  @Override
+  public void setCapacity(long nowUs, EdgeConfig.Capacity capacity) {
+    boolean radioChanged = !capacity.radio().equals(declaredCapacity.radio());
+    declaredCapacity = capacity;
+    if (radioChanged) {
+      sector.onRadioChanged();
+    }
+  }
+
+  @Override
+  public EdgeStatus getStatus(long nowUs) {
+    List<EdgeStatus.Cluster> clusters = new ArrayList<>();
+    sector.getClusters().forEach(cluster -> clusters.add(cluster.getStatus()));
+    return new EdgeStatus(
+        edgeId,
+        sector.getClusters().stream()
+            .mapToDouble(cluster -> cluster.scheduler.getUnicastMbps())
+            .sum(),
+        clusters,
+        counters.toMap());
+  }
+}

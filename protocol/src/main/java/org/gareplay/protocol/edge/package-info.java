@@ -1,0 +1,2 @@
+/** The interface between an edge and its driver. */
+package org.gareplay.protocol.edge;

@@ -1,0 +1,177 @@
+package org.gareplay.protocol.edge.schedule;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges a cluster's requests for saved segments and releases their generations by earliest
+ * deadline. Neighbouring clusters hear the same requests, so they derive the same order.
+ */
+final class ReplayQueue {
+  private static final int MAX_REQUEST_COUNT = 64;
+  private static final int PUSH_PHONE_ID = -1;
+
+  /** A generation is not sent again within this time; phones repair small deficits by feedback. */
+  private static final long HOLDOFF_US = 2_000_000;
+
+  /** The other heads report their caches within this time of the first. */
+  private static final long MERGE_DELAY_US = 25_000;
+
+  /** A request is dropped if the origin does not supply its segment within this time. */
+  private static final long LOAD_TIMEOUT_US = 1_000_000;
+
+  /** Phones repeat what they still need, so a cluster that has fallen behind can skip the rest. */
+  private static final long REQUEST_LIFETIME_US = 3_000_000;
+
+  /** A new clip yields to those that are playing until they are this far ahead. */
+  private static final long START_DELAY_US = 4_000_000;
+
+  /** A request for this few generations fills a gap, and does not yield. */
+  private static final int MAX_GAP_GENERATION_COUNT = 2;
+
+  /** A generation that is due, whether a head said that it holds it, and which said not. */
+  record Item(ContentCatalogue.Entry entry, boolean cached, Set<Integer> lackingIds) {}
+
+  private static final class Request {
+    final long deadlineUs;
+    long generationMask;
+    final Map<Integer, Long> cachedMaskByPhoneId = new HashMap<>();
+    long readyAtUs = Long.MAX_VALUE;
+    long blockedSinceUs = Long.MAX_VALUE;
+    long expiresAtUs = Long.MAX_VALUE;
+
+    Request(long deadlineUs) {
+      this.deadlineUs = deadlineUs;
+    }
+  }
+
+  private final ContentCatalogue catalogue;
+  private final Map<SegmentId, Request> requests = new LinkedHashMap<>();
+  private final Map<Long, Long> sentAtUsByGenerationId = new HashMap<>();
+
+  /** When each recently requested segment would play if its clip had started at the request. */
+  private final Map<SegmentId, Long> playTimesUs = new LinkedHashMap<>();
+
+  ReplayQueue(ContentCatalogue catalogue) {
+    this.catalogue = catalogue;
+  }
+
+  boolean isEmpty() {
+    return requests.isEmpty();
+  }
+
+  void addRequest(long nowUs, int phoneId, UplinkMessage.StripeRequest message) {
+    if (requests.size() < MAX_REQUEST_COUNT || requests.containsKey(message.segment())) {
+      Request request =
+          requests.computeIfAbsent(message.segment(), unused -> createRequest(nowUs, message));
+      request.generationMask |= message.generationMask();
+      request.cachedMaskByPhoneId.put(phoneId, message.cachedMask());
+      request.readyAtUs = Math.min(request.readyAtUs, nowUs + MERGE_DELAY_US);
+      request.expiresAtUs =
+          phoneId == PUSH_PHONE_ID ? request.expiresAtUs : nowUs + REQUEST_LIFETIME_US;
+    }
+  }
+
+  private Request createRequest(long nowUs, UplinkMessage.StripeRequest message) {
+    SegmentId segment = message.segment();
+    long previousUs =
+        playTimesUs.getOrDefault(
+            new SegmentId(segment.streamId(), segment.number() - 1), Times.NEVER_US);
+    long playTimeUs = Math.max(nowUs, previousUs + 1000L * Manifest.NOMINAL_DURATION_MS);
+    playTimesUs.put(segment, playTimeUs);
+    if (playTimesUs.size() > 4 * MAX_REQUEST_COUNT) {
+      playTimesUs.remove(playTimesUs.keySet().iterator().next());
+    }
+    boolean gap = Long.bitCount(message.generationMask()) <= MAX_GAP_GENERATION_COUNT;
+    return new Request(gap ? playTimeUs : Math.max(playTimeUs, nowUs + START_DELAY_US));
+  }
+
+  /** Queues the segments of a popular clip that nobody in range has asked for yet. */
+  void pushClip(long nowUs, ClipEntry clip) {
+    for (int index = 0; index < clip.segmentHashes().size(); index++) {
+      if (!playTimesUs.containsKey(clip.getSegment(index))) {
+        addRequest(
+            nowUs, PUSH_PHONE_ID, new UplinkMessage.StripeRequest(clip.getSegment(index), -1L, 0));
+      }
+    }
+  }
+
+  /** Removes and returns the next generation whose content is available, or null. */
+  @Nullable Item pollItem(long nowUs) {
+    requests
+        .values()
+        .removeIf(request -> request.generationMask == 0 || request.expiresAtUs < nowUs);
+    for (SegmentId segment : listSegmentsInOrder()) {
+      Request request = Objects.requireNonNull(requests.get(segment));
+      Item item =
+          catalogue.isDistributable(segment.streamId()) ? takeItem(nowUs, segment, request) : null;
+      request.blockedSinceUs =
+          item == null ? Math.min(nowUs, request.blockedSinceUs) : Long.MAX_VALUE;
+      if (item != null) {
+        return item;
+      }
+      if (request.generationMask == 0 || nowUs - request.blockedSinceUs > LOAD_TIMEOUT_US) {
+        requests.remove(segment);
+      }
+    }
+    return null;
+  }
+
+  /** Orders streams by their earliest deadline, and the segments of a stream as they are played. */
+  private List<SegmentId> listSegmentsInOrder() {
+    Map<Integer, Long> deadlinesUs = new HashMap<>();
+    requests.forEach(
+        (segment, request) -> deadlinesUs.merge(segment.streamId(), request.deadlineUs, Math::min));
+    List<SegmentId> segments = new ArrayList<>(requests.keySet());
+    segments.sort(
+        Comparator.<SegmentId>comparingLong(
+                segment -> Objects.requireNonNull(deadlinesUs.get(segment.streamId())))
+            .thenComparingInt(SegmentId::number));
+    return segments;
+  }
+
+  private @Nullable Item takeItem(long nowUs, SegmentId segment, Request request) {
+    SignedRecord record = catalogue.loadManifest(nowUs, segment);
+    if (record == null || nowUs < request.readyAtUs) {
+      return null;
+    }
+    sentAtUsByGenerationId.values().removeIf(sentAtUs -> nowUs - sentAtUs > HOLDOFF_US);
+    List<GenerationInfo> generations = ((Manifest) record.getBody()).generations();
+    request.generationMask &= (1L << generations.size()) - 1;
+    for (GenerationInfo generation : generations) {
+      long bit = 1L << generation.index();
+      if ((request.generationMask & bit) != 0
+          && !sentAtUsByGenerationId.containsKey(generation.id())) {
+        ContentCatalogue.Entry entry = catalogue.loadGeneration(nowUs, segment, generation.id());
+        if (entry == null) {
+          return null;
+        }
+        request.generationMask &= ~bit;
+        sentAtUsByGenerationId.put(generation.id(), nowUs);
+        Set<Integer> lackingIds = new HashSet<>(request.cachedMaskByPhoneId.keySet());
+        boolean cached =
+            lackingIds.removeIf(
+                phoneId -> (request.cachedMaskByPhoneId.getOrDefault(phoneId, 0L) & bit) != 0);
+        return new Item(entry, cached, lackingIds);
+      }
+      request.generationMask &= ~bit;
+    }
+    return null;
+  }
+}

@@ -1,0 +1,59 @@
+package org.gareplay.protocol.edge.session;
+
+import java.util.List;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.wire.Counters;
+
+/** Serialises and counts the messages that an edge sends to phones. */
+public final class Downlink {
+  /** A head starts to transmit when the first message of its stripe arrives. */
+  private static final int SYMBOLS_PER_MESSAGE = 5;
+
+  private final EdgeHost host;
+  private final Counters counters;
+
+  public Downlink(EdgeHost host, Counters counters) {
+    this.host = host;
+    this.counters = counters;
+  }
+
+  public void sendMessage(int connectionId, DownlinkMessage message) {
+    byte[] bytes = message.toBytes();
+    counters.add("downlink_bytes", bytes.length);
+    host.sendToPhone(connectionId, bytes);
+  }
+
+  /** Asks for proof of life; the phone is no candidate for any duty until it answers. */
+  public void requestStatus(long nowUs, Session session) {
+    session.statusRequestedAtUs = nowUs;
+    sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
+  }
+
+  public void sendRecord(Session session, SignedRecord record, int broadcastCount) {
+    sendMessage(session.connectionId, new DownlinkMessage.RecordDelivery(record, broadcastCount));
+  }
+
+  /** Sends a stripe as several short messages; the last one carries the quota of recoded frames. */
+  public void sendStripe(Session session, DownlinkMessage.Stripe stripe) {
+    List<byte[]> symbols = stripe.symbols();
+    int start = 0;
+    int quota = stripe.quota();
+    do {
+      int end = Math.min(symbols.size(), start + SYMBOLS_PER_MESSAGE);
+      int partQuota = end == symbols.size() ? quota : Math.min(quota, end - start);
+      DownlinkMessage.Stripe part =
+          new DownlinkMessage.Stripe(
+              stripe.generationId(),
+              stripe.edgeTimeUs(),
+              stripe.live(),
+              partQuota,
+              symbols.subList(start, end));
+      counters.add("downlink_bytes", part.getSizeBytes());
+      host.sendStripe(session.connectionId, part);
+      quota -= partQuota;
+      start = end;
+    } while (start < symbols.size());
+  }
+}

@@ -1,0 +1,2 @@
+/** The enrolled phones, and the messages that an edge sends them. */
+package org.gareplay.protocol.edge.session;

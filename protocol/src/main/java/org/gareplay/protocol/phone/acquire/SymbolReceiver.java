@@ -1,0 +1,250 @@
+package org.gareplay.protocol.phone.acquire;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.content.GenerationBuffer;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.link.Locality;
+import org.gareplay.protocol.phone.store.GenerationState;
+import org.gareplay.protocol.phone.store.SegmentCache;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.wire.Counters;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds received symbols to their generations, and excludes senders that pollute them. */
+public final class SymbolReceiver {
+  private static final int MAX_UNKNOWN_SYMBOL_COUNT = 512;
+  private static final long UNKNOWN_SYMBOL_TIMEOUT_US = 2_000_000;
+
+  /**
+   * After detecting pollution, a head recodes only tower symbols and verified content this long.
+   */
+  private static final long QUARANTINE_US = 60_000_000;
+
+  /** Honest heads spread pollution only until their quarantine starts, so in fewer generations. */
+  private static final int HEAD_OFFENCE_THRESHOLD = 4;
+
+  private static final double MIN_BLAME_SHARE = 0.5;
+  private static final long OFFENCE_TIMEOUT_US = 5_000_000;
+  private static final int MAX_OFFENDER_COUNT = 64;
+
+  private record UnknownSymbol(FrameBody.Data data, int senderId, long receivedAtUs) {}
+
+  private record Offences(int generationCount, int symbolCount, long latestAtUs) {}
+
+  private final ContentEngine engine;
+  private final LocalTimer timer;
+  private final Counters counters;
+  private final Locality locality;
+  private final SegmentCache cache;
+  private final RecordRequests requests;
+  private final ChecksumRequests checksumRequests;
+  private final Consumer<GenerationState> completionListener;
+  private final Deque<UnknownSymbol> unknownSymbols = new ArrayDeque<>();
+  private final Map<Integer, Offences> offencesBySenderId = new HashMap<>();
+  private long pollutedAtUs = Times.NEVER_US;
+  private int worstOffenderId = -1;
+
+  public SymbolReceiver(
+      ContentEngine engine,
+      LocalTimer timer,
+      Counters counters,
+      Locality locality,
+      SegmentCache cache,
+      RecordRequests requests,
+      Consumer<GenerationState> completionListener) {
+    this.engine = engine;
+    this.timer = timer;
+    this.counters = counters;
+    this.locality = locality;
+    this.cache = cache;
+    this.requests = requests;
+    checksumRequests = new ChecksumRequests(timer);
+    this.completionListener = completionListener;
+  }
+
+  public boolean isQuarantined() {
+    return timer.getNowUs() - pollutedAtUs < QUARANTINE_US;
+  }
+
+  /** Returns the sender of the majority of wrong symbols, if in several generations, or -1. */
+  public int getPolluterId() {
+    return worstOffenderId;
+  }
+
+  /** Returns whether the sender has polluted. Addresses can be spoofed, so at most one head is. */
+  public boolean isExcluded(Frame frame) {
+    return isQuarantined()
+        && (frame.fromHead()
+            ? frame.senderId() == worstOffenderId
+            : offencesBySenderId.containsKey(frame.senderId()));
+  }
+
+  /** Handles a data frame, and returns its generation if that is known. */
+  public @Nullable GenerationState onDataFrame(Frame frame, FrameBody.Data data) {
+    if (isExcluded(frame)) {
+      counters.increment("frames_from_excluded_senders");
+      return null;
+    }
+    GenerationState generation = cache.findGeneration(data.generationId());
+    if (generation == null) {
+      holdUnknownSymbol(frame.senderId(), data);
+      return null;
+    }
+    if (data.length() < Integer.BYTES + generation.symbolBytes) {
+      counters.increment("symbols_malformed");
+      return null;
+    }
+    generation.countFrame(frame.fromHead());
+    addSymbol(generation, data, frame.senderId(), timer.getNowUs());
+    return generation;
+  }
+
+  private void holdUnknownSymbol(int senderId, FrameBody.Data data) {
+    UnknownSymbol previous = unknownSymbols.peekLast();
+    if (previous != null && previous.data.generationId() == data.generationId()) {
+      long gapUs = locality.getSymbolGapUs();
+      requests.requestRecord(
+          new RecordKey(RecordKey.Kind.GENERATION, data.generationId()),
+          2 * gapUs,
+          Times.FOREVER_US,
+          UNKNOWN_SYMBOL_TIMEOUT_US);
+    }
+    if (unknownSymbols.size() == MAX_UNKNOWN_SYMBOL_COUNT) {
+      unknownSymbols.removeFirst();
+    }
+    unknownSymbols.addLast(new UnknownSymbol(data, senderId, timer.getNowUs()));
+  }
+
+  /** Adds the symbols that arrived before the record that authenticates {@code generation}. */
+  void onGenerationAuthenticated(GenerationState generation) {
+    for (int remaining = unknownSymbols.size(); remaining > 0; remaining--) {
+      UnknownSymbol symbol = unknownSymbols.removeFirst();
+      if (symbol.data.generationId() == generation.info.id()) {
+        generation.countFrame(Frame.isFromHead(symbol.data.bytes()));
+        addSymbol(generation, symbol.data, symbol.senderId, symbol.receivedAtUs);
+      } else {
+        unknownSymbols.addLast(symbol);
+      }
+    }
+  }
+
+  public void onTowerSymbol(GenerationState generation, byte[] symbol) {
+    addSymbol(
+        generation,
+        new FrameBody.Data(generation.info.id(), symbol, 0, symbol.length),
+        GenerationBuffer.TRUSTED_SENDER,
+        timer.getNowUs());
+  }
+
+  public void onChecksums(DownlinkMessage.Checksums checksums) {
+    GenerationState generation = cache.findGeneration(checksums.generationId());
+    if (generation == null || generation.buffer == null) {
+      return;
+    }
+    GenerationBuffer buffer = generation.buffer;
+    if (buffer.applyChecksums(checksums.seed(), checksums.values())) {
+      checksumRequests.onChecksums(generation);
+      decodeGeneration(generation, buffer);
+    } else {
+      counters.increment("messages_malformed");
+    }
+  }
+
+  private void addSymbol(
+      GenerationState generation, FrameBody.Data data, int senderId, long receivedAtUs) {
+    if (generation.complete) {
+      return;
+    }
+    GenerationBuffer buffer = generation.buffer;
+    if (buffer == null) {
+      buffer = engine.createBuffer(generation.info);
+      generation.buffer = buffer;
+      generation.firstSymbolAtUs = receivedAtUs;
+    }
+    cache.activateGeneration(generation);
+    GenerationBuffer.AddResult result =
+        buffer.addSymbol(data.bytes(), data.offset(), data.length(), senderId);
+    if (result == GenerationBuffer.AddResult.MALFORMED) {
+      counters.increment("symbols_malformed");
+    }
+    if (result != GenerationBuffer.AddResult.ACCEPTED) {
+      return;
+    }
+    generation.progressAtUs = timer.getNowUs();
+    timer.scheduleTimer(timer.getNowUs() + locality.getSymbolGapUs());
+    decodeGeneration(generation, buffer);
+  }
+
+  private void decodeGeneration(GenerationState generation, GenerationBuffer buffer) {
+    byte[] content = buffer.tryDecode();
+    if (buffer.isRecovering()) {
+      checksumRequests.onRecoveryPending(generation, buffer);
+    }
+    if (buffer.isPolluted()) {
+      pollutedAtUs = timer.getNowUs();
+    }
+    if (content != null) {
+      if (buffer.isPolluted()) {
+        recordOffences(buffer.getPollutingSenders());
+      }
+      cache.storeContent(generation, content);
+      completionListener.accept(generation);
+    }
+  }
+
+  private void recordOffences(int[] senderIds) {
+    counters.increment("generations_polluted");
+    Map<Integer, Integer> symbolCounts = new TreeMap<>();
+    Arrays.stream(senderIds).forEach(senderId -> symbolCounts.merge(senderId, 1, Integer::sum));
+    symbolCounts.forEach(
+        (senderId, symbolCount) -> {
+          if (offencesBySenderId.size() < MAX_OFFENDER_COUNT
+              || offencesBySenderId.containsKey(senderId)) {
+            offencesBySenderId.merge(
+                senderId,
+                new Offences(1, symbolCount, timer.getNowUs()),
+                (earlier, latest) ->
+                    new Offences(
+                        earlier.generationCount + 1,
+                        earlier.symbolCount + symbolCount,
+                        timer.getNowUs()));
+          }
+        });
+  }
+
+  /** Requests checksums, expires held symbols and offences, and selects the head to exclude. */
+  public void onTimer(Consumer<UplinkMessage> uplink) {
+    checksumRequests.onTimer(uplink);
+    while (!unknownSymbols.isEmpty()
+        && timer.getNowUs() - unknownSymbols.getFirst().receivedAtUs > UNKNOWN_SYMBOL_TIMEOUT_US) {
+      unknownSymbols.removeFirst();
+    }
+    if (isQuarantined()) {
+      offencesBySenderId
+          .values()
+          .removeIf(offences -> timer.getNowUs() - offences.latestAtUs > OFFENCE_TIMEOUT_US);
+      // Wrong symbols that are spread over the heads' addresses identify none of the heads.
+      int wrongSymbolCount =
+          offencesBySenderId.values().stream().mapToInt(Offences::symbolCount).sum();
+      worstOffenderId =
+          offencesBySenderId.entrySet().stream()
+              .filter(entry -> entry.getValue().generationCount >= HEAD_OFFENCE_THRESHOLD)
+              .filter(entry -> entry.getValue().symbolCount > wrongSymbolCount * MIN_BLAME_SHARE)
+              .map(Map.Entry::getKey)
+              .findAny()
+              .orElse(-1);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package org.gareplay.protocol.phone.acquire;
+
+import java.util.SplittableRandom;
+import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.clock.ProtocolClock;
+import org.gareplay.protocol.phone.link.DutyBudget;
+import org.gareplay.protocol.phone.link.EdgeSelector;
+import org.gareplay.protocol.phone.link.FrameSender;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.protocol.wire.Counters;
+
+/**
+ * Gives a phone that reaches no edge one round trip to an edge through a neighbour. The edge
+ * authenticates its time and the phone's nonce with the phone's ticket, so other phones can
+ * withhold the answer but cannot change or replay it.
+ */
+public final class TimeRelay {
+  /** A later answer would not bound the clock as tightly as deadlines assume. */
+  private static final long TIMEOUT_US = ProtocolClock.MAX_RECORD_AGE_US;
+
+  /** The jitter of a retry grows with the square of the attempt count. */
+  private static final long BASE_JITTER_US = 10_000;
+
+  private static final long MAX_JITTER_US = 10_000_000;
+
+  /** Forwarding uses at most a tenth of a session's message allowance. */
+  private static final long MIN_FORWARD_INTERVAL_US = 50_000;
+
+  private final PhoneConfig config;
+  private final LocalTimer timer;
+  private final ProtocolClock clock;
+  private final SplittableRandom random;
+  private final Counters counters;
+  private final FrameSender sender;
+  private final DutyBudget duty;
+  private final EdgeSelector edge;
+  private final HeadActivity heads;
+
+  /** The neighbour to ask next, or -1 if none has been heard since the last request. */
+  private int relayId = -1;
+
+  private int attemptCount;
+  private long nonce;
+  private long requestedAtUs = Times.NEVER_US;
+  private long requestDueUs = Times.NEVER_US;
+  private long forwardedAtUs = Times.NEVER_US;
+
+  public TimeRelay(
+      PhoneConfig config,
+      LocalTimer timer,
+      ProtocolClock clock,
+      SplittableRandom random,
+      Counters counters,
+      FrameSender sender,
+      DutyBudget duty,
+      EdgeSelector edge,
+      HeadActivity heads) {
+    this.config = config;
+    this.timer = timer;
+    this.clock = clock;
+    this.random = random;
+    this.counters = counters;
+    this.sender = sender;
+    this.duty = duty;
+    this.edge = edge;
+    this.heads = heads;
+  }
+
+  public void onFrame(Frame frame, long receivedAtUs) {
+    if (frame.body() instanceof FrameBody.TimeRequest request) {
+      forwardRequest(frame.senderId(), request);
+    } else if (!clock.hasRoundTrip()) {
+      if (frame.body() instanceof FrameBody.TimeProof proof) {
+        acceptProof(proof, receivedAtUs);
+      }
+      // Every head has a tower link; a member may have one.
+      if (frame.fromHead() || !heads.isAudible()) {
+        relayId = frame.senderId();
+        sendDueRequest();
+      }
+    }
+  }
+
+  private void acceptProof(FrameBody.TimeProof proof, long receivedAtUs) {
+    if (proof.nonce() == nonce
+        && receivedAtUs - requestedAtUs <= TIMEOUT_US
+        && proof.mac() == config.ticket().computeTimeMac(nonce, proof.edgeTimeUs())) {
+      clock.addRoundTrip(requestedAtUs, receivedAtUs, proof.edgeTimeUs());
+      timer.scheduleTimer(timer.getNowUs());
+    }
+  }
+
+  private void forwardRequest(int senderId, FrameBody.TimeRequest request) {
+    if (request.relayId() == sender.getPhoneId()
+        && timer.getNowUs() - forwardedAtUs >= MIN_FORWARD_INTERVAL_US
+        && edge.isConnected()
+        && duty.hasMobileData()) {
+      forwardedAtUs = timer.getNowUs();
+      edge.sendMessage(
+          new UplinkMessage.TimeProofRequest(senderId, request.ticketBlock(), request.nonce()));
+    }
+  }
+
+  public void broadcastProof(FrameBody.TimeProof proof) {
+    sendFrame(proof);
+  }
+
+  public void sendDueRequest() {
+    if (relayId < 0
+        || !clock.needsRoundTrip()
+        || !edge.isSearching()
+        || !timer.pollDeadline(requestDueUs)) {
+      return;
+    }
+    Ticket ticket = config.ticket();
+    nonce = random.nextLong();
+    sendFrame(new FrameBody.TimeRequest(relayId, ticket.block(), nonce));
+    counters.increment("time_requests_sent");
+    relayId = -1;
+    requestedAtUs = timer.getNowUs();
+    attemptCount++;
+    requestDueUs =
+        requestedAtUs
+            + TIMEOUT_US
+            + Times.drawDelayUs(
+                random, Math.min(MAX_JITTER_US, BASE_JITTER_US * attemptCount * attemptCount));
+    timer.scheduleTimer(requestDueUs);
+  }
+
+  /** Sends at full power, because the relay can be any head in range. */
+  private void sendFrame(FrameBody body) {
+    sender.sendControlFrame(body, sender.getProfile().maxPowerDbm());
+  }
+}

@@ -1,0 +1,2 @@
+/** Obtains and verifies records and symbols. */
+package org.gareplay.protocol.phone.acquire;

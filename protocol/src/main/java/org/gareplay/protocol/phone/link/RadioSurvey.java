@@ -1,0 +1,167 @@
+package org.gareplay.protocol.phone.link;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.protocol.airtime.PlanningModel;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.Placement;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.VenueMap;
+
+/** Derives centrality, usable rates and the nearest block from received frames. */
+public final class RadioSurvey {
+  private static final int MIN_SAMPLE_COUNT = 12;
+  private static final int MAX_SPREAD_SAMPLE_COUNT = 200;
+  private static final int MAX_RATE_SAMPLE_COUNT = 150;
+  private static final long BLOCK_EPOCH_US = 2_000_000;
+  private static final int MAX_BLOCK_COUNT = 128;
+
+  /** A phone stays in a block whose heads it hears with less path loss than this (about 19 m). */
+  private static final double NEARBY_LOSS_DB = 85;
+
+  /** Heads that are this much stronger than the map predicts show that somebody has walked. */
+  private static final double DISPLACEMENT_DB = 12;
+
+  private static final double ADJACENT_DISTANCE_M = 15;
+
+  /** Heads within this distance of their block still serve it. */
+  private static final double SERVED_DISTANCE_M = 30;
+
+  private static final int MIN_BLOCK_SAMPLE_COUNT = 3;
+  private static final Rate[] RATES = Rate.values();
+
+  /** A mean that weights old samples down once it has a maximum count of them. */
+  private static final class Mean {
+    double value;
+    int count;
+
+    void addSample(double sample, int maxCount) {
+      count = Math.min(count + 1, maxCount);
+      value += (sample - value) / count;
+    }
+  }
+
+  private final LocalTimer timer;
+  private final Locality locality;
+  private final FrameSender sender;
+  private final Mean squaredDistance = new Mean();
+  private final Mean excessLossDb = new Mean();
+  private final float[] successShares = new float[RATES.length];
+  private int rateSampleCount;
+  private final Map<Integer, Mean> lossDbByBlock = new HashMap<>();
+  private long blockEpochStartUs = Times.NEVER_US;
+  private int epochFrameCount;
+  private Placement placement = Placement.EXPECTED;
+
+  public RadioSurvey(LocalTimer timer, Locality locality, FrameSender sender) {
+    this.timer = timer;
+    this.locality = locality;
+    this.sender = sender;
+  }
+
+  /** Samples a control frame. Data frames would bias the sample: weak ones do not decode. */
+  public void onControlFrame(Frame frame, float snrDb) {
+    double lossDb = Math.max(30, Math.min(120, frame.powerDbm() - snrDb - sender.getNoiseDbm()));
+    epochFrameCount++;
+    if (!frame.fromHead()) {
+      if (frame.body() instanceof FrameBody.Beacon) {
+        squaredDistance.addSample(StrictMath.pow(10, lossDb / 15), MAX_SPREAD_SAMPLE_COUNT);
+      }
+      return;
+    }
+
+    rateSampleCount = Math.min(rateSampleCount + 1, MAX_RATE_SAMPLE_COUNT);
+    for (int index = 0; index < RATES.length; index++) {
+      successShares[index] +=
+          ((snrDb >= RATES[index].getRequiredSnrDb() ? 1 : 0) - successShares[index])
+              / rateSampleCount;
+    }
+    List<VenueMap.Block> blocks = locality.getVenue().blocks();
+    if (frame.block() < blocks.size()
+        && lossDb < NEARBY_LOSS_DB
+        && (frame.block() == locality.getBlock() || lossDbByBlock.size() < MAX_BLOCK_COUNT)) {
+      lossDbByBlock
+          .computeIfAbsent(frame.block(), unused -> new Mean())
+          .addSample(lossDb, Integer.MAX_VALUE);
+    }
+    if (frame.block() < blocks.size()) {
+      VenueMap.Block own = blocks.get(locality.getBlock());
+      double distanceM = own.getDistanceM(blocks.get(frame.block()));
+      if (distanceM > 10 && distanceM < 20) {
+        excessLossDb.addSample(
+            lossDb - PlanningModel.getPathLossDb(own, blocks.get(frame.block())),
+            MAX_RATE_SAMPLE_COUNT);
+      }
+    }
+  }
+
+  /** Creates a report. A phone that heads have not {@code covered} has no say in their rate. */
+  public UplinkMessage.RadioReport createReport(boolean covered) {
+    List<Integer> successPercents = new ArrayList<>();
+    for (int index = 0;
+        rateSampleCount >= 2 * MIN_SAMPLE_COUNT && covered && index < RATES.length;
+        index++) {
+      successPercents.add(Math.round(100 * successShares[index]));
+    }
+    double spreadDb =
+        squaredDistance.count < MIN_SAMPLE_COUNT ? 0 : 15 * StrictMath.log10(squaredDistance.value);
+    return new UplinkMessage.RadioReport(
+        spreadDb, (int) Math.round(excessLossDb.value), successPercents, placement);
+  }
+
+  public Placement getPlacement() {
+    return placement;
+  }
+
+  /**
+   * Returns the block to belong to: another one only if the own block's heads have become distant.
+   */
+  public int selectBlock() {
+    int ownBlock = locality.getBlock();
+    if (timer.getNowUs() - blockEpochStartUs < (locality.isDense() ? 2 : 1) * BLOCK_EPOCH_US) {
+      return ownBlock;
+    }
+    boolean remote = lossDbByBlock.isEmpty() && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
+    // A count, not a mean: forged weak frames must not outweigh the real heads.
+    lossDbByBlock.values().removeIf(lossDb -> lossDb.count < MIN_BLOCK_SAMPLE_COUNT);
+    boolean ownHeadsNearby = lossDbByBlock.remove(ownBlock) != null;
+    int nearestBlock = findUnexpectedBlock();
+    int block = ownHeadsNearby ? ownBlock : nearestBlock;
+    boolean displaced =
+        block != nearestBlock
+            && lossDbByBlock.keySet().stream()
+                .allMatch(other -> getDistanceM(other) > SERVED_DISTANCE_M);
+    placement = displaced ? Placement.DISPLACED : remote ? Placement.REMOTE : Placement.EXPECTED;
+    lossDbByBlock.clear();
+    epochFrameCount = 0;
+    blockEpochStartUs = timer.getNowUs();
+    return block;
+  }
+
+  /** Returns the other block that is heard best if the map cannot explain that, else the own. */
+  private int findUnexpectedBlock() {
+    List<VenueMap.Block> blocks = locality.getVenue().blocks();
+    VenueMap.Block own = blocks.get(locality.getBlock());
+    return lossDbByBlock.entrySet().stream()
+        .min(Comparator.comparingDouble(entry -> entry.getValue().value))
+        .filter(
+            entry ->
+                getDistanceM(entry.getKey()) > ADJACENT_DISTANCE_M
+                    && entry.getValue().value + DISPLACEMENT_DB
+                        < PlanningModel.getPathLossDb(own, blocks.get(entry.getKey())))
+        .map(Map.Entry::getKey)
+        .orElse(locality.getBlock());
+  }
+
+  private double getDistanceM(int block) {
+    List<VenueMap.Block> blocks = locality.getVenue().blocks();
+    return blocks.get(block).getDistanceM(blocks.get(locality.getBlock()));
+  }
+}

@@ -1,0 +1,430 @@
+package org.gareplay.protocol.phone.node;
+
+import java.util.SplittableRandom;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.phone.ContentStore;
+import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.phone.acquire.FeedbackBackoff;
+import org.gareplay.protocol.phone.acquire.FeedbackSender;
+import org.gareplay.protocol.phone.acquire.HeadActivity;
+import org.gareplay.protocol.phone.acquire.RecordRequests;
+import org.gareplay.protocol.phone.acquire.RecordStore;
+import org.gareplay.protocol.phone.acquire.SegmentFetcher;
+import org.gareplay.protocol.phone.acquire.SymbolReceiver;
+import org.gareplay.protocol.phone.acquire.TimeRelay;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.clock.ProtocolClock;
+import org.gareplay.protocol.phone.link.DuplicateFilter;
+import org.gareplay.protocol.phone.link.DutyBudget;
+import org.gareplay.protocol.phone.link.EdgeSelector;
+import org.gareplay.protocol.phone.link.FrameSender;
+import org.gareplay.protocol.phone.link.Locality;
+import org.gareplay.protocol.phone.link.RadioSurvey;
+import org.gareplay.protocol.phone.playout.LivePlayout;
+import org.gareplay.protocol.phone.playout.ReplayPlayout;
+import org.gareplay.protocol.phone.relay.HeadRelay;
+import org.gareplay.protocol.phone.relay.MemberRelay;
+import org.gareplay.protocol.phone.session.HeadRole;
+import org.gareplay.protocol.phone.session.RadioCheckResponder;
+import org.gareplay.protocol.phone.session.StatusReporter;
+import org.gareplay.protocol.phone.store.GenerationState;
+import org.gareplay.protocol.phone.store.SegmentCache;
+import org.gareplay.protocol.phone.store.Urgency;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.wire.Counters;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
+/** The GaReplay phone: routes frames, tower messages and timers to the parts of the protocol. */
+public final class Phone implements PhoneNode {
+  private static final long MAX_TIMER_INTERVAL_US = 500_000;
+
+  private static final int DENSE_SAMPLING_INTERVAL = 7;
+
+  private final PhoneListener listener;
+  private final LocalTimer timer;
+  private final ProtocolClock clock;
+  private final Counters counters;
+  private final Locality locality;
+  private final FrameSender sender;
+  private final DutyBudget duty;
+  private final FeedbackBackoff backoff;
+  private final SegmentCache cache;
+  private final RecordRequests requests;
+  private final SymbolReceiver receiver;
+  private final RecordStore records;
+  private final RadioSurvey survey;
+  private final HeadActivity heads;
+
+  private final EdgeSelector edge;
+  private final HeadRelay headRelay;
+  private final HeadRole head;
+  private final MemberRelay relay;
+  private final LivePlayout live;
+  private final SegmentFetcher fetcher;
+  private final ReplayPlayout replays;
+  private final FeedbackSender feedback;
+  private final StatusReporter reporter;
+  private final RadioCheckResponder radioCheck;
+  private final TimeRelay timeRelay;
+  private final DuplicateFilter answeredRequests = new DuplicateFilter();
+  private boolean ticketRejected;
+  private int controlFrameCount;
+
+  public Phone(
+      PhoneConfig config,
+      PhoneHost host,
+      PhoneListener listener,
+      ContentStore store,
+      ContentEngine engine) {
+    this.listener = listener;
+    timer = new LocalTimer();
+    clock = new ProtocolClock();
+    counters = new Counters();
+    locality = new Locality(config.venue(), config.ticket().block());
+    sender = new FrameSender(config.ticket().phoneId(), host, timer, clock, locality);
+    duty = new DutyBudget(host);
+    SplittableRandom random = new SplittableRandom(config.randomSeed());
+    backoff = new FeedbackBackoff(random);
+    cache =
+        new SegmentCache(config, engine, timer, clock, counters, locality, store, this::isNeeded);
+    requests = new RecordRequests(timer, locality, backoff);
+    receiver =
+        new SymbolReceiver(
+            engine, timer, counters, locality, cache, requests, this::onGenerationCompleted);
+    records =
+        new RecordStore(
+            config, listener, engine, timer, clock, counters, locality, cache, requests, receiver);
+    survey = new RadioSurvey(timer, locality, sender);
+    heads = new HeadActivity(timer);
+
+    edge = new EdgeSelector(host, timer, random, counters, locality, duty, this::onEdgeSelected);
+    headRelay =
+        new HeadRelay(
+            engine, timer, clock, random, counters, locality, sender, edge, cache, records,
+            receiver);
+    head = new HeadRole(timer, locality, sender, edge, records, receiver, headRelay);
+    relay =
+        new MemberRelay(
+            engine, timer, clock, random, counters, locality, sender, duty, backoff, cache, records,
+            receiver);
+    live =
+        new LivePlayout(
+            listener, timer, clock, random, locality, duty, cache, records, requests, edge);
+    fetcher =
+        new SegmentFetcher(
+            timer,
+            random,
+            counters,
+            locality,
+            sender,
+            duty,
+            backoff,
+            cache,
+            requests,
+            edge,
+            heads,
+            headRelay::onReplayRequest);
+    replays = new ReplayPlayout(listener, timer, cache, records, fetcher);
+    feedback =
+        new FeedbackSender(
+            timer,
+            random,
+            counters,
+            locality,
+            sender,
+            backoff,
+            cache,
+            requests,
+            heads,
+            this::getNeed);
+    reporter =
+        new StatusReporter(
+            config, timer, random, locality, sender, duty, edge, records, survey, heads, live,
+            head);
+    radioCheck =
+        new RadioCheckResponder(timer, clock, random, locality, sender, edge, records, reporter);
+    timeRelay = new TimeRelay(config, timer, clock, random, counters, sender, duty, edge, heads);
+  }
+
+  private boolean isNeeded(SegmentId segment) {
+    return live.isNeeded(segment) || replays.isNeeded(segment);
+  }
+
+  private FeedbackSender.Need getNeed(SegmentId segment) {
+    if (live.isNeeded(segment) || fetcher.needsMembers(segment)) {
+      return FeedbackSender.Need.ALL;
+    }
+    return replays.isNeeded(segment) ? FeedbackSender.Need.REPAIR : FeedbackSender.Need.NONE;
+  }
+
+  private void onEdgeSelected() {
+    reporter.requestStatus();
+  }
+
+  private void onGenerationCompleted(GenerationState generation) {
+    relay.onGenerationCompleted(generation);
+    replays.onProgress();
+    timer.scheduleTimer(timer.getNowUs());
+  }
+
+  @Override
+  public void start(long nowUs) {
+    beginCommand(nowUs);
+    reporter.start();
+  }
+
+  @Override
+  public void onRadioFrame(long nowUs, byte[] bytes, float rssiDbm) {
+    onRadioFrame(nowUs, nowUs, bytes, rssiDbm);
+  }
+
+  @Override
+  public void onRadioFrame(long nowUs, long receivedAtUs, byte[] bytes, float rssiDbm) {
+    timer.setNowUs(nowUs);
+    Frame frame;
+    try {
+      frame = Frame.parseFrame(bytes);
+    } catch (MalformedMessageException e) {
+      counters.countDrop("frames", e);
+      return;
+    }
+    float snrDb = rssiDbm - sender.getNoiseDbm();
+    // A dense venue has far more control frames than the estimates need.
+    boolean sampled =
+        !(frame.body() instanceof FrameBody.Data)
+            && (!locality.isDense() || controlFrameCount++ % DENSE_SAMPLING_INTERVAL == 0);
+    if (sampled) {
+      survey.onControlFrame(frame, snrDb);
+    }
+    if (frame.fromHead() && (sampled || head.isActive() || reporter.isStandby())) {
+      onHeadFrame(frame, receivedAtUs);
+    }
+    radioCheck.onFrame(frame, receivedAtUs);
+    timeRelay.onFrame(frame, receivedAtUs);
+    if (frame.body() instanceof FrameBody.Data data) {
+      onDataFrame(frame, data, snrDb);
+    } else {
+      onControlFrame(frame, snrDb);
+    }
+  }
+
+  private void onHeadFrame(Frame frame, long receivedAtUs) {
+    // A delayed or replayed copy says nothing about its sender's clock or health.
+    if (clock.checkFrameTime(receivedAtUs, frame.clockUs())) {
+      clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
+      head.onHeadFrame(frame, receivedAtUs);
+      reporter.onHeadFrame(frame);
+    }
+  }
+
+  private void onDataFrame(Frame frame, FrameBody.Data data, float snrDb) {
+    GenerationState generation = receiver.onDataFrame(frame, data);
+    relay.onDataFrame(frame, generation, snrDb);
+    if (generation != null && frame.fromHead()) {
+      heads.onDataFrame(generation.getUrgency(timer.getNowUs()));
+    } else if (generation != null && generation.progressAtUs == timer.getNowUs()) {
+      generation.relay.onHolderHeard(timer.getNowUs(), frame.senderId(), snrDb, true);
+    }
+  }
+
+  private void onControlFrame(Frame frame, float snrDb) {
+    FrameBody body = frame.body();
+    if (frame.fromHead()) {
+      heads.onControlFrame(body);
+    }
+    if (body instanceof FrameBody.RecordCopy copy) {
+      headRelay.onRecordOverheard(copy.record());
+      relay.onRecordOverheard(copy.record(), frame.fromHead());
+      onRecord(copy.record(), false);
+    } else if (body instanceof FrameBody.Feedback report) {
+      backoff.onRequestOverheard(timer.getNowUs(), frame.senderId());
+      feedback.onFeedback(report);
+      if (!head.isActive()) {
+        relay.onFeedback(report, snrDb);
+      } else if (answeredRequests.addFrame(frame)) {
+        headRelay.onFeedback(report);
+      }
+    } else if (body instanceof FrameBody.Beacon beacon) {
+      records.onBeacon(beacon);
+    } else if (body instanceof FrameBody.ClusterNotice notice) {
+      headRelay.onNotice(notice);
+    } else if (body instanceof FrameBody.Offer offer && !receiver.isExcluded(frame)) {
+      feedback.onOffer(frame.senderId(), offer, snrDb);
+      relay.onOfferOverheard(offer, snrDb);
+    } else if (body instanceof FrameBody.ReplayRequest request) {
+      backoff.onRequestOverheard(timer.getNowUs(), frame.senderId());
+      fetcher.onReplayRequest(request);
+      headRelay.onReplayRequest(request);
+    }
+  }
+
+  private void onRecord(SignedRecord record, boolean fromEdge) {
+    if (records.acceptRecord(record, fromEdge)) {
+      live.onRecord(record);
+      replays.onProgress();
+      relay.advertiseRecord(record);
+      timer.scheduleTimer(timer.getNowUs());
+    }
+  }
+
+  @Override
+  public void onTowerMessage(long nowUs, int edgeId, byte[] bytes) {
+    beginCommand(nowUs);
+    duty.addMobileBytes(bytes.length);
+    DownlinkMessage message;
+    try {
+      message = DownlinkMessage.parseMessage(bytes);
+    } catch (MalformedMessageException e) {
+      counters.countDrop("messages", e);
+      return;
+    }
+    if (message instanceof DownlinkMessage.TimeReply reply) {
+      clock.addRoundTrip(reply.requestSentAtUs(), nowUs, reply.edgeTimeUs());
+    }
+    if (edge.onMessage(edgeId, message)) {
+      onEdgeMessage(message);
+    }
+  }
+
+  private void onEdgeMessage(DownlinkMessage message) {
+    if (message instanceof DownlinkMessage.TimeReply reply) {
+      head.onEdgeTime(reply.edgeTimeUs());
+    } else if (message instanceof DownlinkMessage.Stripe stripe) {
+      GenerationState generation = cache.findGeneration(stripe.generationId());
+      if (generation != null) {
+        stripe.symbols().forEach(symbol -> receiver.onTowerSymbol(generation, symbol));
+        headRelay.onStripe(generation, stripe);
+      }
+    } else if (message instanceof DownlinkMessage.Checksums checksums) {
+      receiver.onChecksums(checksums);
+    } else if (message instanceof DownlinkMessage.RecordDelivery delivery) {
+      onRecord(delivery.record(), true);
+      headRelay.onRecordDelivery(delivery);
+    } else if (message instanceof DownlinkMessage.HeadAssignment assignment) {
+      reporter.setStandby(false);
+      head.onAssignment(assignment);
+    } else if (message instanceof DownlinkMessage.MemberAssignment assignment) {
+      reporter.setStandby(assignment.standby());
+      head.onDismissed();
+    } else if (message instanceof DownlinkMessage.NotPublished notPublished) {
+      live.onNotPublished(notPublished);
+    } else if (message instanceof DownlinkMessage.TimeProofDelivery delivery) {
+      timeRelay.broadcastProof(delivery.proof());
+    } else if (message instanceof DownlinkMessage.StatusRequest request) {
+      reporter.onStatusRequest(request);
+    } else if (message instanceof DownlinkMessage.BeaconRequest) {
+      head.sendProbeBeacon();
+    } else if (message instanceof DownlinkMessage.RadioCheckRequest) {
+      radioCheck.startCheck();
+    } else if (message instanceof DownlinkMessage.Redirect) {
+      edge.selectPreferredEdge();
+    } else if (message instanceof DownlinkMessage.TicketRejected && !ticketRejected) {
+      ticketRejected = true;
+      listener.onFailure(PhoneListener.Failure.TICKET_REJECTED);
+    }
+  }
+
+  @Override
+  public void onTimer(long nowUs) {
+    timer.setNowUs(nowUs);
+    long latenessUs = nowUs - timer.getNextTimerUs();
+    timer.resetTimer(nowUs + MAX_TIMER_INTERVAL_US);
+    head.onTimer();
+    int block = survey.selectBlock();
+    if (block != locality.getBlock()) {
+      locality.setBlock(block);
+      head.onDismissed();
+      edge.selectPreferredEdge();
+    }
+    edge.onTimer();
+    live.onTimer(latenessUs);
+    replays.onTimer();
+    radioCheck.onTimer();
+    timeRelay.sendDueRequest();
+    reporter.onTimer();
+    if (edge.isConnected()) {
+      records.lookUpUnconfirmedClips();
+    }
+    requests.onTimer(edge::sendMessage);
+    FrameBody.Feedback report = feedback.onTimer();
+    if (report != null && head.isActive()) {
+      headRelay.recordDeficits(report);
+    }
+    relay.onTimer();
+    receiver.onTimer(edge::sendMessage);
+    assessGenerations();
+    cache.expireGenerations();
+  }
+
+  /** Feeds each generation whose first feedback round is over to the adaptive estimates. */
+  private void assessGenerations() {
+    for (GenerationState generation : cache.getActiveGenerations()) {
+      if (!generation.assessed
+          && timer.getNowUs() - generation.progressAtUs > 200_000 + 5 * locality.getSymbolGapUs()) {
+        generation.assessed = true;
+        if (generation.getUrgency(timer.getNowUs()) == Urgency.LIVE_KEY
+            && generation.segment.id.streamId() == live.getStreamId()) {
+          heads.recordCoverage(generation);
+        }
+        if (generation.striped) {
+          headRelay.assessGeneration(generation);
+        }
+      }
+    }
+  }
+
+  @Override
+  public long getNextTimerUs() {
+    return timer.getNextTimerUs();
+  }
+
+  @Override
+  public void subscribeStream(long nowUs, @Nullable String stream) {
+    beginCommand(nowUs);
+    live.subscribeStream(stream);
+  }
+
+  @Override
+  public void requestSegments(long nowUs, String stream, int first, int last) {
+    beginCommand(nowUs);
+    replays.requestSegments(stream, first, last);
+  }
+
+  @Override
+  public void requestClip(long nowUs, String clip) {
+    beginCommand(nowUs);
+    replays.requestClip(clip);
+  }
+
+  @Override
+  public void setDutyLimits(long nowUs, DutyLimits limits) {
+    beginCommand(nowUs);
+    duty.setLimits(limits);
+  }
+
+  /** Sets the time, and requests an immediate timer that acts on the change. */
+  private void beginCommand(long nowUs) {
+    timer.setNowUs(nowUs);
+    timer.scheduleTimer(nowUs);
+  }
+
+  @Override
+  public PhoneStatus getStatus(long nowUs) {
+    return new PhoneStatus(
+        edge.isConnected() && !ticketRejected,
+        head.isActive(),
+        locality.getBlock(),
+        clock.getTimeUs(nowUs),
+        counters.toMap());
+  }
+}

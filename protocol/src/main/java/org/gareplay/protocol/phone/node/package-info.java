@@ -1,0 +1,2 @@
+/** Connects a phone's parts into one state machine. */
+package org.gareplay.protocol.phone.node;

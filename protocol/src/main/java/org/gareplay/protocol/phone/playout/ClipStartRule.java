@@ -1,0 +1,69 @@
+package org.gareplay.protocol.phone.playout;
+
+import java.util.List;
+import org.gareplay.protocol.phone.store.GenerationState;
+import org.gareplay.protocol.phone.store.SegmentState;
+import org.gareplay.protocol.record.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/** Predicts whether a clip can play without a stall. See journal/replay-start.md. */
+final class ClipStartRule {
+  /** Each segment must arrive in time even if the rate falls by this factor. */
+  private static final double SAFETY_FACTOR = 1.35;
+
+  /** The time for the repair rounds that complete a segment. */
+  private static final long REPAIR_ALLOWANCE_US = 700_000;
+
+  /** The share of a segment that those rounds supply. */
+  private static final double REPAIRED_SHARE = 0.03;
+
+  /** The rate is that of the generations whose first symbol arrived within this time. */
+  private static final long RATE_WINDOW_US = 6_000_000;
+
+  /** Live video interrupts replays, so a shorter sample would overestimate the rate. */
+  private static final long MIN_SAMPLE_US = 600_000;
+
+  private ClipStartRule() {}
+
+  /**
+   * Returns whether playback may start.
+   *
+   * @param segments the clip's segments in order; null where the manifest is unknown
+   */
+  static boolean canStart(long nowUs, List<@Nullable SegmentState> segments) {
+    SegmentState first = segments.get(0);
+    if (first == null || !first.isComplete(false)) {
+      return false;
+    }
+    double symbolsPerUs = estimateSymbolsPerUs(nowUs, segments) / SAFETY_FACTOR;
+    double missingCount = -REPAIRED_SHARE * first.getSymbolCount();
+    for (int index = 1; index < segments.size(); index++) {
+      SegmentState segment = segments.get(index);
+      missingCount += segment == null ? first.getSymbolCount() : segment.getDeficit();
+      long availableUs = 1000L * Manifest.NOMINAL_DURATION_MS * index - REPAIR_ALLOWANCE_US;
+      if (missingCount > symbolsPerUs * availableUs) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Includes what the phone overheard before its request, and excludes the request's latency. */
+  private static double estimateSymbolsPerUs(long nowUs, List<@Nullable SegmentState> segments) {
+    long symbolCount = 0;
+    long sampleUs = MIN_SAMPLE_US;
+    for (SegmentState segment : segments) {
+      if (segment == null) {
+        continue;
+      }
+      for (GenerationState generation : segment.generations) {
+        long ageUs = nowUs - generation.firstSymbolAtUs;
+        if (ageUs < RATE_WINDOW_US) {
+          symbolCount += generation.symbolCount - generation.getDeficit();
+          sampleUs = Math.max(sampleUs, ageUs);
+        }
+      }
+    }
+    return (double) symbolCount / sampleUs;
+  }
+}

@@ -1,0 +1,322 @@
+package org.gareplay.protocol.phone.relay;
+
+import java.util.Collections;
+import java.util.SplittableRandom;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.phone.acquire.RecordStore;
+import org.gareplay.protocol.phone.acquire.SymbolReceiver;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.clock.ProtocolClock;
+import org.gareplay.protocol.phone.link.EdgeSelector;
+import org.gareplay.protocol.phone.link.FrameSender;
+import org.gareplay.protocol.phone.link.Locality;
+import org.gareplay.protocol.phone.store.GenerationState;
+import org.gareplay.protocol.phone.store.SegmentCache;
+import org.gareplay.protocol.phone.store.SegmentState;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.wire.Counters;
+import org.jspecify.annotations.Nullable;
+
+/** The transmissions of a head: it relays stripes in its turns, and answers feedback. */
+public final class HeadRelay {
+  /** After a handover, the former head transmits what it still holds for at most this long. */
+  private static final long DRAIN_US = 2_500_000;
+
+  /** A head sends at most this multiple of an equal share of repair; some heads miss a request. */
+  private static final double REPAIR_SHARE_FACTOR = 1.6;
+
+  private static final long DIRECT_REQUEST_RETRY_US = 300_000;
+  private static final long REPLAY_RESUPPLY_US = 3_000_000;
+  private static final long REPLAY_FORWARD_INTERVAL_US = 10_000;
+
+  /** One generation raises the redundancy by at most this share, whatever is reported. */
+  private static final double MAX_DEFICIT_SHARE = 0.25;
+
+  private static final double RELAYED_DEFICIT_WEIGHT = 0.25;
+
+  private final LocalTimer timer;
+  private final Locality locality;
+  private final FrameSender sender;
+  private final EdgeSelector edge;
+  private final SegmentCache cache;
+  private final RecordStore records;
+  private final SendQueue symbols;
+  private final RecordQueue recordQueue = new RecordQueue();
+  private final NeighbourClusters neighbours;
+  private final TurnScheduler scheduler;
+  private final HeadTransmitter transmitter;
+  private DownlinkMessage.@Nullable HeadAssignment assignment;
+  private UplinkMessage.Neighbourhood reportedNeighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
+  private boolean active;
+  private long drainUntilUs;
+  private long replayAllowanceUs = Times.NEVER_US;
+  private int sourceSymbolCount;
+  private int deficitSymbolCount;
+
+  public HeadRelay(
+      ContentEngine engine,
+      LocalTimer timer,
+      ProtocolClock clock,
+      SplittableRandom random,
+      Counters counters,
+      Locality locality,
+      FrameSender sender,
+      EdgeSelector edge,
+      SegmentCache cache,
+      RecordStore records,
+      SymbolReceiver receiver) {
+    this.timer = timer;
+    this.locality = locality;
+    this.sender = sender;
+    this.edge = edge;
+    this.cache = cache;
+    this.records = records;
+    symbols =
+        new SendQueue(
+            engine, timer, clock, random, counters, locality, sender, cache, records, receiver,
+            true);
+    neighbours = new NeighbourClusters(timer);
+    scheduler = new TurnScheduler(timer, clock, locality, sender);
+    transmitter =
+        new HeadTransmitter(
+            timer, random, locality, sender, records, symbols, recordQueue, scheduler);
+  }
+
+  /** The state of the send queue, and the generations assessed since the previous report. */
+  public record Report(
+      long backlogUs, int queuedFrameCount, int sourceSymbolCount, int deficitSymbolCount) {}
+
+  public boolean isActive() {
+    return active;
+  }
+
+  /** Returns the current assignment, which a former head keeps while it drains its queue. */
+  public DownlinkMessage.@Nullable HeadAssignment getAssignment() {
+    return assignment;
+  }
+
+  /** Returns the streams that the clusters in range watch. */
+  public int getNeighbourMask() {
+    return neighbours.createReport().watchedMask();
+  }
+
+  public Report takeReport() {
+    Report report =
+        new Report(
+            symbols.getBacklogUs(), symbols.sumQuotas(), sourceSymbolCount, deficitSymbolCount);
+    sourceSymbolCount = 0;
+    deficitSymbolCount = 0;
+    return report;
+  }
+
+  public void onAssignment(DownlinkMessage.HeadAssignment update) {
+    if (!active
+        || assignment == null
+        || assignment.slot() != update.slot()
+        || assignment.slotCount() != update.slotCount()) {
+      neighbours.reset(update.slot() % update.slotCount(), update.slotCount());
+    }
+    if (!active) {
+      active = true;
+      transmitter.onAppointed();
+    }
+    assignment = update;
+    reportedNeighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
+    updateNeighbourhood(update);
+  }
+
+  /** Ends the duty once the queue has been transmitted. */
+  public void drainQueue() {
+    if (active) {
+      active = false;
+      drainUntilUs = timer.getNowUs() + DRAIN_US;
+    }
+  }
+
+  /** Ends the duty at once. */
+  public void discardQueue() {
+    active = false;
+    assignment = null;
+    symbols.clear();
+    recordQueue.clear();
+  }
+
+  public void onTimer() {
+    if (!active && assignment != null && timer.pollDeadline(drainUntilUs)) {
+      discardQueue();
+    }
+    if (assignment != null) {
+      transmitter.transmitFrames(assignment, active);
+    }
+  }
+
+  /** Sends the edge what else it needs at the pace of the heartbeats. */
+  public void onHeartbeatSent(long headHeardAtUs) {
+    if (assignment != null) {
+      updateNeighbourhood(assignment);
+      requestMissingSymbols(assignment.headIds().indexOf(sender.getPhoneId()), headHeardAtUs);
+    }
+  }
+
+  public void onNotice(FrameBody.ClusterNotice notice) {
+    if (active) {
+      neighbours.onNotice(notice);
+    }
+  }
+
+  /** Tells the edge what changed among the clusters in range, and reclaims unused slots. */
+  private void updateNeighbourhood(DownlinkMessage.HeadAssignment current) {
+    UplinkMessage.Neighbourhood report = neighbours.createReport();
+    if (!report.equals(reportedNeighbourhood)) {
+      reportedNeighbourhood = report;
+      edge.sendMessage(report);
+    }
+    scheduler.setTurn(
+        current.turn(),
+        current.slotCount(),
+        current.spatialReuse() ? new int[] {0} : neighbours.listUsableSlotOffsets());
+  }
+
+  public void onStripe(GenerationState generation, DownlinkMessage.Stripe stripe) {
+    if (assignment != null && (stripe.quota() > 0 || stripe.live())) {
+      generation.striped |= stripe.live();
+      generation.suppliedAtUs =
+          stripe.symbols().size() < (stripe.live() ? 1 : 2)
+              ? generation.suppliedAtUs
+              : timer.getNowUs();
+      symbols.addStripe(generation, stripe);
+    }
+  }
+
+  public void onRecordDelivery(DownlinkMessage.RecordDelivery delivery) {
+    if (assignment != null) {
+      recordQueue.addBroadcasts(delivery.record(), delivery.broadcastCount());
+    }
+  }
+
+  public void onRecordOverheard(SignedRecord record) {
+    recordQueue.onRecordOverheard(record);
+  }
+
+  /** Schedules repair for a neighbour's feedback. */
+  public void onFeedback(FrameBody.Feedback feedback) {
+    records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
+    for (RecordKey key : feedback.records()) {
+      // A phone without a tower link has only this way to say which stream it watches.
+      if (key.kind() == RecordKey.Kind.LATEST_MANIFEST) {
+        neighbours.markWatched(records.getDirectory().getRank((int) key.value()));
+      }
+    }
+    int headCount =
+        (assignment == null ? 1 : assignment.headIds().size()) * locality.getRepairingBlockCount();
+    for (Deficit deficit : feedback.deficits()) {
+      GenerationState generation = cache.findGeneration(deficit.generationId());
+      if (generation != null
+          && !generation.complete
+          && records.getDirectory().getRank(generation.segment.id.streamId()) < 0
+          && timer.getNowUs() - generation.suppliedAtUs > REPLAY_RESUPPLY_US) {
+        // This cluster missed the request for an upload, so its share never reached the air. Past
+        // live video is excluded: other heads hold it, and would send all of it again.
+        onReplayRequest(
+            new FrameBody.ReplayRequest(generation.segment.id, 1L << generation.info.index()));
+      }
+      if (generation != null
+          && feedback.relayId() < 0
+          && !records.getDirectory().isStopped(generation.segment.id.streamId())
+          && canReduce(generation, deficit.symbolCount())) {
+        symbols.addRepair(
+            generation, deficit.symbolCount(), Math.min(1, REPAIR_SHARE_FACTOR / headCount));
+      }
+    }
+    recordDeficits(feedback);
+    timer.scheduleTimer(timer.getNowUs());
+  }
+
+  /**
+   * A partial holder helps if it holds more than the requester, or symbols that only it received.
+   * In a dense venue many other heads can send without a vector, unless the generation has stalled.
+   */
+  private boolean canReduce(GenerationState generation, int deficit) {
+    boolean stalled = timer.getNowUs() - generation.activatedAtUs > 5 * locality.getSymbolGapUs();
+    return generation.complete
+        || ((stalled || !locality.isDense())
+            && (generation.striped || generation.getDeficit() < deficit));
+  }
+
+  /** Keeps the largest deficit that remained after this head had sent its quota. */
+  public void recordDeficits(FrameBody.Feedback feedback) {
+    for (Deficit deficit : feedback.deficits()) {
+      GenerationState generation = cache.findGeneration(deficit.generationId());
+      if (generation != null
+          && feedback.relayId() == FrameBody.Feedback.HEADS_ONLY
+          && !symbols.hasQuota(generation)) {
+        generation.largestReportedDeficit =
+            Math.max(generation.largestReportedDeficit, deficit.symbolCount());
+      }
+    }
+  }
+
+  /** Counts a striped generation whose first feedback round is over towards the next heartbeat. */
+  public void assessGeneration(GenerationState generation) {
+    sourceSymbolCount += generation.symbolCount;
+    // Members that relay whole generations need the airtime more than the heads' listeners do.
+    double weight =
+        2 * generation.memberFrameCount > generation.symbolCount ? RELAYED_DEFICIT_WEIGHT : 1;
+    deficitSymbolCount +=
+        (int)
+            (weight
+                * Math.min(
+                    generation.largestReportedDeficit, MAX_DEFICIT_SHARE * generation.symbolCount));
+  }
+
+  /**
+   * Forwards a replay request to the edge, which merges it and divides the work among the heads.
+   */
+  public void onReplayRequest(FrameBody.ReplayRequest request) {
+    replayAllowanceUs =
+        Math.max(replayAllowanceUs, timer.getNowUs() - 8 * REPLAY_FORWARD_INTERVAL_US);
+    if (!active || replayAllowanceUs > timer.getNowUs()) {
+      return;
+    }
+    replayAllowanceUs += REPLAY_FORWARD_INTERVAL_US;
+    long cachedMask = 0;
+    long neededMask = request.generationMask();
+    SegmentState segment = cache.findSegment(request.segment());
+    for (GenerationState generation :
+        segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
+      cachedMask |= generation.complete ? 1L << generation.info.index() : 0;
+      // On a slow channel, a second copy of what is still queued would only lengthen the queue.
+      neededMask &= symbols.hasQuota(generation) ? ~(1L << generation.info.index()) : -1L;
+    }
+    if (neededMask != 0) {
+      edge.sendMessage(new UplinkMessage.StripeRequest(request.segment(), neededMask, cachedMask));
+    }
+  }
+
+  /**
+   * Asks the edge for a generation that has stalled, because part of its supply never reached the
+   * air. Heads ask one after another, so that one download usually serves all of them.
+   */
+  private void requestMissingSymbols(int headIndex, long headHeardAtUs) {
+    if (locality.isDense() || timer.getNowUs() - headHeardAtUs > DIRECT_REQUEST_RETRY_US) {
+      return;
+    }
+    long stallUs = 3 * locality.getSymbolGapUs() + 250_000 + 120_000L * headIndex;
+    for (GenerationState generation : cache.getActiveGenerations()) {
+      if (!generation.complete
+          && timer.getNowUs() - generation.suppliedAtUs < 3_000_000
+          && timer.getNowUs() - generation.suppliedAtUs
+              > (generation.striped ? stallUs : 2 * stallUs)
+          && !symbols.hasQuota(generation)
+          && timer.getNowUs() - generation.directRequestAtUs > DIRECT_REQUEST_RETRY_US) {
+        edge.sendMessage(generation.createDirectRequest(timer.getNowUs()));
+      }
+    }
+  }
+}

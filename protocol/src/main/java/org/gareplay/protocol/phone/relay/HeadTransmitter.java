@@ -1,0 +1,140 @@
+package org.gareplay.protocol.phone.relay;
+
+import java.util.SplittableRandom;
+import org.gareplay.protocol.phone.acquire.RecordStore;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.link.FrameSender;
+import org.gareplay.protocol.phone.link.Locality;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
+
+/** Fills a head's turns with records, video and beacons. */
+final class HeadTransmitter {
+  /**
+   * A head that has sent nothing for this long sends a beacon, so that its peers can vouch for it.
+   */
+  private static final long IDLE_BEACON_INTERVAL_US = 110_000;
+
+  /** Busy heads send beacons at this interval times the number of blocks in range. */
+  private static final long BEACON_INTERVAL_US = 500_000;
+
+  private final LocalTimer timer;
+  private final SplittableRandom random;
+  private final Locality locality;
+  private final FrameSender sender;
+  private final RecordStore records;
+  private final SendQueue symbols;
+  private final RecordQueue recordQueue;
+  private final TurnScheduler scheduler;
+  private long idleBeaconDueUs = Times.NEVER_US;
+  private long beaconSentAtUs = Times.NEVER_US;
+  private long recordsSentAtUs = Times.NEVER_US;
+  private long noticeDueUs = Times.NEVER_US;
+  private int announcedMask;
+  private boolean firstFramePending;
+
+  HeadTransmitter(
+      LocalTimer timer,
+      SplittableRandom random,
+      Locality locality,
+      FrameSender sender,
+      RecordStore records,
+      SendQueue symbols,
+      RecordQueue recordQueue,
+      TurnScheduler scheduler) {
+    this.timer = timer;
+    this.random = random;
+    this.locality = locality;
+    this.sender = sender;
+    this.records = records;
+    this.symbols = symbols;
+    this.recordQueue = recordQueue;
+    this.scheduler = scheduler;
+  }
+
+  /** Lets the next video frame go out of turn: a failover cannot wait for a long cycle. */
+  void onAppointed() {
+    firstFramePending = true;
+  }
+
+  void transmitFrames(DownlinkMessage.HeadAssignment assignment, boolean beaconsEnabled) {
+    RadioProfile radio = sender.getProfile();
+    int intervalUs = radio.getTransmissionIntervalUs(assignment.rate());
+    if (firstFramePending && symbols.hasWork()) {
+      firstFramePending = false;
+      sendAggregate(assignment);
+    }
+    // Copies of one record go in different turns, because losses come in bursts.
+    if (recordQueue.getSize() > 0
+        && timer.pollDeadline(recordsSentAtUs + assignment.turn().cycleUs() / 2)) {
+      int limit = 1 + assignment.turn().lengthUs() / 1500;
+      for (int count = Math.min(limit, recordQueue.getSize());
+          count > 0 && scheduler.requestAirtime(0);
+          count--) {
+        recordsSentAtUs = timer.getNowUs();
+        sendControlFrame(assignment, recordQueue.removeFrame());
+        timer.scheduleTimer(recordsSentAtUs + assignment.turn().cycleUs() / 2);
+      }
+    }
+    boolean noticeChanged = assignment.watchedMask() != announcedMask;
+    if (beaconsEnabled
+        && assignment.slotCount() > 1
+        && (noticeChanged || timer.pollDeadline(noticeDueUs))
+        && scheduler.requestAirtime(0)) {
+      announcedMask = assignment.watchedMask();
+      noticeDueUs =
+          timer.getNowUs()
+              + NeighbourClusters.NOTICE_INTERVAL_US
+                  * assignment.headIds().size()
+                  / DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
+      sendControlFrame(
+          assignment,
+          new FrameBody.ClusterNotice(assignment.slot(), announcedMask, assignment.slotCount()));
+    }
+    long beaconDueUs =
+        Math.min(
+            beaconSentAtUs + BEACON_INTERVAL_US * locality.getNearbyBlockCount(),
+            symbols.hasWork() ? Times.FOREVER_US : idleBeaconDueUs);
+    if (beaconsEnabled && timer.pollDeadline(beaconDueUs) && scheduler.requestAirtime(0)) {
+      beaconSentAtUs = timer.getNowUs();
+      idleBeaconDueUs =
+          timer.getNowUs()
+              + Math.min(
+                  IDLE_BEACON_INTERVAL_US,
+                  3L * assignment.turn().cycleUs() - assignment.turn().lengthUs());
+      timer.scheduleTimer(idleBeaconDueUs);
+      sendControlFrame(assignment, records.createBeacon(!symbols.hasWork()));
+    }
+    while (symbols.hasWork() && scheduler.requestAirtime(intervalUs)) {
+      sendAggregate(assignment);
+    }
+  }
+
+  private void sendControlFrame(DownlinkMessage.HeadAssignment assignment, FrameBody body) {
+    Rate rate = sender.getControlRate();
+    int bodyBytes = body instanceof FrameBody.RecordCopy copy ? copy.record().getBytes().length : 0;
+    int airtimeUs = sender.getProfile().getAirtimeUs(rate, bodyBytes + Frame.OVERHEAD_BYTES);
+    sender.sendFrame(
+        body, true, rate, assignment.powerDbm(), scheduler.getQueueingDelayUs() + airtimeUs);
+    scheduler.consumeAirtime(airtimeUs + RadioProfile.MEAN_ACCESS_DELAY_US);
+  }
+
+  private void sendAggregate(DownlinkMessage.HeadAssignment assignment) {
+    scheduler.consumeAirtime(
+        symbols.sendAggregate(
+            assignment.rate(), assignment.powerDbm(), scheduler.getQueueingDelayUs()));
+    // About five heads in range say in their next turn that they have finished, which starts
+    // feedback.
+    boolean announcing = random.nextInt(locality.getNearbyBlockCount()) == 0;
+    idleBeaconDueUs =
+        timer.getNowUs()
+            + Math.min(
+                IDLE_BEACON_INTERVAL_US,
+                announcing ? assignment.turn().cycleUs() / 2 : IDLE_BEACON_INTERVAL_US);
+    timer.scheduleTimer(idleBeaconDueUs);
+  }
+}

@@ -1,0 +1,56 @@
+package org.gareplay.protocol.phone.relay;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.gareplay.protocol.content.SymbolEncoder;
+import org.gareplay.protocol.phone.store.GenerationState;
+import org.jspecify.annotations.Nullable;
+
+/** The frames that a relay still has to transmit for one generation: its quota, then repair. */
+final class SendEntry {
+  final GenerationState generation;
+  final Deque<byte[]> towerSymbols = new ArrayDeque<>();
+  boolean live;
+  long queuedAtUs;
+  long expiresAtUs;
+  int quota;
+  int totalQuota;
+
+  /** Repair continues until {@link #getFrameCount} reaches this. */
+  int targetFrameCount;
+
+  long repairExpiresAtUs;
+  int repairCount;
+  int repairLimit;
+  long sentSequence;
+  @Nullable SymbolEncoder encoder;
+  private final boolean asHead;
+
+  SendEntry(GenerationState generation, boolean asHead) {
+    this.generation = generation;
+    this.asHead = asHead;
+  }
+
+  boolean hasWork(long nowUs) {
+    return quota > 0 || isRepairing(nowUs);
+  }
+
+  boolean isRepairing(long nowUs) {
+    return (asHead || generation.complete)
+        && getFrameCount() < targetFrameCount
+        && nowUs < repairExpiresAtUs
+        && repairCount < Math.min(repairLimit, 4 * generation.symbolCount + 16);
+  }
+
+  /**
+   * Returns the frames that count as repair. Phones that ask members do not hear the heads' frames.
+   */
+  int getFrameCount() {
+    return generation.memberFrameCount + (asHead ? generation.headFrameCount : 0);
+  }
+
+  /** A member has no quota, and supplies whole generations to phones that no head covers. */
+  int getNormalRepairCount() {
+    return 2 + (asHead ? totalQuota / 2 : 2 * generation.symbolCount);
+  }
+}

@@ -1,0 +1,183 @@
+package org.gareplay.protocol.phone.session;
+
+import java.util.SplittableRandom;
+import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.acquire.HeadActivity;
+import org.gareplay.protocol.phone.acquire.RecordStore;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.link.DutyBudget;
+import org.gareplay.protocol.phone.link.EdgeSelector;
+import org.gareplay.protocol.phone.link.FrameSender;
+import org.gareplay.protocol.phone.link.Locality;
+import org.gareplay.protocol.phone.link.RadioSurvey;
+import org.gareplay.protocol.phone.playout.LivePlayout;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.Placement;
+import org.gareplay.protocol.tower.UplinkMessage;
+
+/** Enrols the phone and keeps its soft state at the edge fresh. */
+public final class StatusReporter {
+  /** Phones that open the app together enrol spread over this time. */
+  private static final long START_JITTER_US = 1_000_000;
+
+  private static final long START_JITTER_PER_BLOCK_US = 40_000;
+  private static final long WITNESS_INTERVAL_US = 100_000;
+  private static final long FIRST_INTERVAL_US = 1_500_000;
+  private static final long MAX_INTERVAL_US = 10_000_000;
+
+  private final PhoneConfig config;
+  private final LocalTimer timer;
+  private final SplittableRandom random;
+  private final Locality locality;
+  private final FrameSender sender;
+  private final DutyBudget duty;
+  private final EdgeSelector edge;
+  private final RecordStore records;
+  private final RadioSurvey survey;
+  private final HeadActivity heads;
+  private final LivePlayout playout;
+  private final HeadRole head;
+  private long dueUs = Times.FOREVER_US;
+  private long sentAtUs = Times.FOREVER_US;
+  private long intervalUs = FIRST_INTERVAL_US;
+  private long beaconDueUs = Times.FOREVER_US;
+  private long requestedAtEdgeUs;
+  private boolean standby;
+  private int witnessedHeadId = -1;
+  private long witnessDueUs;
+  private boolean reportedDutyAllowed;
+  private boolean reportedSpareBattery;
+  private boolean reportedClaim;
+  private Placement reportedPlacement = Placement.EXPECTED;
+  private int reportedStreamId;
+
+  public StatusReporter(
+      PhoneConfig config,
+      LocalTimer timer,
+      SplittableRandom random,
+      Locality locality,
+      FrameSender sender,
+      DutyBudget duty,
+      EdgeSelector edge,
+      RecordStore records,
+      RadioSurvey survey,
+      HeadActivity heads,
+      LivePlayout playout,
+      HeadRole head) {
+    this.config = config;
+    this.timer = timer;
+    this.random = random;
+    this.locality = locality;
+    this.sender = sender;
+    this.duty = duty;
+    this.edge = edge;
+    this.records = records;
+    this.survey = survey;
+    this.heads = heads;
+    this.playout = playout;
+    this.head = head;
+  }
+
+  public void start() {
+    dueUs =
+        timer.getNowUs()
+            + Times.drawDelayUs(
+                random,
+                locality.isDense()
+                    ? START_JITTER_US
+                    : Math.min(
+                        START_JITTER_US / 3,
+                        START_JITTER_PER_BLOCK_US * locality.getVenue().blocks().size()));
+    beaconDueUs = timer.getNowUs() + Times.drawDelayUs(random, START_JITTER_US);
+  }
+
+  /** Lets a standby vouch for a head that has no other head to do so. */
+  public void onHeadFrame(Frame frame) {
+    if (!standby || frame.block() != locality.getBlock()) {
+      return;
+    }
+    if (frame.senderId() != witnessedHeadId) {
+      witnessedHeadId = frame.senderId();
+      witnessDueUs = timer.getNowUs() + WITNESS_INTERVAL_US;
+    } else if (timer.getNowUs() >= witnessDueUs) {
+      witnessDueUs = timer.getNowUs() + WITNESS_INTERVAL_US;
+      edge.sendMessage(new UplinkMessage.Witness(witnessedHeadId));
+    }
+  }
+
+  public boolean isStandby() {
+    return standby;
+  }
+
+  public void setStandby(boolean standby) {
+    this.standby = standby;
+  }
+
+  public void onStatusRequest(DownlinkMessage.StatusRequest request) {
+    requestedAtEdgeUs = request.edgeTimeUs();
+    requestStatus();
+  }
+
+  /** Sends a status at the next timer. */
+  public void requestStatus() {
+    dueUs = timer.getNowUs();
+    timer.scheduleTimer(dueUs);
+  }
+
+  public void onTimer() {
+    boolean dutyAllowed = duty.isHeadDutyAllowed();
+    boolean spareBattery = duty.hasSpareBattery();
+    boolean changed =
+        edge.isConnected()
+            && (dutyAllowed != reportedDutyAllowed
+                || spareBattery != reportedSpareBattery
+                || playout.getStreamId() != reportedStreamId
+                || survey.getPlacement() != reportedPlacement
+                || (reportedClaim && !head.isActive()));
+    if (timer.pollDeadline(Math.min(dueUs, sentAtUs + getRoleIntervalUs())) || changed) {
+      reportedDutyAllowed = dutyAllowed;
+      reportedSpareBattery = spareBattery;
+      reportedClaim = head.isActive();
+      reportedPlacement = survey.getPlacement();
+      reportedStreamId = playout.getStreamId();
+      edge.sendRequest(
+          new UplinkMessage.Status(
+              timer.getNowUs(),
+              requestedAtEdgeUs,
+              config.ticket(),
+              locality.getBlock(),
+              reportedStreamId,
+              duty.getBatteryPercent(),
+              dutyAllowed,
+              records.getVersions(reportedStreamId),
+              survey.createReport(heads.isCovering()),
+              playout.takeOutcomeCounts(),
+              head.createClaim()));
+
+      sentAtUs = timer.getNowUs();
+      dueUs = sentAtUs + intervalUs - Times.drawDelayUs(random, intervalUs / 4);
+      intervalUs = changed ? intervalUs : Math.min(MAX_INTERVAL_US, 4 * intervalUs / 3);
+      timer.scheduleTimer(Math.min(dueUs, sentAtUs + getRoleIntervalUs()));
+    }
+    if (timer.pollDeadline(beaconDueUs)) {
+      // Neighbours estimate their centrality from these beacons: about 100 per interval in range.
+      if (!locality.isDense() && random.nextInt(locality.getNearbyBlockCount()) == 0) {
+        sender.sendControlFrame(records.createBeacon(true), sender.getLocalPowerDbm());
+      }
+      beaconDueUs = timer.getNowUs() + MAX_INTERVAL_US + Times.drawDelayUs(random, MAX_INTERVAL_US);
+    }
+  }
+
+  private long getRoleIntervalUs() {
+    if (standby) {
+      return DownlinkMessage.MemberAssignment.STANDBY_STATUS_INTERVAL_US;
+    }
+    if (playout.isAwaitingFeed() && !heads.isAudible()) {
+      // Only the answer can tell this phone that a feed has started, and it must do so in time.
+      return Math.max(400_000, 600L * records.getDirectory().playoutDelayMs());
+    }
+    return MAX_INTERVAL_US;
+  }
+}

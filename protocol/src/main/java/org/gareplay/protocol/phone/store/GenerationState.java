@@ -1,0 +1,102 @@
+package org.gareplay.protocol.phone.store;
+
+import java.util.Collections;
+import org.gareplay.protocol.content.GenerationBuffer;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.jspecify.annotations.Nullable;
+
+/** What one phone knows and holds of one authenticated generation. */
+public final class GenerationState {
+  public final GenerationInfo info;
+  public final SegmentState segment;
+  public final int symbolCount;
+  public final int symbolBytes;
+  public final RelaySelector relay = new RelaySelector();
+
+  /** The announcement or manifest that authenticates {@link #info}. */
+  public SignedRecord record;
+
+  public @Nullable GenerationBuffer buffer;
+  public boolean complete;
+
+  /** False for content found in the store after a restart, until its hash has been checked. */
+  boolean verified;
+
+  /** Whether it is in the cache's list of generations in progress. */
+  public boolean active;
+
+  public long activatedAtUs;
+
+  /** When the first symbol of the current or the decoded buffer arrived. */
+  public long firstSymbolAtUs = Times.NEVER_US;
+
+  /** When the newest useful symbol arrived, or else when the generation became active. */
+  public long progressAtUs;
+
+  /** Frames of this generation that the phone has heard or sent, useful or not. */
+  public int headFrameCount;
+
+  public int memberFrameCount;
+
+  /** Whether this phone, as a head, received a live stripe of it. */
+  public boolean striped;
+
+  /** When this phone, as a head, last received tower symbols of it to relay. */
+  public long suppliedAtUs = Times.NEVER_US;
+
+  /** Whether its reception has been counted towards coverage and redundancy estimates. */
+  public boolean assessed;
+
+  /** The most symbols that a fetch has seen held; redundant symbols are no progress. */
+  public int fetchedSymbolCount;
+
+  public int largestReportedDeficit;
+  public long directRequestAtUs = Times.NEVER_US;
+  public @Nullable FeedbackRound feedbackRound;
+
+  public GenerationState(GenerationInfo info, SegmentState segment, SignedRecord record) {
+    this.info = info;
+    this.segment = segment;
+    this.record = record;
+    symbolCount = info.getSymbolCount();
+    symbolBytes = info.getSymbolBytes();
+  }
+
+  public Urgency getUrgency(long nowUs) {
+    if (nowUs > segment.liveUntilUs) {
+      return Urgency.REPLAY;
+    }
+    return info.keyLayer() ? Urgency.LIVE_KEY : Urgency.LIVE_DEPENDENT;
+  }
+
+  public void countFrame(boolean fromHead) {
+    if (fromHead) {
+      headFrameCount++;
+    } else {
+      memberFrameCount++;
+    }
+  }
+
+  /** Returns a request for the missing symbols, and notes its time. */
+  public UplinkMessage.SymbolRequest createDirectRequest(long nowUs) {
+    directRequestAtUs = nowUs;
+    return new UplinkMessage.SymbolRequest(
+        segment.id, Collections.singletonList(new Deficit(info.id(), getDeficit())));
+  }
+
+  /** Returns whether so little is missing that feedback, not a replay request, asks for it. */
+  public boolean isRepairable() {
+    return 2 * getDeficit() <= symbolCount;
+  }
+
+  public int getDeficit() {
+    if (complete) {
+      return 0;
+    }
+    return buffer == null ? symbolCount : buffer.getDeficit();
+  }
+}

@@ -1,0 +1,279 @@
+package org.gareplay.protocol.phone.store;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.phone.ContentStore;
+import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.clock.ProtocolClock;
+import org.gareplay.protocol.phone.link.Locality;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.wire.Counters;
+import org.jspecify.annotations.Nullable;
+
+/** Indexes every authenticated segment and generation, and bounds the content kept for them. */
+public final class SegmentCache {
+  private static final int MAX_SEGMENT_COUNT = 256;
+  private static final int RECENT_LOOKUP_COUNT = 4;
+
+  /** Inactive generations that keep their symbols, so that a later request needs only repair. */
+  private static final int MAX_RETAINED_COUNT = 8;
+
+  /** A generation that is not needed becomes inactive this long after its last progress. */
+  private static final long ACTIVE_TIMEOUT_US = 6_000_000;
+
+  private final PhoneConfig config;
+  private final ContentEngine engine;
+  private final LocalTimer timer;
+  private final ProtocolClock clock;
+  private final Counters counters;
+  private final Locality locality;
+  private final ContentStore store;
+  private final Predicate<SegmentId> isNeeded;
+  private final Map<SegmentId, SegmentState> segments = new LinkedHashMap<>();
+  private final Map<Long, GenerationState> generations = new HashMap<>();
+  private final List<GenerationState> activeGenerations = new ArrayList<>();
+  private final Deque<GenerationState> retainedGenerations = new ArrayDeque<>();
+  private final Map<Long, Integer> contentSizes;
+  private final long[] recentIds = new long[RECENT_LOOKUP_COUNT];
+  private final @Nullable GenerationState[] recentGenerations =
+      new GenerationState[RECENT_LOOKUP_COUNT];
+  private int recentIndex;
+  private long contentBytes;
+
+  /** Creates a cache that never evicts a segment for which {@code isNeeded} holds. */
+  public SegmentCache(
+      PhoneConfig config,
+      ContentEngine engine,
+      LocalTimer timer,
+      ProtocolClock clock,
+      Counters counters,
+      Locality locality,
+      ContentStore store,
+      Predicate<SegmentId> isNeeded) {
+    this.config = config;
+    this.engine = engine;
+    this.timer = timer;
+    this.clock = clock;
+    this.counters = counters;
+    this.locality = locality;
+    this.store = store;
+    this.isNeeded = isNeeded;
+    contentSizes = new LinkedHashMap<>(store.listContents());
+    contentBytes = contentSizes.values().stream().mapToLong(Integer::longValue).sum();
+  }
+
+  public @Nullable SegmentState findSegment(SegmentId id) {
+    return segments.get(id);
+  }
+
+  public @Nullable GenerationState findGeneration(long generationId) {
+    // Consecutive frames mostly belong to the same few generations.
+    for (int index = 0; index < RECENT_LOOKUP_COUNT; index++) {
+      if (recentIds[index] == generationId && recentGenerations[index] != null) {
+        return recentGenerations[index];
+      }
+    }
+    GenerationState generation = generations.get(generationId);
+    if (generation != null) {
+      recentIndex = (recentIndex + 1) % RECENT_LOOKUP_COUNT;
+      recentIds[recentIndex] = generationId;
+      recentGenerations[recentIndex] = generation;
+    }
+    return generation;
+  }
+
+  /** Returns the generations with recent activity, oldest first. */
+  public List<GenerationState> getActiveGenerations() {
+    return activeGenerations;
+  }
+
+  /** Registers a generation from a verified record. */
+  public GenerationState addGeneration(GenerationInfo info, SignedRecord record) {
+    GenerationState generation = generations.get(info.id());
+    if (generation == null) {
+      generation = new GenerationState(info, getOrAddSegment(info.segment()), record);
+      generation.complete = contentSizes.containsKey(info.id());
+      generation.segment.generations.add(generation);
+      generations.put(info.id(), generation);
+      activateGeneration(generation);
+    }
+    return generation;
+  }
+
+  /** Registers a verified manifest, and drops announced generations that it does not list. */
+  public SegmentState addManifest(Manifest manifest, SignedRecord record) {
+    SegmentState segment = getOrAddSegment(manifest.segment());
+    List<GenerationState> listed = new ArrayList<>();
+    manifest.generations().forEach(info -> listed.add(addGeneration(info, record)));
+    listed.forEach(generation -> generation.record = record);
+    segment.generations.removeAll(listed);
+    segment.generations.forEach(this::removeGeneration);
+    segment.generations.clear();
+    segment.generations.addAll(listed);
+    segment.manifestRecord = record;
+    segment.liveUntilUs =
+        manifest.deadlineMs() == 0
+            ? Times.NEVER_US
+            : clock.getEarliestLocalUs(manifest.deadlineMs());
+    return segment;
+  }
+
+  private SegmentState getOrAddSegment(SegmentId id) {
+    if (segments.size() >= MAX_SEGMENT_COUNT && !segments.containsKey(id)) {
+      // Segments without content go first, so that replayed old records cannot displace video.
+      segments.values().stream()
+          .filter(segment -> !isNeeded.test(segment.id))
+          .min(
+              Comparator.comparing(
+                  segment ->
+                      segment.generations.stream()
+                          .anyMatch(
+                              generation -> generation.complete || generation.buffer != null)))
+          .ifPresent(this::removeSegment);
+    }
+    return segments.computeIfAbsent(id, SegmentState::new);
+  }
+
+  public void removeSegment(SegmentState segment) {
+    segment.generations.forEach(this::removeGeneration);
+    segments.remove(segment.id);
+  }
+
+  private void removeGeneration(GenerationState generation) {
+    removeContent(generation.info.id());
+    generation.buffer = null;
+    generations.remove(generation.info.id());
+    activeGenerations.remove(generation);
+    retainedGenerations.remove(generation);
+    Arrays.fill(recentGenerations, null);
+  }
+
+  public void activateGeneration(GenerationState generation) {
+    if (!generation.active) {
+      generation.active = true;
+      generation.activatedAtUs = timer.getNowUs();
+      generation.progressAtUs = timer.getNowUs();
+      activeGenerations.add(generation);
+      retainedGenerations.remove(generation);
+      timer.scheduleTimer(timer.getNowUs() + locality.getSymbolGapUs());
+    }
+  }
+
+  /** Deactivates the generations that are neither progressing nor needed. */
+  public void expireGenerations() {
+    activeGenerations.removeIf(
+        generation -> {
+          if (timer.getNowUs() - generation.progressAtUs > ACTIVE_TIMEOUT_US
+              ? generation.complete || !isNeeded.test(generation.segment.id)
+              : generation.complete && generation.assessed) {
+            generation.active = false;
+            generation.feedbackRound = null;
+            retainOrReleaseSymbols(generation);
+          }
+          return !generation.active;
+        });
+  }
+
+  private void retainOrReleaseSymbols(GenerationState generation) {
+    if (generation.buffer == null || generation.buffer.isPolluted() || !generation.isRepairable()) {
+      generation.buffer = null;
+      return;
+    }
+    retainedGenerations.addLast(generation);
+    if (retainedGenerations.size() > MAX_RETAINED_COUNT) {
+      retainedGenerations.removeFirst().buffer = null;
+    }
+  }
+
+  public void storeContent(GenerationState generation, byte[] content) {
+    generation.buffer = null;
+    generation.complete = true;
+    generation.verified = true;
+    store.putContent(generation.info.id(), content);
+    contentSizes.put(generation.info.id(), content.length);
+    contentBytes += content.length;
+    long excessBytes = contentBytes - config.cacheBytes();
+    List<Long> evictedIds = new ArrayList<>();
+    for (Iterator<Map.Entry<Long, Integer>> iterator = contentSizes.entrySet().iterator();
+        excessBytes > 0 && iterator.hasNext(); ) {
+      Map.Entry<Long, Integer> entry = iterator.next();
+      GenerationState oldest = generations.get(entry.getKey());
+      if (oldest == null || !isNeeded.test(oldest.segment.id)) {
+        evictedIds.add(entry.getKey());
+        excessBytes -= entry.getValue();
+      }
+    }
+    evictedIds.forEach(this::removeContent);
+  }
+
+  private void removeContent(long generationId) {
+    Integer size = contentSizes.remove(generationId);
+    if (size != null) {
+      contentBytes -= size;
+      store.removeContent(generationId);
+    }
+    GenerationState generation = generations.get(generationId);
+    if (generation != null) {
+      generation.complete = false;
+    }
+  }
+
+  /**
+   * Returns verified content. If the store lost or damaged it, the generation is incomplete again.
+   */
+  public byte @Nullable [] loadContent(GenerationState generation) {
+    byte[] content = store.getContent(generation.info.id());
+    if (content != null
+        && content.length == generation.info.length()
+        && (generation.verified || generation.info.matchesContent(content))) {
+      generation.verified = true;
+      return content;
+    }
+    counters.increment("cache_entries_damaged");
+    removeContent(generation.info.id());
+    activateGeneration(generation);
+    return null;
+  }
+
+  /** Returns the segment, or its key layer, if it is complete and has the manifest's hash. */
+  public byte @Nullable [] assembleSegment(SegmentState segment, boolean keyLayerOnly) {
+    Manifest manifest = segment.getManifest();
+    if (manifest == null || !segment.isComplete(keyLayerOnly)) {
+      return null;
+    }
+    List<byte[]> contents = new ArrayList<>();
+    for (GenerationState generation : segment.generations) {
+      if (!keyLayerOnly || generation.info.keyLayer()) {
+        byte[] content = loadContent(generation);
+        if (content == null) {
+          return null;
+        }
+        contents.add(content);
+      }
+    }
+    byte[] bytes =
+        keyLayerOnly
+            ? engine.assembleKeyLayer(manifest, contents)
+            : engine.assembleSegment(manifest, contents);
+    if (bytes == null) {
+      counters.increment("segment_hash_mismatches");
+      segment.generations.forEach(generation -> generation.verified = false);
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,59 @@
+package org.gareplay.protocol.phone.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.Times;
+import org.jspecify.annotations.Nullable;
+
+/** What one phone knows of one segment. */
+public final class SegmentState {
+  public final SegmentId id;
+
+  /** The announced generations; once the manifest is known, exactly its generations in order. */
+  public final List<GenerationState> generations = new ArrayList<>();
+
+  public @Nullable SignedRecord manifestRecord;
+
+  /** The local time of the playout deadline. */
+  long liveUntilUs = Times.FOREVER_US;
+
+  public SegmentState(SegmentId id) {
+    this.id = id;
+  }
+
+  public @Nullable Manifest getManifest() {
+    return manifestRecord == null ? null : (Manifest) manifestRecord.getBody();
+  }
+
+  /** Returns whether the manifest and all generations, or all of the key layer, are held. */
+  public boolean isComplete(boolean keyLayerOnly) {
+    for (GenerationState generation : generations) {
+      if (!generation.complete && (!keyLayerOnly || generation.info.keyLayer())) {
+        return false;
+      }
+    }
+    return manifestRecord != null;
+  }
+
+  public int getSymbolCount() {
+    return generations.stream().mapToInt(generation -> generation.symbolCount).sum();
+  }
+
+  public int getDeficit() {
+    return generations.stream().mapToInt(GenerationState::getDeficit).sum();
+  }
+
+  public List<Deficit> listDeficits() {
+    List<Deficit> deficits = new ArrayList<>();
+    for (GenerationState generation : generations) {
+      if (!generation.complete) {
+        deficits.add(new Deficit(generation.info.id(), generation.getDeficit()));
+      }
+    }
+    return deficits;
+  }
+}

@@ -1,0 +1,2 @@
+/** What a phone holds of segments, generations and clips. */
+package org.gareplay.protocol.phone.store;

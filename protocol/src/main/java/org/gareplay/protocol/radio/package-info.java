@@ -1,0 +1,2 @@
+/** Radio frames and channel settings. */
+package org.gareplay.protocol.radio;

@@ -1,0 +1,19 @@
+package org.gareplay.protocol.time;
+
+import java.util.SplittableRandom;
+
+/** Sentinel times and random delays, in microseconds. */
+public final class Times {
+  /** A time earlier than any event that is still safe to subtract from. */
+  public static final long NEVER_US = Long.MIN_VALUE / 4;
+
+  /** A time later than any event that is still safe to add to. */
+  public static final long FOREVER_US = Long.MAX_VALUE / 4;
+
+  private Times() {}
+
+  /** Returns a uniformly distributed delay below {@code maximumUs}. */
+  public static long drawDelayUs(SplittableRandom random, long maximumUs) {
+    return (long) (random.nextDouble() * maximumUs);
+  }
+}

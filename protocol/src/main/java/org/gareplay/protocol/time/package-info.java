@@ -1,0 +1,2 @@
+/** Time arithmetic that phones and edges share. */
+package org.gareplay.protocol.time;

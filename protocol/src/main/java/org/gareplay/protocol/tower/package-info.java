@@ -1,0 +1,2 @@
+/** The messages between a phone and an edge. */
+package org.gareplay.protocol.tower;

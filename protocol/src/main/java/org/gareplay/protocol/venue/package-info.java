@@ -1,0 +1,2 @@
+/** The seating plan and tickets. */
+package org.gareplay.protocol.venue;

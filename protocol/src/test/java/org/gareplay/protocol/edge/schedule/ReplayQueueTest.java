@@ -1,0 +1,92 @@
+package org.gareplay.protocol.edge.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
+import static org.gareplay.protocol.testing.TestOrigin.UPLOAD_ID;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.gareplay.protocol.content.RlncContentEngine;
+import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An upload of six segments is requested at time 0, and a cut of live video later. */
+class ReplayQueueTest {
+  private static final long ALL_GENERATIONS = -1L;
+  private final TestNetwork network = new TestNetwork();
+  private final ContentCatalogue catalogue =
+      new ContentCatalogue(network.edges.get(0), new RlncContentEngine());
+  private final ReplayQueue queue = new ReplayQueue(catalogue);
+  private final List<TestSegment> upload =
+      Stream.generate(() -> storeSegment(UPLOAD_ID)).limit(6).toList();
+  private final TestSegment cut = storeSegment(LIVE_ID);
+
+  @ParameterizedTest
+  @CsvSource({"-1, false, 3", "-1, true, 3", "2, false, 0"})
+  void shouldServeGapFirstAndNewClipOncePlayingClipIsAhead(
+      long generationMask, boolean pushed, int expectedIndex) {
+    if (pushed) {
+      pushUpload();
+    } else {
+      upload.forEach(segment -> requestSegment(0, segment, ALL_GENERATIONS));
+    }
+    requestSegment(SECOND_US, cut, generationMask);
+
+    List<TestSegment> expected = new ArrayList<>(upload);
+    expected.add(expectedIndex, cut);
+    assertSentSegments(2 * SECOND_US, expected);
+  }
+
+  @Test
+  void shouldSkipPushedAndRequestedSegmentThatNobodyRequestsAgain() {
+    pushUpload();
+    requestSegment(0, upload.get(0), ALL_GENERATIONS);
+    requestSegment(0, upload.get(1), ALL_GENERATIONS);
+    requestSegment(2 * SECOND_US, upload.get(1), ALL_GENERATIONS);
+
+    assertSentSegments(4 * SECOND_US, upload.subList(1, 6));
+  }
+
+  private TestSegment storeSegment(int streamId) {
+    TestSegment segment = network.origin.captureSegment(streamId, 12_000, false);
+    catalogue.addRecord(segment.record());
+    segment
+        .getManifest()
+        .generations()
+        .forEach(
+            info ->
+                catalogue.addGeneration(
+                    0, info, segment.record(), segment.contents().get(info.index())));
+    return segment;
+  }
+
+  private void pushUpload() {
+    queue.pushClip(0, (ClipEntry) network.origin.publishClip("goal", upload).getBody());
+  }
+
+  private void requestSegment(long nowUs, TestSegment segment, long generationMask) {
+    queue.addRequest(
+        nowUs,
+        1,
+        new UplinkMessage.StripeRequest(segment.getManifest().segment(), generationMask, 0));
+  }
+
+  private void assertSentSegments(long nowUs, List<TestSegment> expected) {
+    assertThat(
+            Stream.generate(() -> queue.pollItem(nowUs))
+                .takeWhile(Objects::nonNull)
+                .map(item -> item.entry().info.segment())
+                .distinct())
+        .containsExactlyElementsOf(
+            expected.stream().map(segment -> segment.getManifest().segment()).toList());
+  }
+}

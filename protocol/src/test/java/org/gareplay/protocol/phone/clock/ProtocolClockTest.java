@@ -1,0 +1,121 @@
+package org.gareplay.protocol.phone.clock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProtocolClockTest {
+  /** The origin's clock minus the phone's. */
+  private static final long OFFSET_US = 1_800_000_000_000_000L;
+
+  private final ProtocolClock clock = new ProtocolClock();
+  private long nowUs = 5_000_000;
+
+  @Test
+  void shouldCombineFastestUplinkAndFastestDownlink() {
+    addRoundTrip(2000, 80_000, OFFSET_US);
+    addRoundTrip(90_000, 2000, OFFSET_US);
+
+    assertThat(getErrorUs()).isCloseTo(0, within(100L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100000", "100000, 0", "25000, 25000"})
+  void shouldNeverEstimateDeadlineLateOnAsymmetricLink(long uplinkUs, long downlinkUs) {
+    addRoundTrip(uplinkUs, downlinkUs, OFFSET_US);
+    long deadlineUs = nowUs + SEGMENT_US;
+
+    assertThat(clock.getEarliestLocalUs((deadlineUs + OFFSET_US) / 1000))
+        .isBetween(deadlineUs - uplinkUs - downlinkUs, deadlineUs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_000_000, 3_000_000})
+  void shouldFollowStepOfServerClock(long stepUs) {
+    addRoundTrip(10_000, 10_000, OFFSET_US);
+    addRoundTrip(10_000, 10_000, OFFSET_US + stepUs);
+
+    assertThat(getErrorUs()).isCloseTo(stepUs, within(100L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-80, 80})
+  void shouldTrackOscillatorDrift(int driftPpm) {
+    long driftUs = 0;
+    for (int count = 0; count < 600; count++) {
+      nowUs += SECOND_US - 20_000;
+      driftUs += driftPpm;
+      addRoundTrip(10_000, 10_000, OFFSET_US + driftUs);
+    }
+
+    assertThat(getErrorUs()).isCloseTo(driftUs, within(500L));
+  }
+
+  @Test
+  void shouldUseNewestSignedTimeWithoutRoundTrip() {
+    clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 - 50);
+    clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 - 60_000);
+
+    assertThat(clock.hasRoundTrip()).isFalse();
+    assertThat(getErrorUs()).isBetween(-50_000L, 0L);
+    assertThat(clock.getEarliestLocalUs((nowUs + OFFSET_US) / 1000))
+        .isBetween(nowUs - SECOND_US, nowUs);
+  }
+
+  @Test
+  void shouldAlignWithOverheardHeads() {
+    addRoundTrip(30_000, 10_000, OFFSET_US);
+    assertThat(getErrorUs()).isCloseTo(10_000, within(100L));
+
+    overhearClocks(0, 0, 0, 0);
+    assertThat(getErrorUs()).isCloseTo(0, within(1000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-300_000, 300_000})
+  void shouldIgnoreOneFalseClockAmongHeads(int errorUs) {
+    addRoundTrip(10_000, 10_000, OFFSET_US);
+    overhearClocks(0, errorUs, 0, 0);
+
+    assertThat(getErrorUs()).isCloseTo(0, within(1000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-300_000, 300_000})
+  void shouldBoundShiftAndKeepDeadlinesWhenAllOverheardClocksAreFalse(int errorUs) {
+    for (int count = 0; count < 100; count++) {
+      addRoundTrip(25_000, 25_000, OFFSET_US);
+    }
+    long expectedLocalUs = clock.getEarliestLocalUs(OFFSET_US / 1000);
+    overhearClocks(errorUs, errorUs, errorUs, errorUs, errorUs);
+
+    assertThat(getErrorUs()).isCloseTo(0, within(2 * ProtocolClock.MAX_CORRECTION_US));
+    assertThat(clock.getEarliestLocalUs(OFFSET_US / 1000)).isEqualTo(expectedLocalUs);
+  }
+
+  private void addRoundTrip(long uplinkUs, long downlinkUs, long offsetUs) {
+    long sentAtUs = nowUs;
+    nowUs += uplinkUs + downlinkUs;
+    clock.addRoundTrip(sentAtUs, nowUs, sentAtUs + uplinkUs + offsetUs);
+  }
+
+  /** Receives frames for 2 s; the clock of sender {@code i} is off by {@code errorsUs[i]}. */
+  private void overhearClocks(int... errorsUs) {
+    for (int count = 0; count < 100; count++) {
+      nowUs += 20_000;
+      for (int senderId = 0; senderId < errorsUs.length; senderId++) {
+        clock.addOverheardClock(nowUs, senderId, (int) (nowUs + OFFSET_US + errorsUs[senderId]));
+      }
+    }
+  }
+
+  private long getErrorUs() {
+    return clock.getTimeUs(nowUs) - nowUs - OFFSET_US;
+  }
+}
