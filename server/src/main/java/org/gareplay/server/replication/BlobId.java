@@ -6,7 +6,7 @@ import org.gareplay.protocol.wire.WireWriter;
 
 /** Names bulk data that a log entry refers to: a hash of its content, and its file size. */
 public record BlobId(long hash, int fileBytes) {
-  static final int MAX_FILE_BYTES = 12 << 20;
+  static final int MAX_FILE_BYTES = 17 << 20;
 
   static BlobId readFrom(WireReader reader) {
     return new BlobId(reader.readInt64(), reader.readInt32("blob size", 1, MAX_FILE_BYTES));

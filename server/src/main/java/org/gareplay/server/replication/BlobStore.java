@@ -22,7 +22,7 @@ final class BlobStore {
   private static final Logger logger = LoggerFactory.getLogger(BlobStore.class);
   private static final int FORMAT_VERSION = 1;
 
-  /** Few, so that repair never delays a heartbeat on the same connection by much. */
+  /** Few, so that repair never delays a new blob on the same connection by much. */
   private static final int MAX_REPAIR_REQUEST_COUNT = 2;
 
   private static final long REQUEST_TIMEOUT_US = 500_000;

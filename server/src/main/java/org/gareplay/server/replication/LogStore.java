@@ -33,7 +33,7 @@ final class LogStore implements RaftStore {
   private static final int STATE_RECORD = 1;
   private static final int ENTRY_RECORD = 2;
   private static final int COMMIT_RECORD = 3;
-  private static final int MAX_RECORD_BYTES = 4096;
+  private static final int MAX_RECORD_BYTES = Operation.MAX_PAYLOAD_BYTES + 96;
   private static final int READ_WINDOW_BYTES = 1 << 20;
 
   private record DeferredAction(long requiredBytes, Runnable action) {}

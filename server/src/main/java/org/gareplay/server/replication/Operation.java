@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The content of a log entry. Once it is written, the payload stays only on disk. */
 final class Operation {
-  static final int MAX_PAYLOAD_BYTES = 4000;
+  static final int MAX_PAYLOAD_BYTES = 12_000;
 
   /** An index that the proposer knew to be committed. */
   final long knownCommitIndex;

@@ -81,7 +81,7 @@ final class PeerMonitor {
     writer.writeInt64(voting ? store.getDurableBytes() : 0).writeInt64(peer.witnessedBytes);
     boolean electable = voting && coversPeerLogs(store.getLastPosition());
     writer.writeBoolean(diskFull).writeBoolean(electable && !isDiskDegraded());
-    context.sendToReplica(replicaId, writer.toByteArray());
+    context.sendControlToReplica(replicaId, writer.toByteArray());
   }
 
   void onStatus(int replicaId, WireReader reader) {

@@ -1,6 +1,15 @@
 package org.gareplay.server.replication;
 
-/** Sends to a peer in order. Messages may be lost silently. */
+/** Two ordered channels to each peer. Messages may be lost silently. */
 public interface PeerTransport {
+  /** Sends a message that may be large, or that must stay behind a large one. */
   void sendToReplica(int replicaId, byte[] message);
+
+  /**
+   * Sends a small message that must not wait behind those of {@link #sendToReplica}. The default
+   * suits a network without queues.
+   */
+  default void sendControlToReplica(int replicaId, byte[] message) {
+    sendToReplica(replicaId, message);
+  }
 }

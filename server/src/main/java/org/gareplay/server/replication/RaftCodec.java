@@ -12,6 +12,7 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import java.util.List;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -142,6 +143,17 @@ final class RaftCodec {
         .setTerm(term)
         .setExpectedNextIndex(nextIndex)
         .setFlowControlSequenceNumber(sequenceNumber)
+        .build();
+  }
+
+  /** Returns a request that matches every log, and only shows that the leader is alive. */
+  static AppendEntriesRequest createHeartbeat(RaftEndpoint sender, int term) {
+    return MODELS
+        .createAppendEntriesRequestBuilder()
+        .setGroupId(GROUP_ID)
+        .setSender(sender)
+        .setTerm(term)
+        .setLogEntries(List.of())
         .build();
   }
 

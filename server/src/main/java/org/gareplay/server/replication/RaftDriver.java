@@ -164,6 +164,9 @@ final class RaftDriver implements Transport, StateMachine {
   }
 
   void runDueTasks() {
+    if (blockedRequest != null && blockedRequest.getTerm() < getTerm()) {
+      blockedRequest = null;
+    }
     if (blockedRequest != null && countAcceptableEntries(blockedRequest) > 0) {
       onAppendRequest(blockedRequest);
     }
@@ -253,7 +256,9 @@ final class RaftDriver implements Transport, StateMachine {
   private void onAppendRequest(AppendEntriesRequest request) {
     int count = countAcceptableEntries(request);
     boolean blocked = count == 0 && !request.getLogEntries().isEmpty();
-    blockedRequest = blocked ? request : null;
+    if (!request.getLogEntries().isEmpty()) {
+      blockedRequest = blocked ? request : null;
+    }
     // Without its sequence number a request is a heartbeat: the leader keeps waiting for the
     // answer.
     node.handle(
@@ -306,6 +311,9 @@ final class RaftDriver implements Transport, StateMachine {
       // The followers may sync an entry while the leader does.
       sentCommitIndex = getCommitIndex();
       sendNow(target, RaftCodec.copyRequest(request).setCommitIndex(sentCommitIndex).build());
+      if (!request.getLogEntries().isEmpty()) {
+        sendNow(target, RaftCodec.createHeartbeat(request.getSender(), request.getTerm()));
+      }
       return;
     }
     if (!isSupportable(message) || (message instanceof PreVoteRequest && !mayStartElection())) {
@@ -334,7 +342,13 @@ final class RaftDriver implements Transport, StateMachine {
       if (message instanceof AppendEntriesRequest request) {
         writer.writeInt32(store.getPrefixChecksum(request.getPreviousLogIndex()));
       }
-      context.sendToReplica(ReplicaEndpoint.getReplicaId(target), writer.toByteArray());
+      int replicaId = ReplicaEndpoint.getReplicaId(target);
+      if (message instanceof AppendEntriesRequest request && !request.getLogEntries().isEmpty()) {
+        // Entries stay behind their blobs, which the follower would otherwise request again.
+        context.sendToReplica(replicaId, writer.toByteArray());
+      } else {
+        context.sendControlToReplica(replicaId, writer.toByteArray());
+      }
     } catch (RuntimeException e) {
       failure = e;
     }

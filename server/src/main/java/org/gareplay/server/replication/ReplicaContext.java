@@ -66,4 +66,8 @@ public final class ReplicaContext {
   void sendToReplica(int replicaId, byte[] message) {
     transport.sendToReplica(replicaId, message);
   }
+
+  void sendControlToReplica(int replicaId, byte[] message) {
+    transport.sendControlToReplica(replicaId, message);
+  }
 }

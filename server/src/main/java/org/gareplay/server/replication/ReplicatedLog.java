@@ -140,6 +140,10 @@ public final class ReplicatedLog {
     return leaderTerm != 0;
   }
 
+  public int getTerm() {
+    return store.getTerm();
+  }
+
   /** Returns -1 if no leader is known. */
   public int getLeaderId() {
     return raft == null ? -1 : raft.getLeaderId();
@@ -190,7 +194,7 @@ public final class ReplicatedLog {
 
   /**
    * Stores the concatenation of {@code parts} on all replicas. Calls {@code proposer} once it is
-   * durable here, unless the leadership changes first.
+   * durable here, unless the leadership changes first. Proposers run in the order of the calls.
    */
   public void replicateBlob(long hash, List<byte[]> parts, Consumer<BlobId> proposer) {
     int term = leaderTerm;

@@ -41,7 +41,11 @@ public final class OriginReplica implements AutoCloseable {
   private final OriginOptions options;
   private final NodeRunner runner;
   private final Origin origin;
-  private final Map<Integer, MessageClient> peers = new ConcurrentHashMap<>();
+  private final Map<Integer, MessageClient> dataLinks = new ConcurrentHashMap<>();
+
+  /** Votes and heartbeats have connections of their own, so that queued video cannot delay them. */
+  private final Map<Integer, MessageClient> controlLinks = new ConcurrentHashMap<>();
+
   private volatile @Nullable MessageServer server;
 
   private OriginReplica(OriginOptions options, NodeRunner runner) throws IOException {
@@ -88,16 +92,15 @@ public final class OriginReplica implements AutoCloseable {
                 runner.runEvent(nowUs -> dispatchMessage(nowUs, connection, message)));
     for (int id = 0; id < nodes.size(); id++) {
       if (id != options.replicaId()) {
-        peers.put(
-            id,
-            MessageClient.connect(
-                runner.getLoop(),
-                nodes.get(id).getMessageAddress(),
-                options.keys(),
-                Role.REPLICA,
-                message -> {}));
+        dataLinks.put(id, connectToPeer(nodes.get(id)));
+        controlLinks.put(id, connectToPeer(nodes.get(id)));
       }
     }
+  }
+
+  private MessageClient connectToPeer(VenueFile.Node node) throws IOException {
+    return MessageClient.connect(
+        runner.getLoop(), node.getMessageAddress(), options.keys(), Role.REPLICA, message -> {});
   }
 
   private void dispatchMessage(long nowUs, Connection connection, byte[] message) {
@@ -186,7 +189,15 @@ public final class OriginReplica implements AutoCloseable {
   private final class Host implements OriginHost {
     @Override
     public void sendToReplica(int replicaId, byte[] message) {
-      MessageClient peer = peers.get(replicaId);
+      sendToPeer(dataLinks.get(replicaId), message);
+    }
+
+    @Override
+    public void sendControlToReplica(int replicaId, byte[] message) {
+      sendToPeer(controlLinks.get(replicaId), message);
+    }
+
+    private void sendToPeer(@Nullable MessageClient peer, byte[] message) {
       if (peer != null && peer.isConnected() && !options.hooks().peerLinksCut().getAsBoolean()) {
         peer.sendMessage(
             new WireWriter(1 + message.length)

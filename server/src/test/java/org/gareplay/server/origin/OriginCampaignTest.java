@@ -98,7 +98,10 @@ class OriginCampaignTest {
       case 6 -> cluster.cutLinks[id][random.nextInt(EDGE + 1)] = true;
       case 7 -> node.fsyncUs = random.nextInt(1, 600_000);
       case 8 -> cluster.nodes.get(id % 3).disk.setFreeBytes(1 << 20);
-      case 9 -> cluster.lossShare = random.nextBoolean() ? 0.05 : 0;
+      case 9 -> {
+        cluster.lossShare = random.nextBoolean() ? 0.05 : 0;
+        cluster.replicaLinkBytesPerSecond = random.nextBoolean() ? 100_000 : 0;
+      }
       case 10, 11 -> {
         if (backups[id % 3] == null) {
           backups[id % 3] = cluster.copyDisk(id % 3);

@@ -217,6 +217,21 @@ class OriginFaultTest {
     }
   }
 
+  @Test
+  void shouldSlowThePublisherAndKeepTheLeaderWhileTheReplicasLinksAreOverloaded() {
+    try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
+      cluster.advanceMs(1000);
+      int term = cluster.getOrigin(0).getStatus().replica().term();
+      cluster.replicaLinkBytesPerSecond = 3 * cluster.chunkBytes;
+      cluster.advanceMs(30_000);
+      assertThat(cluster.acknowledged).as("segments of 15, at 60 % capacity").hasSizeBetween(6, 9);
+
+      cluster.replicaLinkBytesPerSecond = 100 * cluster.chunkBytes;
+      cluster.assertConverged();
+      assertThat(cluster.getOrigin(0).getStatus().replica().term()).isEqualTo(term);
+    }
+  }
+
   /** Only the crashed leader and the replica that loses data hold segments 2 and 3. */
   @ParameterizedTest
   @ValueSource(strings = {"empty", "old", "old and unnoticed", "corrupt", "truncated"})

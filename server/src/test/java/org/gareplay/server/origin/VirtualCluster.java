@@ -50,6 +50,7 @@ final class VirtualCluster implements AutoCloseable {
     boolean running;
     int incarnation;
     private long timerUs;
+    private final long[] linkIdleAtUs = new long[PUBLISHER];
 
     Node(int id) {
       this.id = id;
@@ -57,7 +58,19 @@ final class VirtualCluster implements AutoCloseable {
 
     @Override
     public void sendToReplica(int replicaId, byte[] message) {
-      sendMessage(this, nodes.get(replicaId), message);
+      long queueUs = 0;
+      if (id < PUBLISHER && replicaId < PUBLISHER && replicaLinkBytesPerSecond > 0) {
+        linkIdleAtUs[replicaId] =
+            Math.max(nowUs, linkIdleAtUs[replicaId])
+                + 1_000_000L * message.length / replicaLinkBytesPerSecond;
+        queueUs = linkIdleAtUs[replicaId] - nowUs;
+      }
+      sendMessage(this, nodes.get(replicaId), message, queueUs);
+    }
+
+    @Override
+    public void sendControlToReplica(int replicaId, byte[] message) {
+      sendMessage(this, nodes.get(replicaId), message, 0);
     }
 
     @Override
@@ -160,6 +173,10 @@ final class VirtualCluster implements AutoCloseable {
   Publisher publisher;
   Consumer<byte[]> messageObserver = message -> {};
   double lossShare;
+
+  /** The capacity of each data channel between replicas, or 0 for no limit. */
+  int replicaLinkBytesPerSecond;
+
   int maxMessageBytes = Integer.MAX_VALUE;
   int chunkBytes = 2000;
   boolean capturing = true;
@@ -366,7 +383,7 @@ final class VirtualCluster implements AutoCloseable {
             });
   }
 
-  private void sendMessage(Node sender, Node receiver, byte[] message) {
+  private void sendMessage(Node sender, Node receiver, byte[] message, long queueUs) {
     trafficDigest.update(
         new WireWriter()
             .writeInt64(nowUs)
@@ -381,7 +398,7 @@ final class VirtualCluster implements AutoCloseable {
       return;
     }
     receiver.scheduleCall(
-        nowUs + sender.sendDelayUs,
+        nowUs + queueUs + sender.sendDelayUs,
         () -> {
           if (receiver.id == PUBLISHER) {
             publisher.onMessage(nowUs, sender.id, message);
