@@ -85,7 +85,7 @@ final class ReplayLibrary {
       return;
     }
     playlist.addSegment(segment, "", "full");
-    if (index + 1 == clip.segmentHashes().size()) {
+    if (index + 1 == clip.getSegmentCount()) {
       playlist.markEnded();
     }
   }

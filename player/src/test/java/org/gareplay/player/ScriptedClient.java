@@ -16,7 +16,6 @@ import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
-import org.gareplay.protocol.record.Sha256;
 
 /** A client whose outcomes the test chooses, and which records the commands that it receives. */
 public final class ScriptedClient implements GaReplayClient {
@@ -73,7 +72,7 @@ public final class ScriptedClient implements GaReplayClient {
             withdrawn,
             4000,
             new SegmentId(MAIN_STREAM_ID, sequence - 1),
-            Collections.nCopies(2, Sha256.fromDigest(new byte[32])));
+            2);
     listener.onCatalogueChanged(clip);
     return clip;
   }

@@ -35,7 +35,7 @@ final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implement
           EdgeNode edge =
               context.plugin().createEdge(config, this, context.content().getPayloadEngine());
           return new EdgeProcess(
-              edge, new OriginFeed(backbone.replicas.size(), this::sendToOrigin, edge));
+              edge, new OriginFeed(edgeId, backbone.replicas.size(), this::sendToOrigin, edge));
         });
   }
 
@@ -71,6 +71,11 @@ final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implement
                 .harness()
                 .getTower()
                 .sendDownlink(timeUs, edgeId, connectionId, message, isVideo));
+  }
+
+  @Override
+  public void sendToEdges(int targetEdgeId, byte[] message) {
+    Objects.requireNonNull(getProcess()).feed().sendToEdges(targetEdgeId, message);
   }
 
   @Override

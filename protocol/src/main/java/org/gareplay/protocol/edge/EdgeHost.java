@@ -5,6 +5,9 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 
 /** The facilities that an {@link EdgeNode} uses. No method blocks or calls back. */
 public interface EdgeHost {
+  /** Addresses every edge, the sender included. */
+  int ALL_EDGES = -1;
+
   /** Sends a message in order; it is lost silently if the connection is down. */
   void sendToPhone(int connectionId, byte[] message);
 
@@ -15,6 +18,12 @@ public interface EdgeHost {
 
   /** Asks the origin for a saved segment. The answer may never come; the edge retries. */
   void fetchSegment(SegmentId segment);
+
+  /**
+   * Sends up to 64 kB through the origin to {@code edgeId} or {@link #ALL_EDGES}. The message may
+   * be lost silently.
+   */
+  default void sendToEdges(int edgeId, byte[] message) {}
 
   /** Returns how long a phone's message may have waited on this machine without being handled. */
   default long getInputLagUs() {

@@ -28,6 +28,9 @@ public interface EdgeNode {
   /** Answers {@link EdgeHost#fetchSegment}; {@code contents} follows the manifest's order. */
   void onStoredSegment(long nowUs, SignedRecord manifest, List<byte[]> contents);
 
+  /** Handles a message of {@link EdgeHost#sendToEdges}. */
+  default void onEdgeMessage(long nowUs, byte[] message) {}
+
   void onTimer(long nowUs);
 
   long getNextTimerUs();

@@ -13,7 +13,6 @@ import org.gareplay.protocol.wire.WireWriter;
  *
  * @param sequence position in the catalogue log of the match: 1, 2, 3 and so on without gaps
  * @param runs the segment numbers, ascending
- * @param segmentHashes the hashes of the top rendition if there are at most 32, otherwise empty
  */
 public record ClipEntry(
     long matchId,
@@ -24,8 +23,7 @@ public record ClipEntry(
     int durationMs,
     StreamFormat format,
     int streamId,
-    List<Run> runs,
-    List<Sha256> segmentHashes)
+    List<Run> runs)
     implements RecordBody {
   public static final int MAX_DURATION_MS = 64_000;
   public static final int MAX_SEGMENT_COUNT = 32;
@@ -65,7 +63,7 @@ public record ClipEntry(
       boolean withdrawn,
       int durationMs,
       SegmentId firstSegment,
-      List<Sha256> segmentHashes) {
+      int segmentCount) {
     this(
         matchId,
         sequence,
@@ -75,8 +73,7 @@ public record ClipEntry(
         durationMs,
         StreamFormat.BASIC,
         firstSegment.streamId(),
-        Collections.singletonList(new Run(firstSegment.number(), segmentHashes.size())),
-        segmentHashes);
+        Collections.singletonList(new Run(firstSegment.number(), segmentCount)));
   }
 
   /** Returns how many segments of {@code segmentMs} the longest clip has. */
@@ -117,8 +114,7 @@ public record ClipEntry(
             reader.readInt32(),
             StreamFormats.readFormat(reader),
             reader.readInt32(),
-            reader.readList(MAX_RUN_COUNT, Run::readFrom),
-            reader.readList(MAX_SEGMENT_COUNT, Sha256::readFrom));
+            reader.readList(MAX_RUN_COUNT, Run::readFrom));
     WireReader.checkRange(
         "clip segment count",
         entry.getSegmentCount(),
@@ -137,6 +133,5 @@ public record ClipEntry(
     writer.writeInt32(sequence).writeString(name).writeString(title);
     writer.writeBoolean(withdrawn).writeInt32(durationMs);
     StreamFormats.writeFormat(writer, format).writeInt32(streamId).writeList(runs, Run::writeRun);
-    writer.writeList(segmentHashes, (out, hash) -> hash.writeTo(out));
   }
 }

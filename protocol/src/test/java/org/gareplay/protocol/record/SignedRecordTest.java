@@ -84,12 +84,11 @@ class SignedRecordTest {
                 2000,
                 format,
                 77,
-                List.of(new ClipEntry.Run(5, 3), new ClipEntry.Run(9, 7)),
-                List.of()),
+                List.of(new ClipEntry.Run(5, 3), new ClipEntry.Run(9, 7))),
             "24",
             "00000002 0161 0142 01 000007d0"
                 + formatHex
-                + "0000004d 0002 00000005 0003 00000009 0007 0000"),
+                + "0000004d 0002 00000005 0003 00000009 0007"),
         arguments(new KeyRotation(HASH_HEX), "25", HASH_HEX),
         arguments(
             new Timeline(9, 2000, List.of(new Timeline.Stream(77, 5, true, 3, 200))),
@@ -192,8 +191,7 @@ class SignedRecordTest {
                 1,
                 format,
                 1,
-                Collections.nCopies(ClipEntry.MAX_RUN_COUNT, new ClipEntry.Run(1, 1)),
-                List.of()));
+                Collections.nCopies(ClipEntry.MAX_RUN_COUNT, new ClipEntry.Run(1, 1))));
 
     for (RecordBody body : bodies) {
       assertThat(new Frame(0, 0, true, 0, 0, new FrameBody.RecordCopy(signBody(body))).toBytes())

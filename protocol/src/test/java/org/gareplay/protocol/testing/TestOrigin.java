@@ -169,7 +169,7 @@ public final class TestOrigin {
             withdrawn,
             2000 * clipSegments.size(),
             clipSegments.get(0).getManifest().segment(),
-            clipSegments.stream().map(segment -> segment.getManifest().sha256()).toList()));
+            clipSegments.size()));
   }
 
   TestSegment findSegment(SegmentId id) {

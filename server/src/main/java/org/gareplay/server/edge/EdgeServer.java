@@ -12,10 +12,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import org.gareplay.protocol.content.RlncContentEngine;
-import org.gareplay.protocol.edge.node.Edge;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.edge.node.Edge;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -91,7 +91,7 @@ public final class EdgeServer implements AutoCloseable {
             venue.toCapacity(),
             new SecureRandom().nextLong());
     node = options.nodeFactory().apply(config, new SocketHost());
-    feed = new OriginFeed(venue.origins().size(), this::sendToOrigin, node);
+    feed = new OriginFeed(options.edgeId(), venue.origins().size(), this::sendToOrigin, node);
     http =
         new HttpService(
             venue.edges().get(options.edgeId()).getHttpAddress(), options.keys(), javalin -> {});
@@ -243,6 +243,11 @@ public final class EdgeServer implements AutoCloseable {
     public long getInputLagUs() {
       PhoneServer server = phones;
       return server == null ? 0 : server.getInputLagUs();
+    }
+
+    @Override
+    public void sendToEdges(int edgeId, byte[] message) {
+      feed.sendToEdges(edgeId, message);
     }
 
     @Override

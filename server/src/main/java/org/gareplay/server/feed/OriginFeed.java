@@ -15,6 +15,7 @@ public final class OriginFeed {
   private static final long SUBSCRIPTION_INTERVAL_US = 250_000;
   private static final long LEADER_TIMEOUT_US = 600_000;
 
+  private final int edgeId;
   private final int replicaCount;
   private final OriginTransport transport;
   private final EdgeNode edge;
@@ -27,7 +28,8 @@ public final class OriginFeed {
 
   private long malformedMessageCount;
 
-  public OriginFeed(int replicaCount, OriginTransport transport, EdgeNode edge) {
+  public OriginFeed(int edgeId, int replicaCount, OriginTransport transport, EdgeNode edge) {
+    this.edgeId = edgeId;
     this.replicaCount = replicaCount;
     this.transport = transport;
     this.edge = edge;
@@ -40,6 +42,14 @@ public final class OriginFeed {
       if (leaderId < 0 || replicaId == leaderId) {
         transport.sendToOrigin(replicaId, request);
       }
+    }
+  }
+
+  /** Implements {@code EdgeHost.sendToEdges}. */
+  public void sendToEdges(int targetEdgeId, byte[] message) {
+    if (leaderId >= 0) {
+      transport.sendToOrigin(
+          leaderId, new OriginMessage.EdgeMessage(targetEdgeId, message).toBytes());
     }
   }
 
@@ -62,6 +72,8 @@ public final class OriginFeed {
       edge.onStoredSegment(nowUs, segment.manifest(), segment.contents());
     } else if (message instanceof OriginMessage.Records records) {
       onRecords(nowUs, replicaId, records);
+    } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
+      edge.onEdgeMessage(nowUs, edgeMessage.payload());
     }
   }
 
@@ -122,6 +134,7 @@ public final class OriginFeed {
 
   private void sendSubscription(int replicaId) {
     transport.sendToOrigin(
-        replicaId, new OriginMessage.Subscription(matchId, position, clipSequence).toBytes());
+        replicaId,
+        new OriginMessage.Subscription(edgeId, matchId, position, clipSequence).toBytes());
   }
 }

@@ -9,7 +9,6 @@ import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
-import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.CommandResult.Status;
 import org.gareplay.server.replication.ReplicaContext;
@@ -244,8 +243,6 @@ final class ChangePlanner {
   }
 
   private SignedRecord signClipEntry(Clip clip) {
-    List<Sha256> hashes =
-        clip.listSegments().stream().map(segment -> state.readManifest(segment).sha256()).toList();
     ClipEntry entry =
         new ClipEntry(
             state.getDirectory().matchId(),
@@ -255,7 +252,7 @@ final class ChangePlanner {
             clip.state() == Clip.State.WITHDRAWN,
             clip.durationMs(),
             clip.firstSegment(),
-            hashes);
+            clip.segmentCount());
     return state.getSigner().signRecord(entry, context.getNowMs());
   }
 }

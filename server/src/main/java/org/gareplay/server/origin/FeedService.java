@@ -3,9 +3,11 @@ package org.gareplay.server.origin;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.replication.ReplicaContext;
@@ -31,6 +33,7 @@ final class FeedService {
   /** Encoded answers: after a goal, every edge asks for the same few segments. */
   private final Map<SegmentId, byte[]> segmentCache = new LinkedHashMap<>();
 
+  private final Map<Integer, Integer> connectionsByEdgeId = new HashMap<>();
   private int position;
 
   FeedService(Replica replica) {
@@ -64,6 +67,15 @@ final class FeedService {
     }
   }
 
+  void onEdgeMessage(OriginMessage.EdgeMessage message) {
+    Integer connectionId = connectionsByEdgeId.get(message.edgeId());
+    if (message.edgeId() == EdgeHost.ALL_EDGES) {
+      pushMessage(message);
+    } else if (connectionId != null) {
+      host.sendToClient(connectionId, message.toBytes());
+    }
+  }
+
   private void pushMessage(OriginMessage message) {
     if (log.isLeader()) {
       removeExpiredSubscribers();
@@ -81,6 +93,7 @@ final class FeedService {
         == null) {
       removeExpiredSubscribers();
     }
+    connectionsByEdgeId.put(subscription.edgeId(), connectionId);
     SignedRecord directory = state.getDirectoryRecord();
     if (!log.isLeader() || directory == null) {
       return;

@@ -77,6 +77,6 @@ record LegacyRecord(byte[] bytes, int keyIndex, long signedAtMs, RecordBody body
         in.readBoolean(),
         in.readInt32(),
         SegmentId.readFrom(in),
-        in.readList(32, Sha256::readFrom));
+        in.readUint16());
   }
 }

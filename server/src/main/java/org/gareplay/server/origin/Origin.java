@@ -95,6 +95,8 @@ public final class Origin {
             feed.onSubscription(connectionId, subscription);
           } else if (message instanceof OriginMessage.Fetch fetch) {
             feed.onFetch(connectionId, fetch.segment());
+          } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
+            feed.onEdgeMessage(edgeMessage);
           }
         });
   }

@@ -45,7 +45,10 @@ public sealed interface OriginMessage {
       case 5 -> new Refusal(in.readInt64(), in.readBoolean(), in.readString());
       case 6 ->
           new Subscription(
-              in.readInt64(), in.readInt32(), in.readInt32("clip sequence", 0, 1 << 24));
+              in.readInt32(),
+              in.readInt64(),
+              in.readInt32(),
+              in.readInt32("clip sequence", 0, 1 << 24));
       case 7 ->
           new Records(
               in.readInt64(),
@@ -58,6 +61,7 @@ public sealed interface OriginMessage {
           new StoredSegment(
               readRecord(in, Manifest.class),
               in.readList(Manifest.MAX_GENERATION_COUNT, WireReader::readBlob));
+      case 11 -> new EdgeMessage(in.readInt32(), in.readBlob());
       default -> throw new UnknownTypeException("origin message", typeCode);
     };
   }
@@ -149,10 +153,16 @@ public sealed interface OriginMessage {
   }
 
   /** An edge's heartbeat to every replica. The leader answers with what the edge lacks. */
-  record Subscription(long matchId, int position, int clipSequence) implements OriginMessage {
+  record Subscription(int edgeId, long matchId, int position, int clipSequence)
+      implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt8(6).writeInt64(matchId).writeInt32(position).writeInt32(clipSequence);
+      writer
+          .writeInt8(6)
+          .writeInt32(edgeId)
+          .writeInt64(matchId)
+          .writeInt32(position)
+          .writeInt32(clipSequence);
     }
   }
 
@@ -174,6 +184,18 @@ public sealed interface OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(8).writeBlob(announcement.getBytes()).writeBlob(content);
+    }
+  }
+
+  /** An opaque message that the leader passes from an edge to {@code edgeId} or to all edges. */
+  record EdgeMessage(int edgeId, byte[] payload) implements OriginMessage {
+    public EdgeMessage {
+      WireReader.checkRange("edge message size", payload.length, 0, 1 << 16);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(11).writeInt32(edgeId).writeBlob(payload);
     }
   }
 

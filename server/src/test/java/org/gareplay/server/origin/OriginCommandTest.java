@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationCutter;
 import org.gareplay.protocol.record.Manifest;
@@ -47,8 +48,7 @@ class OriginCommandTest {
     assertThat(cluster.edge.clipEntries.values())
         .extracting(ClipEntry::withdrawn)
         .containsExactly(false, true);
-    assertThat(cluster.edge.clipEntries.get(1).segmentHashes())
-        .isEqualTo(cluster.capturedHashes.subList(1, 3));
+    assertThat(cluster.edge.clipEntries.get(1).runs()).containsExactly(new ClipEntry.Run(1, 2));
     assertThat(
             cluster
                 .executeCommand(followerId, new Command.CutClip("goal", "", "live", 1, 2))
@@ -66,8 +66,8 @@ class OriginCommandTest {
     executeCommand(new Command.ModerateClip("fan", true));
     fetchSegment(segment);
     assertThat(cluster.edge.fetchedHashes.values())
-        .containsExactly(Sha256.hashBytes(new byte[700_000]))
-        .containsExactlyElementsOf(cluster.edge.clipEntries.get(1).segmentHashes());
+        .containsExactly(Sha256.hashBytes(new byte[700_000]));
+    assertThat(cluster.edge.clipEntries.get(1).firstSegment()).isEqualTo(segment);
     assertThat(cluster.published.get(segment).deadlineMs()).isZero();
   }
 
@@ -164,6 +164,15 @@ class OriginCommandTest {
     cluster.advanceMs(1100);
     executeCommand(new Command.RemoveStream("live"));
     assertThat(cluster.edge.directory.streams()).isEmpty();
+  }
+
+  @Test
+  void shouldPassMessagesOnlyToTheAddressedEdges() {
+    cluster.feed.sendToEdges(EdgeHost.ALL_EDGES, new byte[] {1});
+    cluster.feed.sendToEdges(1, new byte[] {2});
+    cluster.feed.sendToEdges(0, new byte[] {3});
+    cluster.advanceMs(10);
+    assertThat(cluster.edge.edgeMessages).containsExactly(new byte[] {1}, new byte[] {3});
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ final class RecordingEdge implements EdgeNode {
   final Map<GenerationInfo, Long> generationTimesUs = new LinkedHashMap<>();
   final Map<SegmentId, Sha256> fetchedHashes = new HashMap<>();
   final Map<Integer, ClipEntry> clipEntries = new TreeMap<>();
+  final List<byte[]> edgeMessages = new ArrayList<>();
   Directory directory;
   int lastKeyIndex;
   int rejectedRecordCount;
@@ -68,6 +70,11 @@ final class RecordingEdge implements EdgeNode {
           body.segment(),
           Sha256.hashBytes(new OriginMessage.StoredSegment(manifest, contents).joinLayers()));
     }
+  }
+
+  @Override
+  public void onEdgeMessage(long nowUs, byte[] message) {
+    edgeMessages.add(message);
   }
 
   @Override

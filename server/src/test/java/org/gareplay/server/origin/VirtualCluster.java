@@ -216,7 +216,7 @@ final class VirtualCluster implements AutoCloseable {
       chunkIndex = 0;
     } else if (id == EDGE) {
       edge = new RecordingEdge();
-      feed = new OriginFeed(replicaCount, node, edge);
+      feed = new OriginFeed(0, replicaCount, node, edge);
     } else {
       node.origin =
           new Origin(

@@ -104,7 +104,7 @@ final class ReplayQueue {
 
   /** Queues the segments of a popular clip that nobody in range has asked for yet. */
   void pushClip(long nowUs, ClipEntry clip) {
-    for (int index = 0; index < clip.segmentHashes().size(); index++) {
+    for (int index = 0; index < clip.getSegmentCount(); index++) {
       if (!playTimesUs.containsKey(clip.getSegment(index))) {
         addRequest(
             nowUs, PUSH_PHONE_ID, new UplinkMessage.StripeRequest(clip.getSegment(index), -1L, 0));

@@ -187,7 +187,7 @@ public final class RecordStore {
   }
 
   private void removeWithdrawnUpload(ClipEntry clip) {
-    for (int index = 0; clip.withdrawn() && index < clip.segmentHashes().size(); index++) {
+    for (int index = 0; clip.withdrawn() && index < clip.getSegmentCount(); index++) {
       SegmentState segment = cache.findSegment(clip.getSegment(index));
       if (segment != null && directory.getRank(segment.id.streamId()) < 0) {
         cache.removeSegment(segment);

@@ -15,7 +15,6 @@ import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +133,7 @@ public final class ReplayPlayout {
     if (clip.withdrawn() || records.getDirectory().isStopped(clip.firstSegment().streamId())) {
       return true;
     }
-    int segmentCount = clip.segmentHashes().size();
+    int segmentCount = clip.getSegmentCount();
     List<@Nullable SegmentState> remaining = new ArrayList<>();
     for (int index = request.deliveredCount; index < segmentCount; index++) {
       SegmentId id = clip.getSegment(index);
@@ -151,11 +150,7 @@ public final class ReplayPlayout {
     }
     while (request.deliveredCount < segmentCount) {
       SegmentState segment = cache.findSegment(clip.getSegment(request.deliveredCount));
-      Manifest manifest = segment == null ? null : segment.getManifest();
-      boolean listed =
-          manifest != null
-              && manifest.sha256().equals(clip.segmentHashes().get(request.deliveredCount));
-      byte[] bytes = segment != null && listed ? cache.assembleSegment(segment, false) : null;
+      byte[] bytes = segment != null ? cache.assembleSegment(segment, false) : null;
       if (bytes == null) {
         return false;
       }
