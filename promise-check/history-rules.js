@@ -142,7 +142,7 @@ function* checkDurability(events, scenario) {
   }
 }
 
-/** Pairs each head that the scenario disables with the next unpaired head_started of its cluster. */
+/** Pairs each head that the scenario disables with the head_started that replaces it. */
 function listFailovers(events, scenario) {
   const headFaults = (scenario.events ?? []).filter(
     ({ action, target }) => target?.role === "head" && ["crash", "pause", "cut"].includes(action),
@@ -153,7 +153,7 @@ function listFailovers(events, scenario) {
     if (event.event === "head_started") {
       headClusters.set(event.phone, event.cluster);
       const failover = failovers.find(
-        ({ cluster, durationMs }) => cluster === event.cluster && durationMs === Infinity,
+        ({ phone, durationMs }) => phone === event.replaces && durationMs === Infinity,
       );
       if (failover) failover.durationMs = event.t_ms - failover.fault.t_ms;
     } else if (

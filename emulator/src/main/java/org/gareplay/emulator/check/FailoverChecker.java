@@ -14,7 +14,8 @@ final class FailoverChecker implements HistoryAnalyser {
     timer =
         new FailoverTimer(
             failover -> {
-              if (failover.durationUs() > HistoryChecker.MAX_FAILOVER_US) {
+              if (failover.durationUs() > HistoryChecker.MAX_FAILOVER_US
+                  && !failover.loss().withholding()) {
                 HeadLost loss = failover.loss();
                 String result =
                     failover.replaced()

@@ -185,6 +185,12 @@ public final class EmulatedPhone implements PhoneNode {
     }
 
     @Override
+    public void onHeadReplaced(int replacedPhoneId) {
+      outputSink.accept(
+          new PhoneOutput.Takeover(trueTimeUs, config.ticket().phoneId(), replacedPhoneId));
+    }
+
+    @Override
     public void onSegmentFetched(String stream, int segment, byte[] bytes) {
       outputSink.accept(
           new PhoneOutput.Fetched(

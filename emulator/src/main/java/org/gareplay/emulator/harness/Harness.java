@@ -67,14 +67,15 @@ public final class Harness implements TransmitListener, Closeable {
     plugin = ProtocolPlugins.getPlugin(scenario.protocol());
     context = new RunContext(scenario, driver, options, history);
     fans = new Fans(context);
-    headMonitor = new HeadMonitor(context, this::hasVideoToReceive);
+    transmissions = new RecentTransmissions(context.phones.size());
+    headMonitor = new HeadMonitor(context, transmissions, this::hasVideoToReceive);
     NodeController controller = new NodeController(context, options, fans, headMonitor);
     context.scheduler.scheduleTask(0, scenario.events().size(), controller::startNodes);
     for (int index = 0; index < scenario.streams().size(); index++) {
       cameras.put(scenario.streams().get(index).name(), new CameraFeed(context, index));
     }
     publications = new Publications(context, cameras);
-    transmissions = new RecentTransmissions(context.phones.size());
+
     eventRunner =
         new EventRunner(
             context, controller, new TargetResolver(context, headMonitor, transmissions));
@@ -114,19 +115,23 @@ public final class Harness implements TransmitListener, Closeable {
    * Writes the history before {@code timeUs}. The driver must report nothing earlier afterwards.
    */
   public void flushHistory(long timeUs) {
-    history.flushBefore(timeUs);
+    history.flushBefore(headMonitor.writeStartsBefore(timeUs));
   }
 
   @Override
   public void onTransmit(int sender, long startUs, Frame frame) {
     transmissions.addFrame(startUs, sender, frame.sizeBytes());
     if (plugin.isHeadVideo(frame.payload())) {
-      headMonitor.onHeadVideo(startUs, sender);
+      headMonitor.onHeadVideo(startUs, sender, frame.sizeBytes());
     }
   }
 
   public void onPhoneOutput(PhoneOutput output) {
-    fans.getFan(output.phone()).onOutput(output);
+    if (output instanceof PhoneOutput.Takeover takeover) {
+      headMonitor.onTakeover(takeover.timeUs(), takeover.phone(), takeover.replacedPhone());
+    } else {
+      fans.getFan(output.phone()).onOutput(output);
+    }
   }
 
   /** Handles a record that any origin replica committed. Repetitions are ignored. */
@@ -142,6 +147,11 @@ public final class Harness implements TransmitListener, Closeable {
   /** Reports that an edge made {@code phone} a head. */
   public void onHeadAppointed(int phone) {
     headMonitor.onHeadAppointed(phone);
+  }
+
+  /** Handles {@link org.gareplay.protocol.edge.EdgeHost#onHeadReplaced}. */
+  public void onHeadReplaced(int phone, int replacedPhone) {
+    headMonitor.onHeadReplaced(phone, replacedPhone);
   }
 
   /** Adds an event to the running scenario. Its {@code at_s} counts from now. */
@@ -189,6 +199,7 @@ public final class Harness implements TransmitListener, Closeable {
       throws IOException {
     advanceTo(getEndUs());
     usageMeter.takeSample();
+    headMonitor.finishRun();
     flushHistory(getEndUs() + 1);
     TowerTotals towerTotals = context.tower.getTotals();
     Map<String, Object> allExtras = new LinkedHashMap<>(extras);

@@ -1,210 +1,306 @@
 package org.gareplay.emulator.harness;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.gareplay.emulator.harness.Vacancies.Vacancy;
 import org.gareplay.emulator.history.HistoryEvent;
-import org.gareplay.emulator.scenario.Action;
 import org.jspecify.annotations.Nullable;
 
-/** Observes which phones are heads, when faults disable them, and when replacements transmit. */
+/**
+ * Records when faults disable heads and when new heads start. The protocol only names whom a head
+ * replaces; whether and when it does so is decided from its transmissions, by a {@link ShareTrial}.
+ */
 final class HeadMonitor {
   private static final long ROLE_POLL_INTERVAL_US = 500_000;
-  private static final long FAILOVER_CLOCK_INTERVAL_US = 10_000;
+  private static final long UPDATE_INTERVAL_US = 10_000;
 
-  /** How long a removed head may transmit before the edge's message reaches it. */
-  private static final long REMOVAL_LATENCY_US = 200_000;
+  /** A start that is not in the history yet, so that a loss that is detected late can claim it. */
+  private static final class Start {
+    final ShareTrial trial;
+    final @Nullable Integer predecessor;
+    @Nullable Integer replaces;
 
-  /** A removal this soon after the end of a fault still counts as a reaction to the fault. */
-  private static final long DETECTION_TIMEOUT_US = 1_000_000;
-
-  private static final long NEVER_US = Long.MIN_VALUE / 2;
+    Start(ShareTrial trial, @Nullable Integer predecessor) {
+      this.trial = trial;
+      this.predecessor = predecessor;
+    }
+  }
 
   private final RunContext context;
-  private final Predicate<PhoneState> hasVideoToReceive;
+  private final RecentTransmissions transmissions;
+  private final HeadRoles roles;
+  private final FailoverClocks clocks;
+  private final Vacancies vacancies = new Vacancies();
 
-  /** The heads that have a {@code head_started} event in their current term. */
+  /** By phone, oldest first. */
+  private final Map<Integer, ShareTrial> trials = new LinkedHashMap<>();
+
+  private final List<Start> unwrittenStarts = new ArrayList<>();
+
+  /** The heads that have started in their current term. */
   private final BitSet startedHeads = new BitSet();
+
+  private final long[] startedAtUs;
 
   /** Former heads, which may still be transmitting their queues. */
   private final BitSet resignedHeads = new BitSet();
 
-  private final BitSet operationalPhones = new BitSet();
-  private final BitSet stoppedClocks = new BitSet();
-  private final long[] removedAtUs;
+  private final BitSet serviceablePhones = new BitSet();
 
-  /** Appointments minus removals of each phone; two edges can appoint it at the same time. */
-  private final int[] appointmentCounts;
+  /** The standbys that replace a healthy head, if they pass their trial. */
+  private final BitSet mistakenStandbys = new BitSet();
 
-  /** When each phone last stopped being operational. */
-  private final long[] disabledAtUs;
+  /** For each lost head that has not started again, when it has certainly learned of its loss. */
+  private final Map<Integer, Long> staleRoleEndsUs = new HashMap<>();
 
-  private final long[] degradedUntilUs;
-  private final Map<Integer, Integer> unreplacedCountByCluster = new TreeMap<>();
-  private int falseTakeoverCount;
+  private long startedHeadBytes;
 
-  HeadMonitor(RunContext context, Predicate<PhoneState> hasVideoToReceive) {
+  HeadMonitor(
+      RunContext context,
+      RecentTransmissions transmissions,
+      Predicate<PhoneState> hasVideoToReceive) {
     this.context = context;
-    this.hasVideoToReceive = hasVideoToReceive;
-    disabledAtUs = new long[context.phones.size()];
-    removedAtUs = new long[context.phones.size()];
-    appointmentCounts = new int[context.phones.size()];
-    Arrays.fill(removedAtUs, NEVER_US);
-    degradedUntilUs = removedAtUs.clone();
-    context.scheduler.scheduleRepeatedTask(ROLE_POLL_INTERVAL_US, this::pollRoles);
-    context.scheduler.scheduleRepeatedTask(FAILOVER_CLOCK_INTERVAL_US, this::updateFailoverClocks);
+    this.transmissions = transmissions;
+    roles = new HeadRoles(context);
+    clocks = new FailoverClocks(context, hasVideoToReceive);
+    startedAtUs = new long[context.phones.size()];
+    context.scheduler.scheduleRepeatedTask(
+        ROLE_POLL_INTERVAL_US,
+        () -> startedHeads.stream().boxed().toList().forEach(this::pollRole));
+    context.scheduler.scheduleRepeatedTask(UPDATE_INTERVAL_US, this::updateTrialsAndClocks);
   }
 
   int getFalseTakeoverCount() {
-    return falseTakeoverCount;
+    return roles.getFalseTakeoverCount();
   }
 
   /** Returns the phone's sample if it runs as a head, otherwise null. */
   @Nullable PhoneSample sampleIfHead(PhoneState phone) {
-    long timeUs = context.getActionTimeUs();
-    if (!phone.isRunning()
-        || (timeUs >= removedAtUs[phone.index] && isBeingRemoved(phone.index, timeUs))) {
-      return null;
-    }
-    PhoneSample sample = context.driver.getPhoneSample(phone.index);
-    return sample != null && sample.head() ? sample : null;
+    return roles.sampleIfHead(phone);
   }
 
   /** Handles a change of the actions on a phone; {@code headSample} precedes the change. */
   void onPhoneChanged(PhoneState phone, @Nullable PhoneSample headSample) {
-    long nowUs = context.getActionTimeUs();
-    if (!phone.isOperational()) {
-      startedHeads.clear(phone.index);
-      if (operationalPhones.get(phone.index)) {
-        disabledAtUs[phone.index] = nowUs;
+    boolean wasServiceable = serviceablePhones.get(phone.index);
+    serviceablePhones.set(phone.index, phone.canServe());
+    if (wasServiceable && !phone.canServe()) {
+      clocks.onPhoneDisabled(phone);
+      endTrial(phone.index);
+      if (headSample != null) {
+        recordLoss(phone, headSample.cluster());
       }
-      if (headSample != null && operationalPhones.get(phone.index)) {
-        context.history.accept(new HistoryEvent.HeadLost(nowUs, phone.index, headSample.cluster()));
-        unreplacedCountByCluster.merge(headSample.cluster(), 1, Integer::sum);
-      }
+      endTerm(phone.index);
+    } else if (!wasServiceable && phone.canServe()) {
+      staleRoleEndsUs.replace(phone.index, context.getActionTimeUs() + HeadRoles.REACTION_US);
     }
-    operationalPhones.set(phone.index, phone.isOperational());
-    degradedUntilUs[phone.index] =
-        phone.isDegraded() ? Long.MAX_VALUE : Math.min(degradedUntilUs[phone.index], nowUs);
+    roles.onPhoneChanged(phone);
   }
 
   /** Handles a video frame on the air that claims to come from a head. */
-  void onHeadVideo(long timeUs, int sender) {
-    if (startedHeads.get(sender)
-        || !operationalPhones.get(sender)
-        || isBeingRemoved(sender, timeUs)) {
+  void onHeadVideo(long timeUs, int sender, int sizeBytes) {
+    if (startedHeads.get(sender)) {
+      startedHeadBytes += sizeBytes;
       return;
     }
-    PhoneState phone = context.phones.get(sender);
-    if ((phone.hasBeenAdversary || resignedHeads.get(sender)) && sampleIfHead(phone) == null) {
-      return;
+    if (!trials.containsKey(sender) && mayStart(context.phones.get(sender), timeUs)) {
+      trials.put(
+          sender,
+          new ShareTrial(sender, context.getCurrentCluster(context.phones.get(sender)), timeUs));
     }
-    int cluster = getCurrentCluster(phone);
-    startedHeads.set(sender);
-    context.history.accept(new HistoryEvent.HeadStarted(timeUs, sender, cluster));
-    unreplacedCountByCluster.computeIfPresent(
-        cluster, (key, count) -> count > 1 ? count - 1 : null);
+    ShareTrial trial = trials.get(sender);
+    if (trial != null) {
+      trial.addFrame(sizeBytes);
+    }
   }
 
   void onHeadAppointed(int phone) {
-    appointmentCounts[phone]++;
+    roles.onAppointed(phone);
     pollRole(phone);
     resignedHeads.clear(phone);
+    if (!startedHeads.get(phone)) {
+      vacancies.onAppointed(
+          context.getNowUs(), phone, context.getCurrentCluster(context.phones.get(phone)));
+    }
+  }
+
+  void onHeadReplaced(int phone, int replacedPhone) {
+    if (!startedHeads.get(phone)) {
+      vacancies.setPredecessor(phone, replacedPhone);
+    }
+  }
+
+  /** Handles a phone that made itself a head. */
+  void onTakeover(long timeUs, int phone, int replacedPhone) {
+    roles.onTakeover(phone);
+    resignedHeads.clear(phone);
+    onHeadReplaced(phone, replacedPhone);
+    mistakenStandbys.set(
+        phone,
+        replacedPhone >= 0
+            && replacedPhone < context.phones.size()
+            && roles.isHealthy(replacedPhone, timeUs)
+            && !roles.isRemoved(replacedPhone));
   }
 
   void onHeadRemoved(long timeUs, int phone, boolean planned) {
-    appointmentCounts[phone] = Math.max(0, appointmentCounts[phone] - 1);
-    removedAtUs[phone] = timeUs;
+    roles.onRemoved(timeUs, phone, planned);
     // After a planned removal the head may continue at another edge, which is no new start.
     if (!planned) {
-      startedHeads.clear(phone);
+      endTrial(phone);
+      if (roles.isHealthy(phone, timeUs) && startedHeads.get(phone)) {
+        vacancies.onHealthyHeadRemoved(
+            timeUs, phone, context.getCurrentCluster(context.phones.get(phone)));
+      }
+      endTerm(phone);
     }
-    boolean isHealthy =
-        timeUs - DETECTION_TIMEOUT_US > degradedUntilUs[phone] && context.tower.isReachable(phone);
-    if (isHealthy && !planned) {
-      falseTakeoverCount++;
-    }
+  }
+
+  void stopClocksOfDisabledClusters() {
+    vacancies.listVacancies().forEach(clocks::stopClockIfClusterIsDisabled);
   }
 
   /**
-   * Stops the failover clock of each cluster that has no operational phone left, as of the loss of
-   * its last phone, which may have been detected seconds later.
+   * Writes the starts before {@code timeUs} or an earlier undecided trial, and returns that time.
    */
-  void stopClocksOfDisabledClusters() {
-    for (int cluster : unreplacedCountByCluster.keySet()) {
-      if (!stoppedClocks.get(cluster)
-          && context.getClusterPhones(cluster).stream().noneMatch(PhoneState::isOperational)) {
-        stoppedClocks.set(cluster);
-        long stopUs =
-            context.getClusterPhones(cluster).stream()
-                .mapToLong(phone -> disabledAtUs[phone.index])
-                .reduce(context.getActionTimeUs(), Math::max);
-        context.history.accept(new HistoryEvent.FailoverClock(stopUs, cluster, false));
+  long writeStartsBefore(long timeUs) {
+    long endUs =
+        trials.isEmpty() ? timeUs : Math.min(timeUs, trials.values().iterator().next().startUs);
+    for (Iterator<Start> starts = unwrittenStarts.iterator(); starts.hasNext(); ) {
+      Start start = starts.next();
+      if (start.trial.startUs < endUs) {
+        starts.remove();
+        context.history.accept(
+            new HistoryEvent.HeadStarted(
+                start.trial.startUs, start.trial.phone, start.trial.cluster, start.replaces));
       }
     }
+    return endUs;
   }
 
-  /** A removed head neither starts nor is lost, however late it learns of its removal. */
-  private boolean isBeingRemoved(int phone, long timeUs) {
-    return timeUs < removedAtUs[phone] + REMOVAL_LATENCY_US || isRemoved(phone);
+  void finishRun() {
+    List.copyOf(trials.keySet()).forEach(this::endTrial);
   }
 
-  private boolean isRemoved(int phone) {
-    return removedAtUs[phone] != NEVER_US && appointmentCounts[phone] == 0;
+  private boolean mayStart(PhoneState phone, long timeUs) {
+    boolean isClaimSuspect = phone.hasBeenAdversary || resignedHeads.get(phone.index);
+    return serviceablePhones.get(phone.index)
+        && !roles.isBeingRemoved(phone.index, timeUs)
+        && (!isClaimSuspect || roles.sampleIfHead(phone) != null);
   }
 
-  private int getCurrentCluster(PhoneState phone) {
-    PhoneSample sample = context.driver.getPhoneSample(phone.index);
-    return sample == null ? phone.seat.cluster() : sample.cluster();
-  }
-
-  private void pollRoles() {
-    for (int phone : startedHeads.stream().toArray()) {
-      pollRole(phone);
+  private void recordLoss(PhoneState phone, int cluster) {
+    long timeUs = context.getActionTimeUs();
+    boolean hadStarted = startedHeads.get(phone.index);
+    Long staleRoleEndUs = staleRoleEndsUs.put(phone.index, Long.MAX_VALUE);
+    boolean wasAlreadyLost = staleRoleEndUs != null && timeUs <= staleRoleEndUs;
+    if (vacancies.isVacant(phone.index)
+        || (!hadStarted
+            && (wasAlreadyLost || vacancies.absorbLostSuccessor(timeUs, phone.index, cluster)))) {
+      return;
+    }
+    HistoryEvent.HeadLost loss =
+        new HistoryEvent.HeadLost(timeUs, phone.index, cluster, phone.isOperational());
+    context.history.accept(loss);
+    vacancies.addVacancy(
+        new Vacancy(
+            loss, transmissions.getBytesPerUs(phone.index, startedAtUs[phone.index], timeUs)));
+    context.getClusterPhones(cluster).stream()
+        .filter(other -> other != phone)
+        .forEach(other -> pollRole(other.index));
+    for (Start start : unwrittenStarts) {
+      if (start.replaces == null && start.trial.startUs > timeUs) {
+        fillVacancy(
+            start,
+            vacancies.findVacancy(
+                start.trial.phone,
+                start.trial.cluster,
+                start.predecessor,
+                vacancy -> vacancy.loss.timeUs() < start.trial.startUs));
+      }
     }
   }
 
   /** Ends the term of a started head that no longer considers itself one. */
   private void pollRole(int phone) {
-    if (!startedHeads.get(phone)) {
-      return;
-    }
-    PhoneSample sample = context.driver.getPhoneSample(phone);
-    if (sample == null || !sample.head()) {
-      startedHeads.clear(phone);
-      resignedHeads.set(phone);
-    }
-  }
-
-  private void updateFailoverClocks() {
-    for (int cluster : unreplacedCountByCluster.keySet()) {
-      boolean isRunning = hasVideoToSend(cluster) && hasCandidate(cluster);
-      if (isRunning == stoppedClocks.get(cluster)) {
-        stoppedClocks.set(cluster, !isRunning);
-        context.history.accept(
-            new HistoryEvent.FailoverClock(context.getNowUs(), cluster, isRunning));
+    if (startedHeads.get(phone)) {
+      PhoneSample sample = context.driver.getPhoneSample(phone);
+      if (sample == null || !sample.head()) {
+        endTerm(phone);
+        resignedHeads.set(phone);
       }
     }
   }
 
-  private boolean hasVideoToSend(int cluster) {
-    return context.driver.getOriginLeader().isPresent()
-        && context.getClusterEdges(cluster).stream()
-            .anyMatch(edge -> edge.isRunning() && !edge.isCut(Action.Link.TOWER))
-        && context.getClusterPhones(cluster).stream()
-            .anyMatch(
-                phone -> hasVideoToReceive.test(phone) && getCurrentCluster(phone) == cluster);
+  private void endTerm(int phone) {
+    startedHeads.clear(phone);
+    mistakenStandbys.clear(phone);
+    vacancies.removePredecessor(phone);
   }
 
-  private boolean hasCandidate(int cluster) {
-    return context.getClusterPhones(cluster).stream()
-        .anyMatch(
-            phone ->
-                operationalPhones.get(phone.index)
-                    && (!startedHeads.get(phone.index) || isRemoved(phone.index))
-                    && context.tower.isReachable(phone.index)
-                    && getCurrentCluster(phone) == cluster);
+  private void updateTrialsAndClocks() {
+    double meanPeerBytes =
+        trials.isEmpty() ? 0 : startedHeadBytes / (double) Math.max(1, startedHeads.cardinality());
+    startedHeadBytes = 0;
+    Map<ShareTrial, Vacancy> assignments = vacancies.assignVacancies(trials.values());
+    for (ShareTrial trial : List.copyOf(trials.values())) {
+      Vacancy vacancy = assignments.get(trial);
+      double intervalShare =
+          Math.max(
+              0, Math.min(1, (context.getNowUs() - trial.startUs) / (double) UPDATE_INTERVAL_US));
+      double referenceBytes = ShareTrial.getDefaultReferenceBytes(meanPeerBytes);
+      if (vacancy != null) {
+        referenceBytes =
+            clocks.hasVideoToSend(trial.cluster) ? vacancy.bytesPerUs * UPDATE_INTERVAL_US : 0;
+      }
+      trial.addInterval(intervalShare * meanPeerBytes, intervalShare * referenceBytes);
+      if (trial.isBehind() || trial.isOver(context.getNowUs())) {
+        endTrial(trial, vacancy);
+      }
+    }
+    for (Vacancy vacancy : vacancies.listVacancies()) {
+      clocks.updateClock(
+          vacancy,
+          phone ->
+              trials.containsKey(phone)
+                  ? vacancy.equals(assignments.get(trials.get(phone)))
+                  : !startedHeads.get(phone) || roles.isRemoved(phone));
+    }
+  }
+
+  /** Judges a phone's trial, if it has one, on its transmissions so far. */
+  private void endTrial(int phone) {
+    ShareTrial trial = trials.get(phone);
+    if (trial != null) {
+      endTrial(trial, vacancies.assignVacancies(trials.values()).get(trial));
+    }
+  }
+
+  private void endTrial(ShareTrial trial, @Nullable Vacancy vacancy) {
+    trials.remove(trial.phone);
+    if (!trial.hasPassed()) {
+      return;
+    }
+    startedHeads.set(trial.phone);
+    startedAtUs[trial.phone] = trial.startUs;
+    staleRoleEndsUs.remove(trial.phone);
+    Start start = new Start(trial, vacancies.removePredecessor(trial.phone));
+    unwrittenStarts.add(start);
+    fillVacancy(start, vacancy);
+    if (mistakenStandbys.get(trial.phone) && vacancy == null && start.predecessor != null) {
+      roles.onHealthyHeadReplaced(trial.startUs, start.predecessor);
+    }
+  }
+
+  private void fillVacancy(Start start, @Nullable Vacancy vacancy) {
+    if (vacancy != null) {
+      start.replaces = vacancy.loss.phone();
+      vacancies.removeVacancy(vacancy);
+    }
   }
 }

@@ -4,8 +4,8 @@ import org.gareplay.protocol.phone.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A segment that a phone handed to its application. Times are true times. {@code sha256} is the
- * harness's own hash of the bytes; it is null for a skipped segment or a coefficient-only phone.
+ * What a phone reported to its application. Times are true times. {@code sha256} is the harness's
+ * own hash of the bytes; it is null for a skipped segment or a coefficient-only phone.
  */
 public sealed interface PhoneOutput {
   long timeUs();
@@ -30,4 +30,7 @@ public sealed interface PhoneOutput {
   /** A segment of a clip, numbered from 0. */
   record ClipFetched(long timeUs, int phone, String clip, int index, @Nullable String sha256)
       implements PhoneOutput {}
+
+  /** The phone made itself a head in place of {@code replacedPhone}. */
+  record Takeover(long timeUs, int phone, int replacedPhone) implements PhoneOutput {}
 }

@@ -39,6 +39,11 @@ final class PhoneState extends NodeState {
         && profile.uplinkMbps() > 0;
   }
 
+  /** Returns whether the phone could deliver video as a head. */
+  boolean canServe() {
+    return isOperational() && !isWithholding();
+  }
+
   boolean isWithholding() {
     return hasAction(Action.Withhold.class);
   }

@@ -6,6 +6,9 @@ import java.util.ArrayDeque;
 final class RecentTransmissions {
   private static final long RETENTION_US = 4_000_000;
 
+  /** Over a shorter time, one turn on the air would overstate a rate. */
+  private static final long MIN_RATE_WINDOW_US = 1_000_000;
+
   private record Entry(long timeUs, int sender, int byteCount) {}
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -35,5 +38,15 @@ final class RecentTransmissions {
       }
     }
     return byteCounts;
+  }
+
+  /** Returns one phone's mean rate since {@code startUs}, over at most the retained 4 s. */
+  double getBytesPerUs(int phone, long startUs, long nowUs) {
+    long fromUs = Math.max(startUs, nowUs - RETENTION_US);
+    long byteCount = 0;
+    for (Entry entry : entries) {
+      byteCount += entry.sender() == phone && entry.timeUs() >= fromUs ? entry.byteCount() : 0;
+    }
+    return byteCount / (double) Math.max(MIN_RATE_WINDOW_US, nowUs - fromUs);
   }
 }

@@ -78,6 +78,12 @@ final class RunContext {
     };
   }
 
+  /** Returns the cluster that a phone has joined. */
+  int getCurrentCluster(PhoneState phone) {
+    PhoneSample sample = driver.getPhoneSample(phone.index);
+    return sample == null ? phone.seat.cluster() : sample.cluster();
+  }
+
   /** Returns the phones that start in {@code cluster}. */
   List<PhoneState> getClusterPhones(int cluster) {
     Venue.Cluster range = venue.clusters().get(cluster);

@@ -1,12 +1,13 @@
 package org.gareplay.emulator.history;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.gareplay.emulator.history.HistoryEvent.FailoverClock;
 import org.gareplay.emulator.history.HistoryEvent.Fault;
 import org.gareplay.emulator.history.HistoryEvent.HeadLost;
@@ -14,15 +15,14 @@ import org.gareplay.emulator.history.HistoryEvent.HeadStarted;
 import org.gareplay.emulator.history.HistoryEvent.RunStarted;
 
 /**
- * Pairs each lost head with the next {@code head_started} of its cluster, oldest loss first. In a
- * history without {@code run_started}, a head is lost when a crash, pause or cut lists a phone that
- * has started as a head.
+ * Pairs each lost head with the {@code head_started} that {@code replaces} it.
+ *
+ * <p>Two kinds of history predate that field. In version 1, a new head ends its cluster's oldest
+ * loss, and only started heads are lost. The same holds without {@code run_started}, until the
+ * field first occurs; there, a head is lost when a crash, pause or cut lists it.
  */
 public final class FailoverTimer implements HistoryAnalyser {
   private static final Set<String> DISABLING_ACTIONS = Set.of("crash", "pause", "cut");
-
-  /** A lost head learns of its removal, or steps down, within this time after its fault ends. */
-  private static final long STALE_ROLE_US = 1_000_000;
 
   /**
    * One lost head.
@@ -31,39 +31,31 @@ public final class FailoverTimer implements HistoryAnalyser {
    */
   public record Failover(HeadLost loss, long durationUs, boolean replaced) {}
 
-  private record PendingLoss(HeadLost loss, long clockUs) {}
-
-  private static final class ClusterState {
-    final Deque<PendingLoss> losses = new ArrayDeque<>();
-    boolean running = true;
-    long clockUs;
+  private static final class Clock {
+    final HeadLost loss;
+    boolean running;
+    long elapsedUs;
     long updatedAtUs;
-    private long matchedAtUs;
-    private int matchedCount;
 
-    /** Returns whether an earlier pending loss remains that an unstarted head was to replace. */
-    boolean matchLostReplacement(long nowUs) {
-      matchedCount = nowUs == matchedAtUs ? matchedCount + 1 : 1;
-      matchedAtUs = nowUs;
-      return matchedCount
-          <= losses.stream().filter(pending -> pending.loss.timeUs() < nowUs).count();
+    Clock(HeadLost loss, boolean running) {
+      this.loss = loss;
+      this.running = running;
+      updatedAtUs = loss.timeUs();
     }
 
-    long advanceClock(long nowUs) {
-      clockUs += running ? nowUs - updatedAtUs : 0;
+    void setRunning(long nowUs, boolean isRunning) {
+      elapsedUs += running ? nowUs - updatedAtUs : 0;
       updatedAtUs = nowUs;
-      return clockUs;
+      running = isRunning;
     }
   }
 
   private final Consumer<Failover> sink;
-  private final Map<Integer, ClusterState> clusters = new TreeMap<>();
+  private final Map<Integer, Clock> clocksByLostHead = new LinkedHashMap<>();
   private final Map<Integer, Integer> clusterByHead = new HashMap<>();
-
-  /** For each head that has not started since its loss, when its lost term is certainly over. */
-  private final Map<Integer, Long> termEndUsByLostHead = new HashMap<>();
-
+  private final Set<Integer> stoppedClusters = new HashSet<>();
   private boolean hasExplicitLosses;
+  private boolean namesReplacedHeads;
 
   public FailoverTimer(Consumer<Failover> sink) {
     this.sink = sink;
@@ -71,29 +63,23 @@ public final class FailoverTimer implements HistoryAnalyser {
 
   @Override
   public void accept(HistoryEvent event) {
-    if (event instanceof RunStarted) {
+    if (event instanceof RunStarted run) {
       hasExplicitLosses = true;
+      namesReplacedHeads = run.version() > 1;
     } else if (event instanceof HeadLost loss) {
       addLoss(loss);
     } else if (event instanceof HeadStarted head) {
-      clusterByHead.put(head.phone(), head.cluster());
-      termEndUsByLostHead.remove(head.phone());
-      completeOldestLoss(getCluster(head.cluster()), head.timeUs(), true);
-    } else if (event instanceof FailoverClock clock) {
-      ClusterState cluster = getCluster(clock.cluster());
-      cluster.advanceClock(clock.timeUs());
-      cluster.running = clock.running();
-    } else if (event instanceof Fault fault && fault.undo()) {
-      for (int phone : fault.phones()) {
-        termEndUsByLostHead.replace(phone, fault.timeUs() + STALE_ROLE_US);
-      }
+      addHead(head);
+    } else if (event instanceof FailoverClock change) {
+      updateClocks(change);
     } else if (!hasExplicitLosses
         && event instanceof Fault fault
+        && !fault.undo()
         && DISABLING_ACTIONS.contains(fault.action())) {
       for (int phone : fault.phones()) {
         Integer cluster = clusterByHead.get(phone);
         if (cluster != null) {
-          addLoss(new HeadLost(fault.timeUs(), phone, cluster));
+          addLoss(new HeadLost(fault.timeUs(), phone, cluster, false));
         }
       }
     }
@@ -101,33 +87,51 @@ public final class FailoverTimer implements HistoryAnalyser {
 
   @Override
   public void finishHistory(long endUs) {
-    for (ClusterState cluster : clusters.values()) {
-      while (!cluster.losses.isEmpty()) {
-        completeOldestLoss(cluster, endUs, false);
-      }
-    }
+    List.copyOf(clocksByLostHead.values()).forEach(clock -> endLoss(clock, endUs, false));
   }
 
-  /** A head that has not started leaves no second vacancy within the term that it already lost. */
+  /** A head that is lost again before its replacement keeps its first clock. */
   private void addLoss(HeadLost loss) {
-    ClusterState cluster = getCluster(loss.cluster());
-    boolean hadStarted = clusterByHead.remove(loss.phone()) != null;
-    Long termEndUs = termEndUsByLostHead.put(loss.phone(), Long.MAX_VALUE);
-    boolean wasAlreadyLost = termEndUs != null && loss.timeUs() <= termEndUs;
-    if (hadStarted || !(wasAlreadyLost || cluster.matchLostReplacement(loss.timeUs()))) {
-      cluster.losses.add(new PendingLoss(loss, cluster.advanceClock(loss.timeUs())));
+    if (clusterByHead.remove(loss.phone()) != null || namesReplacedHeads) {
+      clocksByLostHead.putIfAbsent(
+          loss.phone(), new Clock(loss, !stoppedClusters.contains(loss.cluster())));
     }
   }
 
-  private void completeOldestLoss(ClusterState cluster, long nowUs, boolean replaced) {
-    PendingLoss pending = cluster.losses.poll();
-    if (pending != null) {
-      sink.accept(
-          new Failover(pending.loss, cluster.advanceClock(nowUs) - pending.clockUs, replaced));
+  private void addHead(HeadStarted head) {
+    clusterByHead.put(head.phone(), head.cluster());
+    namesReplacedHeads |= head.replaces() != null;
+    Clock clock =
+        namesReplacedHeads
+            ? clocksByLostHead.get(head.replaces())
+            : findClocks(head.cluster()).findFirst().orElse(null);
+    if (clock != null) {
+      endLoss(clock, head.timeUs(), true);
     }
   }
 
-  private ClusterState getCluster(int cluster) {
-    return clusters.computeIfAbsent(cluster, key -> new ClusterState());
+  private void updateClocks(FailoverClock change) {
+    if (change.phone() != null) {
+      Stream.ofNullable(clocksByLostHead.get(change.phone()))
+          .forEach(clock -> clock.setRunning(change.timeUs(), change.running()));
+      return;
+    }
+    findClocks(change.cluster())
+        .forEach(clock -> clock.setRunning(change.timeUs(), change.running()));
+    if (change.running()) {
+      stoppedClusters.remove(change.cluster());
+    } else {
+      stoppedClusters.add(change.cluster());
+    }
+  }
+
+  private Stream<Clock> findClocks(int cluster) {
+    return clocksByLostHead.values().stream().filter(clock -> clock.loss.cluster() == cluster);
+  }
+
+  private void endLoss(Clock clock, long nowUs, boolean replaced) {
+    clocksByLostHead.remove(clock.loss.phone());
+    clock.setRunning(nowUs, false);
+    sink.accept(new Failover(clock.loss, clock.elapsedUs, replaced));
   }
 }

@@ -15,8 +15,15 @@ public sealed interface HistoryEvent {
   long timeUs();
 
   /** The first line, which marks a history that has the events beyond the required ones. */
-  record RunStarted(long timeUs, int phoneCount, int playoutDelayMs, long warmupUs)
-      implements HistoryEvent {}
+  record RunStarted(long timeUs, int version, int phoneCount, int playoutDelayMs, long warmupUs)
+      implements HistoryEvent {
+    /** Version 1 has no {@link HeadStarted#replaces}, and one failover clock per cluster. */
+    public static final int LATEST_VERSION = 2;
+
+    public RunStarted(long timeUs, int phoneCount, int playoutDelayMs, long warmupUs) {
+      this(timeUs, LATEST_VERSION, phoneCount, playoutDelayMs, warmupUs);
+    }
+  }
 
   /** The last line. */
   record RunEnded(long timeUs) implements HistoryEvent {}
@@ -95,15 +102,27 @@ public sealed interface HistoryEvent {
       List<String> links)
       implements HistoryEvent {}
 
-  /** A phone's first video frame on the air since it became a head, or since its HeadLost. */
-  record HeadStarted(long timeUs, int phone, int cluster) implements HistoryEvent {}
-
-  /** A fault disables a phone that is a head at that moment. */
-  record HeadLost(long timeUs, int phone, int cluster) implements HistoryEvent {}
+  /**
+   * The video frame from which a new head transmits a head's share.
+   *
+   * @param replaces the lost head whose loss this ends, if any
+   */
+  record HeadStarted(long timeUs, int phone, int cluster, @Nullable Integer replaces)
+      implements HistoryEvent {}
 
   /**
-   * A cluster's failover clock stops or starts; initially it runs. It runs while the cluster has
-   * video to send and a candidate for head with a working radio and tower link.
+   * A fault disables a phone that is a head at that moment.
+   *
+   * @param withholding whether it only withholds video, which the failover promise does not cover
    */
-  record FailoverClock(long timeUs, int cluster, boolean running) implements HistoryEvent {}
+  record HeadLost(long timeUs, int phone, int cluster, boolean withholding)
+      implements HistoryEvent {}
+
+  /**
+   * The failover clock of a lost head stops or starts; initially it runs.
+   *
+   * @param phone the lost head, or null for all of the cluster's, present and future
+   */
+  record FailoverClock(long timeUs, @Nullable Integer phone, int cluster, boolean running)
+      implements HistoryEvent {}
 }

@@ -29,6 +29,7 @@ import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.json.JsonField;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.record.ClipEntry;
+import org.jspecify.annotations.Nullable;
 
 /** Streams the events of a JSON Lines history. Unknown fields are ignored. */
 public final class HistoryReader {
@@ -120,19 +121,30 @@ public final class HistoryReader {
       case CLIP_PUBLISHED -> readClipPublished(event, timeUs);
       case FAULT, FAULT_ENDED -> readFault(event, timeUs, type == EventType.FAULT_ENDED);
       case HEAD_STARTED ->
-          new HeadStarted(timeUs, readInt(event, "phone"), readInt(event, "cluster"));
-      case HEAD_LOST -> new HeadLost(timeUs, readInt(event, "phone"), readInt(event, "cluster"));
+          new HeadStarted(
+              timeUs,
+              readInt(event, "phone"),
+              readInt(event, "cluster"),
+              readOptionalInt(event, "replaces"));
+      case HEAD_LOST ->
+          new HeadLost(
+              timeUs,
+              readInt(event, "phone"),
+              readInt(event, "cluster"),
+              event.getMember("withholding", false).getBoolean());
       case FAILOVER_CLOCK ->
           new FailoverClock(
-              timeUs, readInt(event, "cluster"), event.getMember("running").getBoolean());
-      case RUN_STARTED -> {
-        event.getMember("version").getInt(1, HistoryWriter.FORMAT_VERSION);
-        yield new RunStarted(
-            timeUs,
-            readInt(event, "phone_count"),
-            readInt(event, "playout_delay_ms"),
-            readTimeUs(event, "warmup_ms"));
-      }
+              timeUs,
+              readOptionalInt(event, "phone"),
+              readInt(event, "cluster"),
+              event.getMember("running").getBoolean());
+      case RUN_STARTED ->
+          new RunStarted(
+              timeUs,
+              event.getMember("version").getInt(1, RunStarted.LATEST_VERSION),
+              readInt(event, "phone_count"),
+              readInt(event, "playout_delay_ms"),
+              readTimeUs(event, "warmup_ms"));
       case RUN_ENDED -> new RunEnded(timeUs);
     };
   }
@@ -183,6 +195,10 @@ public final class HistoryReader {
 
   private static int readInt(JsonField event, String key) {
     return event.getMember(key).getInt(0, Integer.MAX_VALUE);
+  }
+
+  private static @Nullable Integer readOptionalInt(JsonField event, String key) {
+    return event.getMember(key).readOptional(field -> field.getInt(0, Integer.MAX_VALUE));
   }
 
   /** Rejects control characters, because names are printed to terminals. */

@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes events as JSON Lines. Equal events give equal bytes. */
 public final class HistoryWriter implements Consumer<HistoryEvent>, Closeable {
-  /** The {@code version} field of {@code run_started}. */
-  static final int FORMAT_VERSION = 1;
 
   private final JsonGenerator generator;
 
@@ -100,13 +98,18 @@ public final class HistoryWriter implements Consumer<HistoryEvent>, Closeable {
       }
     } else if (event instanceof HeadStarted head) {
       writePhone(head.phone(), head.cluster());
+      writeOptionalNumber("replaces", head.replaces());
     } else if (event instanceof HeadLost head) {
       writePhone(head.phone(), head.cluster());
+      if (head.withholding()) {
+        generator.writeBooleanField("withholding", true);
+      }
     } else if (event instanceof FailoverClock clock) {
+      writeOptionalNumber("phone", clock.phone());
       generator.writeNumberField("cluster", clock.cluster());
       generator.writeBooleanField("running", clock.running());
     } else if (event instanceof RunStarted run) {
-      generator.writeNumberField("version", FORMAT_VERSION);
+      generator.writeNumberField("version", run.version());
       generator.writeNumberField("phone_count", run.phoneCount());
       generator.writeNumberField("playout_delay_ms", run.playoutDelayMs());
       writeTime("warmup_ms", run.warmupUs());
@@ -131,6 +134,12 @@ public final class HistoryWriter implements Consumer<HistoryEvent>, Closeable {
     generator.writeNumberField("phone", phone);
     generator.writeStringField(source.isClip() ? "clip" : "stream", source.name());
     generator.writeNumberField("segment", segment);
+  }
+
+  private void writeOptionalNumber(String key, @Nullable Integer value) throws IOException {
+    if (value != null) {
+      generator.writeNumberField(key, value);
+    }
   }
 
   private void writeHash(@Nullable String sha256) throws IOException {

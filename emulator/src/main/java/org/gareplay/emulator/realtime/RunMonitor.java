@@ -170,6 +170,8 @@ final class RunMonitor {
       publications.add(published);
     } else if (event instanceof NodeEvent.HeadAppointed appointed) {
       harness.onHeadAppointed(appointed.phone());
+    } else if (event instanceof NodeEvent.HeadReplaced replaced) {
+      harness.onHeadReplaced(replaced.phone(), replaced.replacedPhone());
     } else if (event instanceof NodeEvent.HeadRemoved removed) {
       harness.onHeadRemoved(removed.timeUs(), removed.phone(), removed.planned());
     } else if (event instanceof NodeEvent.Output output) {

@@ -9,6 +9,7 @@ import org.gareplay.emulator.history.HistoryEvent;
 final class FailoverScorer implements Scorer {
   private final FailoverTimer timer = new FailoverTimer(this::scoreFailover);
   private final Durations durations = new Durations();
+  private final Durations withholdingDurations = new Durations();
   private int undecidedCount;
 
   @Override
@@ -23,13 +24,16 @@ final class FailoverScorer implements Scorer {
     report.put("failover_max_ms", durations.getPercentileMs(100));
     report.put("failover_count", durations.getCount());
     report.put("failover_undecided_count", undecidedCount);
+    report.put("withhold_max_ms", withholdingDurations.getPercentileMs(100));
+    report.put("withhold_count", withholdingDurations.getCount());
   }
 
   private void scoreFailover(FailoverTimer.Failover failover) {
+    Durations target = failover.loss().withholding() ? withholdingDurations : durations;
     if (failover.replaced()) {
-      durations.addDuration(failover.durationUs());
+      target.addDuration(failover.durationUs());
     } else if (failover.durationUs() > HistoryChecker.MAX_FAILOVER_US) {
-      durations.addInfinite();
+      target.addInfinite();
     } else {
       undecidedCount++;
     }

@@ -30,7 +30,9 @@ public record Report(JsonNode json) {
           "switch_",
           "switch_count",
           "failover_",
-          "failover_count");
+          "failover_count",
+          "withhold_",
+          "withhold_count");
 
   /** Reads a report file, or the report in a run's output directory. */
   public static Report readFile(Path path) throws IOException {

@@ -89,6 +89,11 @@ final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implement
   }
 
   @Override
+  public void onHeadReplaced(int phoneId, int replacedPhoneId) {
+    addEffect(timeUs -> context.harness().onHeadReplaced(phoneId, replacedPhoneId));
+  }
+
+  @Override
   public void onHeadRemoved(int phoneId, boolean planned) {
     addEffect(timeUs -> context.harness().onHeadRemoved(timeUs, phoneId, planned));
   }

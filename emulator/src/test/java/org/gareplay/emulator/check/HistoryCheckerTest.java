@@ -171,64 +171,41 @@ class HistoryCheckerTest {
 
   @Test
   void eachLostHeadNeedsItsOwnReplacementWithinOneSecond() {
-    history.addEvent(new HeadLost(3_000_000, 5, 0)).addEvent(new HeadStarted(4_000_000, 0, 0));
+    history
+        .addEvent(new HeadLost(3_000_000, 5, 0, false))
+        .addEvent(new HeadStarted(4_000_000, 0, 0, 5));
     assertHeld();
-    history.addEvent(new HeadLost(3_000_000, 6, 0)).addEvent(new HeadStarted(3_100_000, 9, 1));
+    history
+        .addEvent(new HeadLost(3_000_000, 6, 0, false))
+        .addEvent(new HeadStarted(3_100_000, 9, 0, null));
     assertBroken(Promise.FAILOVER, "never replaced");
-    history.addEvent(new HeadStarted(4_001_000, 1, 0));
+    history.addEvent(new HeadStarted(4_001_000, 1, 0, 6));
     assertBroken(Promise.FAILOVER, "replaced after 1001 ms");
   }
 
   @Test
-  void headThatIsLostTwiceNeedsASecondReplacementOnlyIfItStartedInBetween() {
+  void failoverExcludesTheTimeInWhichItsOwnClockIsStopped() {
     history
-        .addEvent(new HeadLost(3_000_000, 5, 0))
-        .addEvent(new HeadStarted(3_200_000, 0, 0))
-        .addEvent(new HeadLost(3_400_000, 5, 0));
+        .addEvent(new HeadLost(3_000_000, 5, 0, false))
+        .addEvent(new FailoverClock(3_600_000, 5, 0, false))
+        .addEvent(new FailoverClock(3_700_000, 6, 0, true))
+        .addEvent(new HeadStarted(9_500_000, 0, 0, 5));
     assertHeld();
-    history.addEvent(new HeadStarted(3_300_000, 5, 0));
-    assertBroken(Promise.FAILOVER, "never replaced");
+    history.addEvent(new FailoverClock(9_000_000, 5, 0, true));
+    assertBroken(Promise.FAILOVER, "replaced after 1100 ms");
   }
 
   @Test
-  void headThatIsLostInALaterTermNeedsASecondReplacement() {
+  void versionOneHistoryHasUnnamedReplacementsAndClusterClocks() {
     history
-        .addEvent(new HeadLost(1_000_000, 5, 0))
-        .addEvent(new HeadStarted(1_200_000, 0, 0))
-        .addRestart(1500, 5)
-        .addEvent(new HeadLost(3_000_000, 5, 0));
-    assertBroken(Promise.FAILOVER, "never replaced");
-  }
-
-  @Test
-  void pendingLossAccountsForOnlyOneOfTwoUnstartedHeads() {
-    history
-        .addEvent(new HeadLost(3_000_000, 5, 0))
-        .addEvent(new HeadLost(3_200_000, 6, 0))
-        .addEvent(new HeadLost(3_200_000, 7, 0))
-        .addEvent(new HeadStarted(3_400_000, 0, 0));
-    assertBroken(Promise.FAILOVER, "never replaced");
-    history.addEvent(new HeadStarted(3_400_000, 1, 0));
+        .removeEvents(RunStarted.class)
+        .addEvent(new RunStarted(0, 1, 3, 2000, 0))
+        .addEvent(new HeadStarted(1_000_000, 5, 0, null))
+        .addEvent(new HeadLost(3_000_000, 5, 0, false))
+        .addEvent(new FailoverClock(3_600_000, null, 0, false));
+    history.addEvent(new HeadStarted(9_500_000, 0, 0, null));
     assertHeld();
-  }
-
-  @Test
-  void losingAReplacementBeforeItStartsDoesNotRestartTheClock() {
-    history
-        .addEvent(new HeadLost(3_000_000, 5, 0))
-        .addEvent(new HeadLost(3_500_000, 6, 0))
-        .addEvent(new HeadStarted(4_200_000, 0, 0));
-    assertBroken(Promise.FAILOVER, "replaced after 1200 ms");
-  }
-
-  @Test
-  void failoverExcludesTheTimeInWhichTheClockIsStopped() {
-    history
-        .addEvent(new HeadLost(3_000_000, 5, 0))
-        .addEvent(new FailoverClock(3_600_000, 0, false))
-        .addEvent(new HeadStarted(9_500_000, 0, 0));
-    assertHeld();
-    history.addEvent(new FailoverClock(9_000_000, 0, true));
+    history.addEvent(new FailoverClock(9_000_000, null, 0, true));
     assertBroken(Promise.FAILOVER, "replaced after 1100 ms");
   }
 
@@ -237,7 +214,7 @@ class HistoryCheckerTest {
     history
         .removeEvents(RunStarted.class)
         .removeEvents(RunEnded.class)
-        .addEvent(new HeadStarted(0, 5, 0))
+        .addEvent(new HeadStarted(0, 5, 0, null))
         .addCrash(3000, 6);
     assertHeld();
     history.addCrash(3000, 5).addRequest(5000, 2, LIVE, 0).removePlayed(1, 2);

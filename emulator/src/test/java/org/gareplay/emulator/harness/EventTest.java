@@ -14,10 +14,11 @@ class EventTest extends HarnessFixture {
   @Test
   void headTarget_selectsBusiestInLastFourSecondsPerCluster() throws IOException {
     startRun("{'at_s': 6, 'action': 'crash', 'target': {'role': 'head', 'count': 1}}");
-    transmitAsHead(1, 1, 1400);
-    transmitAsHead(3, 2, 500);
-    transmitAsHead(3, 3, 400);
-    transmitAsHead(3, 14, 100);
+    driver.heads.addAll(List.of(1, 2, 3, 14));
+    transmitHeadFrame(1, 1, 1400);
+    transmitHeadFrame(3, 2, 500);
+    transmitHeadFrame(3, 3, 400);
+    transmitHeadFrame(3, 14, 100);
     advanceTo(6);
     assertThat(driver.lifecycleCalls).containsExactly("crash PHONE 2", "crash PHONE 14");
   }

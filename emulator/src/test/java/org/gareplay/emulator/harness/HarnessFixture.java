@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Measurements;
@@ -27,6 +28,8 @@ abstract class HarnessFixture {
   @TempDir Path outputDirectory;
   final RecordingDriver driver = new RecordingDriver();
   Harness harness;
+  private final Map<Integer, Integer> symbolBytesByHead = new TreeMap<>();
+  private long nextFrameUs;
 
   @AfterEach
   void closeHarness() throws IOException {
@@ -49,29 +52,50 @@ abstract class HarnessFixture {
     driver.lifecycleCalls.clear();
   }
 
+  /** Advances the harness. Meanwhile each sending head transmits a frame every 10 ms. */
   void advanceTo(double timeS) {
-    harness.advanceTo(Scheduler.toMicroseconds(timeS));
+    long endUs = Scheduler.toMicroseconds(timeS);
+    for (; nextFrameUs <= endUs; nextFrameUs += 10_000) {
+      harness.advanceTo(nextFrameUs);
+      symbolBytesByHead.forEach(
+          (phone, symbolBytes) -> reportFrame(nextFrameUs, phone, symbolBytes));
+    }
+    harness.advanceTo(endUs);
   }
 
-  /** Makes a phone a head and reports one of its video frames. */
+  /** Makes a phone a head that transmits steadily from {@code timeS} on. */
   void transmitAsHead(double timeS, int phone, int symbolBytes) {
+    advanceTo(timeS);
     driver.heads.add(phone);
+    transmitHeadFrames(timeS, phone, symbolBytes);
+  }
+
+  void transmitHeadFrames(double timeS, int phone, int symbolBytes) {
     transmitHeadFrame(timeS, phone, symbolBytes);
+    symbolBytesByHead.put(phone, symbolBytes);
+  }
+
+  void stopTransmitting(double timeS, int phone) {
+    advanceTo(timeS);
+    symbolBytesByHead.remove(phone);
   }
 
   void transmitHeadFrame(double timeS, int phone, int symbolBytes) {
     advanceTo(timeS);
+    reportFrame(Scheduler.toMicroseconds(timeS), phone, symbolBytes);
+  }
+
+  private void reportFrame(long timeUs, int phone, int symbolBytes) {
     byte[] bytes =
         new Frame(
                 phone, 0, true, 15, 0, new FrameBody.Data(1, new byte[symbolBytes], 0, symbolBytes))
             .toBytes();
     harness.onTransmit(
-        phone,
-        Scheduler.toMicroseconds(timeS),
-        new org.gareplay.emulator.channel.Frame(bytes, 0, Rate.MBPS_24, 15));
+        phone, timeUs, new org.gareplay.emulator.channel.Frame(bytes, 0, Rate.MBPS_24, 15));
   }
 
   Report finishRun() throws IOException {
+    advanceTo(harness.getEndUs() / 1e6);
     return harness.finishRun(new Measurements.Run("test", 20, 1), List.of(), Map.of());
   }
 

@@ -37,9 +37,9 @@ class HistoryFormatTest {
         .addEvent(new ClipPublished(1, "goal", List.of(TestHistory.createHash(0)), List.of(5)))
         .addEvent(
             new Fault(1_234_567, "cut", true, List.of(1), List.of("edge-0"), List.of("tower")))
-        .addEvent(new HeadStarted(5, 1, 0))
-        .addEvent(new HeadLost(6, 1, 0))
-        .addEvent(new FailoverClock(7, 0, false))
+        .addEvent(new HeadStarted(5, 1, 0, 2))
+        .addEvent(new HeadLost(6, 1, 0, true))
+        .addEvent(new FailoverClock(7, 1, 0, false))
         .getSortedEvents();
   }
 
@@ -79,7 +79,7 @@ class HistoryFormatTest {
       {"t_ms": 4, "event": "run_ended"}                  | line 2: t_ms: expected time order
       {"t_ms": 6, "event": "playd"}                      | line 2: event: expected one of
       {"t_ms": 6, "event": "online", "cluster": 0}       | line 2: phone: missing
-      {"t_ms": 6, "event": "run_started", "version": 2}  | line 2: version: expected
+      {"t_ms": 6, "event": "run_started", "version": 3}  | line 2: version: expected
       {"t_ms": 6, "eve                                   | invalid JSON at line 2
       null                                               | line 2: expected an object
       """)

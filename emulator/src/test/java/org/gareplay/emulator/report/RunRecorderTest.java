@@ -145,9 +145,9 @@ class RunRecorderTest {
   void failoverIsZeroWithoutFaultsAndNullWithoutAReplacement() throws IOException {
     assertFigures("failover_p50_ms=0 failover_max_ms=0");
     history
-        .addEvent(new HeadLost(3_000_000, 0, 0))
-        .addEvent(new HeadStarted(3_250_000, 1, 0))
-        .addEvent(new HeadLost(3_000_000, 2, 1));
+        .addEvent(new HeadLost(3_000_000, 0, 0, false))
+        .addEvent(new HeadStarted(3_250_000, 1, 0, 0))
+        .addEvent(new HeadLost(3_000_000, 2, 1, false));
     assertFigures("failover_p50_ms=250 failover_max_ms=null");
   }
 

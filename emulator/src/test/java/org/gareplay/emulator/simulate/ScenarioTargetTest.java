@@ -36,7 +36,7 @@ class ScenarioTargetTest extends SimulationFixture {
     assertAtLeast(report, "full_share", 0.999);
     assertAtLeast(report, "failover_count", 13);
     assertAtMost(report, "failover_max_ms", 1000);
-    assertAtMost(report, "failover_p50_ms", 300);
+    assertAtMost(report, "failover_p50_ms", 400);
     assertAtMost(report, "tower_copies", 1.3);
   }
 

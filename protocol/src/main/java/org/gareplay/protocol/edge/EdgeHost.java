@@ -33,6 +33,9 @@ public interface EdgeHost {
   /** Reports that a phone became a head at this edge. */
   default void onHeadAppointed(int phoneId) {}
 
+  /** Reports whose share the head {@code phoneId} takes over, when it is appointed or later. */
+  default void onHeadReplaced(int phoneId, int replacedPhoneId) {}
+
   /** Reports that a head lost its role, in a planned handover or because it appeared to fail. */
   default void onHeadRemoved(int phoneId, boolean planned) {}
 }

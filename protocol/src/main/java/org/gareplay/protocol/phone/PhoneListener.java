@@ -37,5 +37,8 @@ public interface PhoneListener {
    */
   default void onCatalogueChanged(ClipEntry clip) {}
 
+  /** Reports that this phone became a head on its own evidence that another has failed. */
+  default void onHeadReplaced(int replacedPhoneId) {}
+
   default void onFailure(Failure failure) {}
 }

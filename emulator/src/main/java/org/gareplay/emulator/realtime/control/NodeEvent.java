@@ -18,4 +18,7 @@ public sealed interface NodeEvent {
 
   /** An edge made {@code phone} a head. */
   record HeadAppointed(long timeUs, int phone) implements NodeEvent {}
+
+  /** An edge gave the share of {@code replacedPhone} to the head {@code phone}. */
+  record HeadReplaced(long timeUs, int phone, int replacedPhone) implements NodeEvent {}
 }

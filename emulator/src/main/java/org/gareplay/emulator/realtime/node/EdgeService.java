@@ -81,6 +81,12 @@ final class EdgeService implements NodeService {
     }
 
     @Override
+    public void onHeadReplaced(int phoneId, int replacedPhoneId) {
+      context.addEvent(
+          new NodeEvent.HeadReplaced(context.getTrueTimeUs(), phoneId, replacedPhoneId));
+    }
+
+    @Override
     public void onHeadRemoved(int phoneId, boolean planned) {
       context.addEvent(new NodeEvent.HeadRemoved(context.getTrueTimeUs(), phoneId, planned));
     }

@@ -105,6 +105,11 @@ public final class EmbeddedPhone {
     }
 
     @Override
+    public void onHeadReplaced(int replacedPhoneId) {
+      historyListener.onHeadReplaced(replacedPhoneId);
+    }
+
+    @Override
     public void onFailure(Failure failure) {
       listeners.onFailure(failure);
     }

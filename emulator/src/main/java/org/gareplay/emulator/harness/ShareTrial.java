@@ -1,0 +1,63 @@
+package org.gareplay.emulator.harness;
+
+/**
+ * Tests whether a new head transmits a head's share from one of its video frames onwards. At every
+ * moment of the next second, its bytes since that frame must reach a quarter of a reference: what
+ * the venue's established heads sent on average, limited to between a quarter of and all that the
+ * replaced head would have sent. The lower limit exposes test frames while all heads are silent;
+ * the margins allow for a fall to the key layer or a lower rendition. See
+ * journal/failover-clock.md.
+ */
+final class ShareTrial {
+  private static final long DURATION_US = 1_000_000;
+  private static final double MIN_SHARE = 0.25;
+
+  final int phone;
+  final int cluster;
+  final long startUs;
+
+  private long byteCount;
+  private int frameCount;
+  private double meanPeerBytes;
+  private double predecessorBytes;
+
+  ShareTrial(int phone, int cluster, long startUs) {
+    this.phone = phone;
+    this.cluster = cluster;
+    this.startUs = startUs;
+  }
+
+  void addFrame(int sizeBytes) {
+    byteCount += sizeBytes;
+    frameCount++;
+  }
+
+  /**
+   * Adds the reference figures of one interval.
+   *
+   * @param predecessorIntervalBytes what the replaced head would have sent at its earlier rate
+   */
+  void addInterval(double meanPeerIntervalBytes, double predecessorIntervalBytes) {
+    meanPeerBytes += meanPeerIntervalBytes;
+    predecessorBytes += predecessorIntervalBytes;
+  }
+
+  boolean isBehind() {
+    double referenceBytes =
+        Math.max(MIN_SHARE * predecessorBytes, Math.min(predecessorBytes, meanPeerBytes));
+    return byteCount < MIN_SHARE * referenceBytes;
+  }
+
+  boolean isOver(long nowUs) {
+    return nowUs - startUs >= DURATION_US;
+  }
+
+  boolean hasPassed() {
+    return frameCount > 1 && !isBehind();
+  }
+
+  /** Returns the reference for a head that replaces no lost head, whose load may be light. */
+  static double getDefaultReferenceBytes(double meanPeerIntervalBytes) {
+    return MIN_SHARE * meanPeerIntervalBytes;
+  }
+}
