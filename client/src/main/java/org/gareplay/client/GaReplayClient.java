@@ -1,6 +1,7 @@
 package org.gareplay.client;
 
 import java.util.concurrent.CompletableFuture;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneStatus;
@@ -11,12 +12,13 @@ import org.jspecify.annotations.Nullable;
  * from a listener. Only {@link #close} blocks.
  */
 public interface GaReplayClient extends AutoCloseable {
-  int MAX_REQUEST_SEGMENT_COUNT = 64;
+  /** Two minutes of the shortest segments: twice the absence that recovery must cover. */
+  int MAX_REQUEST_SEGMENT_COUNT = 120_000 / StreamFormat.MIN_SEGMENT_MS;
 
   /**
    * Adds a listener, and repeats the current directory, clip catalogue and failures to it. All
-   * listeners run on one thread, apart from the protocol's. If they fall more than 8 live segments
-   * behind, the oldest are reported as skipped.
+   * listeners run on one thread, apart from the protocol's. If they fall more than 16 s behind, the
+   * oldest live segments are reported as skipped.
    */
   void addListener(PhoneListener listener);
 
@@ -40,6 +42,12 @@ public interface GaReplayClient extends AutoCloseable {
    * @throws IllegalStateException while 64 MiB of requested segments await the listeners
    */
   void requestClip(String clip);
+
+  /**
+   * Stops the download of a clip, and discards its segments that await the listeners. A later
+   * {@link #requestClip} delivers from index 0 again.
+   */
+  void cancelClip(String clip);
 
   /** Applies the fan's limits on head duty, battery and mobile data. */
   void setDutyLimits(DutyLimits limits);

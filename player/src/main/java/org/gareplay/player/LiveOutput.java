@@ -44,7 +44,7 @@ final class LiveOutput {
     Segment predecessor = stream.equals(previousStream) ? previous : null;
     Segment segment =
         switch (outcome) {
-          case FULL -> Segment.parse(bytes);
+          case FULL, REDUCED -> Segment.parse(bytes);
           case KEY_ONLY -> Segment.fromKeyLayer(bytes);
           case SKIPPED ->
               predecessor == null ? null : predecessor.createFiller(Manifest.NOMINAL_DURATION_MS);

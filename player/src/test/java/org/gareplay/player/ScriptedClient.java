@@ -44,7 +44,7 @@ public final class ScriptedClient implements GaReplayClient {
   public void playSegment(int number, Outcome outcome, LayerChunk chunk) {
     byte[] bytes =
         switch (outcome) {
-          case FULL -> joinChunk(chunk);
+          case FULL, REDUCED -> joinChunk(chunk);
           case KEY_ONLY -> chunk.keyBytes();
           case SKIPPED -> new byte[0];
         };
@@ -103,6 +103,11 @@ public final class ScriptedClient implements GaReplayClient {
   @Override
   public void requestClip(String clip) {
     requestedClips.add(clip);
+  }
+
+  @Override
+  public void cancelClip(String clip) {
+    requestedClips.remove(clip);
   }
 
   @Override

@@ -12,6 +12,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PlayedSegment;
+import org.gareplay.protocol.phone.RenditionListener;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.jspecify.annotations.Nullable;
@@ -24,20 +26,19 @@ import org.slf4j.LoggerFactory;
  * directory or clip entry replaces its undelivered predecessor. Requested segments are never
  * dropped; the client refuses new requests instead.
  */
-public final class ListenerQueue implements PhoneListener {
-  static final int MAX_LIVE_SEGMENT_COUNT = 8;
+public final class ListenerQueue implements RenditionListener {
+  /** 8 MB of a 4 Mbit/s stream, and longer than any pause of a working application. */
+  static final long MAX_LIVE_BACKLOG_US = 16_000_000;
+
   static final int MAX_REQUESTED_BYTES = 64 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ListenerQueue.class);
-  private static final byte[] NO_BYTES = {};
 
   private interface Event extends Consumer<PhoneListener> {}
 
-  private record LiveSegment(String stream, int segment, Event event) {}
-
   private record SkippedRange(String stream, int first, int last) {}
 
-  private record RequestedSegment(int sizeBytes, Event event) {}
+  private record RequestedSegment(@Nullable String clip, int sizeBytes, Event event) {}
 
   private final Executor executor;
   private final List<PhoneListener> listeners = new CopyOnWriteArrayList<>();
@@ -47,10 +48,13 @@ public final class ListenerQueue implements PhoneListener {
 
   private final Map<Object, Event> stateChanges = new LinkedHashMap<>();
   private final Deque<SkippedRange> skippedRanges = new ArrayDeque<>();
-  private final Deque<LiveSegment> liveSegments = new ArrayDeque<>();
+  private final Deque<PlayedSegment> liveSegments = new ArrayDeque<>();
   private final Deque<RequestedSegment> requestedSegments = new ArrayDeque<>();
   private long requestedBytes;
   private boolean dispatching;
+
+  /** Whether a live segment has been dropped since the last delivered key frame. */
+  private boolean referenceDropped;
 
   /** Creates a queue that calls listeners on {@code executor}, which must run tasks in order. */
   public ListenerQueue(Executor executor) {
@@ -80,15 +84,15 @@ public final class ListenerQueue implements PhoneListener {
     }
   }
 
+  synchronized void discardClip(String clip) {
+    requestedSegments.removeIf(requested -> clip.equals(requested.clip));
+    requestedBytes = requestedSegments.stream().mapToLong(RequestedSegment::sizeBytes).sum();
+  }
+
   @Override
-  public synchronized void onSegmentPlayed(
-      String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
-    liveSegments.add(
-        new LiveSegment(
-            stream,
-            segment,
-            listener -> listener.onSegmentPlayed(stream, segment, outcome, bytes, verifiedAtUs)));
-    if (liveSegments.size() > MAX_LIVE_SEGMENT_COUNT) {
+  public synchronized void onSegmentPlayed(PlayedSegment played) {
+    liveSegments.add(played);
+    while (played.verifiedAtUs() - liveSegments.element().verifiedAtUs() >= MAX_LIVE_BACKLOG_US) {
       skipSegment(liveSegments.remove());
     }
     scheduleDispatch();
@@ -97,13 +101,20 @@ public final class ListenerQueue implements PhoneListener {
   @Override
   public void onSegmentFetched(String stream, int segment, byte[] bytes) {
     addRequestedSegment(
-        bytes.length, listener -> listener.onSegmentFetched(stream, segment, bytes));
+        null, bytes.length, listener -> listener.onSegmentFetched(stream, segment, bytes));
   }
 
   @Override
-  public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
+  public void onSegmentUnused(String stream, int segment) {
+    addRequestedSegment(null, 0, listener -> listener.onSegmentUnused(stream, segment));
+  }
+
+  @Override
+  public void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
     addRequestedSegment(
-        bytes.length, listener -> listener.onClipSegmentFetched(clip, index, bytes));
+        clip.name(),
+        bytes.length,
+        listener -> listener.onClipSegmentFetched(clip, index, rendition, bytes));
   }
 
   @Override
@@ -121,19 +132,20 @@ public final class ListenerQueue implements PhoneListener {
     updateState(failure, listener -> listener.onFailure(failure));
   }
 
-  private void skipSegment(LiveSegment live) {
+  private void skipSegment(PlayedSegment live) {
+    referenceDropped = true;
     SkippedRange previous = skippedRanges.peekLast();
     boolean contiguous =
         previous != null
-            && previous.stream.equals(live.stream)
-            && previous.last + 1 == live.segment;
-    int first = contiguous ? skippedRanges.removeLast().first : live.segment;
-    skippedRanges.add(new SkippedRange(live.stream, first, live.segment));
+            && previous.stream.equals(live.stream())
+            && previous.last + 1 == live.number();
+    int first = contiguous ? skippedRanges.removeLast().first : live.number();
+    skippedRanges.add(new SkippedRange(live.stream(), first, live.number()));
   }
 
-  private synchronized void addRequestedSegment(int sizeBytes, Event event) {
+  private synchronized void addRequestedSegment(@Nullable String clip, int sizeBytes, Event event) {
     requestedBytes += sizeBytes;
-    requestedSegments.add(new RequestedSegment(sizeBytes, event));
+    requestedSegments.add(new RequestedSegment(clip, sizeBytes, event));
     scheduleDispatch();
   }
 
@@ -175,10 +187,16 @@ public final class ListenerQueue implements PhoneListener {
         skippedRanges.addFirst(new SkippedRange(range.stream, range.first + 1, range.last));
       }
       return listener ->
-          listener.onSegmentPlayed(range.stream, range.first, Outcome.SKIPPED, NO_BYTES, 0);
+          listener.onSegmentPlayed(PlayedSegment.createSkipped(range.stream, range.first, 0));
     }
     if (!liveSegments.isEmpty()) {
-      return liveSegments.remove().event;
+      PlayedSegment live = liveSegments.remove();
+      referenceDropped &= !live.keyFrame();
+      PlayedSegment played =
+          referenceDropped
+              ? PlayedSegment.createSkipped(live.stream(), live.number(), live.verifiedAtUs())
+              : live;
+      return listener -> listener.onSegmentPlayed(played);
     }
     if (!requestedSegments.isEmpty()) {
       RequestedSegment requested = requestedSegments.remove();

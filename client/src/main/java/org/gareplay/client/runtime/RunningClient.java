@@ -70,6 +70,15 @@ public final class RunningClient implements GaReplayClient {
   }
 
   @Override
+  public void cancelClip(String clip) {
+    driver.accept(
+        (node, nowUs) -> {
+          node.cancelClip(nowUs, clip);
+          listeners.discardClip(clip);
+        });
+  }
+
+  @Override
   public void setDutyLimits(DutyLimits limits) {
     driver.accept((node, nowUs) -> node.setDutyLimits(nowUs, limits));
   }

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PlayedSegment;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +32,11 @@ class ListenerQueueTest {
         }
 
         @Override
+        public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
+          events.add("clip " + clip.name() + " " + index);
+        }
+
+        @Override
         public void onDirectoryChanged(Directory directory) {
           events.add("directory " + directory.version());
         }
@@ -38,17 +46,61 @@ class ListenerQueueTest {
   void stalledListenerReceivesOneOrderedOutcomePerSegmentAndOnlyTheNewestBytes() {
     queue.addListener(recorder);
     for (int segment = 0; segment < 5400; segment++) {
-      queue.onSegmentPlayed("live", segment, Outcome.FULL, new byte[3], 0);
+      queue.onSegmentPlayed("live", segment, Outcome.FULL, new byte[3], 2_000_000L * segment);
     }
     assertThat(executor.tasks).hasSize(2);
     executor.runTasks();
 
-    int firstFull = 5400 - ListenerQueue.MAX_LIVE_SEGMENT_COUNT;
+    int firstFull = 5400 - 8;
     assertThat(events)
         .isEqualTo(
             IntStream.range(0, 5400)
                 .mapToObj(segment -> segment + (segment < firstFull ? " SKIPPED 0" : " FULL 3"))
                 .toList());
+  }
+
+  @Test
+  void stalledListenerReceivesNoSegmentWhoseReferenceWasDropped() {
+    queue.addListener(recorder);
+    for (int number = 0; number < 83; number++) {
+      queue.onSegmentPlayed(
+          new PlayedSegment(
+              "live",
+              number,
+              Outcome.REDUCED,
+              1,
+              number % 10 == 0,
+              new byte[3],
+              200_000L * number));
+    }
+    executor.runTasks();
+
+    assertThat(events.subList(0, 10)).allMatch(event -> event.endsWith("SKIPPED 0"));
+    assertThat(events.subList(10, 83)).allMatch(event -> event.endsWith("REDUCED 3"));
+  }
+
+  @Test
+  void cancelledClipDeliversNoQueuedSegment() {
+    queue.addListener(recorder);
+    for (String name : List.of("goal", "save")) {
+      ClipEntry clip =
+          new ClipEntry(
+              7,
+              1,
+              name,
+              name,
+              false,
+              2000,
+              StreamFormat.BASIC,
+              5,
+              List.of(new ClipEntry.Run(0, 1)));
+      queue.onClipSegmentFetched(clip, 0, 1, new byte[ListenerQueue.MAX_REQUESTED_BYTES / 2]);
+    }
+    queue.discardClip("goal");
+
+    queue.checkRequestCapacity();
+    executor.runTasks();
+    assertThat(events).containsExactly("clip save 0");
   }
 
   @Test

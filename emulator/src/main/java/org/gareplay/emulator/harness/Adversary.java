@@ -224,7 +224,7 @@ final class Adversary {
         claimsHead || status.headDutyAllowed(),
         status.versions(),
         radio,
-        claimsLoss ? List.of(0, 0, 255) : status.outcomeCounts(),
+        claimsLoss ? List.of(0, 0, 0, 255) : status.outcomeCounts(),
         claimsHead ? new UplinkMessage.HeadClaim(protocolTimeUs, 0xffff) : status.claim());
   }
 

@@ -142,6 +142,11 @@ public final class EmulatedPhone implements PhoneNode {
   }
 
   @Override
+  public void cancelClip(long nowUs, String clip) {
+    node.cancelClip(readClock(nowUs), clip);
+  }
+
+  @Override
   public void setDutyLimits(long nowUs, DutyLimits limits) {
     node.setDutyLimits(readClock(nowUs), limits);
   }

@@ -12,21 +12,34 @@ public interface PhoneListener {
   }
 
   /**
-   * Reports the one outcome of a live segment, in segment order and by its deadline.
-   *
-   * @param bytes the source's segment if FULL, its key layer if KEY_ONLY, empty if SKIPPED
-   * @param verifiedAtUs when the bytes passed the hash check, on the phone's monotonic clock
+   * Reports the one outcome of a live segment, in segment order and by its deadline. A camera pause
+   * leaves a gap in the numbers.
    */
+  default void onSegmentPlayed(PlayedSegment played) {
+    onSegmentPlayed(
+        played.stream(), played.number(), played.outcome(), played.bytes(), played.verifiedAtUs());
+  }
+
+  /** The short form of {@link #onSegmentPlayed(PlayedSegment)}, without the rendition. */
   void onSegmentPlayed(
       String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs);
 
-  /** Delivers a segment that {@link PhoneNode#requestSegments} asked for, in any order. */
+  /** Delivers the top rendition of a segment that the application asked for, in any order. */
   default void onSegmentFetched(String stream, int segment, byte[] bytes) {}
+
+  /** Ends the request for a number that a camera pause left unused. */
+  default void onSegmentUnused(String stream, int segment) {}
 
   /**
    * Delivers the segments of a requested clip in order. Playback starts with {@code index} 0, which
-   * is withheld until the rest is expected to arrive in time.
+   * is withheld until the rest is expected to arrive in time. The rendition changes only at a key
+   * frame.
    */
+  default void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
+    onClipSegmentFetched(clip, index, bytes);
+  }
+
+  /** The short form, without the rendition. */
   default void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {}
 
   default void onDirectoryChanged(Directory directory) {}

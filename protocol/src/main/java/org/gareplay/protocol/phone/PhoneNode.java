@@ -33,6 +33,9 @@ public interface PhoneNode {
   /** Asks for all segments of a clip, which need not be in the catalogue yet. */
   void requestClip(long nowUs, String clip);
 
+  /** Ends the request for a clip, if there is one. A later request starts at index 0 again. */
+  default void cancelClip(long nowUs, String clip) {}
+
   void setDutyLimits(long nowUs, DutyLimits limits);
 
   PhoneStatus getStatus(long nowUs);

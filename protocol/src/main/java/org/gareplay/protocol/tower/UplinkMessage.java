@@ -99,7 +99,8 @@ public sealed interface UplinkMessage {
    * @param requestedAtUs edge time of the newest status request received, which confirms all
    *     earlier downloads
    * @param streamId the watched stream, or 0
-   * @param outcomeCounts segments played since the previous status: full, key-only, skipped
+   * @param outcomeCounts segments played since the previous status: full, reduced, key-only,
+   *     skipped
    */
   record Status(
       long sentAtUs,
@@ -133,7 +134,7 @@ public sealed interface UplinkMessage {
       double spreadDb = reader.readUint16() / 100.0;
       int excessLossDb = reader.readInt8();
       List<Integer> successPercents = reader.readList(8, WireReader::readUint8);
-      List<Integer> outcomeCounts = reader.readList(3, WireReader::readUint8);
+      List<Integer> outcomeCounts = reader.readList(4, WireReader::readUint8);
       HeadClaim claim =
           reader.readBoolean() ? new HeadClaim(reader.readInt64(), reader.readUint16()) : null;
       Placement placement = Placement.fromCode(reader.getRemaining() > 0 ? reader.readUint8() : 0);

@@ -245,7 +245,7 @@ public final class TestPhone implements PhoneHost, PhoneListener {
     lastSegments.put(stream, segment);
     byte[] expected =
         switch (outcome) {
-          case FULL -> network.origin.findSegment(stream, segment).getSourceBytes();
+          case FULL, REDUCED -> network.origin.findSegment(stream, segment).getSourceBytes();
           case KEY_ONLY -> network.origin.findSegment(stream, segment).layers().keyBytes();
           case SKIPPED -> new byte[0];
         };

@@ -407,6 +407,12 @@ public final class Phone implements PhoneNode {
   }
 
   @Override
+  public void cancelClip(long nowUs, String clip) {
+    beginCommand(nowUs);
+    replays.cancelClip(clip);
+  }
+
+  @Override
   public void setDutyLimits(long nowUs, DutyLimits limits) {
     beginCommand(nowUs);
     duty.setLimits(limits);

@@ -75,8 +75,12 @@ public final class ReplayPlayout {
   }
 
   public void requestClip(String name) {
-    clipRequests.removeIf(request -> request.name.equals(name));
+    cancelClip(name);
     clipRequests.add(new ClipRequest(name));
+  }
+
+  public void cancelClip(String name) {
+    clipRequests.removeIf(request -> request.name.equals(name));
     pollDueUs = timer.getNowUs();
   }
 
