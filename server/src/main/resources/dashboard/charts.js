@@ -48,7 +48,7 @@ function createChart(id, minimumRange, lines) {
 
 /** Creates the three charts, and returns a function that draws samples on all of them. */
 export function createCharts(emulated) {
-  const readOutcome = (outcome) => (sample) => toPercent(getOutcomeShare(sample.outcome_counts, outcome));
+  const readOutcome = (outcome) => (sample) => toPercent(getOutcomeShare(sample.playback, outcome));
   const emulatorLines = [
     { label: 'Channel busy', color: 'blue', getValue: (sample) => toPercent(sample.busy_share) },
     { label: 'Collisions', color: 'skipped', getValue: (sample) => toPercent(sample.collision_share) },
@@ -60,8 +60,9 @@ export function createCharts(emulated) {
     ]),
     createChart('outcome-chart', 100, [
       { label: 'Full', color: 'full', getValue: readOutcome('full') },
+      { label: 'Reduced', color: 'blue', getValue: readOutcome('reduced') },
       { label: 'Key frames only', color: 'key-only', getValue: readOutcome('key_only') },
-      { label: 'Skipped', color: 'skipped', getValue: readOutcome('skipped') },
+      { label: 'No video', color: 'skipped', getValue: readOutcome('skipped') },
     ]),
     createChart('airtime-chart', 100, [
       { label: 'Demand', color: 'accent', dash: emulated ? [6, 5] : undefined, getValue: (sample) => toPercent(sample.airtime_demand) },

@@ -1,12 +1,15 @@
-import { UnauthorizedError, fetchJson, hasToken, sendRequest, storeToken } from './api.js';
+import { UnauthorizedError, deleteToken, fetchJson, hasToken, sendRequest, storeToken } from './api.js';
 import { createCharts } from './charts.js';
+import { renderGuarded } from './click-guard.js';
 import { updateContent } from './content.js';
 import { bindAction, createDescription, createElement, getElement, updateList } from './elements.js';
-import { formatShare, getOutcomeShare } from './outcomes.js';
+import { describeDegradation, formatShare, getOutcomeShare } from './outcomes.js';
 import { drawBlocks, drawSeats } from './seat-map.js';
 
 const POLL_INTERVAL_MS = 1000;
 const MAX_DETAILED_EDGE_COUNT = 6;
+const HEALTH_BADGES = { HEALTHY: ['Healthy', 'full'], IDLE: ['Idle', 'neutral'], DEGRADED: ['Degraded', 'key_only'], UNKNOWN: ['No data', 'skipped'] };
+const STREAM_COLORS = { LIVE: 'full', STOPPED: 'neutral', ENDED: 'neutral', SILENT: 'skipped' };
 const main = document.querySelector('main');
 let venue;
 let drawCharts;
@@ -15,22 +18,28 @@ let contentProblems = [];
 const formatCount = (count) => count.toLocaleString('en');
 const formatRate = (mbps) => (mbps >= 1000 ? `${(mbps / 1000).toFixed(1)} Gbit/s` : `${mbps.toFixed(mbps < 100 ? 1 : 0)} Mbit/s`);
 
-function showFigures({ samples, blocks, emulation }) {
+function showFigures({ health, samples, blocks, emulation }) {
   const sample = samples.at(-1);
-  const formatOutcome = (outcome) => formatShare(getOutcomeShare(sample.outcome_counts, outcome));
   const sumField = (field) => blocks.reduce((sum, block) => sum + block[field], 0);
   // The flooding baseline's edges report no blocks.
   const seats = emulation?.seats.filter((seat) => seat.online);
   Object.entries({
-    'full-share': formatOutcome('full'),
-    'outcome-detail': `${formatOutcome('key_only')} key frames only · ${formatOutcome('skipped')} skipped`,
+    'full-share': formatShare(getOutcomeShare(health.playback, 'full')),
+    'outcome-detail': describeDegradation(health.playback).join(' · ') || 'Of all viewers, in the last 15 s',
     'phone-count': formatCount(seats?.length ?? sumField('phone_count')),
     'head-count': `Heads: ${formatCount(seats?.filter((seat) => seat.head).length ?? sumField('head_count'))}`,
     'tower-load': formatRate(sample.tower_mbps),
+    'tower-capacity': `Busiest sector: ${Math.round(100 * health.tower_load_share)} % of ${formatRate(venue.tower.sector_mbps)}`,
     'unicast-load': `Unicast would need ${formatRate(sample.unicast_mbps)}`,
     'airtime-demand': blocks.length === 0 ? '–' : `${Math.round(100 * sample.airtime_demand)} %`,
     channel: `Busiest block, ${venue.radio.width_mhz} MHz channel`,
   }).forEach(([id, text]) => (getElement(id).textContent = text));
+}
+
+function createStreamHealthRow({ name, state, viewer_count: viewerCount, playback }) {
+  const details = [`${formatCount(viewerCount)} viewers`, `${formatShare(getOutcomeShare(playback, 'full'))} full`, ...describeDegradation(playback)];
+  const badge = createElement('span', `badge ${STREAM_COLORS[state]}`, state.toLowerCase());
+  return createElement('li', 'card row', createDescription(name, details.join(' · ')), badge);
 }
 
 function createOriginRow({ id, report, error }) {
@@ -55,10 +64,10 @@ function showServers({ origins, edges, emulation }) {
   });
 }
 
-function showProblems(problems) {
+function showHealth(state, problems) {
   updateList(getElement('problems'), problems, (problem) => createElement('li', '', problem));
-  const healthy = problems.length === 0;
-  Object.assign(getElement('health'), { className: `badge ${healthy ? 'full' : 'key_only'}`, textContent: healthy ? 'Healthy' : 'Degraded' });
+  const [textContent, color] = HEALTH_BADGES[state];
+  Object.assign(getElement('health'), { className: `badge ${color}`, textContent });
 }
 
 function showEmulation(emulation) {
@@ -70,29 +79,40 @@ function showEmulation(emulation) {
 }
 
 function setSignedIn(signedIn) {
-  main.hidden = getElement('health').hidden = !signedIn;
+  main.hidden = getElement('session').hidden = !signedIn;
   getElement('sign-in').hidden = signedIn;
   getElement('sign-in-error').textContent = !signedIn && hasToken() ? 'The token is not valid.' : '';
 }
 
-async function updatePage() {
-  venue ??= await fetchJson('venue');
-  const state = await fetchJson('state');
+function showState(state) {
   setSignedIn(true);
   main.classList.remove('stale');
   showFigures(state);
+  updateList(getElement('stream-health'), state.health.streams, createStreamHealthRow);
   showServers(state);
   drawCharts ??= createCharts(state.emulation !== null);
   drawCharts(state.samples);
   if (state.emulation) showEmulation(state.emulation);
   else drawBlocks(venue.blocks, state.blocks);
-  showProblems([...state.problems, ...contentProblems]);
+  showHealth(contentProblems.length > 0 ? 'DEGRADED' : state.health.state, [...state.health.problems, ...contentProblems]);
 }
 
 function showFailure(error) {
   setSignedIn(!(error instanceof UnauthorizedError));
   main.classList.add('stale');
-  showProblems([`no current data: ${error.message}`]);
+  document.querySelectorAll('.figures b, .figures span').forEach((figure) => (figure.textContent = '–'));
+  ['stream-health', 'seat-map', 'origins', 'edges'].forEach((id) => getElement(id).replaceChildren());
+  showHealth('UNKNOWN', [`no current data: ${error.message}`]);
+}
+
+async function updatePage() {
+  try {
+    venue ??= await fetchJson('venue');
+    const state = await fetchJson('state');
+    renderGuarded(() => showState(state));
+  } catch (error) {
+    renderGuarded(() => showFailure(error));
+  }
 }
 
 /** Calls `update` once per interval, and sooner after an operator's action. */
@@ -125,6 +145,10 @@ getElement('sign-in').addEventListener('submit', (event) => {
   storeToken(getElement('token').value);
   document.dispatchEvent(new Event('refresh'));
 });
+getElement('sign-out').addEventListener('click', () => {
+  deleteToken();
+  location.reload();
+});
 bindAction(getElement('rotate-key'), async () => {
   if (!confirm('Replace the signing key? Phones follow without a gap.')) return undefined;
   await sendRequest('POST', 'origin/keys/rotate');
@@ -132,11 +156,11 @@ bindAction(getElement('rotate-key'), async () => {
 });
 for (const button of document.querySelectorAll('#emulation button')) {
   bindAction(button, async () => {
-    await sendRequest('POST', `emulation/${button.dataset.action}`);
-    return button.dataset.result;
+    const response = await sendRequest('POST', `emulation/${button.dataset.action}`);
+    return (await response.json()).result;
   });
 }
-pollForever(() => updatePage().catch(showFailure));
+pollForever(updatePage);
 // A separate loop, so that a stalled origin does not stop the charts.
 pollForever(async () => {
   contentProblems = await updateContent().then(

@@ -1,3 +1,5 @@
+import { isDeliberate } from './click-guard.js';
+
 const TOAST_DURATION_MS = 5000;
 let toastTimer;
 
@@ -21,7 +23,8 @@ function showToast(message) {
 
 /** Runs `action` on a click, and shows its error or the string that it returns. */
 export function bindAction(button, action) {
-  button.addEventListener('click', async () => {
+  button.addEventListener('click', async (event) => {
+    if (!isDeliberate(event)) return;
     button.disabled = true;
     try {
       const result = await action();

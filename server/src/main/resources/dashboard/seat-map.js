@@ -2,7 +2,7 @@ import { getElement } from './elements.js';
 import { formatShare, getOutcomeShare } from './outcomes.js';
 
 const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
-const HEALTHY_FULL_SHARE = 0.99;
+const HEALTHY_SHARE = 0.99;
 const HEAD_MARK_COUNT = 5;
 let blockRadiusM;
 
@@ -51,24 +51,25 @@ function measureSpacingM(points) {
   return Number.isFinite(median) ? median : 1;
 }
 
-function classifyBlock(counts) {
-  const fullShare = getOutcomeShare(counts, 'full');
+function classifyBlock(playback) {
+  const fullShare = getOutcomeShare(playback, 'full');
   if (fullShare === null) return 'idle';
-  if (fullShare >= HEALTHY_FULL_SHARE) return 'full';
-  return counts.key_only >= counts.skipped ? 'key_only' : 'skipped';
+  if (fullShare >= HEALTHY_SHARE) return 'full';
+  if (getOutcomeShare(playback, 'full', 'reduced') >= HEALTHY_SHARE) return 'reduced';
+  return playback.key_only >= playback.skipped ? 'key_only' : 'skipped';
 }
 
 function createBlock({ x, y }, block, report) {
   if (!report) return [createCircle('offline', x, y, blockRadiusM, `Block ${block}: no phones`)];
   const tooltip =
     `Block ${block}: ${report.phone_count} phones, ${report.head_count} heads, ` +
-    `${formatShare(getOutcomeShare(report.outcome_counts, 'full'))} full, ` +
+    `${formatShare(getOutcomeShare(report.playback, 'full'))} full, ` +
     `${report.rate_mbps} Mbit/s modulation, ${formatShare(report.airtime_demand)} airtime demand`;
   const headMarks = Array.from({ length: report.head_count }, (_, index) => {
     const angle = (2 * Math.PI * index) / HEAD_MARK_COUNT;
     return createCircle('head-mark', x + 0.5 * blockRadiusM * Math.sin(angle), y + 0.5 * blockRadiusM * Math.cos(angle), 0.14 * blockRadiusM);
   });
-  return [createCircle(classifyBlock(report.outcome_counts), x, y, blockRadiusM, tooltip), ...headMarks];
+  return [createCircle(classifyBlock(report.playback), x, y, blockRadiusM, tooltip), ...headMarks];
 }
 
 /** Draws every seat block, with one mark for each head. */

@@ -11,10 +11,10 @@ import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.Outcome;
-import org.gareplay.protocol.phone.node.Phone;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.phone.node.Phone;
 
 /**
  * Replays a recording into a new phone with the production engine and disk cache. It measures

@@ -9,10 +9,14 @@ import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.server.dashboard.DeploymentStatus;
+import org.gareplay.server.dashboard.Health;
 import org.gareplay.server.dashboard.StatusClient;
 import org.gareplay.server.edge.EdgeReport;
+import org.gareplay.server.edge.Playback;
+import org.gareplay.server.edge.StreamHealth;
 import org.gareplay.server.origin.OriginStatus;
 import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.VenueFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,7 +26,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "status",
     description =
-        "Show the state of every origin replica and edge. Exits with 1 if any has a problem.")
+        "Show every server's state and what fans receive of each stream. Exits with 1 on a problem.")
 final class StatusCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private DeploymentOptions deployment;
@@ -32,21 +36,22 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    DeploymentStatus status =
-        new StatusClient(deployment.readVenue(), deployment.getKeys()).fetchStatus();
-    List<String> problems = status.listProblems();
+    VenueFile venue = deployment.readVenue();
+    DeploymentStatus status = new StatusClient(venue, deployment.getKeys()).fetchStatus();
+    Health health = Health.assessDeployment(status, venue.tower());
     PrintWriter output = spec.commandLine().getOut();
     if (json) {
       ObjectNode document = Json.MAPPER.valueToTree(status);
-      output.println(document.set("problems", Json.MAPPER.valueToTree(problems)).toPrettyString());
+      output.println(document.setAll(Json.MAPPER.<ObjectNode>valueToTree(health)).toPrettyString());
     } else {
       status
           .origins()
           .forEach(origin -> printNode(output, "origin", origin, StatusCommand::describeOrigin));
       status.edges().forEach(edge -> printNode(output, "edge", edge, StatusCommand::describeEdge));
-      problems.forEach(problem -> output.println("problem: " + problem));
+      health.streams().forEach(stream -> output.println(describeStream(stream)));
+      health.problems().forEach(problem -> output.println("problem: " + problem));
     }
-    return problems.isEmpty() ? 0 : 1;
+    return health.problems().isEmpty() ? 0 : 1;
   }
 
   private static <T> void printNode(
@@ -76,9 +81,22 @@ final class StatusCommand implements Callable<Integer> {
     List<EdgeStatus.Cluster> clusters = report.status().clusters();
     return String.format(
         Locale.ROOT,
-        "%d blocks, %d phones, %d heads",
+        "%d blocks, %d phones, %d heads, %.1f Mbit/s",
         clusters.size(),
         clusters.stream().mapToInt(EdgeStatus.Cluster::phoneCount).sum(),
-        clusters.stream().mapToInt(cluster -> cluster.headPhoneIds().size()).sum());
+        clusters.stream().mapToInt(cluster -> cluster.headPhoneIds().size()).sum(),
+        report.recent().towerMbps());
+  }
+
+  private static String describeStream(StreamHealth stream) {
+    Playback playback = stream.playback();
+    return String.format(
+        Locale.ROOT,
+        "stream %s: %s, %d viewers, full quality %s, moving video %s",
+        stream.name(),
+        stream.state().name().toLowerCase(Locale.ROOT),
+        stream.viewerCount(),
+        Health.formatShare(playback.computeShare(playback.full())),
+        Health.formatShare(playback.computeMotionShare()));
   }
 }

@@ -14,8 +14,8 @@ import org.gareplay.client.runtime.PhoneDriver;
 import org.gareplay.client.runtime.RunningClient;
 import org.gareplay.client.runtime.TcpTowerLink;
 import org.gareplay.protocol.content.RlncContentEngine;
-import org.gareplay.protocol.phone.node.Phone;
 import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.node.Phone;
 import org.gareplay.protocol.venue.Ticket;
 
 /** Configures and starts a {@link GaReplayClient}. */

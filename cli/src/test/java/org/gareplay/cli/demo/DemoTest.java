@@ -3,6 +3,8 @@ package org.gareplay.cli.demo;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.Dialog;
+import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,6 +13,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.gareplay.cli.Main;
 import org.gareplay.player.TestBrowser;
 import org.junit.jupiter.api.Test;
@@ -41,14 +44,32 @@ class DemoTest {
       assertThat(dashboard.locator("#origins .badge.full")).hasCount(3);
       assertThat(dashboard.locator("#edges .badge.full")).hasCount(2);
 
+      assertThat(dashboard.locator("#health")).hasText("Healthy");
+
       dashboard.click("text=Kill heads");
+      assertThat(dashboard.locator("#toast")).hasText("3 head(s) crashed, for 15 s.");
       assertThat(dashboard.locator("#seat-map .offline")).hasCount(3);
       assertThat(dashboard.locator("#seat-map:has(.offline) .head")).hasCount(5);
 
+      dashboard.onDialog(Dialog::accept);
+      dashboard.click("#rotate-key");
+      assertThat(dashboard.locator("#signing-key")).hasText("Signing key 1");
       dashboard.click("text=Switch to flooding");
       assertThat(dashboard.locator("#airtime-demand")).hasText("–");
       assertThat(dashboard.locator("#head-count")).hasText("Heads: 1");
       assertThat(dashboard.locator("#phone-count")).hasText("20");
+      // The flooding phones follow the rotation, and report what they play.
+      assertThat(dashboard.locator("#stream-health li").first())
+          .containsText(Pattern.compile("\\d % full"));
+      assertThat(dashboard.locator("#seat-map .idle")).hasCount(0);
+
+      for (int rank = 0; rank < 2; rank++) {
+        Locator row = dashboard.locator("#streams li").nth(rank);
+        row.locator("button:text-is('Stop')").click();
+        assertThat(row).containsText("stopped");
+      }
+      assertThat(dashboard.locator("#problems")).containsText("no stream is live");
+      assertThat(dashboard.locator("#full-share")).hasText("0 %");
       children = demo.descendants().toList();
     } finally {
       demo.destroy();

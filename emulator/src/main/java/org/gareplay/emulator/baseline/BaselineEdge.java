@@ -1,6 +1,7 @@
 package org.gareplay.emulator.baseline;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -16,9 +17,11 @@ import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.session.PlaybackLedger;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.KeyRotation;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -37,7 +40,8 @@ final class BaselineEdge implements EdgeNode {
   /** Small stripes let a sender forward the start of a generation while it downloads the rest. */
   private static final int STRIPE_SYMBOL_COUNT = 8;
 
-  private record Member(int connectionId, Registration registration, long heardAtUs) {}
+  private record Member(
+      int connectionId, Registration registration, long heardAtUs, PlaybackLedger.Viewer viewer) {}
 
   private record StreamMessage(int streamId, long createdAtUs, byte[] bytes) {}
 
@@ -56,6 +60,8 @@ final class BaselineEdge implements EdgeNode {
   private final Map<Integer, Group> groups = new TreeMap<>();
   private final Deque<StreamMessage> recentMessages = new ArrayDeque<>();
   private final Map<Integer, SignedRecord> latestManifests = new HashMap<>();
+  private final List<SignedRecord> rotations = new ArrayList<>();
+  private final PlaybackLedger ledger = new PlaybackLedger();
   private Directory directory = Directory.EMPTY;
   private @Nullable SignedRecord directoryRecord;
   private long nextTimerUs;
@@ -77,13 +83,20 @@ final class BaselineEdge implements EdgeNode {
     if (group.membersByPhoneId.isEmpty()) {
       group.electionDueUs = unicast ? nowUs : nowUs + ELECTION_DELAY_US;
     }
+    Member previous = group.membersByPhoneId.get(registration.phoneId());
+    PlaybackLedger.Viewer viewer =
+        previous == null ? new PlaybackLedger.Viewer() : previous.viewer();
+    ledger.addReport(viewer, findStreamId(registration), registration.outcomeCounts());
     group.membersByPhoneId.put(
-        registration.phoneId(), new Member(connectionId, registration, nowUs));
+        registration.phoneId(), new Member(connectionId, registration, nowUs, viewer));
     if (group.recipient != null && group.recipient.connectionId() == connectionId) {
       group.electionDueUs = nowUs + getRecipientTimeoutUs();
     }
     sendToPhone(
         connectionId, new DownlinkMessage.TimeReply(registration.sentAtUs(), nowUs).toBytes());
+    rotations.stream()
+        .skip(registration.rotationCount())
+        .forEach(rotation -> sendToPhone(connectionId, encodeRecord(rotation, false)));
     if (directoryRecord != null && registration.directoryVersion() < directory.version()) {
       sendToPhone(connectionId, encodeRecord(directoryRecord, false));
     }
@@ -115,6 +128,7 @@ final class BaselineEdge implements EdgeNode {
 
   @Override
   public void onRecord(long nowUs, SignedRecord record) {
+    ledger.addRecord(record);
     if (record.getBody() instanceof Manifest manifest) {
       int streamId = manifest.segment().streamId();
       latestManifests.put(streamId, record);
@@ -123,14 +137,22 @@ final class BaselineEdge implements EdgeNode {
         && latest.version() > directory.version()) {
       directory = latest;
       directoryRecord = record;
-      byte[] message = encodeRecord(record, false);
-      for (Group group : groups.values()) {
-        group
-            .membersByPhoneId
-            .values()
-            .forEach(member -> sendToPhone(member.connectionId(), message));
-      }
+      sendToMembers(encodeRecord(record, false));
+    } else if (record.getBody() instanceof KeyRotation
+        && record.getKeyIndex() == rotations.size()) {
+      rotations.add(record);
+      sendToMembers(encodeRecord(record, false));
     }
+  }
+
+  private void sendToMembers(byte[] message) {
+    listMembers().forEach(member -> sendToPhone(member.connectionId(), message));
+  }
+
+  private List<Member> listMembers() {
+    return groups.values().stream()
+        .flatMap(group -> group.membersByPhoneId.values().stream())
+        .toList();
   }
 
   @Override
@@ -236,14 +258,14 @@ final class BaselineEdge implements EdgeNode {
     recentMessages.forEach(
         message -> bytesByStreamId.merge(message.streamId(), message.bytes().length, Integer::sum));
     long watchedBytes =
-        groups.values().stream()
-            .flatMap(group -> group.membersByPhoneId.values().stream())
+        listMembers().stream()
             .mapToLong(
                 member -> bytesByStreamId.getOrDefault(findStreamId(member.registration()), 0))
             .sum();
     return new EdgeStatus(
         edgeId,
         8.0 * watchedBytes / REPLAY_DURATION_US,
+        ledger.listStreams(nowUs, listMembers().stream().map(Member::viewer).toList()),
         List.of(),
         Map.of("downlink_bytes", downlinkBytes));
   }

@@ -243,7 +243,9 @@ final class BaselinePhone implements PhoneNode {
             playout.getStream(),
             (float) centralityDbm,
             directory.version(),
-            playout.needsManifest());
+            playout.needsManifest(),
+            keyChain.getRotations().size(),
+            playout.takeOutcomeCounts());
     radio.host().sendToEdge(edgeId, registration.toBytes());
   }
 

@@ -1,5 +1,7 @@
 package org.gareplay.emulator.baseline;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.TreeMap;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
@@ -11,6 +13,7 @@ final class BaselinePlayout {
   private final PhoneListener listener;
   private final String stream;
   private final TreeMap<Integer, Manifest> manifestsByNumber = new TreeMap<>();
+  private final int[] outcomeCounts = new int[Outcome.values().length];
 
   /** The next segment to play, or -1 before the first record of the stream. */
   private int nextNumber = -1;
@@ -35,6 +38,14 @@ final class BaselinePlayout {
 
   boolean needsManifest() {
     return needsManifest && !stream.isEmpty();
+  }
+
+  /** Returns the counts since the previous call, in the order of {@link Outcome}. */
+  List<Integer> takeOutcomeCounts() {
+    List<Integer> counts =
+        Arrays.stream(outcomeCounts).mapToObj(count -> Math.min(255, count)).toList();
+    Arrays.fill(outcomeCounts, 0);
+    return counts;
   }
 
   /** Starts playout at segment {@code number}, unless it has started. */
@@ -76,6 +87,7 @@ final class BaselinePlayout {
       }
       listener.onSegmentPlayed(
           stream, nextNumber, outcome, bytes == null ? new byte[0] : bytes, nowUs);
+      outcomeCounts[outcome.ordinal()]++;
       manifestsByNumber.remove(nextNumber++);
       deadlineMs += Manifest.NOMINAL_DURATION_MS;
       needsManifest = manifest == null;

@@ -1,5 +1,7 @@
 package org.gareplay.emulator.baseline;
 
+import java.util.List;
+import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
@@ -9,6 +11,8 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param stream the watched stream, or the empty string
  * @param centralityDbm mean signal strength of the cluster's beacons; higher is more central
  * @param needsManifest whether the phone lacks a recent manifest of its stream
+ * @param rotationCount signing-key rotations that the phone knows
+ * @param outcomeCounts outcomes since the previous registration, in the order of {@link Outcome}
  */
 record Registration(
     long sentAtUs,
@@ -17,7 +21,9 @@ record Registration(
     String stream,
     float centralityDbm,
     long directoryVersion,
-    boolean needsManifest) {
+    boolean needsManifest,
+    int rotationCount,
+    List<Integer> outcomeCounts) {
   static final long SENDER_INTERVAL_US = 100_000;
   static final long MEMBER_INTERVAL_US = 4_000_000;
 
@@ -33,12 +39,15 @@ record Registration(
         reader.readString(),
         Float.intBitsToFloat(reader.readInt32()),
         reader.readInt64(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.readUint8(),
+        reader.readList(Outcome.values().length, WireReader::readUint8));
   }
 
   byte[] toBytes() {
     WireWriter writer = new WireWriter().writeInt64(sentAtUs).writeInt32(phoneId).writeInt16(block);
     writer.writeString(stream).writeInt32(Float.floatToIntBits(centralityDbm));
-    return writer.writeInt64(directoryVersion).writeBoolean(needsManifest).toByteArray();
+    writer.writeInt64(directoryVersion).writeBoolean(needsManifest).writeInt8(rotationCount);
+    return writer.writeList(outcomeCounts, WireWriter::writeInt8).toByteArray();
   }
 }

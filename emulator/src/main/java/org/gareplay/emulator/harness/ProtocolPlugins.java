@@ -3,16 +3,16 @@ package org.gareplay.emulator.harness;
 import org.gareplay.emulator.baseline.BaselinePlugin;
 import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.protocol.content.ContentEngine;
-import org.gareplay.protocol.edge.node.Edge;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.edge.node.Edge;
 import org.gareplay.protocol.phone.ContentStore;
-import org.gareplay.protocol.phone.node.Phone;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.phone.node.Phone;
 
 /** The protocols that a scenario can name. */
 public final class ProtocolPlugins {

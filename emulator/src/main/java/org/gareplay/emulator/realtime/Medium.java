@@ -153,7 +153,7 @@ final class Medium implements TowerListener {
               seat.cluster(),
               !driver.isStarted(NodeId.ofPhone(phone)),
               sample != null && sample.head(),
-              monitor.getLatestOutcome(phone)));
+              monitor.getLatestOutcome(phone, getTimeUs())));
     }
     List<Measurements.Sample> timeline = harness.getTimeline();
     return new Snapshot(

@@ -47,13 +47,16 @@ final class RunMonitor {
 
   private static final Action OUTSIDE_CRASH = new Action.Crash(false, true);
 
+  /** A late outcome follows an early one by a 2 s segment and the playout delay. */
+  private static final long OUTCOME_LIFETIME_US = 5_000_000;
+
   private final Harness harness;
   private final ProcessRegistry registry;
   private final RealTimeDriver driver;
   private final RunHealth health;
   private final PriorityQueue<NodeEvent.Published> publications =
       new PriorityQueue<>(Comparator.comparingLong(NodeEvent::timeUs));
-  private final Map<Integer, Outcome> latestOutcomes = new HashMap<>();
+  private final Map<Integer, PhoneOutput.Played> latestOutcomes = new HashMap<>();
   private final List<List<NodeId>> restartingNodes = new ArrayList<>();
   private long flushedUntilUs;
 
@@ -64,8 +67,12 @@ final class RunMonitor {
     this.health = health;
   }
 
-  @Nullable Outcome getLatestOutcome(int phone) {
-    return latestOutcomes.get(phone);
+  /** Returns null if the phone has had no outcome for {@link #OUTCOME_LIFETIME_US}. */
+  @Nullable Outcome getLatestOutcome(int phone, long nowUs) {
+    PhoneOutput.Played latest = latestOutcomes.get(phone);
+    return latest == null || nowUs - latest.timeUs() > OUTCOME_LIFETIME_US
+        ? null
+        : latest.outcome();
   }
 
   void onStatus(RemoteProcess process, Message.Status status) {
@@ -177,7 +184,7 @@ final class RunMonitor {
     } else if (event instanceof NodeEvent.Output output) {
       harness.onPhoneOutput(output.output());
       if (output.output() instanceof PhoneOutput.Played played) {
-        latestOutcomes.put(played.phone(), played.outcome());
+        latestOutcomes.put(played.phone(), played);
       }
     }
   }

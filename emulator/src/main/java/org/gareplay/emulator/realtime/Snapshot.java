@@ -26,7 +26,7 @@ public record Snapshot(
   /**
    * One phone at its initial position.
    *
-   * @param outcome of its latest live segment, or null before the first
+   * @param outcome of its latest live segment, or null if it had none in the last seconds
    */
   public record Seat(
       double xM,

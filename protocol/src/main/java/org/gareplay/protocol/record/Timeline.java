@@ -39,8 +39,8 @@ public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams)
   }
 
   /**
-   * Returns a lower bound on the deadline of {@code number}, if such a segment is ever published.
-   * A number that was above {@code latestNumber} in an earlier timeline also has a deadline of at
+   * Returns a lower bound on the deadline of {@code number}, if such a segment is ever published. A
+   * number that was above {@code latestNumber} in an earlier timeline also has a deadline of at
    * least that timeline's time plus the playout delay.
    */
   public long getEarliestDeadlineMs(Stream stream, int number) {

@@ -1,15 +1,13 @@
 package org.gareplay.server.dashboard;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.server.edge.EdgeReport;
+import org.gareplay.server.edge.Playback;
+import org.gareplay.server.edge.RecentActivity;
 import org.gareplay.server.origin.OriginStatus;
+import org.gareplay.server.transport.VenueFile;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates one status per second into the state that the dashboard page draws. */
@@ -22,66 +20,57 @@ final class DashboardModel {
       double towerMbps,
       double unicastMbps,
       double airtimeDemand,
-      OutcomeCounts outcomeCounts,
+      Playback playback,
       @Nullable Double busyShare,
       @Nullable Double collisionShare) {}
 
   record EdgeView(int id, boolean healthy, int phoneCount, double towerMbps) {}
 
   record State(
-      List<String> problems,
+      Health health,
       List<DeploymentStatus.Node<OriginStatus>> origins,
       List<EdgeView> edges,
-      List<EdgeWindow.BlockView> blocks,
+      List<RecentActivity.Block> blocks,
       List<Sample> samples,
       EmulatedVenue.@Nullable Snapshot emulation) {}
 
-  private final Map<Integer, EdgeWindow> windows = new HashMap<>();
+  private final VenueFile.Tower tower;
   private final Deque<Sample> samples = new ArrayDeque<>();
+
+  DashboardModel(VenueFile.Tower tower) {
+    this.tower = tower;
+  }
 
   State updateState(
       long timeMs, DeploymentStatus status, EmulatedVenue.@Nullable Snapshot emulation) {
-    List<EdgeView> edges = new ArrayList<>();
-    List<EdgeWindow.BlockView> blocks = new ArrayList<>();
-    for (DeploymentStatus.Node<EdgeReport> edge : status.edges()) {
-      EdgeWindow window = windows.computeIfAbsent(edge.id(), id -> new EdgeWindow());
-      window.addReport(edge.report());
-      List<EdgeWindow.BlockView> edgeBlocks = window.listBlocks();
-      blocks.addAll(edgeBlocks);
-      edges.add(
-          new EdgeView(
-              edge.id(),
-              edge.report() != null && edge.report().originConnected(),
-              edgeBlocks.stream().mapToInt(EdgeWindow.BlockView::phoneCount).sum(),
-              window.getTowerMbps()));
-    }
+    Health health = Health.assessDeployment(status, tower);
+    List<EdgeReport> reports = status.listEdgeReports();
+    List<RecentActivity.Block> blocks =
+        reports.stream().flatMap(report -> report.recent().blocks().stream()).toList();
     samples.addLast(
         new Sample(
             timeMs,
-            edges.stream().mapToDouble(EdgeView::towerMbps).sum(),
-            windows.values().stream().mapToDouble(EdgeWindow::getUnicastMbps).sum(),
-            blocks.stream().mapToDouble(EdgeWindow.BlockView::airtimeDemand).max().orElse(0),
-            emulation == null
-                ? blocks.stream()
-                    .map(EdgeWindow.BlockView::outcomeCounts)
-                    .reduce(OutcomeCounts.ZERO, OutcomeCounts::addCounts)
-                : countOutcomes(emulation.seats()),
+            reports.stream().mapToDouble(report -> report.recent().towerMbps()).sum(),
+            reports.stream().mapToDouble(report -> report.status().unicastMbps()).sum(),
+            blocks.stream().mapToDouble(RecentActivity.Block::airtimeDemand).max().orElse(0),
+            health.playback(),
             emulation == null ? null : emulation.busyShare(),
             emulation == null ? null : emulation.collisionShare()));
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }
-    return new State(
-        status.listProblems(), status.origins(), edges, blocks, List.copyOf(samples), emulation);
+    List<EdgeView> edges = status.edges().stream().map(DashboardModel::describeEdge).toList();
+    return new State(health, status.origins(), edges, blocks, List.copyOf(samples), emulation);
   }
 
-  private static OutcomeCounts countOutcomes(List<EmulatedVenue.Seat> seats) {
-    Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
-    for (EmulatedVenue.Seat seat : seats) {
-      if (seat.online() && seat.outcome() != null) {
-        counts.merge(seat.outcome(), 1L, Long::sum);
-      }
-    }
-    return OutcomeCounts.fromMap(counts);
+  private static EdgeView describeEdge(DeploymentStatus.Node<EdgeReport> edge) {
+    EdgeReport report = edge.report();
+    return report == null
+        ? new EdgeView(edge.id(), false, 0, 0)
+        : new EdgeView(
+            edge.id(),
+            Health.listEdgeProblems(report).isEmpty(),
+            report.recent().blocks().stream().mapToInt(RecentActivity.Block::phoneCount).sum(),
+            report.recent().towerMbps());
   }
 }

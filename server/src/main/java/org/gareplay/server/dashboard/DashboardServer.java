@@ -5,6 +5,7 @@ import io.javalin.http.BadGatewayResponse;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.ServiceUnavailableResponse;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -37,19 +38,24 @@ public final class DashboardServer implements AutoCloseable {
       "default-src 'self'; img-src 'self' blob:; media-src blob:; base-uri 'none';"
           + " form-action 'none'; frame-ancestors 'none'";
 
+  /** One polling interval and one request timeout, with a second to spare. */
+  private static final Duration MAX_STATE_AGE = StatusClient.TIMEOUT.plusSeconds(2);
+
   private final StatusClient statusClient;
   private final HttpClient originClient;
   private final String adminToken;
   private final HttpService http;
   private final @Nullable EmulatedVenue emulatedVenue;
-  private final DashboardModel model = new DashboardModel();
+  private final DashboardModel model;
   private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor();
   private volatile DashboardModel.@Nullable State state;
+  private volatile long polledAtNs;
 
   private DashboardServer(
       Address address, VenueFile venue, KeyDirectory keys, @Nullable EmulatedVenue emulatedVenue)
       throws IOException {
     this.emulatedVenue = emulatedVenue;
+    model = new DashboardModel(venue.tower());
     statusClient = new StatusClient(venue, keys);
     originClient = keys.createHttpClient();
     adminToken = keys.readToken(Role.ADMIN);
@@ -61,6 +67,7 @@ public final class DashboardServer implements AutoCloseable {
               config.staticFiles.add("/dashboard");
               config.staticFiles.enableWebjars();
             });
+    Gauge.builder("gareplay.problems", this::countProblems).register(http.getRegistry());
     Javalin app = http.getApp();
     app.before(
         context ->
@@ -77,10 +84,7 @@ public final class DashboardServer implements AutoCloseable {
       for (EmulatedVenue.Action action : EmulatedVenue.Action.values()) {
         app.post(
             "/api/emulation/" + action.name().toLowerCase(Locale.ROOT),
-            context -> {
-              emulatedVenue.runAction(action);
-              context.json(Map.of());
-            });
+            context -> context.json(Map.of("result", emulatedVenue.runAction(action))));
       }
     }
   }
@@ -109,11 +113,13 @@ public final class DashboardServer implements AutoCloseable {
   private void pollStatus() {
     try {
       DeploymentStatus status = statusClient.fetchStatus();
+      long fetchedAtNs = System.nanoTime();
       state =
           model.updateState(
               System.currentTimeMillis(),
               status,
               emulatedVenue == null ? null : emulatedVenue.takeSnapshot());
+      polledAtNs = fetchedAtNs;
     } catch (RuntimeException e) {
       state = null;
       if (!poller.isShutdown()) {
@@ -122,8 +128,18 @@ public final class DashboardServer implements AutoCloseable {
     }
   }
 
+  private DashboardModel.@Nullable State findCurrentState() {
+    return System.nanoTime() - polledAtNs > MAX_STATE_AGE.toNanos() ? null : state;
+  }
+
+  /** Returns NaN without a current state, so that no alert rule reads it as healthy. */
+  private double countProblems() {
+    DashboardModel.State latest = findCurrentState();
+    return latest == null ? Double.NaN : latest.health().problems().size();
+  }
+
   private DashboardModel.State getState() {
-    DashboardModel.State latest = state;
+    DashboardModel.State latest = findCurrentState();
     if (latest == null) {
       throw new ServiceUnavailableResponse("waiting for the servers' status");
     }

@@ -19,7 +19,7 @@ public interface EmulatedVenue {
   /**
    * One phone. Coordinates are in metres.
    *
-   * @param outcome that of its latest segment, or null before the first
+   * @param outcome that of its latest segment, or null if it had none in the last seconds
    */
   record Seat(double x, double y, boolean online, boolean head, @Nullable Outcome outcome) {}
 
@@ -34,5 +34,6 @@ public interface EmulatedVenue {
   /** Called once per second, from one thread. */
   Snapshot takeSnapshot();
 
-  void runAction(Action action);
+  /** Returns a sentence for the operator that states what happened. */
+  String runAction(Action action) throws InterruptedException;
 }

@@ -9,10 +9,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.gareplay.server.edge.EdgeReport;
 import org.gareplay.server.origin.OriginStatus;
@@ -24,7 +26,7 @@ import org.gareplay.server.transport.VenueFile;
 
 /** Reads the status of every server in a venue file, in parallel. */
 public final class StatusClient {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Ignores unknown fields, so that servers can be upgraded first. */
   private static final ObjectReader READER =
@@ -63,24 +65,25 @@ public final class StatusClient {
                       .build();
               return client
                   .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-                  .orTimeout(
-                      2 * TIMEOUT.toSeconds(),
-                      TimeUnit.SECONDS) // The request's own timeout ends with the headers.
+                  // The request's own timeout ends with the headers.
+                  .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                   .thenApply(
                       response ->
                           new DeploymentStatus.Node<>(
                               id, url, parseReport(response, reportType), null))
                   .exceptionally(
                       failure ->
-                          new DeploymentStatus.Node<>(
-                              id,
-                              url,
-                              null,
-                              failure.getCause() instanceof ConnectException
-                                  ? "unreachable"
-                                  : Failures.describeFailure(failure)));
+                          new DeploymentStatus.Node<>(id, url, null, describeFailure(failure)));
             })
         .toList();
+  }
+
+  private static String describeFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if (cause instanceof TimeoutException || cause instanceof HttpTimeoutException) {
+      return "no answer within " + TIMEOUT.toSeconds() + " s";
+    }
+    return cause instanceof ConnectException ? "unreachable" : Failures.describeFailure(failure);
   }
 
   private static <T> T parseReport(HttpResponse<byte[]> response, Class<T> reportType) {
@@ -92,7 +95,11 @@ public final class StatusClient {
                 + ": "
                 + READER.readTree(response.body()).path("error").asText());
       }
-      return READER.readValue(response.body(), reportType);
+      T report = READER.readValue(response.body(), reportType);
+      if (report instanceof EdgeReport && !READER.readTree(response.body()).has("recent")) {
+        throw new IOException("its report has no field \"recent\"; upgrade the edge");
+      }
+      return report;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

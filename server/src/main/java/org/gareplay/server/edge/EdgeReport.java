@@ -8,4 +8,5 @@ import org.gareplay.protocol.edge.EdgeStatus;
  * @param timeMs the edge's server time when the snapshot was taken
  * @param originConnected whether the origin's leader answered recently
  */
-public record EdgeReport(long timeMs, boolean originConnected, EdgeStatus status) {}
+public record EdgeReport(
+    long timeMs, boolean originConnected, EdgeStatus status, RecentActivity recent) {}

@@ -15,6 +15,7 @@ import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.edge.node.Edge;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -75,6 +76,7 @@ public final class EdgeServer implements AutoCloseable {
   private final NodeTimer nodeTimer;
   private final Map<Integer, MessageClient> origins = new ConcurrentHashMap<>();
   private final HttpService http;
+  private final StatusWindow window = new StatusWindow();
 
   /** Null until the socket is bound, and after {@link #close}. */
   private volatile @Nullable PhoneServer phones;
@@ -106,6 +108,7 @@ public final class EdgeServer implements AutoCloseable {
       server.startHttp(options.keys().readToken(Role.MONITOR));
       server.listenForPhones(options);
       server.connectToOrigins(options);
+      server.startSampling();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -135,7 +138,12 @@ public final class EdgeServer implements AutoCloseable {
     return CompletableFuture.supplyAsync(
             () -> {
               long nowUs = clockUs.getAsLong();
-              return new EdgeReport(nowUs / 1000, feed.isConnected(), node.getStatus(nowUs));
+              EdgeStatus status = node.getStatus(nowUs);
+              return new EdgeReport(
+                  nowUs / 1000,
+                  feed.isConnected(),
+                  status,
+                  window.measureActivity(getMonotonicMs(), status));
             },
             loop)
         .orTimeout(5, TimeUnit.SECONDS)
@@ -155,7 +163,7 @@ public final class EdgeServer implements AutoCloseable {
   }
 
   private void startHttp(String monitorToken) throws IOException {
-    EdgeMetrics metrics = new EdgeMetrics(http.getRegistry());
+    EdgeMetrics metrics = new EdgeMetrics(http.getRegistry(), getReport());
     http.getApp().before("/metrics", context -> metrics.updateMeters(getReport()));
     http.getApp()
         .get(
@@ -166,6 +174,19 @@ public final class EdgeServer implements AutoCloseable {
             });
     http.setHealthCheck(() -> getReport().originConnected());
     http.start();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the event loop.
+  private void startSampling() {
+    loop.scheduleWithFixedDelay(
+        () -> window.addSample(getMonotonicMs(), node.getStatus(clockUs.getAsLong())),
+        0,
+        StatusWindow.SAMPLE_INTERVAL_MS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  private static long getMonotonicMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   private void listenForPhones(Options options) throws IOException {

@@ -20,6 +20,7 @@ import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.catalogue.LiveGeneration;
 import org.gareplay.protocol.edge.schedule.ClipPopularity;
 import org.gareplay.protocol.edge.session.Downlink;
+import org.gareplay.protocol.edge.session.PlaybackLedger;
 import org.gareplay.protocol.edge.session.RecordService;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.radio.FrameBody;
@@ -68,6 +69,7 @@ public final class Edge implements EdgeNode {
   private final Deque<LiveGeneration> liveWindow = new ArrayDeque<>();
   private final ClipPopularity popularity = new ClipPopularity();
   private EdgeConfig.Capacity declaredCapacity;
+  private final PlaybackLedger ledger = new PlaybackLedger();
   private long liveSequence;
   private long nextTickUs;
 
@@ -162,6 +164,7 @@ public final class Edge implements EdgeNode {
     }
     downloaders.recordRoundTrip(nowUs, status.requestedAtUs());
     downloaders.confirmDownload(nowUs, session.phoneId, status.requestedAtUs());
+    ledger.addReport(session.viewer, status.streamId(), status.outcomeCounts());
     session.status = status;
     session.heardAtUs = nowUs;
     downlink.sendMessage(connectionId, new DownlinkMessage.TimeReply(status.sentAtUs(), nowUs));
@@ -261,6 +264,7 @@ public final class Edge implements EdgeNode {
     if (record.getBody() instanceof Directory && catalogue.getDirectory().equals(Directory.EMPTY)) {
       records.onFirstDirectory(nowUs);
     }
+    ledger.addRecord(record);
     if (!catalogue.addRecord(record)) {
       return;
     }
@@ -339,12 +343,17 @@ public final class Edge implements EdgeNode {
   @Override
   public EdgeStatus getStatus(long nowUs) {
     List<EdgeStatus.Cluster> clusters = new ArrayList<>();
-    sector.getClusters().forEach(cluster -> clusters.add(cluster.getStatus()));
+    List<PlaybackLedger.Viewer> viewers = new ArrayList<>();
+    for (Cluster cluster : sector.getClusters()) {
+      clusters.add(cluster.getStatus());
+      cluster.leases.getSessions().forEach(session -> viewers.add(session.viewer));
+    }
     return new EdgeStatus(
         edgeId,
         sector.getClusters().stream()
             .mapToDouble(cluster -> cluster.scheduler.getUnicastMbps())
             .sum(),
+        ledger.listStreams(nowUs, viewers),
         clusters,
         counters.toMap());
   }

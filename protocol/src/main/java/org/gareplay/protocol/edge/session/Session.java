@@ -14,6 +14,7 @@ public final class Session {
 
   public final int connectionId;
   public final int phoneId;
+  public final PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
   public UplinkMessage.Status status;
   public long heardAtUs;
   public long statusRequestedAtUs = Times.NEVER_US;

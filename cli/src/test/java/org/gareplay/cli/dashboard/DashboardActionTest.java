@@ -1,0 +1,187 @@
+package org.gareplay.cli.dashboard;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.microsoft.playwright.Dialog;
+import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Mouse;
+import com.microsoft.playwright.options.BoundingBox;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.gareplay.server.api.OriginApiClient;
+import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.origin.Clip;
+import org.gareplay.server.origin.Upload;
+import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.transport.Role;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each action of the operator must apply to the item that the operator saw, and to no other. */
+class DashboardActionTest extends DashboardFixture {
+  @Test
+  void requiresTheAdminTokenUntilSignOut() throws IOException {
+    assertThat(page.request().get(getUrl() + "api/state").status()).isEqualTo(401);
+    assertThat(page.request().post(getUrl() + "api/origin/keys/rotate").status()).isEqualTo(401);
+    page.navigate(getUrl());
+    page.fill("#token", keys.readToken(Role.MONITOR));
+    page.click("#sign-in button");
+    assertThat(page.locator("#sign-in-error")).hasText("The token is not valid.");
+    assertThat(page.locator("main")).isHidden();
+
+    page.fill("#token", keys.readToken(Role.ADMIN) + " ");
+    page.click("#sign-in button");
+    assertThat(page.locator("#health")).hasText("Healthy");
+    assertThat(page.locator("#emulation")).isHidden();
+
+    page.click("#sign-out");
+    assertThat(page.locator("#sign-in")).isVisible();
+    assertThat(page.evaluate("sessionStorage.length")).isEqualTo(0);
+  }
+
+  @Test
+  void ranksAndStopsStreamsAndRotatesTheKey() throws IOException {
+    openHealthyDashboard();
+    for (String stream : List.of("main", "goal")) {
+      try (PublisherClient publisher =
+          PublisherClient.start(venue, keys, stream, directory.resolve(stream), manifest -> {})) {
+        publisher.addChunk(RECORDING.getWholeSegments().get(0), true);
+        assertThat(publisher.awaitDrained(Duration.ofSeconds(30))).isTrue();
+      }
+    }
+    page.getByLabel("Rank goal higher").click();
+    assertThat(page.locator("#streams b")).hasText(new String[] {"goal", "main"});
+    page.click("#streams li:has-text('main') button:text-is('Stop')");
+    assertThat(page.locator("#streams small"))
+        .hasText(new String[] {"Rank 1 · enabled", "Rank 2 · stopped"});
+
+    page.onDialog(Dialog::accept);
+    page.click("#rotate-key");
+    assertThat(page.locator("#signing-key")).hasText("Signing key 1");
+  }
+
+  @Test
+  void previewsApprovesAndWithdrawsAClipWhoseTitleStaysText() throws IOException {
+    openHealthyDashboard();
+    String title = "<i>Goal</i> & \"cheers\"";
+    uploadClip("fan-1", title, Clip.State.PENDING);
+    assertThat(page.locator("#pending-clips b")).hasText(title);
+    page.getByLabel("Preview").click();
+    page.waitForCondition(
+        () -> (boolean) page.locator("video").evaluate("video => video.currentTime > 0"));
+    assertThat(page.locator("#preview b")).hasText(title);
+    assertThat(page.locator("#preview small")).hasText("upload · 2 s · phone 7");
+
+    page.click("#preview button:text-is('Approve')");
+    assertThat(page.locator("#preview")).isHidden();
+    assertThat(page.locator("#published-clips b")).hasText(title);
+    page.click("#published-clips button:text-is('Withdraw')");
+    assertThat(page.locator("#published-clips li, #pending-clips li")).hasCount(0);
+  }
+
+  @Test
+  void showsThumbnailOfAFeedThatWasListedBeforeItsFirstSegment() throws IOException {
+    Path video = directory.resolve("feed.mp4");
+    Files.write(video, BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 4).toMp4());
+    openHealthyDashboard();
+    OriginApiClient api = new OriginApiClient(venue, keys);
+    String name = api.sendRequest("POST", "feeds", null).path("name").asText();
+    var thumbnail = page.getByLabel("Preview");
+    assertThat(thumbnail).hasAttribute("title", Pattern.compile("has no video yet"));
+    api.uploadFile("feeds/" + name + "/data", video);
+    assertThat(thumbnail).hasCSS("background-image", Pattern.compile("blob:"));
+  }
+
+  /** A click count of 1 is a second click too slow for the system to call it a double click. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void secondClickDoesNotApproveTheNextUpload(int clickCount) throws IOException {
+    openWithClips(Clip.State.PENDING);
+    clickTwice("#pending-clips", "Approve", "b", clickCount);
+    assertThat(listClipNames("published")).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void secondClickDoesNotWithdrawTheNextClip(int clickCount) throws IOException {
+    openWithClips(Clip.State.PUBLISHED);
+    clickTwice("#published-clips", "Withdraw", "a", clickCount);
+    assertThat(listClipNames("published")).containsExactly("a");
+  }
+
+  @Test
+  void uploadThatArrivesJustBeforeTheClickIsNotApproved() throws IOException {
+    openWithClips(Clip.State.PENDING);
+    page.locator("#pending-clips li:has(b:text-is('a')) .primary").hover();
+    uploadClip("late", "late", Clip.State.PENDING);
+    assertThat(page.locator("#pending-clips b")).hasText(new String[] {"a", "b", "late"});
+    assertThat(page.locator("#waiting-count")).hasText("3 waiting for approval");
+    pressMouse(1);
+    assertThat(page.locator("#published-clips b")).hasText("a");
+  }
+
+  @Test
+  void clipThatArrivesJustBeforeTheClickIsNotWithdrawn() throws IOException {
+    openWithClips(Clip.State.PUBLISHED);
+    page.locator("#published-clips li:has(b:text-is('b')) button:text-is('Withdraw')").hover();
+    uploadClip("late", "late", Clip.State.PUBLISHED);
+    assertThat(page.locator("#published-clips li")).hasCount(3);
+    pressMouse(1);
+    assertThat(page.locator("#published-clips li")).hasCount(2);
+    assertThat(listClipNames("published")).containsExactly("late", "a");
+  }
+
+  /** Opens the page with the clips a and b, and waits until their buttons accept clicks. */
+  private void openWithClips(Clip.State state) throws IOException {
+    page.setViewportSize(1440, 1600);
+    page.clock().install();
+    openHealthyDashboard();
+    uploadClip("a", "a", state);
+    uploadClip("b", "b", state);
+    assertThat(page.locator(".thumbnail")).hasCount(2);
+    assertThat(page.locator("#waiting-count"))
+        .containsText(state == Clip.State.PENDING ? "2" : "0");
+    assertThat(page.locator("[aria-disabled]")).hasCount(0);
+  }
+
+  /**
+   * Clicks the first row's button, and again at the same position once the row {@code nextTitle}
+   * has moved there. The page's clock stands still, so the machine's speed does not matter.
+   */
+  private void clickTwice(String list, String label, String nextTitle, int clickCount) {
+    Locator button = page.locator(list + " button:text-is('" + label + "')").first();
+    button.hover();
+    BoundingBox position = button.boundingBox();
+    page.clock().pauseAt(((Number) page.evaluate("Date.now()")).longValue() + 60_000);
+    pressMouse(1);
+    assertThat(page.locator(list + " b")).hasText(new String[] {nextTitle});
+    assertThat(button.boundingBox().y).isCloseTo(position.y, within(position.height / 2));
+    page.evaluate(
+        "() => { window.postCount = 0; const send = fetch; window.fetch = (url, request) => { postCount += request.method === 'POST'; return send(url, request); }; }");
+    pressMouse(clickCount);
+    assertThat(page.evaluate("postCount")).isEqualTo(0);
+  }
+
+  private void pressMouse(int clickCount) {
+    page.mouse().down(new Mouse.DownOptions().setClickCount(clickCount));
+    page.mouse().up(new Mouse.UpOptions().setClickCount(clickCount));
+  }
+
+  private void uploadClip(String name, String title, Clip.State state) {
+    Upload upload = new Upload(name, title, 7, state, RECORDING.getWholeSegments());
+    assertThat(origin.getReplica().uploadClip(upload).join().isOk()).isTrue();
+  }
+
+  private List<String> listClipNames(String state) throws IOException {
+    return new OriginApiClient(venue, keys)
+        .sendRequest("GET", "clips?state=" + state, null)
+        .findValuesAsText("name");
+  }
+}

@@ -1,0 +1,180 @@
+package org.gareplay.cli.dashboard;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.cli.dashboard.ScriptedEdge.BLOCK_COUNT;
+import static org.gareplay.cli.dashboard.ScriptedEdge.FRESH_SEGMENT;
+import static org.gareplay.cli.dashboard.ScriptedEdge.createStream;
+
+import com.microsoft.playwright.Page;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.cli.Main;
+import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.server.transport.Role;
+import org.junit.jupiter.api.Test;
+
+/** The page, {@code status} and the metrics must agree on what fans receive. */
+class DashboardHealthTest extends DashboardFixture {
+  /** What viewers reported before a fault; it must not hide that fault. */
+  private static final Map<Outcome, Long> EARLIER_OUTCOMES = Map.of(Outcome.FULL, 1000L);
+
+  @Test
+  void showsLoadAndWarnsOfOverloadAndOfALostEdge() throws IOException {
+    edge.overloadedBlockCount = 24;
+    edge.streams =
+        List.of(
+            createStream("main", 37_600, Outcome.FULL),
+            createStream("goal", 2400, Outcome.KEY_ONLY));
+    page.navigate(getUrl() + "#token=" + keys.readToken(Role.ADMIN));
+    assertThat(page.locator("#problems"))
+        .containsText("demand exceeds the channel in 24 block(s), at up to 130 %");
+    assertThat(page.locator("#problems")).containsText("24 block(s) lack moving video");
+    assertThat(page.locator("#tower-load")).hasText("320 Mbit/s");
+    assertThat(page.locator("#tower-capacity")).hasText("Busiest sector: 8 % of 4.0 Gbit/s");
+    assertThat(page.locator("#unicast-load")).containsText("160.0 Gbit/s");
+    assertThat(page.locator("#full-share")).hasText("94 %");
+    assertThat(page.locator("#seat-map .key_only")).hasCount(24);
+    assertThat(page.locator("#seat-map .head-mark")).hasCount(5 * BLOCK_COUNT);
+    assertThat(page.url()).doesNotContain("token");
+    page.screenshot(
+        new Page.ScreenshotOptions().setPath(Path.of("target/screenshots/dashboard-arena.png")));
+
+    edge.close();
+    assertThat(page.locator("#problems")).containsText("edge 0: unreachable");
+    assertThat(page.locator("#seat-map .offline")).hasCount(BLOCK_COUNT);
+  }
+
+  @Test
+  void statusListsServersAndStreamsAndExitsWithOneOnceAServerIsLost() throws IOException {
+    openHealthyDashboard();
+    assertThat(runStatus(0))
+        .contains(
+            "leader",
+            "400 blocks, 40000 phones, 2000 heads",
+            "stream main: live, 40000 viewers, full quality 100.0 %");
+    assertThat(runStatus(0, "--json")).contains("\"state\" : \"HEALTHY\"", "\"problems\" : [ ]");
+    assertThat(countProblemsInMetrics()).isZero();
+
+    origin.close();
+    assertProblem("origin 0: unreachable");
+  }
+
+  @Test
+  void reportsThatAllStreamsAreStopped() throws IOException {
+    openHealthyDashboard();
+    edge.streams =
+        List.of(new EdgeStatus.Stream("main", true, FRESH_SEGMENT, 40_000, 0, EARLIER_OUTCOMES));
+    assertProblem("no stream is live");
+    assertThat(page.locator("#full-share")).hasText("0 %");
+  }
+
+  @Test
+  void reportsADeadCameraBesideAWorkingOne() throws IOException {
+    openHealthyDashboard();
+    var latest = new EdgeStatus.LatestSegment(6000, 2000, false);
+    edge.streams =
+        List.of(
+            new EdgeStatus.Stream("main", false, latest, 30_000, 0, EARLIER_OUTCOMES),
+            createStream("goal", 10_000, Outcome.FULL));
+    assertProblem("stream main: no video from the camera for 6 s");
+    assertThat(page.locator("#full-share")).hasText("25 %");
+    assertThat(page.locator("#stream-health .badge")).hasText(new String[] {"silent", "live"});
+  }
+
+  @Test
+  void reportsASmallStreamThatNobodyCanPlay() throws IOException {
+    openHealthyDashboard();
+    edge.streams =
+        List.of(
+            createStream("main", 39_990, Outcome.FULL), createStream("goal", 10, Outcome.SKIPPED));
+    assertProblem("stream goal: 0.0 % of playback is moving video");
+  }
+
+  @Test
+  void reportsViewersWhoPlayNothingAndSkipNothing() throws IOException {
+    openHealthyDashboard();
+    edge.streams =
+        List.of(
+            new EdgeStatus.Stream("main", false, FRESH_SEGMENT, 40_000, 30_000, EARLIER_OUTCOMES));
+    assertProblem("stream main: 30000 viewer(s) report no playback");
+    assertThat(page.locator("#full-share")).hasText("25 %");
+  }
+
+  @Test
+  void reportsASaturatedTower() throws IOException {
+    openHealthyDashboard();
+    edge.towerMbps = 3900;
+    assertProblem("sector 0: the tower is saturated, at 3900 of 4000 Mbit/s");
+  }
+
+  @Test
+  void reportsAHungEdge() throws IOException {
+    openHealthyDashboard();
+    edge.hung = true;
+    assertProblem("edge 0: no answer within 3 s");
+    assertThat(page.locator("#full-share")).hasText("–");
+  }
+
+  @Test
+  void removesTheFiguresWhileItsOwnServerHangs() throws IOException {
+    openHealthyDashboard();
+    page.route("**/api/state", unanswered -> {});
+    assertThat(page.locator("#problems")).hasText("no current data: no answer within 3 s");
+    assertThat(page.locator("#health")).hasText("No data");
+    assertThat(page.locator("#full-share")).hasText("–");
+    assertThat(page.locator("#seat-map circle, #stream-health li")).hasCount(0);
+
+    page.unrouteAll();
+    assertThat(page.locator("#full-share")).hasText("100 %");
+  }
+
+  @Test
+  void acceptsStoppedAndEndedSideStreamsAndIsIdleWithoutViewers() throws IOException {
+    var lastSegment = new EdgeStatus.LatestSegment(60_000, 2000, true);
+    edge.streams =
+        List.of(
+            createStream("main", 40_000, Outcome.FULL),
+            new EdgeStatus.Stream("goal", true, FRESH_SEGMENT, 0, 0, Map.of()),
+            new EdgeStatus.Stream("fan-1", false, lastSegment, 0, 0, Map.of()));
+    openHealthyDashboard();
+
+    edge.blockCount = 0;
+    edge.streams = List.of();
+    assertThat(page.locator("#health")).hasText("Idle");
+    assertThat(runStatus(0)).doesNotContain("problem");
+  }
+
+  private void assertProblem(String problem) {
+    assertThat(page.locator("#problems")).containsText(problem);
+    assertThat(page.locator("#health")).hasText("Degraded");
+    assertThat(runStatus(1)).contains("problem: " + problem);
+    assertThat(countProblemsInMetrics()).isPositive();
+  }
+
+  private double countProblemsInMetrics() {
+    String metrics = page.request().get(getUrl() + "metrics").text();
+    return Double.parseDouble(metrics.replaceAll("(?s).*\ngareplay_problems (\\S+).*", "$1"));
+  }
+
+  private String runStatus(int expectedExitCode, String... options) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "status", "--venue=" + directory.resolve("venue.json"), "--keys=" + keys.path()));
+    arguments.addAll(List.of(options));
+    StringWriter output = new StringWriter();
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .execute(arguments.toArray(String[]::new));
+    assertThat(exitCode).as(output.toString()).isEqualTo(expectedExitCode);
+    return output.toString();
+  }
+}

@@ -1,0 +1,83 @@
+package org.gareplay.cli.dashboard;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.server.edge.EdgeReport;
+import org.gareplay.server.edge.StatusWindow;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.HttpService;
+import org.gareplay.server.transport.KeyDirectory;
+
+/** An edge of 400 blocks whose {@code /status} reports 4 s of the activity that a test sets. */
+final class ScriptedEdge implements AutoCloseable {
+  static final int BLOCK_COUNT = 400;
+  static final EdgeStatus.LatestSegment FRESH_SEGMENT =
+      new EdgeStatus.LatestSegment(500, 2000, false);
+  private static final long DURATION_MS = 4000;
+
+  volatile List<EdgeStatus.Stream> streams = List.of(createStream("main", 40_000, Outcome.FULL));
+  volatile int blockCount = BLOCK_COUNT;
+  volatile int overloadedBlockCount;
+  volatile int towerMbps = 320;
+  volatile boolean hung;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final HttpService http;
+
+  ScriptedEdge(KeyDirectory keys) throws IOException {
+    http = new HttpService(new Address(Address.LOOPBACK_HOST, 0), keys, config -> {});
+    http.getApp()
+        .get(
+            "/status",
+            context -> {
+              if (!hung || closed.await(2, TimeUnit.MINUTES)) {
+                context.json(createReport());
+              }
+            });
+    http.start();
+  }
+
+  /** Returns a live stream whose viewers all report {@code outcome}. */
+  static EdgeStatus.Stream createStream(String name, int viewerCount, Outcome outcome) {
+    return new EdgeStatus.Stream(
+        name, false, FRESH_SEGMENT, viewerCount, 0, Map.of(outcome, 1000L));
+  }
+
+  int getPort() {
+    return http.getPort();
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+    http.close();
+  }
+
+  private EdgeReport createReport() {
+    List<EdgeStatus.Cluster> clusters = new ArrayList<>();
+    for (int block = 0; block < blockCount; block++) {
+      boolean overloaded = block < overloadedBlockCount;
+      clusters.add(
+          new EdgeStatus.Cluster(
+              block,
+              100,
+              List.of(1, 2, 3, 4, 5),
+              18,
+              1.6,
+              overloaded ? 1.3 : 0.7,
+              Map.of(overloaded ? Outcome.KEY_ONLY : Outcome.FULL, 200L)));
+    }
+    EdgeStatus status =
+        new EdgeStatus(
+            0, 160_000, streams, clusters, Map.of("downlink_bytes", 125 * DURATION_MS * towerMbps));
+    StatusWindow window = new StatusWindow();
+    window.addSample(0, new EdgeStatus(0, 0, List.of(), List.of(), Map.of()));
+    return new EdgeReport(
+        System.currentTimeMillis(), true, status, window.measureActivity(DURATION_MS, status));
+  }
+}

@@ -1,0 +1,115 @@
+package org.gareplay.protocol.edge.session;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SignedRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Counts, for each live stream, what the origin published and what its viewers report. */
+public final class PlaybackLedger {
+  /** A phone reports its outcomes at least every 10 s; the rest allows for a slow uplink. */
+  public static final int REPORT_TIMEOUT_MS = 15_000;
+
+  /** The ledger's state for one enrolled phone, which the phone's session holds. */
+  public static final class Viewer {
+    private @Nullable Account account;
+
+    /** {@link Account#publishedMs} when the phone subscribed or last reported an outcome. */
+    private long confirmedMs;
+  }
+
+  private static final class Account {
+    final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
+    @Nullable Manifest latestManifest;
+    long publishedAtMs;
+
+    /** The summed duration of the published segments; it stands still during a camera pause. */
+    long publishedMs;
+  }
+
+  private final Map<Integer, Account> accountsByStreamId = new HashMap<>();
+  private Directory directory = Directory.EMPTY;
+
+  /** Notes a directory or a live manifest. Other records and repetitions have no effect. */
+  public void addRecord(SignedRecord record) {
+    if (record.getBody() instanceof Directory update && update.version() > directory.version()) {
+      directory = update;
+      accountsByStreamId.keySet().removeIf(streamId -> update.getRank(streamId) < 0);
+      for (Directory.Entry stream : update.streams()) {
+        accountsByStreamId.putIfAbsent(stream.streamId(), new Account());
+      }
+    } else if (record.getBody() instanceof Manifest manifest) {
+      Account account = accountsByStreamId.get(manifest.segment().streamId());
+      if (account != null
+          && (account.latestManifest == null
+              || manifest.segment().number() > account.latestManifest.segment().number())) {
+        account.latestManifest = manifest;
+        account.publishedAtMs = record.getSignedAtMs();
+        account.publishedMs += manifest.durationMs();
+      }
+    }
+  }
+
+  /**
+   * Adds a phone's report. A phone reports as soon as it switches streams, so the outcomes belong
+   * to the stream of its previous report.
+   *
+   * @param streamId the stream that the phone watches now, or 0
+   * @param outcomeCounts counts since the previous report, in the order of {@link Outcome}
+   */
+  public void addReport(Viewer viewer, int streamId, List<Integer> outcomeCounts) {
+    Account watched = accountsByStreamId.get(streamId);
+    Account played = viewer.account == null ? watched : viewer.account;
+    boolean confirmed = !Objects.equals(watched, viewer.account);
+    Outcome[] outcomes = Outcome.values();
+    for (int index = 0; index < Math.min(outcomes.length, outcomeCounts.size()); index++) {
+      if (played != null && outcomeCounts.get(index) > 0) {
+        played.outcomeCounts.merge(outcomes[index], (long) outcomeCounts.get(index), Long::sum);
+        confirmed = true;
+      }
+    }
+    viewer.account = watched;
+    if (confirmed && watched != null) {
+      viewer.confirmedMs = watched.publishedMs;
+    }
+  }
+
+  /** Returns the streams in rank order. {@code viewers} are those of all enrolled phones. */
+  public List<EdgeStatus.Stream> listStreams(long nowUs, Collection<Viewer> viewers) {
+    List<EdgeStatus.Stream> streams = new ArrayList<>();
+    for (Directory.Entry entry : directory.streams()) {
+      Account account = Objects.requireNonNull(accountsByStreamId.get(entry.streamId()));
+      long overdueBeforeMs = account.publishedMs - directory.playoutDelayMs() - REPORT_TIMEOUT_MS;
+      int viewerCount = 0;
+      int unreportedCount = 0;
+      for (Viewer viewer : viewers) {
+        if (account.equals(viewer.account)) {
+          viewerCount++;
+          unreportedCount += viewer.confirmedMs < overdueBeforeMs ? 1 : 0;
+        }
+      }
+      Manifest latest = account.latestManifest;
+      streams.add(
+          new EdgeStatus.Stream(
+              entry.name(),
+              entry.stopped(),
+              latest == null
+                  ? null
+                  : new EdgeStatus.LatestSegment(
+                      nowUs / 1000 - account.publishedAtMs, latest.durationMs(), latest.last()),
+              viewerCount,
+              unreportedCount,
+              new EnumMap<>(account.outcomeCounts)));
+    }
+    return streams;
+  }
+}

@@ -1,0 +1,76 @@
+package org.gareplay.protocol.edge.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestPhone;
+import org.junit.jupiter.api.Test;
+
+class PlaybackLedgerTest {
+  private final TestNetwork network = new TestNetwork();
+
+  @Test
+  void shouldCountOutcomesUnderTheStreamThatPlayedThem() {
+    List<TestPhone> viewers = network.enrolViewers(3);
+    network.streamSegments(3);
+    viewers.get(0).subscribeStream("goal-camera");
+    network.runFor(11 * SECOND_US);
+
+    List<EdgeStatus.Stream> streams = listEdgeStreams();
+    assertThat(streams).extracting(EdgeStatus.Stream::viewerCount).containsExactly(2, 1);
+    assertThat(streams.get(0).outcomeCounts()).containsEntry(Outcome.FULL, 9L);
+    assertThat(streams.get(1).outcomeCounts()).isEmpty();
+  }
+
+  @Test
+  void shouldReportTheAgeOfTheLatestSegmentAndAStop() {
+    network.enrolViewers(1);
+    network.origin.publishSegment(network.origin.captureSegment());
+    network.runFor(7 * SECOND_US);
+    network.origin.publishDirectory(true);
+
+    EdgeStatus.Stream live = listEdgeStreams().get(0);
+    assertThat(Objects.requireNonNull(live.latestSegment()).ageMs()).isEqualTo(7000);
+    assertThat(live.stopped()).isTrue();
+    assertThat(listEdgeStreams().get(1).latestSegment()).isNull();
+  }
+
+  @Test
+  void shouldCountViewerAsUnreportedByPublishedVideoAndNotByTime() {
+    PlaybackLedger ledger = new PlaybackLedger();
+    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
+    ledger.addRecord(network.origin.publishDirectory(false));
+    ledger.addReport(viewer, TestOrigin.LIVE_ID, List.of());
+    // The limit is 17 s of video: the report timeout and the playout delay.
+    for (int index = 0; index < 9; index++) {
+      assertThat(getLiveStream(ledger, viewer).unreportedViewerCount()).isZero();
+      SignedRecord manifest =
+          network.origin.signRecord(network.origin.captureSegment().getManifest());
+      ledger.addRecord(manifest);
+      ledger.addRecord(manifest);
+      ledger.addReport(viewer, TestOrigin.LIVE_ID, List.of(0, 0, 0));
+    }
+    assertThat(getLiveStream(ledger, viewer).unreportedViewerCount()).isOne();
+
+    ledger.addReport(viewer, TestOrigin.LIVE_ID, List.of(1));
+    assertThat(getLiveStream(ledger, viewer).unreportedViewerCount()).isZero();
+    assertThat(getLiveStream(ledger, viewer).outcomeCounts()).isEqualTo(Map.of(Outcome.FULL, 1L));
+  }
+
+  private static EdgeStatus.Stream getLiveStream(
+      PlaybackLedger ledger, PlaybackLedger.Viewer viewer) {
+    return ledger.listStreams(3600 * SECOND_US, List.of(viewer)).get(0);
+  }
+
+  private List<EdgeStatus.Stream> listEdgeStreams() {
+    return network.edges.get(0).node.getStatus(network.getNowUs()).streams();
+  }
+}

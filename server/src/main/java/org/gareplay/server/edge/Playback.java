@@ -1,0 +1,45 @@
+package org.gareplay.server.edge;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an audience receives, as numbers of viewers. A viewer counts fractionally under each outcome
+ * that occurred, so streams with different segment durations add up correctly.
+ *
+ * @param unreported viewers who have reported no outcome although segments were published
+ */
+public record Playback(
+    double full, double reduced, double keyOnly, double skipped, double unreported) {
+  public static final Playback NONE = new Playback(0, 0, 0, 0, 0);
+
+  /** Divides {@code viewerCount} in proportion to {@code counts}; without any, nothing is known. */
+  static Playback divideViewers(int viewerCount, OutcomeCounts counts) {
+    double scale = counts.sumCounts() == 0 ? 0 : (double) viewerCount / counts.sumCounts();
+    return new Playback(
+        scale * counts.full(),
+        scale * counts.reduced(),
+        scale * counts.keyOnly(),
+        scale * counts.skipped(),
+        0);
+  }
+
+  public Playback addPlayback(Playback other) {
+    return new Playback(
+        full + other.full,
+        reduced + other.reduced,
+        keyOnly + other.keyOnly,
+        skipped + other.skipped,
+        unreported + other.unreported);
+  }
+
+  /** Returns the share of the audience that {@code viewerCount} is, or null if it is empty. */
+  public @Nullable Double computeShare(double viewerCount) {
+    double totalCount = full + reduced + keyOnly + skipped + unreported;
+    return totalCount == 0 ? null : viewerCount / totalCount;
+  }
+
+  /** Returns the share of the audience that receives moving video, or null if it is empty. */
+  public @Nullable Double computeMotionShare() {
+    return computeShare(full + reduced);
+  }
+}

@@ -1,0 +1,88 @@
+package org.gareplay.server.edge;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.session.PlaybackLedger;
+import org.gareplay.protocol.phone.Outcome;
+
+/**
+ * Turns an edge's cumulative counters into recent rates and shares. The edge keeps this history, so
+ * that a single request is enough to judge it. Times are on a monotonic clock.
+ */
+public final class StatusWindow {
+  static final long SAMPLE_INTERVAL_MS = 1000;
+
+  /** A whole number of key-frame intervals, so that the rate does not oscillate. */
+  private static final long RATE_WINDOW_MS = 4000;
+
+  private record Sample(long timeMs, EdgeStatus status) {}
+
+  private final Deque<Sample> samples = new ArrayDeque<>();
+
+  /** Adds a sample; the window needs one about every second. */
+  public void addSample(long timeMs, EdgeStatus status) {
+    samples.addLast(new Sample(timeMs, status));
+    while (timeMs - samples.getFirst().timeMs() > PlaybackLedger.REPORT_TIMEOUT_MS) {
+      samples.removeFirst();
+    }
+  }
+
+  /** Compares the {@code status} at {@code timeMs} with the earlier samples. */
+  public RecentActivity measureActivity(long timeMs, EdgeStatus status) {
+    Sample current = new Sample(timeMs, status);
+    EdgeStatus start = samples.isEmpty() ? status : samples.getFirst().status();
+    Map<String, Map<Outcome, Long>> streamCounts =
+        start.streams().stream()
+            .collect(Collectors.toMap(EdgeStatus.Stream::name, EdgeStatus.Stream::outcomeCounts));
+    Map<Integer, Map<Outcome, Long>> blockCounts =
+        start.clusters().stream()
+            .collect(
+                Collectors.toMap(EdgeStatus.Cluster::block, EdgeStatus.Cluster::outcomeCounts));
+    return new RecentActivity(
+        measureTowerMbps(current),
+        status.streams().stream()
+            .map(
+                stream ->
+                    StreamHealth.assessStream(
+                        stream, countSince(streamCounts, stream.name(), stream.outcomeCounts())))
+            .toList(),
+        status.clusters().stream()
+            .map(
+                cluster ->
+                    new RecentActivity.Block(
+                        cluster.block(),
+                        cluster.phoneCount(),
+                        cluster.headPhoneIds().size(),
+                        cluster.rateMbps(),
+                        cluster.airtimeDemand(),
+                        Playback.divideViewers(
+                            cluster.phoneCount(),
+                            countSince(blockCounts, cluster.block(), cluster.outcomeCounts()))))
+            .toList());
+  }
+
+  private double measureTowerMbps(Sample current) {
+    Sample start = samples.isEmpty() ? current : samples.getFirst();
+    for (Sample sample : samples) {
+      if (current.timeMs() - sample.timeMs() >= RATE_WINDOW_MS) {
+        start = sample;
+      }
+    }
+    // A burst just after the edge's start must not read as a high rate.
+    long durationMs = Math.max(SAMPLE_INTERVAL_MS, current.timeMs() - start.timeMs());
+    return 8e-3 * (getDownlinkBytes(current) - getDownlinkBytes(start)) / durationMs;
+  }
+
+  private static <K> OutcomeCounts countSince(
+      Map<K, Map<Outcome, Long>> startCounts, K key, Map<Outcome, Long> counts) {
+    return OutcomeCounts.fromMap(counts)
+        .countSince(OutcomeCounts.fromMap(startCounts.getOrDefault(key, Map.of())));
+  }
+
+  private static long getDownlinkBytes(Sample sample) {
+    return sample.status().counters().getOrDefault("downlink_bytes", 0L);
+  }
+}

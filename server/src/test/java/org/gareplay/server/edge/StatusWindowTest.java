@@ -1,0 +1,72 @@
+package org.gareplay.server.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.phone.Outcome;
+import org.junit.jupiter.api.Test;
+
+class StatusWindowTest {
+  private final StatusWindow window = new StatusWindow();
+
+  @Test
+  void measuresOnlyTheLastSeconds() {
+    for (int second = 0; second < 60; second++) {
+      window.addSample(
+          1000L * second,
+          createStatus(
+              0,
+              Math.min(second, 40),
+              Math.max(0, second - 40),
+              Math.max(0, second - 50) * 1_000_000L));
+    }
+    RecentActivity recent = window.measureActivity(60_000, createStatus(0, 40, 20, 10_000_000));
+    assertThat(recent.towerMbps()).isEqualTo(8);
+    assertThat(recent.streams().get(0).playback()).isEqualTo(new Playback(0, 0, 0, 10, 0));
+  }
+
+  @Test
+  void metricsFollowEachStreamUntilItIsRemoved() {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    window.addSample(0, createStatus(0, 0, 0, 0));
+    EdgeReport playing = createReport(createStatus(500, 3, 1, 0));
+    EdgeMetrics metrics = new EdgeMetrics(registry, playing);
+    metrics.updateMeters(playing);
+    assertThat(registry.scrape())
+        .contains(
+            "gareplay_edge_stream_live{stream=\"main\"} 1.0",
+            "gareplay_edge_stream_motion_share{stream=\"main\"} 0.75",
+            "gareplay_edge_segments_played_total{outcome=\"full\",stream=\"main\"} 3.0");
+
+    metrics.updateMeters(createReport(createStatus(6000, 3, 1, 0)));
+    assertThat(registry.scrape())
+        .contains(
+            "gareplay_edge_stream_live{stream=\"main\"} 0.0",
+            "gareplay_edge_stream_motion_share{stream=\"main\"} 0.0");
+
+    metrics.updateMeters(createReport(new EdgeStatus(0, 0, List.of(), List.of(), Map.of())));
+    assertThat(registry.scrape()).doesNotContain("stream=\"main\"");
+  }
+
+  private EdgeReport createReport(EdgeStatus status) {
+    return new EdgeReport(0, true, status, window.measureActivity(1000, status));
+  }
+
+  private static EdgeStatus createStatus(
+      long ageMs, long fullCount, long skippedCount, long downlinkBytes) {
+    EdgeStatus.Stream stream =
+        new EdgeStatus.Stream(
+            "main",
+            false,
+            new EdgeStatus.LatestSegment(ageMs, 2000, false),
+            10,
+            0,
+            Map.of(Outcome.FULL, fullCount, Outcome.SKIPPED, skippedCount));
+    return new EdgeStatus(
+        0, 0, List.of(stream), List.of(), Map.of("downlink_bytes", downlinkBytes));
+  }
+}
