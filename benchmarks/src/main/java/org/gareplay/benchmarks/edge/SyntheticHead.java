@@ -59,7 +59,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
         context,
         peers.isEmpty()
             ? createStatus(nowUs)
-            : new UplinkMessage.Heartbeat(nowUs, nowUs, 0, 0, 0, -1, 0, peers, 0));
+            : new UplinkMessage.Heartbeat(nowUs, nowUs, 0, -1, 0, peers));
   }
 
   private UplinkMessage createStatus(long nowUs) {

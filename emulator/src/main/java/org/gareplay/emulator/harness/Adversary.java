@@ -132,6 +132,12 @@ final class Adversary {
         && kinds.contains(Action.ForgeKind.FEEDBACK)) {
       return falsifyHeartbeat(heartbeat).toBytes();
     }
+    if (message instanceof UplinkMessage.RelayReport report
+        && kinds.contains(Action.ForgeKind.FEEDBACK)) {
+      return new UplinkMessage.RelayReport(
+              report.sourceSymbolCount(), report.sourceSymbolCount(), 0xffff)
+          .toBytes();
+    }
     return bytes;
   }
 
@@ -228,7 +234,7 @@ final class Adversary {
         claimsHead ? new UplinkMessage.HeadClaim(protocolTimeUs, 0xffff) : status.claim());
   }
 
-  /** Reports total loss and a full queue, and accuses the other heads of silence and pollution. */
+  /** Accuses the other heads of silence and pollution. */
   private static UplinkMessage.Heartbeat falsifyHeartbeat(UplinkMessage.Heartbeat heartbeat) {
     List<UplinkMessage.PeerReport> peers =
         heartbeat.peers().stream()
@@ -238,11 +244,8 @@ final class Adversary {
         heartbeat.sentAtUs(),
         heartbeat.receivedUpToUs(),
         0,
-        heartbeat.sourceSymbolCount(),
-        heartbeat.sourceSymbolCount(),
         peers.isEmpty() ? -1 : peers.get(0).phoneId(),
         heartbeat.silenceMs(),
-        peers,
-        0xffff);
+        peers);
   }
 }

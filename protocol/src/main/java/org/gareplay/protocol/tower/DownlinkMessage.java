@@ -3,12 +3,9 @@ package org.gareplay.protocol.tower;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.gareplay.protocol.radio.FrameBody;
-import org.gareplay.protocol.radio.Rate;
-import org.gareplay.protocol.radio.Turn;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -88,45 +85,23 @@ public sealed interface DownlinkMessage {
   /**
    * Makes the phone a head, or updates its parameters.
    *
-   * @param spatialReuse whether clusters out of range share slots, so that a silent slot is not
-   *     free
-   * @param watchedMask the streams that the cluster watches; bit {@code i} is rank {@code i}
+   * @param headIds the cluster's heads, in the order of their turns
    */
-  record HeadAssignment(
-      Turn turn,
-      int slot,
-      int slotCount,
-      boolean spatialReuse,
-      Rate rate,
-      int powerDbm,
-      List<Integer> headIds,
-      int watchedMask)
+  record HeadAssignment(ClusterSchedule schedule, List<Integer> headIds)
       implements DownlinkMessage {
     public static final int MAX_HEAD_COUNT = 5;
     static final int TYPE_CODE = 4;
 
     static HeadAssignment readFrom(WireReader reader) {
       return new HeadAssignment(
-          Turn.readFrom(reader),
-          reader.readUint16(),
-          reader.readInt32("slot count", 1, VenueMap.MAX_BLOCK_COUNT),
-          reader.readBoolean(),
-          Rate.findAtMost(reader.readUint8()),
-          reader.readInt8(),
-          reader.readList(MAX_HEAD_COUNT, WireReader::readInt32),
-          reader.readUint16());
+          ClusterSchedule.readFrom(reader), reader.readList(MAX_HEAD_COUNT, WireReader::readInt32));
     }
 
     @Override
     public byte[] toBytes() {
-      WireWriter writer = new WireWriter().writeInt8(TYPE_CODE);
-      turn.writeTo(writer);
-      writer.writeInt16(slot).writeInt32(slotCount).writeBoolean(spatialReuse);
-      return writer
-          .writeInt8(rate.getMbps())
-          .writeInt8(powerDbm)
+      return schedule
+          .writeTo(new WireWriter().writeInt8(TYPE_CODE))
           .writeList(headIds, WireWriter::writeInt32)
-          .writeInt16(watchedMask)
           .toByteArray();
     }
   }

@@ -32,6 +32,8 @@ public sealed interface UplinkMessage {
               reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom));
       case StripeRequest.TYPE_CODE ->
           new StripeRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readInt64());
+      case RelayReport.TYPE_CODE ->
+          new RelayReport(reader.readUint16(), reader.readUint16(), reader.readUint16());
       case Witness.TYPE_CODE -> new Witness(reader.readInt32());
       case RadioCheckReport.TYPE_CODE ->
           new RadioCheckReport(
@@ -188,22 +190,16 @@ public sealed interface UplinkMessage {
    *
    * @param receivedUpToUs edge time of the newest message received, which shows the downlink lag
    * @param backlogMs age of the oldest stripe that is not completely transmitted
-   * @param sourceSymbolCount size of the live generations retired since the previous heartbeat
-   * @param deficitSymbolCount sum of the largest deficit reported for each of those generations
    * @param polluterId a head whose symbols were repeatedly wrong, or -1
    * @param silenceMs time since the head last heard any other head
-   * @param queuedFrameCount quota that the head has not transmitted yet
    */
   record Heartbeat(
       long sentAtUs,
       long receivedUpToUs,
       int backlogMs,
-      int sourceSymbolCount,
-      int deficitSymbolCount,
       int polluterId,
       int silenceMs,
-      List<PeerReport> peers,
-      int queuedFrameCount)
+      List<PeerReport> peers)
       implements UplinkMessage {
     public static final long INTERVAL_US = 50_000;
     static final int TYPE_CODE = 3;
@@ -213,33 +209,24 @@ public sealed interface UplinkMessage {
           reader.readInt64(),
           reader.readInt64(),
           reader.readUint16(),
-          reader.readUint16(),
-          reader.readUint16(),
           reader.readInt32(),
           reader.readUint16(),
           reader.readList(
               DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
-              in -> new PeerReport(in.readInt32(), in.readUint16())),
-          reader.readOptionalUint16());
+              in -> new PeerReport(in.readInt32(), in.readUint16())));
     }
 
     @Override
     public byte[] toBytes() {
-      WireWriter writer =
-          new WireWriter()
-              .writeInt8(TYPE_CODE)
-              .writeInt64(sentAtUs)
-              .writeInt64(receivedUpToUs)
-              .writeInt16(backlogMs)
-              .writeInt16(sourceSymbolCount)
-              .writeInt16(deficitSymbolCount)
-              .writeInt32(polluterId)
-              .writeInt16(silenceMs)
-              .writeList(peers, (out, peer) -> out.writeInt32(peer.phoneId).writeInt16(peer.ageMs));
-      if (queuedFrameCount > 0) {
-        writer.writeInt16(queuedFrameCount);
-      }
-      return writer.toByteArray();
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeInt64(sentAtUs)
+          .writeInt64(receivedUpToUs)
+          .writeInt16(backlogMs)
+          .writeInt32(polluterId)
+          .writeInt16(silenceMs)
+          .writeList(peers, (out, peer) -> out.writeInt32(peer.phoneId).writeInt16(peer.ageMs))
+          .toByteArray();
     }
   }
 
@@ -285,6 +272,26 @@ public sealed interface UplinkMessage {
           .writeInt16(usedSlotCount)
           .writeInt16(watchedMask)
           .writeInt16(otherSlotCount)
+          .toByteArray();
+    }
+  }
+
+  /**
+   * A head's measurements for the scheduler.
+   *
+   * @param queuedFrameCount quota that the head has not transmitted yet
+   */
+  record RelayReport(int sourceSymbolCount, int deficitSymbolCount, int queuedFrameCount)
+      implements UplinkMessage {
+    static final int TYPE_CODE = 20;
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeInt16(sourceSymbolCount)
+          .writeInt16(deficitSymbolCount)
+          .writeInt16(queuedFrameCount)
           .toByteArray();
     }
   }

@@ -9,8 +9,6 @@ import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.radio.Turn;
 import org.gareplay.protocol.venue.VenueMap;
-import org.gareplay.protocol.wire.WireReader;
-import org.gareplay.protocol.wire.WireWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,10 +87,6 @@ class AirtimePlannerTest {
       assertThat(plan.slot()).isBetween(0, plan.slotCount() - 1);
       assertThat(plan.coverage()).isFinite().isPositive();
       assertThat(turn.cycleUs()).isEqualTo(plans.get(plan.zone()).getTurn().cycleUs());
-      Turn part = turn.getPart(4, 5);
-      WireWriter writer = new WireWriter();
-      part.writeTo(writer);
-      assertThat(Turn.readFrom(new WireReader(writer.toByteArray()))).isEqualTo(part);
     }
   }
 

@@ -2,7 +2,10 @@ package org.gareplay.protocol.airtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.radio.Turn;
+import org.gareplay.protocol.tower.ClusterSchedule;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,12 +22,14 @@ class TurnTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void shouldDivideWindowWithoutOverlap(int partCount) {
-    int endUs = TURN.offsetUs();
+    ClusterSchedule schedule =
+        new ClusterSchedule(4, 5000, List.of(1), Rate.MBPS_18, 15, 0, 0, false);
+    int endUs = 5000;
     for (int index = 0; index < partCount; index++) {
-      Turn part = TURN.getPart(index, partCount);
+      Turn part = schedule.listTurns(index, partCount).get(0);
       assertThat(part.offsetUs()).isBetween(endUs, endUs + 1);
       endUs = part.offsetUs() + part.lengthUs();
     }
-    assertThat(endUs).isBetween(9998, 9999);
+    assertThat(endUs).isBetween(9999, 10_000);
   }
 }

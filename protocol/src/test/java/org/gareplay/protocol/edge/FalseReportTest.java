@@ -95,17 +95,8 @@ class FalseReportTest {
     double expected = edge.listClusters().get(0).redundancy();
     head.uplinkFilter =
         message ->
-            message instanceof UplinkMessage.Heartbeat heartbeat
-                ? new UplinkMessage.Heartbeat(
-                    heartbeat.sentAtUs(),
-                    heartbeat.receivedUpToUs(),
-                    0,
-                    0xffff,
-                    0,
-                    -1,
-                    0,
-                    heartbeat.peers(),
-                    0)
+            message instanceof UplinkMessage.RelayReport
+                ? new UplinkMessage.RelayReport(0xffff, 0, 0)
                 : message;
     network.streamSegments(2);
 

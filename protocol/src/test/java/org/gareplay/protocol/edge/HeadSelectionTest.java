@@ -241,12 +241,9 @@ class HeadSelectionTest {
                     heartbeat.sentAtUs(),
                     heartbeat.receivedUpToUs(),
                     0,
-                    0,
-                    0,
                     initialHeads.get(1).id,
                     0,
-                    List.of(),
-                    0)
+                    List.of())
                 : message;
     network.streamSegments(2);
 
@@ -305,7 +302,7 @@ class HeadSelectionTest {
   static UplinkMessage removeDownlinkProgress(UplinkMessage message) {
     return message instanceof UplinkMessage.Heartbeat heartbeat
         ? new UplinkMessage.Heartbeat(
-            heartbeat.sentAtUs(), 0, 0, 0, 0, -1, heartbeat.silenceMs(), heartbeat.peers(), 0)
+            heartbeat.sentAtUs(), 0, 0, -1, heartbeat.silenceMs(), heartbeat.peers())
         : message;
   }
 

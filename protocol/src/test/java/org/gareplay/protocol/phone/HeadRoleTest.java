@@ -16,6 +16,7 @@ import org.gareplay.protocol.radio.Turn;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,7 +87,8 @@ class HeadRoleTest {
     head.receiveTowerMessage(
         0,
         new DownlinkMessage.HeadAssignment(
-                turn, 0, 1, false, Rate.MBPS_24, 15, network.edges.get(0).listHeadIds(), 1)
+                new ClusterSchedule(8, 5000, List.of(2), Rate.MBPS_24, 15, 1, 0, true),
+                List.of(head.id))
             .toBytes());
     network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 200_000, false));
     network.runFor(SECOND_US / 4);

@@ -145,17 +145,8 @@ class ReplayTest {
     for (TestPhone head : network.listHeads().subList(0, reportingHeadCount)) {
       head.uplinkFilter =
           message ->
-              message instanceof UplinkMessage.Heartbeat heartbeat
-                  ? new UplinkMessage.Heartbeat(
-                      heartbeat.sentAtUs(),
-                      heartbeat.receivedUpToUs(),
-                      0,
-                      0,
-                      0,
-                      -1,
-                      heartbeat.silenceMs(),
-                      heartbeat.peers(),
-                      1000)
+              message instanceof UplinkMessage.RelayReport
+                  ? new UplinkMessage.RelayReport(0, 0, 1000)
                   : message;
     }
     origin.publishClip("goal", origin.uploadSegments(3));

@@ -12,7 +12,6 @@ import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
-import org.gareplay.protocol.radio.Turn;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
@@ -41,8 +40,8 @@ class TowerMessageTest {
             STATUS_HEX + "01 0000000000000009 8001"),
         arguments(
             new UplinkMessage.Heartbeat(
-                1, 2, 3, 4, 5, -1, 0xffff, List.of(new UplinkMessage.PeerReport(6, 7)), 0),
-            "03 0000000000000001 0000000000000002 0003 0004 0005 ffffffff ffff 0001 00000006 0007"),
+                1, 2, 3, -1, 0xffff, List.of(new UplinkMessage.PeerReport(6, 7))),
+            "03 0000000000000001 0000000000000002 0003 ffffffff ffff 0001 00000006 0007"),
         arguments(
             new UplinkMessage.RecordRequest(RecordKey.forManifest(SEGMENT)),
             "04 01 0000004d00000005"),
@@ -69,8 +68,9 @@ class TowerMessageTest {
         arguments(new DownlinkMessage.MemberAssignment(true), "03 01"),
         arguments(
             new DownlinkMessage.HeadAssignment(
-                new Turn(0x5000, 0x1000, 0x400), 1, 5, true, Rate.MBPS_24, -3, List.of(9), 0x8001),
-            "04 00005000 00001000 00000400 0001 00000005 01 18 fd 0001 00000009 8001"),
+                new ClusterSchedule(5, 0x1000, List.of(1, 3), Rate.MBPS_24, -3, 0x8001, 800, true),
+                List.of(9)),
+            "04 0005 00001000 0002 0001 0003 18 fd 8001 0320 01 0001 00000009"),
         arguments(
             new DownlinkMessage.RecordDelivery(record, 3),
             "05 0000005e" + Hex.toHexString(record.getBytes()) + "03"),
@@ -118,14 +118,6 @@ class TowerMessageTest {
   }
 
   @Test
-  void shouldAppendQueuedFrameCountToHeartbeat() {
-    UplinkMessage expected = new UplinkMessage.Heartbeat(1, 2, 3, 4, 5, -1, 6, List.of(), 0x0102);
-
-    assertThat(expected.toBytes()).endsWith(0, 6, 0, 0, 1, 2);
-    assertThat(UplinkMessage.parseMessage(expected.toBytes())).isEqualTo(expected);
-  }
-
-  @Test
   void shouldNotCountStripeWithoutSymbolsAsVideo() {
     assertThat(
             DownlinkMessage.isVideo(
@@ -134,19 +126,12 @@ class TowerMessageTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0, 1, 1", "5000, 5001, 1, 1", "5000, 0, 0, 1", "5000, 0, 1, 0"})
-  void shouldRejectAssignmentWithInvalidSchedule(
-      int cycleUs, int offsetUs, int lengthUs, int slotCount) {
+  @CsvSource({"0, 5000, 0", "2, 0, 0", "2, 100001, 0", "2, 5000, 2"})
+  void shouldRejectAssignmentWithInvalidSchedule(int slotCount, int slotUs, int slot) {
     byte[] bytes =
         new DownlinkMessage.HeadAssignment(
-                new Turn(cycleUs, offsetUs, lengthUs),
-                0,
-                slotCount,
-                false,
-                Rate.MBPS_24,
-                0,
-                List.of(),
-                0)
+                new ClusterSchedule(slotCount, slotUs, List.of(slot), Rate.MBPS_24, 0, 0, 0, false),
+                List.of())
             .toBytes();
 
     assertThatThrownBy(() -> DownlinkMessage.parseMessage(bytes))

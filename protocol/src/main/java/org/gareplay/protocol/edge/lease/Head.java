@@ -82,7 +82,6 @@ public final class Head {
     transmittedUpToUs = receivedUpToUs - 1000L * heartbeat.backlogMs();
     heardPeerAtUs = Math.max(heardPeerAtUs, nowUs - 1000L * heartbeat.silenceMs());
     accusedPhoneId = heartbeat.polluterId();
-    queuedFrameCount = heartbeat.queuedFrameCount();
   }
 
   /** Returns whether heartbeats have stopped. The timeout grows with the link's jitter. */

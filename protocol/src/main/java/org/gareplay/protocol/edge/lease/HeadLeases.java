@@ -9,6 +9,7 @@ import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
@@ -99,13 +100,11 @@ public final class HeadLeases {
     return null;
   }
 
-  /** Handles a heartbeat, and returns its sender if that is a head. */
-  public @Nullable Head onHeartbeat(
-      long nowUs, Session session, UplinkMessage.Heartbeat heartbeat) {
+  public void onHeartbeat(long nowUs, Session session, UplinkMessage.Heartbeat heartbeat) {
     Head head = selector.findHead(session.phoneId);
     if (head == null) {
       selector.onMemberHeartbeat(nowUs, session);
-      return null;
+      return;
     }
     head.recordHeartbeat(nowUs, heartbeat);
     session.headDutyUs += UplinkMessage.Heartbeat.INTERVAL_US;
@@ -116,7 +115,21 @@ public final class HeadLeases {
         peer.witnessedAtUs = Math.max(peer.witnessedAtUs, heardAtUs);
       }
     }
-    return head;
+  }
+
+  /** Sends each head its assignment if that has changed, and passes new heads to the listener. */
+  public void sendAssignments(ClusterSchedule schedule, Consumer<Head> appointmentListener) {
+    DownlinkMessage.HeadAssignment assignment =
+        new DownlinkMessage.HeadAssignment(schedule, listHeadIds());
+    for (Head head : getHeads()) {
+      if (!assignment.equals(head.assignment)) {
+        downlink.sendMessage(head.session.connectionId, assignment);
+        if (head.assignment == null) {
+          appointmentListener.accept(head);
+        }
+        head.assignment = assignment;
+      }
+    }
   }
 
   /** Replaces faulty heads, passing each to {@code lossListener}, and fills the vacancies. */

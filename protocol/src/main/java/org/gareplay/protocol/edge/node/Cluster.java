@@ -4,7 +4,6 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.Map;
 import org.gareplay.protocol.edge.EdgeStatus;
-import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.lease.HeadLeases;
 import org.gareplay.protocol.edge.schedule.ClusterScheduler;
 import org.gareplay.protocol.edge.session.Session;
@@ -37,13 +36,6 @@ public final class Cluster {
     UplinkMessage.HeadClaim adopted = leases.onStatus(nowUs, session);
     if (adopted != null) {
       scheduler.onHeadAdopted(nowUs, adopted);
-    }
-  }
-
-  void onHeartbeat(long nowUs, Session session, UplinkMessage.Heartbeat heartbeat) {
-    Head head = leases.onHeartbeat(nowUs, session, heartbeat);
-    if (head != null) {
-      scheduler.onHeartbeat(head, heartbeat);
     }
   }
 

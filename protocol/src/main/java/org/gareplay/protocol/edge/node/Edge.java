@@ -185,7 +185,9 @@ public final class Edge implements EdgeNode {
           session.connectionId, new DownlinkMessage.TimeReply(heartbeat.sentAtUs(), nowUs));
       resumeDownload(nowUs, session);
       downloaders.recordRoundTrip(nowUs, heartbeat.receivedUpToUs());
-      cluster.onHeartbeat(nowUs, session, heartbeat);
+      cluster.leases.onHeartbeat(nowUs, session, heartbeat);
+    } else if (message instanceof UplinkMessage.RelayReport report) {
+      cluster.scheduler.onRelayReport(session, report);
     } else if (message instanceof UplinkMessage.RecordRequest request) {
       ClipEntry popular = popularity.countRequest(session.phoneId, request.key());
       if (popular != null) {

@@ -27,7 +27,7 @@ import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
 
@@ -117,13 +117,18 @@ public final class ClusterScheduler {
     demandChanged = true;
   }
 
-  public void onHeartbeat(Head head, UplinkMessage.Heartbeat heartbeat) {
+  public void onRelayReport(Session session, UplinkMessage.RelayReport report) {
+    Head head = leases.findHead(session.phoneId);
+    if (head == null) {
+      return;
+    }
+    head.queuedFrameCount = report.queuedFrameCount();
     // A head has one vote per symbol striped, so a false report cannot outweigh the others.
-    int symbolCount = (int) Math.min(heartbeat.sourceSymbolCount(), head.unreportedSymbolCount);
+    int symbolCount = (int) Math.min(report.sourceSymbolCount(), head.unreportedSymbolCount);
     head.unreportedSymbolCount -= symbolCount;
     controller.recordDeficits(
         symbolCount,
-        Math.min(heartbeat.deficitSymbolCount(), symbolCount / 4),
+        Math.min(report.deficitSymbolCount(), symbolCount / 4),
         plan.getTurn().cycleUs());
   }
 
@@ -143,28 +148,17 @@ public final class ClusterScheduler {
             * 1e6
             / StreamLoad.BITS_PER_SYMBOL
             / Striper.getSupplyShare(plan, controller.getRedundancy()));
-    List<Head> heads = leases.getHeads();
-    List<Integer> headIds = leases.listHeadIds();
-    for (int index = 0; index < heads.size(); index++) {
-      Head head = heads.get(index);
-      DownlinkMessage.HeadAssignment assignment =
-          new DownlinkMessage.HeadAssignment(
-              plan.getTurn().getPart(index, heads.size()),
-              plan.slot(),
-              plan.slotCount(),
-              plan.spatialReuse(),
-              link.getRate(),
-              plan.powerDbm(),
-              headIds,
-              demand.getWatchedMask());
-      if (!assignment.equals(head.assignment)) {
-        downlink.sendMessage(head.session.connectionId, assignment);
-        if (head.assignment == null) {
-          striper.onHeadAppointed(nowUs, head);
-        }
-        head.assignment = assignment;
-      }
-    }
+    leases.sendAssignments(
+        new ClusterSchedule(
+            plan.slotCount(),
+            plan.slotUs(),
+            Collections.singletonList(plan.slot()),
+            link.getRate(),
+            plan.powerDbm(),
+            demand.getWatchedMask(),
+            0,
+            plan.spatialReuse()),
+        head -> striper.onHeadAppointed(nowUs, head));
   }
 
   RedundancyController getController() {

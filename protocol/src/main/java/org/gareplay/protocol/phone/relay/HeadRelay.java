@@ -88,10 +88,6 @@ public final class HeadRelay {
             timer, random, locality, sender, records, symbols, recordQueue, scheduler);
   }
 
-  /** The state of the send queue, and the generations assessed since the previous report. */
-  public record Report(
-      long backlogUs, int queuedFrameCount, int sourceSymbolCount, int deficitSymbolCount) {}
-
   public boolean isActive() {
     return active;
   }
@@ -106,21 +102,17 @@ public final class HeadRelay {
     return neighbours.createReport().watchedMask();
   }
 
-  public Report takeReport() {
-    Report report =
-        new Report(
-            symbols.getBacklogUs(), symbols.sumQuotas(), sourceSymbolCount, deficitSymbolCount);
-    sourceSymbolCount = 0;
-    deficitSymbolCount = 0;
-    return report;
+  /** Returns how long the oldest live stripe has been waiting. */
+  public long getBacklogUs() {
+    return symbols.getBacklogUs();
   }
 
   public void onAssignment(DownlinkMessage.HeadAssignment update) {
     if (!active
         || assignment == null
-        || assignment.slot() != update.slot()
-        || assignment.slotCount() != update.slotCount()) {
-      neighbours.reset(update.slot() % update.slotCount(), update.slotCount());
+        || !assignment.schedule().slots().equals(update.schedule().slots())
+        || assignment.schedule().slotCount() != update.schedule().slotCount()) {
+      neighbours.reset(update.schedule().slots().get(0), update.schedule().slotCount());
     }
     if (!active) {
       active = true;
@@ -159,6 +151,11 @@ public final class HeadRelay {
   /** Sends the edge what else it needs at the pace of the heartbeats. */
   public void onHeartbeatSent(long headHeardAtUs) {
     if (assignment != null) {
+      edge.sendMessage(
+          new UplinkMessage.RelayReport(
+              sourceSymbolCount, deficitSymbolCount, Math.min(0xffff, symbols.sumQuotas())));
+      sourceSymbolCount = 0;
+      deficitSymbolCount = 0;
       updateNeighbourhood(assignment);
       requestMissingSymbols(assignment.headIds().indexOf(sender.getPhoneId()), headHeardAtUs);
     }
@@ -178,9 +175,14 @@ public final class HeadRelay {
       edge.sendMessage(report);
     }
     scheduler.setTurn(
-        current.turn(),
-        current.slotCount(),
-        current.spatialReuse() ? new int[] {0} : neighbours.listUsableSlotOffsets());
+        current
+            .schedule()
+            .listTurns(
+                Math.max(0, current.headIds().indexOf(sender.getPhoneId())),
+                Math.max(1, current.headIds().size()))
+            .get(0),
+        current.schedule().slotCount(),
+        current.schedule().spatialReuse() ? new int[] {0} : neighbours.listUsableSlotOffsets());
   }
 
   public void onStripe(GenerationState generation, DownlinkMessage.Stripe stripe) {

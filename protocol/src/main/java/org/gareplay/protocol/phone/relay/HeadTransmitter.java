@@ -63,29 +63,30 @@ final class HeadTransmitter {
 
   void transmitFrames(DownlinkMessage.HeadAssignment assignment, boolean beaconsEnabled) {
     RadioProfile radio = sender.getProfile();
-    int intervalUs = radio.getTransmissionIntervalUs(assignment.rate());
+    int intervalUs = radio.getTransmissionIntervalUs(assignment.schedule().rate());
     if (firstFramePending && symbols.hasWork()) {
       firstFramePending = false;
       sendAggregate(assignment);
     }
     // Copies of one record go in different turns, because losses come in bursts.
     if (recordQueue.getSize() > 0
-        && timer.pollDeadline(recordsSentAtUs + assignment.turn().cycleUs() / 2)) {
-      int limit = 1 + assignment.turn().lengthUs() / 1500;
+        && timer.pollDeadline(recordsSentAtUs + assignment.schedule().getCycleUs() / 2)) {
+      int limit =
+          1 + (assignment.schedule().slotUs() / Math.max(1, assignment.headIds().size())) / 1500;
       for (int count = Math.min(limit, recordQueue.getSize());
           count > 0 && scheduler.requestAirtime(0);
           count--) {
         recordsSentAtUs = timer.getNowUs();
         sendControlFrame(assignment, recordQueue.removeFrame());
-        timer.scheduleTimer(recordsSentAtUs + assignment.turn().cycleUs() / 2);
+        timer.scheduleTimer(recordsSentAtUs + assignment.schedule().getCycleUs() / 2);
       }
     }
-    boolean noticeChanged = assignment.watchedMask() != announcedMask;
+    boolean noticeChanged = assignment.schedule().watchedMask() != announcedMask;
     if (beaconsEnabled
-        && assignment.slotCount() > 1
+        && assignment.schedule().slotCount() > 1
         && (noticeChanged || timer.pollDeadline(noticeDueUs))
         && scheduler.requestAirtime(0)) {
-      announcedMask = assignment.watchedMask();
+      announcedMask = assignment.schedule().watchedMask();
       noticeDueUs =
           timer.getNowUs()
               + NeighbourClusters.NOTICE_INTERVAL_US
@@ -93,7 +94,10 @@ final class HeadTransmitter {
                   / DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
       sendControlFrame(
           assignment,
-          new FrameBody.ClusterNotice(assignment.slot(), announcedMask, assignment.slotCount()));
+          new FrameBody.ClusterNotice(
+              assignment.schedule().slots().get(0),
+              announcedMask,
+              assignment.schedule().slotCount()));
     }
     long beaconDueUs =
         Math.min(
@@ -105,7 +109,9 @@ final class HeadTransmitter {
           timer.getNowUs()
               + Math.min(
                   IDLE_BEACON_INTERVAL_US,
-                  3L * assignment.turn().cycleUs() - assignment.turn().lengthUs());
+                  3L * assignment.schedule().getCycleUs()
+                      - (assignment.schedule().slotUs()
+                          / Math.max(1, assignment.headIds().size())));
       timer.scheduleTimer(idleBeaconDueUs);
       sendControlFrame(assignment, records.createBeacon(!symbols.hasWork()));
     }
@@ -119,14 +125,20 @@ final class HeadTransmitter {
     int bodyBytes = body instanceof FrameBody.RecordCopy copy ? copy.record().getBytes().length : 0;
     int airtimeUs = sender.getProfile().getAirtimeUs(rate, bodyBytes + Frame.OVERHEAD_BYTES);
     sender.sendFrame(
-        body, true, rate, assignment.powerDbm(), scheduler.getQueueingDelayUs() + airtimeUs);
+        body,
+        true,
+        rate,
+        assignment.schedule().powerDbm(),
+        scheduler.getQueueingDelayUs() + airtimeUs);
     scheduler.consumeAirtime(airtimeUs + RadioProfile.MEAN_ACCESS_DELAY_US);
   }
 
   private void sendAggregate(DownlinkMessage.HeadAssignment assignment) {
     scheduler.consumeAirtime(
         symbols.sendAggregate(
-            assignment.rate(), assignment.powerDbm(), scheduler.getQueueingDelayUs()));
+            assignment.schedule().rate(),
+            assignment.schedule().powerDbm(),
+            scheduler.getQueueingDelayUs()));
     // About five heads in range say in their next turn that they have finished, which starts
     // feedback.
     boolean announcing = random.nextInt(locality.getNearbyBlockCount()) == 0;
@@ -134,7 +146,7 @@ final class HeadTransmitter {
         timer.getNowUs()
             + Math.min(
                 IDLE_BEACON_INTERVAL_US,
-                announcing ? assignment.turn().cycleUs() / 2 : IDLE_BEACON_INTERVAL_US);
+                announcing ? assignment.schedule().getCycleUs() / 2 : IDLE_BEACON_INTERVAL_US);
     timer.scheduleTimer(idleBeaconDueUs);
   }
 }

@@ -61,7 +61,7 @@ public final class HeadRole {
     DownlinkMessage.HeadAssignment assignment = relay.getAssignment();
     return isActive() && assignment != null
         ? new UplinkMessage.HeadClaim(
-            receivedUpToUs, assignment.watchedMask() | relay.getNeighbourMask())
+            receivedUpToUs, assignment.schedule().watchedMask() | relay.getNeighbourMask())
         : null;
   }
 
@@ -92,18 +92,15 @@ public final class HeadRole {
         (phoneId, heardAtUs) ->
             peers.add(
                 new UplinkMessage.PeerReport(phoneId, toUint16Ms(timer.getNowUs() - heardAtUs))));
-    HeadRelay.Report report = relay.takeReport();
+
     edge.sendRequest(
         new UplinkMessage.Heartbeat(
             timer.getNowUs(),
             receivedUpToUs,
-            toUint16Ms(report.backlogUs()),
-            report.sourceSymbolCount(),
-            report.deficitSymbolCount(),
+            toUint16Ms(relay.getBacklogUs()),
             receiver.getPolluterId(),
             toUint16Ms(timer.getNowUs() - headHeardAtUs),
-            peers,
-            Math.min(0xffff, report.queuedFrameCount())));
+            peers));
     heartbeatDueUs = timer.getNowUs() + UplinkMessage.Heartbeat.INTERVAL_US;
     timer.scheduleTimer(heartbeatDueUs);
   }
