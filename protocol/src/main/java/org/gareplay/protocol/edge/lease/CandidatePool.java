@@ -139,7 +139,8 @@ final class CandidatePool {
                     && !isHead.test(session)
                     && condition.test(session)
                     && (!session.isStatusPending()
-                        || nowUs - session.statusRequestedAtUs < POLL_TIMEOUT_US));
+                        || nowUs - session.statusRequestedAtUs
+                            < Math.max(POLL_TIMEOUT_US, session.roundTrip.getSmoothedUs())));
   }
 
   private @Nullable Session findBestMember(long nowUs, Predicate<Session> isHead, long livenessUs) {
@@ -215,7 +216,11 @@ final class CandidatePool {
     for (Session session : sessions) {
       if (session.standbySinceUs != Times.NEVER_US
           && !session.isStatusPending()
-          && nowUs - Math.max(session.standbySinceUs, session.heardAtUs) > LIVENESS_US) {
+          && nowUs - Math.max(session.standbySinceUs, session.heardAtUs)
+              > LIVENESS_US
+                  + (session.heardAtUs < session.standbySinceUs
+                      ? session.roundTrip.getSmoothedUs()
+                      : 0)) {
         session.statusRequestedAtUs = nowUs;
       }
       if (session.status.headDutyAllowed() && !session.isStatusPending() && !isHead.test(session)) {

@@ -35,6 +35,7 @@ public final class Head {
   public UplinkMessage.Neighbourhood neighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
   public DownlinkMessage.@Nullable HeadAssignment assignment;
   private long heartbeatAtUs;
+  private boolean answered;
 
   /** A slowly decaying maximum of the intervals between heartbeats. */
   private double peakIntervalUs;
@@ -57,8 +58,13 @@ public final class Head {
 
   /** Returns whether the downlinks of most of {@code heads} lag by more than {@code lagUs}. */
   public static boolean areMostLagging(long nowUs, List<Head> heads, long lagUs) {
-    return 2 * heads.stream().filter(head -> nowUs - head.receivedUpToUs > lagUs).count()
+    return 2 * heads.stream().filter(head -> head.getQueueDelayUs(nowUs) > lagUs).count()
         > heads.size();
+  }
+
+  /** Returns how far the downlink lags beyond the shortest round trip of the link. */
+  public long getQueueDelayUs(long nowUs) {
+    return nowUs - receivedUpToUs - session.roundTrip.getMinimumUs();
   }
 
   /** Treats the head as healthy at {@code nowUs}. */
@@ -76,7 +82,9 @@ public final class Head {
   }
 
   void recordHeartbeat(long nowUs, UplinkMessage.Heartbeat heartbeat) {
-    peakIntervalUs = Math.max(0.998 * peakIntervalUs, (double) (nowUs - heartbeatAtUs));
+    peakIntervalUs =
+        answered ? Math.max(0.998 * peakIntervalUs, (double) (nowUs - heartbeatAtUs)) : 0;
+    answered = true;
     heartbeatAtUs = nowUs;
     receivedUpToUs = Math.min(nowUs, Math.max(receivedUpToUs, heartbeat.receivedUpToUs()));
     transmittedUpToUs = receivedUpToUs - 1000L * heartbeat.backlogMs();
@@ -88,6 +96,9 @@ public final class Head {
   boolean isSilent(long nowUs) {
     double timeoutUs =
         Math.min(MAX_SILENCE_TIMEOUT_US, Math.max(MIN_SILENCE_TIMEOUT_US, 2 * peakIntervalUs));
-    return nowUs - heartbeatAtUs > timeoutUs;
+    return nowUs - heartbeatAtUs
+        > (answered
+            ? Math.max(timeoutUs, session.roundTrip.getMarginUs())
+            : Math.max(timeoutUs, session.roundTrip.getTimeoutUs()));
   }
 }

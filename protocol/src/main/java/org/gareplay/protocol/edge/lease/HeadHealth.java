@@ -46,7 +46,8 @@ final class HeadHealth {
     if (head.isSilent(nowUs)) {
       return "silent";
     }
-    long radioTimeoutUs = getSuspicionUs(cycleUs) + PROBE_US;
+    long radioTimeoutUs =
+        getSuspicionUs(cycleUs) + Math.max(PROBE_US, head.session.roundTrip.getTimeoutUs());
     long lowestLagUs = Long.MAX_VALUE / 4;
     int witnessCount = 0;
     int audiblePeerCount = 0;

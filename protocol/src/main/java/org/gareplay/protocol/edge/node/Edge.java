@@ -158,6 +158,7 @@ public final class Edge implements EdgeNode {
       sector.getCluster(session).scheduler.invalidateDemand();
       if (status.claim() == null) {
         downlink.sendMessage(connectionId, new DownlinkMessage.MemberAssignment(false));
+        downlink.sendMessage(connectionId, new DownlinkMessage.StatusRequest(nowUs));
       }
     } else if (session.status.streamId() != status.streamId()) {
       sector.getCluster(session).scheduler.invalidateDemand();
@@ -165,6 +166,7 @@ public final class Edge implements EdgeNode {
     downloaders.recordRoundTrip(nowUs, status.requestedAtUs());
     downloaders.confirmDownload(nowUs, session.phoneId, status.requestedAtUs());
     ledger.addReport(session.viewer, status.streamId(), status.outcomeCounts());
+    session.recordConfirmation(nowUs, status.requestedAtUs());
     session.status = status;
     session.heardAtUs = nowUs;
     downlink.sendMessage(connectionId, new DownlinkMessage.TimeReply(status.sentAtUs(), nowUs));
@@ -185,6 +187,7 @@ public final class Edge implements EdgeNode {
           session.connectionId, new DownlinkMessage.TimeReply(heartbeat.sentAtUs(), nowUs));
       resumeDownload(nowUs, session);
       downloaders.recordRoundTrip(nowUs, heartbeat.receivedUpToUs());
+      session.recordConfirmation(nowUs, heartbeat.receivedUpToUs());
       cluster.leases.onHeartbeat(nowUs, session, heartbeat);
     } else if (message instanceof UplinkMessage.RelayReport report) {
       cluster.scheduler.onRelayReport(session, report);

@@ -227,7 +227,7 @@ final class Striper {
   }
 
   private void sendShare(long nowUs, Head head, Share share) {
-    if (nowUs - head.receivedUpToUs
+    if (head.getQueueDelayUs(nowUs)
         > (share.entry.info.keyLayer() ? 2 : 1) * Session.CONGESTION_LAG_US) {
       counters.increment("stripes_withheld");
       return;

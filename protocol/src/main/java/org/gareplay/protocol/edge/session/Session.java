@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.session;
 
+import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -17,6 +18,13 @@ public final class Session {
   public final PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
   public UplinkMessage.Status status;
   public long heardAtUs;
+
+  /** The round trip to the phone, with the time that messages wait in its downlink queue. */
+  public final RoundTripEstimator roundTrip = new RoundTripEstimator();
+
+  /** The edge time of the newest message that the phone has confirmed. */
+  private long confirmedAtUs;
+
   public long statusRequestedAtUs = Times.NEVER_US;
   public long dismissedAtUs = Times.NEVER_US;
 
@@ -57,6 +65,14 @@ public final class Session {
     this.connectionId = connectionId;
     this.status = status;
     phoneId = status.ticket().phoneId();
+  }
+
+  /** Notes that the phone has received what the edge sent up to {@code edgeTimeUs}. */
+  public void recordConfirmation(long nowUs, long edgeTimeUs) {
+    if (edgeTimeUs > confirmedAtUs && edgeTimeUs <= nowUs) {
+      confirmedAtUs = edgeTimeUs;
+      roundTrip.addSample(nowUs - edgeTimeUs);
+    }
   }
 
   /** Returns whether the phone has not answered the latest request for proof of life. */

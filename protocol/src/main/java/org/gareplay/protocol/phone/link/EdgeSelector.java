@@ -3,6 +3,7 @@ package org.gareplay.protocol.phone.link;
 import java.util.SplittableRandom;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -28,7 +29,7 @@ public final class EdgeSelector {
   private int edgeId;
   private long heardAtUs = Times.NEVER_US;
   private long unansweredSinceUs = Times.FOREVER_US;
-  private long roundTripUs;
+  private final RoundTripEstimator roundTrip = new RoundTripEstimator();
   private boolean searching;
   private long pingDueUs = Times.FOREVER_US;
   private long pingIntervalUs;
@@ -56,6 +57,11 @@ public final class EdgeSelector {
 
   private int getPreferredId() {
     return locality.getVenue().getEdgeId(locality.getBlock(), 0);
+  }
+
+  /** Returns the measured round trip to the edges; callers only read it. */
+  public RoundTripEstimator getRoundTrip() {
+    return roundTrip;
   }
 
   public long getHeardAtUs() {
@@ -99,15 +105,13 @@ public final class EdgeSelector {
   }
 
   private long getTimeoutUs() {
-    return Math.max(MIN_TIMEOUT_US, 2 * roundTripUs);
+    return Math.max(MIN_TIMEOUT_US, roundTrip.getTimeoutUs());
   }
 
   /** Notes a message from an edge, and returns whether that is the selected one. */
   public boolean onMessage(int senderId, DownlinkMessage message) {
     if (message instanceof DownlinkMessage.TimeReply reply) {
-      roundTripUs +=
-          (Math.min(MAX_PING_INTERVAL_US, timer.getNowUs() - reply.requestSentAtUs()) - roundTripUs)
-              / 8;
+      roundTrip.addSample(timer.getNowUs() - reply.requestSentAtUs());
       if (senderId == getPreferredId() && senderId != edgeId) {
         sendTo(edgeId, new UplinkMessage.Leave(true));
         selectEdge(senderId);
@@ -116,7 +120,9 @@ public final class EdgeSelector {
       } else if (searching && (backupDueUs == Times.FOREVER_US || senderId < backupId)) {
         backupId = senderId;
         backupDueUs =
-            Math.min(backupDueUs, timer.getNowUs() + Math.max(PREFERENCE_GRACE_US, roundTripUs));
+            Math.min(
+                backupDueUs,
+                timer.getNowUs() + Math.max(PREFERENCE_GRACE_US, roundTrip.getMarginUs()));
         timer.scheduleTimer(backupDueUs);
       }
     }

@@ -76,7 +76,9 @@ public final class HeadRole {
   }
 
   public void onTimer() {
-    if (isActive() && timer.getNowUs() - edge.getHeardAtUs() > STEP_DOWN_TIMEOUT_US) {
+    if (isActive()
+        && timer.getNowUs() - edge.getHeardAtUs()
+            > STEP_DOWN_TIMEOUT_US + edge.getRoundTrip().getTimeoutUs()) {
       relay.discardQueue();
     }
     relay.onTimer();
