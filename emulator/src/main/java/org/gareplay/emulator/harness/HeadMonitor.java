@@ -108,12 +108,14 @@ final class HeadMonitor {
       startedHeadBytes += sizeBytes;
       return;
     }
-    if (!trials.containsKey(sender) && mayStart(context.phones.get(sender), timeUs)) {
-      trials.put(
-          sender,
-          new ShareTrial(sender, context.getCurrentCluster(context.phones.get(sender)), timeUs));
-    }
     ShareTrial trial = trials.get(sender);
+    PhoneState phone = context.phones.get(sender);
+    if (trial == null ? mayStart(phone, timeUs) : trial.beganWithLoneFrame(timeUs)) {
+      trial =
+          new ShareTrial(
+              sender, context.getCurrentCluster(phone), timeUs, trials.remove(sender) != null);
+      trials.put(sender, trial);
+    }
     if (trial != null) {
       trial.addFrame(sizeBytes);
     }

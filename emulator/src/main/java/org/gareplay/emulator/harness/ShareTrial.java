@@ -12,19 +12,32 @@ final class ShareTrial {
   private static final long DURATION_US = 1_000_000;
   private static final double MIN_SHARE = 0.25;
 
+  /** Longer than the gap between two frames of one turn, including send jitter. */
+  private static final long MAX_BURST_GAP_US = 20_000;
+
   final int phone;
   final int cluster;
   final long startUs;
 
+  private final boolean followsLoneFrame;
   private long byteCount;
   private int frameCount;
   private double meanPeerBytes;
   private double predecessorBytes;
 
-  ShareTrial(int phone, int cluster, long startUs) {
+  ShareTrial(int phone, int cluster, long startUs, boolean followsLoneFrame) {
+    this.followsLoneFrame = followsLoneFrame;
     this.phone = phone;
     this.cluster = cluster;
     this.startUs = startUs;
+  }
+
+  /**
+   * Returns whether the first frame stayed alone until {@code nowUs}, so that the trial must
+   * restart. It restarts only once, because the share of a slow stream consists of lone frames.
+   */
+  boolean beganWithLoneFrame(long nowUs) {
+    return frameCount == 1 && !followsLoneFrame && nowUs - startUs > MAX_BURST_GAP_US;
   }
 
   void addFrame(int sizeBytes) {

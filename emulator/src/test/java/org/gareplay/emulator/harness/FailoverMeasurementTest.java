@@ -12,6 +12,7 @@ import org.gareplay.emulator.scenario.Action;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverMeasurementTest extends HarnessFixture {
   private static final String HEAD_CRASH =
@@ -154,13 +155,14 @@ class FailoverMeasurementTest extends HarnessFixture {
     assertThat(finishRun().getNumber("false_takeovers")).isEqualTo(1);
   }
 
-  @Test
-  void testFrame_doesNotStopTheClock() throws IOException {
+  @ParameterizedTest
+  @ValueSource(doubles = {7.19, 7.36})
+  void testFrame_doesNotStopTheClock(double testFrameS) throws IOException {
     startRun(HEAD_CRASH);
     startAppointedHead(4, 0, 1000);
     startAppointedHead(4, 5, 900);
     driver.heads.add(1);
-    transmitHeadFrame(7.19, 1, 1000);
+    transmitHeadFrame(testFrameS, 1, 1000);
     transmitAsHead(7.39, 1, 1000);
     assertThat(finishRun().getNumber("failover_max_ms")).isCloseTo(390, within(1.0));
     assertThat(readEvents(HistoryEvent.HeadStarted.class))
