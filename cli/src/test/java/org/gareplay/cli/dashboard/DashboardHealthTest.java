@@ -108,6 +108,14 @@ class DashboardHealthTest extends DashboardFixture {
   }
 
   @Test
+  void countsALowerRenditionAsMovingVideo() throws IOException {
+    edge.streams = List.of(createStream("main", 40_000, Outcome.REDUCED));
+    openHealthyDashboard();
+    assertThat(page.locator("#outcome-detail")).hasText("100 % reduced");
+    assertThat(runStatus(0)).contains("full quality 0.0 %, moving video 100.0 %");
+  }
+
+  @Test
   void reportsASaturatedTower() throws IOException {
     openHealthyDashboard();
     edge.towerMbps = 3900;

@@ -27,7 +27,7 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each watched stream to one sender per cluster, or in unicast mode to each viewer. */
+/** Sends each watched stream to one sender per group, or in unicast mode to each viewer. */
 final class BaselineEdge implements EdgeNode {
   private static final long ELECTION_DELAY_US = Registration.SURVEY_DURATION_US + 100_000;
   private static final long SENDER_TIMEOUT_US = 4 * Registration.SENDER_INTERVAL_US;
@@ -45,7 +45,9 @@ final class BaselineEdge implements EdgeNode {
 
   private record StreamMessage(int streamId, long createdAtUs, byte[] bytes) {}
 
-  /** The phones that share one download: a cluster, or in unicast mode a single phone. */
+  /**
+   * The phones that share one download: one or more clusters, or in unicast mode a single phone.
+   */
   private static final class Group {
     final Map<Integer, Member> membersByPhoneId = new TreeMap<>();
     final Set<Integer> streamIds = new TreeSet<>();
@@ -79,7 +81,7 @@ final class BaselineEdge implements EdgeNode {
     Registration registration = Registration.parseMessage(message);
     Group group =
         groups.computeIfAbsent(
-            unicast ? registration.phoneId() : registration.block(), key -> new Group());
+            unicast ? registration.phoneId() : registration.groupId(), key -> new Group());
     if (group.membersByPhoneId.isEmpty()) {
       group.electionDueUs = unicast ? nowUs : nowUs + ELECTION_DELAY_US;
     }

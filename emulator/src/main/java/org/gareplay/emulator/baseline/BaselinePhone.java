@@ -25,12 +25,11 @@ import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A phone of any baseline. It ignores other clusters' frames, and is its cluster's sender while the
+ * A phone of any baseline. It ignores other groups' frames, and is its group's sender while the
  * edge sends it video to broadcast.
  */
 final class BaselinePhone implements PhoneNode {
@@ -62,19 +61,22 @@ final class BaselinePhone implements PhoneNode {
 
   BaselinePhone(
       ProtocolKind kind,
+      SenderGroups groups,
       PhoneConfig config,
       PhoneHost host,
       PhoneListener listener,
       ContentEngine engine) {
     this.kind = kind;
     this.listener = listener;
-    edgeId = config.venue().getEdgeId(config.ticket().block(), 0);
+    int groupId = groups.getGroupId(config.ticket().block());
+    edgeId = config.venue().getEdgeId(groupId, 0);
     keyChain = new KeyChain(HexFormat.of().parseHex(config.originPublicKeyHex()), engine);
     radio =
         new BaselineRadio(
             host,
             config.ticket(),
-            BaselineSettings.selectSettings(kind, config.venue(), config.ticket().block()),
+            groupId,
+            BaselineSettings.selectSettings(kind, groups, groupId),
             new SplittableRandom(config.randomSeed()));
     table = new GenerationTable(engine);
     transmitter = new Transmitter(radio, table, engine);
@@ -106,7 +108,7 @@ final class BaselinePhone implements PhoneNode {
     } catch (MalformedMessageException e) {
       return; // A damaged frame is a lost frame.
     }
-    if (frame.block() != radio.ticket().block()) {
+    if (frame.block() != radio.groupId()) {
       return;
     }
     if (frame.body() instanceof FrameBody.Data data) {
@@ -230,7 +232,6 @@ final class BaselinePhone implements PhoneNode {
   }
 
   private void sendRegistration(long nowUs) {
-    Ticket ticket = radio.ticket();
     double centralityDbm =
         beaconStrengthsDbm.getCount() == 0
             ? Double.NEGATIVE_INFINITY
@@ -238,8 +239,8 @@ final class BaselinePhone implements PhoneNode {
     Registration registration =
         new Registration(
             nowUs,
-            ticket.phoneId(),
-            ticket.block(),
+            radio.ticket().phoneId(),
+            radio.groupId(),
             playout.getStream(),
             (float) centralityDbm,
             directory.version(),

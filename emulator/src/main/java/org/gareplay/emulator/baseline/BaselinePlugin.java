@@ -1,5 +1,7 @@
 package org.gareplay.emulator.baseline;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.gareplay.emulator.harness.ProtocolPlugin;
 import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.protocol.content.ContentEngine;
@@ -11,12 +13,22 @@ import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.venue.VenueMap;
 
 /**
  * The reference protocols that GaReplay is compared with. They share its codec, signed records and
  * radio frames. They carry live streams only, and each phone uses one fixed edge.
  */
-public record BaselinePlugin(ProtocolKind kind) implements ProtocolPlugin {
+public final class BaselinePlugin implements ProtocolPlugin {
+  private final ProtocolKind kind;
+
+  /** Every phone derives the same groups from the public map, so they are computed once. */
+  private final Map<VenueMap, SenderGroups> groupsByVenue = new ConcurrentHashMap<>();
+
+  public BaselinePlugin(ProtocolKind kind) {
+    this.kind = kind;
+  }
+
   @Override
   public PhoneNode createPhone(
       PhoneConfig config,
@@ -24,7 +36,10 @@ public record BaselinePlugin(ProtocolKind kind) implements ProtocolPlugin {
       PhoneListener listener,
       ContentStore store,
       ContentEngine engine) {
-    return new BaselinePhone(kind, config, host, listener, engine);
+    SenderGroups groups =
+        groupsByVenue.computeIfAbsent(
+            config.venue(), venue -> BaselineSettings.createGroups(kind, venue));
+    return new BaselinePhone(kind, groups, config, host, listener, engine);
   }
 
   @Override

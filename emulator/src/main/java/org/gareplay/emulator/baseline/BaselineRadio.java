@@ -12,10 +12,14 @@ import org.gareplay.protocol.venue.Ticket;
 
 /** Sends the frames of one baseline phone at full power and at the rate of its settings. */
 record BaselineRadio(
-    PhoneHost host, Ticket ticket, BaselineSettings settings, SplittableRandom random) {
+    PhoneHost host,
+    Ticket ticket,
+    int groupId,
+    BaselineSettings settings,
+    SplittableRandom random) {
   void sendFrame(FrameBody body, boolean asSender) {
     int powerDbm = host.getRadioProfile().maxPowerDbm();
-    Frame frame = new Frame(ticket.phoneId(), ticket.block(), asSender, powerDbm, 0, body);
+    Frame frame = new Frame(ticket.phoneId(), groupId, asSender, powerDbm, 0, body);
     host.sendFrame(frame.toBytes(), getRate(), powerDbm);
   }
 
@@ -23,13 +27,13 @@ record BaselineRadio(
     sendFrame(new FrameBody.Feedback(FrameBody.Feedback.HEADS_ONLY, deficits, List.of()), asSender);
   }
 
-  /** Sends a beacon that even the most distant phone of the cluster can measure. */
+  /** Sends a beacon that even the most distant phone of the group can measure. */
   void sendBeacon() {
     RadioProfile profile = host.getRadioProfile();
     Frame frame =
         new Frame(
             ticket.phoneId(),
-            ticket.block(),
+            groupId,
             false,
             profile.maxPowerDbm(),
             0,

@@ -8,8 +8,9 @@ import org.gareplay.protocol.wire.WireWriter;
 /**
  * The only uplink message of the baselines; it refreshes a phone's soft state at the edge.
  *
+ * @param groupId the group of blocks that shares a sender; see {@link SenderGroups}
  * @param stream the watched stream, or the empty string
- * @param centralityDbm mean signal strength of the cluster's beacons; higher is more central
+ * @param centralityDbm mean signal strength of the group's beacons; higher is more central
  * @param needsManifest whether the phone lacks a recent manifest of its stream
  * @param rotationCount signing-key rotations that the phone knows
  * @param outcomeCounts outcomes since the previous registration, in the order of {@link Outcome}
@@ -17,7 +18,7 @@ import org.gareplay.protocol.wire.WireWriter;
 record Registration(
     long sentAtUs,
     int phoneId,
-    int block,
+    int groupId,
     String stream,
     float centralityDbm,
     long directoryVersion,
@@ -45,7 +46,8 @@ record Registration(
   }
 
   byte[] toBytes() {
-    WireWriter writer = new WireWriter().writeInt64(sentAtUs).writeInt32(phoneId).writeInt16(block);
+    WireWriter writer =
+        new WireWriter().writeInt64(sentAtUs).writeInt32(phoneId).writeInt16(groupId);
     writer.writeString(stream).writeInt32(Float.floatToIntBits(centralityDbm));
     writer.writeInt64(directoryVersion).writeBoolean(needsManifest).writeInt8(rotationCount);
     return writer.writeList(outcomeCounts, WireWriter::writeInt8).toByteArray();

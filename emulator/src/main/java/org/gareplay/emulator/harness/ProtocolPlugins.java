@@ -21,7 +21,8 @@ public final class ProtocolPlugins {
   public static ProtocolPlugin getPlugin(ProtocolKind kind) {
     return switch (kind) {
       case GAREPLAY -> new GaReplayPlugin();
-      case UNICAST, FLOOD, PERIODIC_FEEDBACK, PER_CLUSTER -> new BaselinePlugin(kind);
+      case UNICAST, FLOOD, PERIODIC_FEEDBACK, PER_CLUSTER, SINGLE_SENDER ->
+          new BaselinePlugin(kind);
     };
   }
 

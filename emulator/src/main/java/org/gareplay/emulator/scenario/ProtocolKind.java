@@ -8,7 +8,8 @@ public enum ProtocolKind {
   UNICAST,
   FLOOD,
   PERIODIC_FEEDBACK,
-  PER_CLUSTER;
+  PER_CLUSTER,
+  SINGLE_SENDER;
 
   /** Returns the value of the scenario's {@code protocol} key. */
   public String getJsonName() {

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.simulate.Simulation;
+import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +48,27 @@ class BaselineTest {
             "events=[{\"at_s\": 4.5, \"action\": \"crash\", \"target\": {\"role\": \"head\"}}]");
     assertThat(report.getNumber("failover_max_ms")).isBetween(1.0, 1000.0);
     assertThat(report.getNumber("full_share")).isEqualTo(1);
+  }
+
+  @Test
+  void singleSenderServesAStandThatOverloadsPerCluster() throws IOException {
+    String stand =
+        "layout=[{\"shape\": \"grid\", \"columns\": 5, \"rows\": 2, \"width_m\": 7.5, \"height_m\": 7.5, \"phones\": 10}]";
+    Report report = runCluster(stand, "protocol=single-sender");
+    assertThat(report.getNumber("full_share")).isEqualTo(1);
+    assertThat(report.getNumber("tower_copies")).as("one copy for ten clusters").isLessThan(0.12);
+    assertThat(runCluster(stand, "protocol=per-cluster").getNumber("full_share")).isLessThan(0.5);
+  }
+
+  @Test
+  void singleSenderGivesDistantBlocksTheirOwnSender() {
+    List<VenueMap.Block> blocks =
+        DoubleStream.of(0, 10, 20, 100, 110, 120, 300)
+            .mapToObj(xM -> new VenueMap.Block(xM, 0, 0))
+            .toList();
+    SenderGroups groups =
+        BaselineSettings.createGroups(ProtocolKind.SINGLE_SENDER, new VenueMap(blocks, 2));
+    assertThat(groups.centreBlocks()).containsExactly(1, 1, 1, 4, 4, 4, 6);
   }
 
   @Test

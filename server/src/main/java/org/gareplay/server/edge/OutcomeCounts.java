@@ -3,18 +3,14 @@ package org.gareplay.server.edge;
 import java.util.Map;
 import org.gareplay.protocol.phone.Outcome;
 
-/**
- * Numbers of phone-segments by outcome.
- *
- * @param reduced moving video below full quality: a whole lower rendition
- */
+/** Numbers of phone-segments by outcome. */
 record OutcomeCounts(long full, long reduced, long keyOnly, long skipped) {
   static OutcomeCounts fromMap(Map<Outcome, Long> counts) {
-    long totalCount = counts.values().stream().mapToLong(Long::longValue).sum();
-    long full = counts.getOrDefault(Outcome.FULL, 0L);
-    long keyOnly = counts.getOrDefault(Outcome.KEY_ONLY, 0L);
-    long skipped = counts.getOrDefault(Outcome.SKIPPED, 0L);
-    return new OutcomeCounts(full, totalCount - full - keyOnly - skipped, keyOnly, skipped);
+    return new OutcomeCounts(
+        counts.getOrDefault(Outcome.FULL, 0L),
+        counts.getOrDefault(Outcome.REDUCED, 0L),
+        counts.getOrDefault(Outcome.KEY_ONLY, 0L),
+        counts.getOrDefault(Outcome.SKIPPED, 0L));
   }
 
   long sumCounts() {
