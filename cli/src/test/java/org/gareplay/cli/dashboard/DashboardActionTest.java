@@ -99,6 +99,25 @@ class DashboardActionTest extends DashboardFixture {
     assertThat(thumbnail).hasCSS("background-image", Pattern.compile("blob:"));
   }
 
+  @Test
+  void resumeDoesNotReviveAWithdrawnCamera() throws IOException {
+    Path video = directory.resolve("feed.mp4");
+    Files.write(video, BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 4).toMp4());
+    openHealthyDashboard();
+    OriginApiClient api = new OriginApiClient(venue, keys);
+    String name = api.sendRequest("POST", "feeds", null).path("name").asText();
+    page.click("#pending-clips button:text-is('Approve')");
+    assertThat(page.locator("#published-clips li")).hasCount(1);
+    api.uploadFile("feeds/" + name + "/data", video);
+    assertThat(page.locator("#streams b")).hasText(name);
+
+    page.click("#published-clips button:text-is('Withdraw')");
+    page.click("#streams button:text-is('Resume')");
+    assertThat(page.locator("#toast")).containsText("was withdrawn and cannot resume");
+    assertThat(api.sendRequest("GET", "streams", null).findValuesAsText("stopped"))
+        .containsExactly("true");
+  }
+
   /** A click count of 1 is a second click too slow for the system to call it a double click. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})

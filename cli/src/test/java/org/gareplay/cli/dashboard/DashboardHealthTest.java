@@ -123,6 +123,14 @@ class DashboardHealthTest extends DashboardFixture {
   }
 
   @Test
+  void reportsASectorThatLostItsPhones() throws IOException {
+    edge.earlierPhoneCount = 40_000;
+    openHealthyDashboard();
+    edge.blockCount = 1;
+    assertProblem("sector 0: 100 phone(s) remain of 40000");
+  }
+
+  @Test
   void reportsAHungEdge() throws IOException {
     openHealthyDashboard();
     edge.hung = true;

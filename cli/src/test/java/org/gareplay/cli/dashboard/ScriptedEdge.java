@@ -23,6 +23,7 @@ final class ScriptedEdge implements AutoCloseable {
 
   volatile List<EdgeStatus.Stream> streams = List.of(createStream("main", 40_000, Outcome.FULL));
   volatile int blockCount = BLOCK_COUNT;
+  volatile int earlierPhoneCount;
   volatile int overloadedBlockCount;
   volatile int towerMbps = 320;
   volatile boolean hung;
@@ -76,7 +77,8 @@ final class ScriptedEdge implements AutoCloseable {
         new EdgeStatus(
             0, 160_000, streams, clusters, Map.of("downlink_bytes", 125 * DURATION_MS * towerMbps));
     StatusWindow window = new StatusWindow();
-    window.addSample(0, new EdgeStatus(0, 0, List.of(), List.of(), Map.of()));
+    var earlier = new EdgeStatus.Cluster(0, earlierPhoneCount, List.of(), 18, 1.6, 0, Map.of());
+    window.addSample(0, new EdgeStatus(0, 0, List.of(), List.of(earlier), Map.of()));
     return new EdgeReport(
         System.currentTimeMillis(), true, status, window.measureActivity(DURATION_MS, status));
   }

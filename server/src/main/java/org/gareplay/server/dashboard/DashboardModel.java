@@ -70,7 +70,7 @@ final class DashboardModel {
         : new EdgeView(
             edge.id(),
             Health.listEdgeProblems(report).isEmpty(),
-            report.recent().blocks().stream().mapToInt(RecentActivity.Block::phoneCount).sum(),
+            report.recent().countPhones(),
             report.recent().towerMbps());
   }
 }

@@ -45,6 +45,12 @@ public record Health(
   /** Above this load, a key frame or a failover makes the tower queue. */
   private static final double MAX_TOWER_LOAD_SHARE = 0.9;
 
+  /** Phones that lose the tower report nothing, so only their absence shows the fault. */
+  private static final double MIN_REMAINING_SHARE = 0.25;
+
+  /** Fewer phones may well leave together, as in a rehearsal. */
+  private static final int MIN_PEAK_PHONE_COUNT = 20;
+
   /** The summary of a {@link Health}. */
   public enum State {
     HEALTHY,
@@ -57,7 +63,7 @@ public record Health(
     List<StreamHealth> streams = mergeStreams(status.listEdgeReports());
     List<RecentActivity.Block> blocks =
         status.listEdgeReports().stream().flatMap(edge -> edge.recent().blocks().stream()).toList();
-    Map<Integer, Double> sectorLoadsMbps = sumSectorLoads(status, tower);
+    Map<Integer, List<RecentActivity>> sectors = groupBySector(status, tower);
 
     List<String> problems = new ArrayList<>();
     if (streams.stream().noneMatch(stream -> stream.state() == StreamHealth.State.LIVE)
@@ -66,18 +72,10 @@ public record Health(
     }
     streams.forEach(stream -> problems.addAll(listStreamProblems(stream)));
     problems.addAll(listBlockProblems(blocks));
-    sectorLoadsMbps.forEach(
-        (sector, loadMbps) -> {
-          if (loadMbps > MAX_TOWER_LOAD_SHARE * tower.sectorMbps()) {
-            problems.add(
-                String.format(
-                    Locale.ROOT,
-                    "sector %d: the tower is saturated, at %.0f of %.0f Mbit/s",
-                    sector,
-                    loadMbps,
-                    tower.sectorMbps()));
-          }
-        });
+    sectors.forEach(
+        (sector, edges) ->
+            listSectorProblems(edges, tower)
+                .forEach(text -> problems.add("sector " + sector + ": " + text)));
     problems.addAll(listServerProblems("origin", status.origins(), Health::listOriginProblems));
     problems.addAll(listServerProblems("edge", status.edges(), Health::listEdgeProblems));
 
@@ -90,7 +88,8 @@ public record Health(
         problems,
         streams,
         playback,
-        sectorLoadsMbps.values().stream().reduce(0.0, Math::max) / tower.sectorMbps());
+        sectors.values().stream().map(Health::sumTowerMbps).reduce(0.0, Math::max)
+            / tower.sectorMbps());
   }
 
   /** Formats a share as a percentage. Rounds down, so that 100 % means all. */
@@ -110,16 +109,41 @@ public record Health(
     return List.copyOf(streams.values());
   }
 
-  private static Map<Integer, Double> sumSectorLoads(
+  private static Map<Integer, List<RecentActivity>> groupBySector(
       DeploymentStatus status, VenueFile.Tower tower) {
-    Map<Integer, Double> loadsMbps = new TreeMap<>();
+    Map<Integer, List<RecentActivity>> sectors = new TreeMap<>();
     for (DeploymentStatus.Node<EdgeReport> edge : status.edges()) {
       if (edge.report() != null) {
-        loadsMbps.merge(
-            edge.id() / tower.edgesPerSector(), edge.report().recent().towerMbps(), Double::sum);
+        sectors
+            .computeIfAbsent(edge.id() / tower.edgesPerSector(), sector -> new ArrayList<>())
+            .add(edge.report().recent());
       }
     }
-    return loadsMbps;
+    return sectors;
+  }
+
+  private static double sumTowerMbps(List<RecentActivity> edges) {
+    return edges.stream().mapToDouble(RecentActivity::towerMbps).sum();
+  }
+
+  private static List<String> listSectorProblems(
+      List<RecentActivity> edges, VenueFile.Tower tower) {
+    List<String> problems = new ArrayList<>();
+    if (sumTowerMbps(edges) > MAX_TOWER_LOAD_SHARE * tower.sectorMbps()) {
+      problems.add(
+          String.format(
+              Locale.ROOT,
+              "the tower is saturated, at %.0f of %.0f Mbit/s",
+              sumTowerMbps(edges),
+              tower.sectorMbps()));
+    }
+    // Phones move between a sector's edges, so the sum of the peaks would count some twice.
+    int peakCount = edges.stream().mapToInt(RecentActivity::peakPhoneCount).max().orElse(0);
+    int phoneCount = edges.stream().mapToInt(RecentActivity::countPhones).sum();
+    if (peakCount >= MIN_PEAK_PHONE_COUNT && phoneCount < MIN_REMAINING_SHARE * peakCount) {
+      problems.add(phoneCount + " phone(s) remain of " + peakCount + " or more: check the tower");
+    }
+    return problems;
   }
 
   private static List<String> listStreamProblems(StreamHealth stream) {

@@ -18,15 +18,22 @@ public final class StatusWindow {
   /** A whole number of key-frame intervals, so that the rate does not oscillate. */
   private static final long RATE_WINDOW_MS = 4000;
 
+  private static final int PEAK_SAMPLE_COUNT = 300;
+
   private record Sample(long timeMs, EdgeStatus status) {}
 
   private final Deque<Sample> samples = new ArrayDeque<>();
+  private final Deque<Integer> phoneCounts = new ArrayDeque<>();
 
   /** Adds a sample; the window needs one about every second. */
   public void addSample(long timeMs, EdgeStatus status) {
     samples.addLast(new Sample(timeMs, status));
     while (timeMs - samples.getFirst().timeMs() > PlaybackLedger.REPORT_TIMEOUT_MS) {
       samples.removeFirst();
+    }
+    phoneCounts.addLast(status.clusters().stream().mapToInt(EdgeStatus.Cluster::phoneCount).sum());
+    if (phoneCounts.size() > PEAK_SAMPLE_COUNT) {
+      phoneCounts.removeFirst();
     }
   }
 
@@ -43,6 +50,7 @@ public final class StatusWindow {
                 Collectors.toMap(EdgeStatus.Cluster::block, EdgeStatus.Cluster::outcomeCounts));
     return new RecentActivity(
         measureTowerMbps(current),
+        phoneCounts.stream().reduce(0, Math::max),
         status.streams().stream()
             .map(
                 stream ->

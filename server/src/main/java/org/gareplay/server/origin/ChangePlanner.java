@@ -73,6 +73,14 @@ final class ChangePlanner {
     List<Directory.Entry> streams = new ArrayList<>(state.getDirectory().streams());
     if (command instanceof Command.SetStreamStopped stop) {
       Directory.Entry entry = state.getStream(stop.stream());
+      Clip clip = state.getCatalogue().findClip(entry.name());
+      if (!stop.stopped()
+          && clip != null
+          && clip.kind() == Clip.Kind.FAN_FEED
+          && clip.state() == Clip.State.WITHDRAWN) {
+        throw new CommandException(
+            Status.CONFLICT, "camera \"" + entry.name() + "\" was withdrawn and cannot resume");
+      }
       streams.set(
           streams.indexOf(entry),
           new Directory.Entry(entry.streamId(), entry.name(), stop.stopped()));

@@ -25,12 +25,16 @@ public final class PlaybackLedger {
 
     /** {@link Account#publishedMs} when the phone subscribed or last reported an outcome. */
     private long confirmedMs;
+
+    /** The published segments that preceded the subscription or have a reported outcome. */
+    private long settledCount;
   }
 
   private static final class Account {
     final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
     @Nullable Manifest latestManifest;
     long publishedAtMs;
+    long publishedCount;
 
     /** The summed duration of the published segments; it stands still during a camera pause. */
     long publishedMs;
@@ -54,6 +58,7 @@ public final class PlaybackLedger {
               || manifest.segment().number() > account.latestManifest.segment().number())) {
         account.latestManifest = manifest;
         account.publishedAtMs = record.getSignedAtMs();
+        account.publishedCount++;
         account.publishedMs += manifest.durationMs();
       }
     }
@@ -67,18 +72,24 @@ public final class PlaybackLedger {
    * @param outcomeCounts counts since the previous report, in the order of {@link Outcome}
    */
   public void addReport(Viewer viewer, int streamId, List<Integer> outcomeCounts) {
-    Account watched = accountsByStreamId.get(streamId);
-    Account played = viewer.account == null ? watched : viewer.account;
-    boolean confirmed = !Objects.equals(watched, viewer.account);
-    Outcome[] outcomes = Outcome.values();
-    for (int index = 0; index < Math.min(outcomes.length, outcomeCounts.size()); index++) {
-      if (played != null && outcomeCounts.get(index) > 0) {
-        played.outcomeCounts.merge(outcomes[index], (long) outcomeCounts.get(index), Long::sum);
-        confirmed = true;
+    Account played = viewer.account;
+    if (played != null) {
+      Outcome[] outcomes = Outcome.values();
+      // Phones are untrusted: each gets one outcome per published segment, the worst ones first.
+      for (int index = Math.min(outcomes.length, outcomeCounts.size()) - 1; index >= 0; index--) {
+        long count =
+            Math.min(outcomeCounts.get(index), played.publishedCount - viewer.settledCount);
+        if (count > 0) {
+          played.outcomeCounts.merge(outcomes[index], count, Long::sum);
+          viewer.settledCount += count;
+          viewer.confirmedMs = played.publishedMs;
+        }
       }
     }
+    Account watched = accountsByStreamId.get(streamId);
     viewer.account = watched;
-    if (confirmed && watched != null) {
+    if (watched != null && !watched.equals(played)) {
+      viewer.settledCount = watched.publishedCount;
       viewer.confirmedMs = watched.publishedMs;
     }
   }

@@ -65,6 +65,20 @@ class PlaybackLedgerTest {
     assertThat(getLiveStream(ledger, viewer).outcomeCounts()).isEqualTo(Map.of(Outcome.FULL, 1L));
   }
 
+  @Test
+  void shouldCountNoMoreOutcomesForAPhoneThanSegmentsWerePublished() {
+    PlaybackLedger ledger = new PlaybackLedger();
+    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
+    ledger.addRecord(network.origin.publishDirectory(false));
+    ledger.addReport(viewer, TestOrigin.LIVE_ID, List.of());
+    ledger.addRecord(network.origin.signRecord(network.origin.captureSegment().getManifest()));
+    for (int streamId : List.of(TestOrigin.LIVE_ID, 0, TestOrigin.LIVE_ID, TestOrigin.LIVE_ID)) {
+      ledger.addReport(viewer, streamId, List.of(255, 255, 255, 255));
+    }
+    assertThat(getLiveStream(ledger, viewer).outcomeCounts())
+        .isEqualTo(Map.of(Outcome.SKIPPED, 1L));
+  }
+
   private static EdgeStatus.Stream getLiveStream(
       PlaybackLedger ledger, PlaybackLedger.Viewer viewer) {
     return ledger.listStreams(3600 * SECOND_US, List.of(viewer)).get(0);
