@@ -9,10 +9,18 @@ import {
   selectEvents,
 } from "./common.js";
 
-const SEGMENT_MS = 2000;
+
 /** A request has no promised duration; it must be served if the run continues for this long. */
 const REQUEST_TIMEOUT_MS = 25_000;
 const STEADY_STATE_MS = 16_000;
+
+function getCaptureStartMs(capture) {
+  return capture.t_ms - capture.duration_ms;
+}
+
+function hasMotion(play) {
+  return play?.outcome === "full" || play?.outcome === "reduced";
+}
 
 function getDeliveryKey(event) {
   return `phone ${event.phone} ${getSegmentKey(event)}`;
@@ -36,14 +44,16 @@ function listOnlineIntervals(events) {
   return intervals;
 }
 
-/** Lists the phone-segments whose phone is online from the capture start to the deadline. */
+/** Lists the phone-segments whose phone is online from the start of the group of pictures to the deadline. */
 export function listScoredSegments(events, scenario) {
   const publications = indexSegments(events, "published");
   const plays = groupItems(selectEvents(events, "played"), getDeliveryKey);
   const intervals = listOnlineIntervals(events);
+  const groupStartsMs = new Map();
   return selectEvents(events, "captured").flatMap((capture) => {
-    const startMs = capture.t_ms - SEGMENT_MS;
-    if (startMs < 1000 * (scenario.warmup_s ?? 6)) return [];
+    if (capture.key_frame) groupStartsMs.set(capture.stream, getCaptureStartMs(capture));
+    const startMs = groupStartsMs.get(capture.stream);
+    if (getCaptureStartMs(capture) < 1000 * (scenario.warmup_s ?? 6)) return [];
     const publication = publications.get(getSegmentKey(capture));
     const deadlineMs = (publication ?? capture).t_ms + (scenario.playout_delay_ms ?? 2000);
     return intervals
@@ -60,16 +70,19 @@ export function listScoredSegments(events, scenario) {
 function* checkIntegrity(events, scenario) {
   const sources = indexSegments(events, "captured");
   const publications = indexSegments(events, "published");
-  for (const { clip, segment_sha256: hashes } of selectEvents(events, "clip_published")) {
+  for (const { clip, segment_sha256: hashes, renditions } of selectEvents(events, "clip_published")) {
     const { from } = scenario.clips.find(({ name }) => name === clip);
     hashes.forEach((sha256, segment) => {
-      const source = from ? sources.get(`${from.stream}/${from.first + segment}`) : { sha256 };
+      const source = from
+        ? [...sources.values()].find((capture) => capture?.stream === from.stream && capture.sha256 === sha256)
+        : { sha256, renditions: renditions.map((rendition) => ({ sha256: rendition.segment_sha256[segment] })) };
       sources.set(getSegmentKey({ clip, segment }), source);
     });
   }
   for (const event of selectEvents(events, "published", "played", "fetched")) {
     if (event.outcome === "skipped") continue;
-    const source = sources.get(getSegmentKey(event));
+    const top = sources.get(getSegmentKey(event));
+    const source = event.rendition ? top?.renditions[event.rendition - 1] : top;
     const expected = event.outcome === "key_only" ? source?.key_sha256 : source?.sha256;
     if (!expected || event.sha256 !== expected) {
       yield ["integrity", `${event.event} ${getDeliveryKey(event)} has sha256 ${event.sha256}, expected ${expected}`];
@@ -87,6 +100,7 @@ function* checkPlayout(events, scenario) {
     if (publication && !play) yield ["missing-outcome", `${key} has no outcome by ${deadlineMs} ms`];
   }
   const publications = indexSegments(events, "published");
+  const captures = indexSegments(events, "captured");
   const lastPlays = new Map();
   for (const event of events) {
     if (event.event === "fault" && event.action === "crash") event.nodes.forEach((node) => lastPlays.delete(node));
@@ -95,6 +109,11 @@ function* checkPlayout(events, scenario) {
     if (event.event !== "played") continue;
     if (previous?.stream === event.stream && previous.segment >= event.segment) {
       yield ["order", `${getDeliveryKey(event)} follows segment ${previous.segment}`];
+    }
+    const hasReference =
+      hasMotion(previous) && previous.segment === event.segment - 1 && previous.rendition === event.rendition;
+    if (hasMotion(event) && captures.get(getSegmentKey(event))?.key_frame === false && !hasReference) {
+      yield ["reference", `${getDeliveryKey(event)} played without its reference frames`];
     }
     lastPlays.set(event.phone, event);
     const publishedMs = publications.get(getSegmentKey(event))?.t_ms;
@@ -205,16 +224,17 @@ export function computeFigures(events, scenario) {
   const scored = listScoredSegments(events, scenario);
   const getShare = (items, predicate) => (items.length ? items.filter(predicate).length / items.length : 1);
   const isFull = ({ play }) => play?.outcome === "full";
-  const waitsMs = scored.map((item) => (isFull(item) ? item.play.verified_ms - item.capture.t_ms : Infinity));
+  const waitsMs = scored.map((item) => (hasMotion(item.play) ? item.play.t_ms - item.capture.t_ms : Infinity));
   const publications = indexSegments(events, "published");
   const lagsMs = selectEvents(events, "captured")
-    .filter((capture) => capture.t_ms - SEGMENT_MS >= 1000 * (scenario.warmup_s ?? 6))
+    .filter((capture) => getCaptureStartMs(capture) >= 1000 * (scenario.warmup_s ?? 6))
     .map((capture) => (publications.get(getSegmentKey(capture))?.t_ms ?? Infinity) - capture.t_ms);
   const clusters = [...groupItems(scored, ({ cluster }) => cluster).values()];
   const requests = listRequests(events);
   return {
     scored_count: scored.length,
     full_share: getShare(scored, isFull),
+    motion_share: getShare(scored, ({ play }) => hasMotion(play)),
     key_share: getShare(scored, ({ play }) => play && play.outcome !== "skipped"),
     worst_cluster_full_share: Math.min(...clusters.map((items) => getShare(items, isFull))),
     wait_p50_ms: getPercentile(waitsMs, 0.5),

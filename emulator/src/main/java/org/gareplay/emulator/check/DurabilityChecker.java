@@ -16,8 +16,9 @@ import org.gareplay.emulator.history.HistoryEvent.Requested;
 import org.gareplay.emulator.history.SegmentKey;
 
 /**
- * Checks that a published hash never changes, and that a phone recovers each saved segment that it
- * requests after an absence of at most 60 s, or within 60 s of the publication.
+ * Checks that a published hash never changes, and that a phone recovers the top rendition of each
+ * saved segment that it requests after an absence of at most 60 s, or within 60 s of the
+ * publication.
  */
 final class DurabilityChecker implements HistoryAnalyser {
   private static final long MAX_ABSENCE_US = 60_000_000;
@@ -52,7 +53,7 @@ final class DurabilityChecker implements HistoryAnalyser {
           new SegmentKey(requested.source(), requested.segment()),
           new PendingRequest(
               requested.timeUs(), requested.timeUs() - phone.offlineAtUs <= MAX_ABSENCE_US));
-    } else if (event instanceof Fetched fetched) {
+    } else if (event instanceof Fetched fetched && fetched.rendition() == 0) {
       getPhone(fetched.phone())
           .requests
           .remove(new SegmentKey(fetched.source(), fetched.segment()));

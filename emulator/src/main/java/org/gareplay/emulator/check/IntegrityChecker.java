@@ -27,8 +27,11 @@ final class IntegrityChecker implements HistoryAnalyser {
   private static final long VERIFICATION_TOLERANCE_US = 1000;
 
   private final Consumer<Violation> sink;
-  private final Map<SegmentKey, String> sourceHashes = new HashMap<>();
-  private final Map<SegmentKey, String> sourceKeyHashes = new HashMap<>();
+  private final Map<SegmentKey, Captured> captures = new HashMap<>();
+
+  /** By segment of a stream or a clip, the hash of each rendition. */
+  private final Map<SegmentKey, Map<Integer, String>> sourceHashes = new HashMap<>();
+
   private final Set<SegmentKey> publishedSegments = new HashSet<>();
   private final Set<Integer> phones = new HashSet<>();
   private @Nullable RunStarted run;
@@ -42,12 +45,13 @@ final class IntegrityChecker implements HistoryAnalyser {
   public void accept(HistoryEvent event) {
     if (event instanceof Played played && played.outcome() != Outcome.SKIPPED) {
       SegmentKey key = SegmentKey.ofStream(played.stream(), played.segment());
+      Captured source = captures.get(key);
       checkDelivery(
           played.timeUs(),
           played.phone(),
           key,
           played.sha256(),
-          played.outcome() == Outcome.FULL ? sourceHashes : sourceKeyHashes);
+          source == null ? null : source.findExpectedHash(played));
       if (played.verifiedUs() > played.timeUs() + VERIFICATION_TOLERANCE_US) {
         sink.accept(
             Violation.ofPhone(
@@ -63,13 +67,17 @@ final class IntegrityChecker implements HistoryAnalyser {
       checkFetch(fetched);
     } else if (event instanceof Captured captured) {
       SegmentKey key = SegmentKey.ofStream(captured.stream(), captured.segment());
-      sourceHashes.putIfAbsent(key, captured.sha256());
-      sourceKeyHashes.putIfAbsent(key, captured.keySha256());
+      captures.putIfAbsent(key, captured);
+      for (int rendition = 0; rendition < captured.renditions().size(); rendition++) {
+        addSourceHash(key, rendition, captured.renditions().get(rendition).sha256());
+      }
     } else if (event instanceof Published published) {
       SegmentKey key = SegmentKey.ofStream(published.stream(), published.segment());
       publishedSegments.add(key);
-      if (!published.sha256().equals(sourceHashes.get(key))
-          || !published.keySha256().equals(sourceKeyHashes.get(key))) {
+      Captured source = captures.get(key);
+      if (source == null
+          || !published.sha256().equals(source.renditions().get(0).sha256())
+          || !published.keySha256().equals(source.renditions().get(0).keySha256())) {
         sink.accept(
             new Violation(
                 Promise.INTEGRITY,
@@ -77,11 +85,7 @@ final class IntegrityChecker implements HistoryAnalyser {
                 key + " was published with hashes that the source did not capture"));
       }
     } else if (event instanceof ClipPublished clip) {
-      for (int index = 0; index < clip.sha256s().size(); index++) {
-        addClipSegment(
-            new SegmentKey(HistoryEvent.Source.ofClip(clip.clip()), index),
-            clip.sha256s().get(index));
-      }
+      addClip(clip);
     } else if (event instanceof Online online) {
       phones.add(online.phone());
     } else if (event instanceof RunStarted started) {
@@ -101,14 +105,29 @@ final class IntegrityChecker implements HistoryAnalyser {
     SegmentKey key = new SegmentKey(fetched.source(), fetched.segment());
     if (run == null && fetched.source().isClip() && fetched.sha256() != null) {
       // A history with only the required events has no clip hashes: phones must at least agree.
-      addClipSegment(key, fetched.sha256());
+      addSourceHash(key, fetched.rendition(), fetched.sha256());
+      publishedSegments.add(key);
     }
-    checkDelivery(fetched.timeUs(), fetched.phone(), key, fetched.sha256(), sourceHashes);
+    checkDelivery(
+        fetched.timeUs(),
+        fetched.phone(),
+        key,
+        fetched.sha256(),
+        sourceHashes.getOrDefault(key, Map.of()).get(fetched.rendition()));
   }
 
-  private void addClipSegment(SegmentKey key, String sha256) {
-    sourceHashes.putIfAbsent(key, sha256);
-    publishedSegments.add(key);
+  private void addClip(ClipPublished clip) {
+    for (int index = 0; index < clip.durationsMs().size(); index++) {
+      SegmentKey key = new SegmentKey(HistoryEvent.Source.ofClip(clip.clip()), index);
+      publishedSegments.add(key);
+      for (int rendition = 0; rendition < clip.renditions().size(); rendition++) {
+        addSourceHash(key, rendition, clip.renditions().get(rendition).sha256s().get(index));
+      }
+    }
+  }
+
+  private void addSourceHash(SegmentKey key, int rendition, String sha256) {
+    sourceHashes.computeIfAbsent(key, unused -> new HashMap<>(2)).putIfAbsent(rendition, sha256);
   }
 
   private void checkDelivery(
@@ -116,23 +135,25 @@ final class IntegrityChecker implements HistoryAnalyser {
       int phone,
       SegmentKey key,
       @Nullable String sha256,
-      Map<SegmentKey, String> expectedHashes) {
+      @Nullable String expectedHash) {
     if (!publishedSegments.contains(key)) {
       sink.accept(
           Violation.ofPhone(
               Promise.INTEGRITY, timeUs, phone, "delivered " + key + ", which was not published"));
-    } else if (sha256 != null && !sha256.equals(expectedHashes.get(key))) {
+    } else if (expectedHash == null) {
       sink.accept(
           Violation.ofPhone(
               Promise.INTEGRITY,
               timeUs,
               phone,
-              "delivered "
-                  + key
-                  + " with sha256 "
-                  + sha256
-                  + ", expected "
-                  + expectedHashes.get(key)));
+              "delivered " + key + " in a rendition that the source did not capture"));
+    } else if (sha256 != null && !sha256.equals(expectedHash)) {
+      sink.accept(
+          Violation.ofPhone(
+              Promise.INTEGRITY,
+              timeUs,
+              phone,
+              "delivered " + key + " with sha256 " + sha256 + ", expected " + expectedHash));
     } else if (sha256 == null && firstMissingHash == null) {
       firstMissingHash =
           Violation.ofPhone(

@@ -15,19 +15,26 @@ import org.gareplay.emulator.history.HistoryEvent.Published;
 import org.gareplay.emulator.history.PhoneSegmentJoiner;
 import org.gareplay.emulator.history.SegmentKey;
 import org.gareplay.protocol.phone.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that each scored phone-segment has exactly one outcome by its deadline, that outcomes are
- * in segment order, and that nothing is played late. A crash or a switch to another stream starts a
- * new player, whose order is independent of the previous one.
+ * in segment order, and that nothing is played late or without its reference frames. A number that
+ * is never published may be skipped. A crash or a switch to another stream starts a new player,
+ * whose order is independent of the previous one.
  */
 final class PlayoutChecker implements HistoryAnalyser {
   private final Consumer<Violation> sink;
   private final PhoneSegmentJoiner joiner;
-  private final Map<Integer, Map<String, Integer>> highestSegmentsByPhone = new HashMap<>();
+  private final Map<Integer, Map<String, Played>> latestOutcomesByPhone = new HashMap<>();
   private final Map<Integer, String> streamByPhone = new HashMap<>();
   private final Map<SegmentKey, Long> deadlinesUs = new HashMap<>();
   private final Set<SegmentKey> warmupSegments = new HashSet<>();
+  private final Map<String, Integer> latestCapturesByStream = new HashMap<>();
+
+  /** The number of the segment that each segment without a key frame depends on. */
+  private final Map<SegmentKey, Integer> predecessors = new HashMap<>();
+
   private long endUs = Long.MAX_VALUE;
 
   PlayoutChecker(Consumer<Violation> sink) {
@@ -40,20 +47,23 @@ final class PlayoutChecker implements HistoryAnalyser {
     joiner.accept(event);
     if (event instanceof Played played) {
       SegmentKey key = SegmentKey.ofStream(played.stream(), played.segment());
-      checkOrder(played, key);
+      Map<String, Played> latestByStream =
+          latestOutcomesByPhone.computeIfAbsent(played.phone(), phone -> new HashMap<>(2));
+      checkReference(played, key, latestByStream.get(played.stream()));
+      checkOrder(played, key, latestByStream);
       checkDeadline(played, key);
-    } else if (event instanceof Captured captured && joiner.isInWarmup(captured)) {
-      warmupSegments.add(SegmentKey.ofStream(captured.stream(), captured.segment()));
+    } else if (event instanceof Captured captured) {
+      addCapture(captured);
     } else if (event instanceof Published published) {
       deadlinesUs.putIfAbsent(
           SegmentKey.ofStream(published.stream(), published.segment()), published.deadlineUs());
     } else if (event instanceof Online online) {
       String previousStream = streamByPhone.put(online.phone(), online.stream());
       if (previousStream != null && !previousStream.equals(online.stream())) {
-        highestSegmentsByPhone.remove(online.phone());
+        latestOutcomesByPhone.remove(online.phone());
       }
     } else if (event instanceof Fault fault && fault.action().equals("crash")) {
-      fault.phones().forEach(highestSegmentsByPhone::remove);
+      fault.phones().forEach(latestOutcomesByPhone::remove);
     }
   }
 
@@ -63,12 +73,44 @@ final class PlayoutChecker implements HistoryAnalyser {
     joiner.finishHistory(endUs);
   }
 
-  private void checkOrder(Played played, SegmentKey key) {
-    Map<String, Integer> highestByStream =
-        highestSegmentsByPhone.computeIfAbsent(played.phone(), phone -> new HashMap<>(2));
-    int highest = highestByStream.getOrDefault(played.stream(), -1);
+  private void addCapture(Captured captured) {
+    SegmentKey key = SegmentKey.ofStream(captured.stream(), captured.segment());
+    Integer previous = latestCapturesByStream.put(captured.stream(), captured.segment());
+    if (!captured.keyFrame()) {
+      predecessors.put(key, previous == null ? captured.segment() - 1 : previous);
+    }
+    if (joiner.isInWarmup(captured)) {
+      warmupSegments.add(key);
+    }
+  }
+
+  private void checkReference(Played played, SegmentKey key, @Nullable Played previous) {
+    Integer predecessor = predecessors.get(key);
+    if (predecessor != null
+        && played.outcome().isWhole()
+        && (previous == null
+            || previous.segment() != predecessor
+            || !previous.outcome().isWhole()
+            || previous.rendition() != played.rendition())) {
+      sink.accept(
+          Violation.ofPhone(
+              Promise.PLAYOUT,
+              played.timeUs(),
+              played.phone(),
+              "played "
+                  + key
+                  + ", which has no key frame, without all of segment "
+                  + predecessor
+                  + " in rendition "
+                  + played.rendition()));
+    }
+  }
+
+  private void checkOrder(Played played, SegmentKey key, Map<String, Played> latestByStream) {
+    Played latest = latestByStream.get(played.stream());
+    int highest = latest == null ? -1 : latest.segment();
     if (played.segment() > highest) {
-      highestByStream.put(played.stream(), played.segment());
+      latestByStream.put(played.stream(), played);
     } else {
       sink.accept(
           Violation.ofPhone(

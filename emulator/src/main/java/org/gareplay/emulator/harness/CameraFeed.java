@@ -59,7 +59,7 @@ final class CameraFeed {
         stream.ingest() == StreamSettings.Ingest.WHOLE ? List.of(whole) : pieces;
     for (int index = 0; index < chunks.size(); index++) {
       LayerChunk chunk = chunks.get(index);
-      long timeUs = context.getNowUs() + HistoryEvent.SEGMENT_US * (index + 1) / chunks.size();
+      long timeUs = context.getNowUs() + 2_000_000L * (index + 1) / chunks.size();
       context.scheduler.scheduleTask(timeUs, () -> emitChunk(chunk, whole));
     }
   }
@@ -72,9 +72,11 @@ final class CameraFeed {
               context.getNowUs(),
               name,
               capturedSegments.size(),
-              Hashes.hashToHex(bytes),
-              Hashes.hashToHex(whole.keyBytes()),
-              bytes.length);
+              2000,
+              true,
+              List.of(
+                  new HistoryEvent.Rendition(
+                      Hashes.hashToHex(bytes), Hashes.hashToHex(whole.keyBytes()), bytes.length)));
       capturedSegments.add(captured);
       context.history.accept(captured);
       context.scheduler.scheduleTask(context.getNowUs(), this::beginSegment);

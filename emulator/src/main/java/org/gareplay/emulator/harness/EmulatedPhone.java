@@ -8,9 +8,10 @@ import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
-import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.phone.PlayedSegment;
+import org.gareplay.protocol.phone.RenditionListener;
 import org.gareplay.protocol.record.ClipEntry;
 import org.jspecify.annotations.Nullable;
 
@@ -172,20 +173,21 @@ public final class EmulatedPhone implements PhoneNode {
     return SharedContent.isUnhashed(bytes) ? null : Hashes.hashRepeatedToHex(bytes);
   }
 
-  private final class HashingListener implements PhoneListener {
+  private final class HashingListener implements RenditionListener {
     @Override
-    public void onSegmentPlayed(
-        String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
-      boolean isSkipped = outcome == Outcome.SKIPPED;
-      long verifiedUs = isSkipped ? trueTimeUs : Math.min(trueTimeUs, clock.toTrueUs(verifiedAtUs));
+    public void onSegmentPlayed(PlayedSegment played) {
+      boolean isSkipped = played.outcome() == Outcome.SKIPPED;
+      long verifiedUs =
+          isSkipped ? trueTimeUs : Math.min(trueTimeUs, clock.toTrueUs(played.verifiedAtUs()));
       outputSink.accept(
           new PhoneOutput.Played(
               trueTimeUs,
               config.ticket().phoneId(),
-              stream,
-              segment,
-              outcome,
-              isSkipped ? null : hashBytes(bytes),
+              played.stream(),
+              played.number(),
+              played.outcome(),
+              played.rendition(),
+              isSkipped ? null : hashBytes(played.bytes()),
               verifiedUs));
     }
 
@@ -203,10 +205,15 @@ public final class EmulatedPhone implements PhoneNode {
     }
 
     @Override
-    public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
+    public void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
       outputSink.accept(
           new PhoneOutput.ClipFetched(
-              trueTimeUs, config.ticket().phoneId(), clip.name(), index, hashBytes(bytes)));
+              trueTimeUs,
+              config.ticket().phoneId(),
+              clip.name(),
+              index,
+              rendition,
+              hashBytes(bytes)));
     }
   }
 }

@@ -86,6 +86,7 @@ final class Fan {
               phone.index,
               HistoryEvent.Source.ofStream(fetched.stream()),
               fetched.segment(),
+              0,
               fetched.sha256()));
     } else if (output instanceof PhoneOutput.ClipFetched fetched) {
       recordFetched(
@@ -94,6 +95,7 @@ final class Fan {
               phone.index,
               HistoryEvent.Source.ofClip(fetched.clip()),
               fetched.index(),
+              fetched.rendition(),
               fetched.sha256()));
     }
   }
@@ -106,6 +108,7 @@ final class Fan {
             played.stream(),
             played.segment(),
             played.outcome(),
+            played.rendition(),
             played.sha256(),
             played.verifiedUs()));
     outcomeCounts.merge(played.outcome(), 1, Integer::sum);
@@ -219,7 +222,7 @@ final class Fan {
             .findFirst()
             .orElseThrow();
     double elapsedUs = context.getNowUs() - (double) Scheduler.toMicroseconds(settings.offsetS());
-    int count = (int) Math.ceil(Math.max(0, elapsedUs) / HistoryEvent.SEGMENT_US);
+    int count = (int) Math.ceil(Math.max(0, elapsedUs) / 2_000_000);
     return Math.min(count, context.scenario.getSegmentCount(settings));
   }
 }

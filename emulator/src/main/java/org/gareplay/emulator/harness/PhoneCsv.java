@@ -16,7 +16,7 @@ import org.gareplay.protocol.phone.Outcome;
 /** Writes one row of diagnostics per phone. Outcome counts include the warm-up. */
 final class PhoneCsv {
   private static final String FIXED_COLUMNS =
-      "phone,cluster,x_m,y_m,loss,head,full,key_only,skipped,clock_offset_us,battery_drain,"
+      "phone,cluster,x_m,y_m,loss,head,full,reduced,key_only,skipped,clock_offset_us,battery_drain,"
           + "transmit_us,heard_us,control_us,tower_bytes";
 
   private PhoneCsv() {}
@@ -41,6 +41,7 @@ final class PhoneCsv {
                 (float) phone.profile.loss(),
                 sample != null && sample.head() ? 1 : 0,
                 fan.getOutcomeCount(Outcome.FULL),
+                fan.getOutcomeCount(Outcome.REDUCED),
                 fan.getOutcomeCount(Outcome.KEY_ONLY),
                 fan.getOutcomeCount(Outcome.SKIPPED),
                 sample == null ? "" : sample.clockOffsetUs() - epochUs,

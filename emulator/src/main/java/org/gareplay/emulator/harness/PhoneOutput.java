@@ -19,6 +19,7 @@ public sealed interface PhoneOutput {
       String stream,
       int segment,
       Outcome outcome,
+      int rendition,
       @Nullable String sha256,
       long verifiedUs)
       implements PhoneOutput {}
@@ -28,7 +29,8 @@ public sealed interface PhoneOutput {
       implements PhoneOutput {}
 
   /** A segment of a clip, numbered from 0. */
-  record ClipFetched(long timeUs, int phone, String clip, int index, @Nullable String sha256)
+  record ClipFetched(
+      long timeUs, int phone, String clip, int index, int rendition, @Nullable String sha256)
       implements PhoneOutput {}
 
   /** The phone made itself a head in place of {@code replacedPhone}. */

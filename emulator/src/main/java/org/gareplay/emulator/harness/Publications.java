@@ -1,6 +1,7 @@
 package org.gareplay.emulator.harness;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -87,11 +88,15 @@ final class Publications {
       CameraFeed camera = Objects.requireNonNull(cameras.get(from.stream()));
       for (HistoryEvent.Captured segment :
           camera.getCapturedSegments().subList(from.first(), from.last() + 1)) {
-        hashes.add(segment.sha256());
-        byteCounts.add(segment.byteCount());
+        hashes.add(segment.renditions().get(0).sha256());
+        byteCounts.add(segment.renditions().get(0).byteCount());
       }
     }
-    return new HistoryEvent.ClipPublished(timeUs, clip.name(), hashes, byteCounts);
+    return new HistoryEvent.ClipPublished(
+        timeUs,
+        clip.name(),
+        Collections.nCopies(hashes.size(), 2000),
+        List.of(new HistoryEvent.ClipRendition(hashes, byteCounts)));
   }
 
   private List<LayerChunk> createUpload(ClipSettings clip) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * hashes are lower-case hexadecimal SHA-256 digests that the harness computed.
  */
 public sealed interface HistoryEvent {
-  /** The duration of the capture of one live segment. */
-  long SEGMENT_US = 2_000_000;
+  /** The duration of a segment in a history that does not give one. */
+  int DEFAULT_SEGMENT_MS = 2000;
 
   long timeUs();
 
@@ -28,23 +28,54 @@ public sealed interface HistoryEvent {
   /** The last line. */
   record RunEnded(long timeUs) implements HistoryEvent {}
 
-  /** The source's bytes, at the end of the capture. */
+  /** The source's bytes of one rendition of a live segment. */
+  record Rendition(String sha256, String keySha256, int byteCount) {}
+
+  /**
+   * The source's bytes, at the end of the capture.
+   *
+   * @param renditions all of them; index 0 is the top rendition
+   */
   record Captured(
-      long timeUs, String stream, int segment, String sha256, String keySha256, int byteCount)
-      implements HistoryEvent {}
+      long timeUs,
+      String stream,
+      int segment,
+      int durationMs,
+      boolean keyFrame,
+      List<Rendition> renditions)
+      implements HistoryEvent {
+    public long getStartUs() {
+      return timeUs - 1000L * durationMs;
+    }
+
+    /** Returns the hash that {@code played} must have, or null if its rendition does not exist. */
+    public @Nullable String findExpectedHash(Played played) {
+      boolean isReducedTop = played.outcome() == Outcome.REDUCED && played.rendition() == 0;
+      boolean isFullLower = played.outcome() == Outcome.FULL && played.rendition() > 0;
+      if (isReducedTop || isFullLower || played.rendition() >= renditions.size()) {
+        return null;
+      }
+      Rendition rendition = renditions.get(played.rendition());
+      return played.outcome().isWhole() ? rendition.sha256() : rendition.keySha256();
+    }
+  }
 
   /** The origin has stored the segment durably and signed its hashes. */
   record Published(
       long timeUs, String stream, int segment, String sha256, String keySha256, long deadlineUs)
       implements HistoryEvent {}
 
+  /** The source's hash and size of each segment of one rendition of a clip. */
+  record ClipRendition(List<String> sha256s, List<Integer> byteCounts) {}
+
   /**
    * The origin has published a clip.
    *
-   * @param sha256s the hash of each of the source's segments
-   * @param byteCounts the size of each segment
+   * @param durationsMs the duration of each segment
+   * @param renditions all of them; index 0 is the top rendition
    */
-  record ClipPublished(long timeUs, String clip, List<String> sha256s, List<Integer> byteCounts)
+  record ClipPublished(
+      long timeUs, String clip, List<Integer> durationsMs, List<ClipRendition> renditions)
       implements HistoryEvent {}
 
   /** A phone starts watching a stream. */
@@ -65,6 +96,7 @@ public sealed interface HistoryEvent {
       String stream,
       int segment,
       Outcome outcome,
+      int rendition,
       @Nullable String sha256,
       long verifiedUs)
       implements HistoryEvent {}
@@ -84,7 +116,8 @@ public sealed interface HistoryEvent {
   record Requested(long timeUs, int phone, Source source, int segment) implements HistoryEvent {}
 
   /** The application receives a requested segment. */
-  record Fetched(long timeUs, int phone, Source source, int segment, @Nullable String sha256)
+  record Fetched(
+      long timeUs, int phone, Source source, int segment, int rendition, @Nullable String sha256)
       implements HistoryEvent {}
 
   /**

@@ -7,10 +7,13 @@ import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.gareplay.emulator.history.HistoryEvent.Captured;
 import org.gareplay.emulator.history.HistoryEvent.ClipPublished;
 import org.gareplay.emulator.history.HistoryEvent.FailoverClock;
@@ -27,8 +30,8 @@ import org.gareplay.emulator.history.HistoryEvent.RunEnded;
 import org.gareplay.emulator.history.HistoryEvent.RunStarted;
 import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.json.JsonField;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.Outcome;
-import org.gareplay.protocol.record.ClipEntry;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the events of a JSON Lines history. Unknown fields are ignored. */
@@ -38,6 +41,8 @@ public final class HistoryReader {
 
   private static final double MAX_TIME_MS = 1e12;
   private static final int SHA256_LENGTH = 64;
+  private static final int MAX_SEGMENT_MS = 60_000;
+  private static final int MAX_CLIP_SEGMENT_COUNT = 10_000;
 
   private HistoryReader() {}
 
@@ -89,6 +94,7 @@ public final class HistoryReader {
               readInt(event, "phone"),
               readSource(event),
               readInt(event, "segment"),
+              readRenditionNumber(event),
               event.getMember("sha256").readOptional(HistoryReader::readHash));
       case ONLINE ->
           new Online(
@@ -107,9 +113,11 @@ public final class HistoryReader {
               timeUs,
               readName(event, "stream"),
               readInt(event, "segment"),
-              readHash(event.getMember("sha256")),
-              readHash(event.getMember("key_sha256")),
-              readInt(event, "bytes"));
+              event
+                  .getMember("duration_ms", HistoryEvent.DEFAULT_SEGMENT_MS)
+                  .getInt(1, MAX_SEGMENT_MS),
+              event.getMember("key_frame", true).getBoolean(),
+              readRenditions(event, HistoryReader::readRendition));
       case PUBLISHED ->
           new Published(
               timeUs,
@@ -158,20 +166,52 @@ public final class HistoryReader {
         readName(event, "stream"),
         readInt(event, "segment"),
         outcome,
+        skipped ? 0 : readRenditionNumber(event),
         skipped ? null : event.getMember("sha256").readOptional(HistoryReader::readHash),
         skipped ? 0 : readTimeUs(event, "verified_ms"));
   }
 
+  private static int readRenditionNumber(JsonField event) {
+    return event.getMember("rendition", 0).getInt(0, StreamFormat.MAX_RENDITION_COUNT - 1);
+  }
+
+  /** Reads the top rendition from the event's own fields, and the others from its list. */
+  private static <T> List<T> readRenditions(JsonField event, Function<JsonField, T> reader) {
+    List<T> renditions = new ArrayList<>(List.of(reader.apply(event)));
+    renditions.addAll(
+        event
+            .getMember("renditions", List.of())
+            .getList(0, StreamFormat.MAX_RENDITION_COUNT - 1, reader));
+    return renditions;
+  }
+
+  private static HistoryEvent.Rendition readRendition(JsonField rendition) {
+    return new HistoryEvent.Rendition(
+        readHash(rendition.getMember("sha256")),
+        readHash(rendition.getMember("key_sha256")),
+        readInt(rendition, "bytes"));
+  }
+
   private static ClipPublished readClipPublished(JsonField event, long timeUs) {
-    List<String> hashes =
+    int count =
+        event.getMember("segment_sha256").getList(1, MAX_CLIP_SEGMENT_COUNT, hash -> hash).size();
+    return new ClipPublished(
+        timeUs,
+        readName(event, "clip"),
         event
-            .getMember("segment_sha256")
-            .getList(1, ClipEntry.MAX_SEGMENT_COUNT, HistoryReader::readHash);
-    List<Integer> byteCounts =
-        event
-            .getMember("segment_bytes")
-            .getList(hashes.size(), hashes.size(), count -> count.getInt(0, Integer.MAX_VALUE));
-    return new ClipPublished(timeUs, readName(event, "clip"), hashes, byteCounts);
+            .getMember(
+                "segment_duration_ms", Collections.nCopies(count, HistoryEvent.DEFAULT_SEGMENT_MS))
+            .getList(count, count, duration -> duration.getInt(1, MAX_SEGMENT_MS)),
+        readRenditions(
+            event,
+            rendition ->
+                new HistoryEvent.ClipRendition(
+                    rendition
+                        .getMember("segment_sha256")
+                        .getList(count, count, HistoryReader::readHash),
+                    rendition
+                        .getMember("segment_bytes")
+                        .getList(count, count, bytes -> bytes.getInt(0, Integer.MAX_VALUE)))));
   }
 
   private static Fault readFault(JsonField event, long timeUs, boolean undo) {

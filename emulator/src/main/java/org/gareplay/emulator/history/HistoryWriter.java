@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -28,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes events as JSON Lines. Equal events give equal bytes. */
 public final class HistoryWriter implements Consumer<HistoryEvent>, Closeable {
+
+  private interface FieldWriter<T> {
+    void writeFields(T value) throws IOException;
+  }
 
   private final JsonGenerator generator;
 
@@ -61,23 +66,21 @@ public final class HistoryWriter implements Consumer<HistoryEvent>, Closeable {
       writeSegment(played.stream(), played.segment());
       generator.writeStringField("outcome", played.outcome().name().toLowerCase(Locale.ROOT));
       if (played.outcome() != Outcome.SKIPPED) {
+        if (played.outcome() != Outcome.FULL || played.rendition() != 0) {
+          generator.writeNumberField("rendition", played.rendition());
+        }
         writeHash(played.sha256());
         writeTime("verified_ms", played.verifiedUs());
       }
     } else if (event instanceof Captured captured) {
-      writeSegment(captured.stream(), captured.segment());
-      writeHash(captured.sha256());
-      generator.writeStringField("key_sha256", captured.keySha256());
-      generator.writeNumberField("bytes", captured.byteCount());
+      writeCaptured(captured);
     } else if (event instanceof Published published) {
       writeSegment(published.stream(), published.segment());
       writeHash(published.sha256());
       generator.writeStringField("key_sha256", published.keySha256());
       writeTime("deadline_ms", published.deadlineUs());
     } else if (event instanceof ClipPublished clip) {
-      generator.writeStringField("clip", clip.clip());
-      generator.writePOJOField("segment_sha256", clip.sha256s());
-      generator.writePOJOField("segment_bytes", clip.byteCounts());
+      writeClip(clip);
     } else if (event instanceof Online online) {
       writePhone(online.phone(), online.cluster());
       generator.writeStringField("stream", online.stream());
@@ -88,6 +91,7 @@ public final class HistoryWriter implements Consumer<HistoryEvent>, Closeable {
       writeRequest(requested.phone(), requested.source(), requested.segment());
     } else if (event instanceof Fetched fetched) {
       writeRequest(fetched.phone(), fetched.source(), fetched.segment());
+      generator.writeNumberField("rendition", fetched.rendition());
       writeHash(fetched.sha256());
     } else if (event instanceof Fault fault) {
       generator.writeStringField("action", fault.action());
@@ -114,6 +118,42 @@ public final class HistoryWriter implements Consumer<HistoryEvent>, Closeable {
       generator.writeNumberField("playout_delay_ms", run.playoutDelayMs());
       writeTime("warmup_ms", run.warmupUs());
     }
+  }
+
+  private void writeCaptured(Captured captured) throws IOException {
+    writeSegment(captured.stream(), captured.segment());
+    generator.writeNumberField("duration_ms", captured.durationMs());
+    generator.writeBooleanField("key_frame", captured.keyFrame());
+    writeRenditions(
+        captured.renditions(),
+        rendition -> {
+          writeHash(rendition.sha256());
+          generator.writeStringField("key_sha256", rendition.keySha256());
+          generator.writeNumberField("bytes", rendition.byteCount());
+        });
+  }
+
+  private void writeClip(ClipPublished clip) throws IOException {
+    generator.writeStringField("clip", clip.clip());
+    generator.writePOJOField("segment_duration_ms", clip.durationsMs());
+    writeRenditions(
+        clip.renditions(),
+        rendition -> {
+          generator.writePOJOField("segment_sha256", rendition.sha256s());
+          generator.writePOJOField("segment_bytes", rendition.byteCounts());
+        });
+  }
+
+  /** Writes the top rendition's fields into the event, and the others into a list. */
+  private <T> void writeRenditions(List<T> renditions, FieldWriter<T> writer) throws IOException {
+    writer.writeFields(renditions.get(0));
+    generator.writeArrayFieldStart("renditions");
+    for (T rendition : renditions.subList(1, renditions.size())) {
+      generator.writeStartObject();
+      writer.writeFields(rendition);
+      generator.writeEndObject();
+    }
+    generator.writeEndArray();
   }
 
   private void writeTime(String key, long timeUs) throws IOException {

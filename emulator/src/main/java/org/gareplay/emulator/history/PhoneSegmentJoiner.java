@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the scored phone-segments and joins each with its outcome. A phone-segment is scored if its
- * capture starts after the warm-up and the phone is online from then until the deadline. Outcomes
- * are held only until their deadline, so memory does not grow with the length of the run.
+ * capture starts after the warm-up and the phone is online from the capture start of its group of
+ * pictures until the deadline. Outcomes are held only until their deadline, so memory does not grow
+ * with the length of the run.
  */
 public final class PhoneSegmentJoiner implements HistoryAnalyser {
   /** Allows for the clock error of a phone. */
@@ -48,12 +49,15 @@ public final class PhoneSegmentJoiner implements HistoryAnalyser {
     }
   }
 
+  private record PendingCapture(Captured captured, long groupStartUs) {}
+
   private record Viewer(int phone, String stream) {}
 
   private final Consumer<PhoneSegment> sink;
   private final List<Session> sessions = new ArrayList<>();
   private final Map<Viewer, Session> openSessions = new HashMap<>();
-  private final Map<SegmentKey, Captured> pendingCaptures = new LinkedHashMap<>();
+  private final Map<SegmentKey, PendingCapture> pendingCaptures = new LinkedHashMap<>();
+  private final Map<String, Long> groupStartsUsByStream = new HashMap<>();
   private final Map<SegmentKey, Map<Integer, Played>> outcomes = new HashMap<>();
   private final PriorityQueue<Published> deadlines =
       new PriorityQueue<>(Comparator.comparingLong(Published::deadlineUs));
@@ -73,8 +77,14 @@ public final class PhoneSegmentJoiner implements HistoryAnalyser {
               SegmentKey.ofStream(played.stream(), played.segment()), key -> new HashMap<>())
           .putIfAbsent(played.phone(), played);
     } else if (event instanceof Captured captured) {
+      long groupStartUs =
+          groupStartsUsByStream.merge(
+              captured.stream(),
+              captured.getStartUs(),
+              (previousUs, startUs) -> captured.keyFrame() ? startUs : previousUs);
       pendingCaptures.putIfAbsent(
-          SegmentKey.ofStream(captured.stream(), captured.segment()), captured);
+          SegmentKey.ofStream(captured.stream(), captured.segment()),
+          new PendingCapture(captured, groupStartUs));
     } else if (event instanceof Published published) {
       deadlines.add(published);
     } else if (event instanceof Online online) {
@@ -101,7 +111,7 @@ public final class PhoneSegmentJoiner implements HistoryAnalyser {
 
   /** Returns whether the capture of the segment started during the warm-up. */
   public boolean isInWarmup(Captured captured) {
-    return captured.timeUs() - HistoryEvent.SEGMENT_US < warmupUs;
+    return captured.getStartUs() < warmupUs;
   }
 
   private void joinPublishedSegments(long deadlineBeforeUs) {
@@ -112,18 +122,18 @@ public final class PhoneSegmentJoiner implements HistoryAnalyser {
   }
 
   private void joinSegment(SegmentKey key, @Nullable Published published) {
-    Captured captured = pendingCaptures.remove(key);
+    PendingCapture pending = pendingCaptures.remove(key);
     Map<Integer, Played> outcomeByPhone =
         Objects.requireNonNullElse(outcomes.remove(key), Map.of());
-    if (captured == null || isInWarmup(captured)) {
+    if (pending == null || isInWarmup(pending.captured())) {
       return;
     }
-    long captureStartUs = captured.timeUs() - HistoryEvent.SEGMENT_US;
+    Captured captured = pending.captured();
     long deadlineUs =
         published == null ? captured.timeUs() + playoutDelayUs : published.deadlineUs();
     for (Session session : sessions) {
       Online start = session.start;
-      if (start.timeUs() <= captureStartUs
+      if (start.timeUs() <= pending.groupStartUs()
           && session.endUs > deadlineUs
           && start.stream().equals(captured.stream())) {
         Played played = outcomeByPhone.get(start.phone());

@@ -16,6 +16,10 @@ public record Comparison(Map<String, Report> reportsByLabel) {
   public String formatTable() {
     List<List<String>> rows = new ArrayList<>();
     rows.add(Stream.concat(Stream.of(""), reportsByLabel.keySet().stream()).toList());
+    rows.add(
+        Stream.concat(
+                Stream.of("protocol"), reportsByLabel.values().stream().map(Report::getProtocol))
+            .toList());
     for (String key : getKeys()) {
       rows.add(
           Stream.concat(
@@ -40,7 +44,11 @@ public record Comparison(Map<String, Report> reportsByLabel) {
     ArrayNode runs = page.putArray("runs");
     reportsByLabel.forEach(
         (label, report) -> {
-          ObjectNode run = runs.addObject().put("label", label).set("report", report.json());
+          ObjectNode run =
+              runs.addObject()
+                  .put("label", label)
+                  .put("protocol", report.getProtocol())
+                  .set("report", report.json());
           keys.stream().map(report::formatFigure).forEachOrdered(run.putArray("texts")::add);
         });
     HtmlPage.writePage(file, "compare.html", page);

@@ -2,6 +2,7 @@ package org.gareplay.emulator.report;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,15 +11,27 @@ import java.util.function.Consumer;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Fault;
 
-/** Counts the nodes under each action over time, for the fault chart. */
+/**
+ * Counts the nodes under each action over time, and notes lost heads and crashed phones, for the
+ * page.
+ */
 final class FaultTimeline implements Consumer<HistoryEvent> {
   private static final long RESOLUTION_US = 50_000;
 
   private final Map<String, NavigableMap<Long, Integer>> changesByLabel = new LinkedHashMap<>();
+  private final Map<Long, Integer> lostHeadCounts = new TreeMap<>();
+  private final BitSet lostHeads = new BitSet();
+  private final BitSet crashedPhones = new BitSet();
 
   @Override
   public void accept(HistoryEvent event) {
-    if (event instanceof Fault fault) {
+    if (event instanceof HistoryEvent.HeadLost loss) {
+      lostHeads.set(loss.phone());
+      lostHeadCounts.merge(loss.timeUs() - loss.timeUs() % RESOLUTION_US, 1, Integer::sum);
+    } else if (event instanceof Fault fault) {
+      if (fault.action().equals("crash")) {
+        fault.phones().forEach(crashedPhones::set);
+      }
       if (!fault.phones().isEmpty() || fault.servers().isEmpty()) {
         addChange(fault, fault.action(), Math.max(1, fault.phones().size()));
       }
@@ -29,8 +42,18 @@ final class FaultTimeline implements Consumer<HistoryEvent> {
     }
   }
 
+  /** Returns what the seat map shows on a phone: {@code head}, {@code crash} or nothing. */
+  String getPhoneMark(int phone) {
+    if (lostHeads.get(phone)) {
+      return "head";
+    }
+    return crashedPhones.get(phone) ? "crash" : "";
+  }
+
   /** Adds, for each label, rows of a time in seconds and the node count from then on. */
   void writeSeries(ObjectNode series) {
+    ArrayNode losses = series.putArray("lost_heads");
+    lostHeadCounts.forEach((timeUs, count) -> losses.addArray().add(timeUs / 1e6).add(count));
     ObjectNode faults = series.putObject("faults");
     changesByLabel.forEach(
         (label, changes) -> {

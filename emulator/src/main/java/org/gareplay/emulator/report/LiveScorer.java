@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.history.HistoryEvent;
@@ -25,6 +26,7 @@ final class LiveScorer implements Scorer {
   private final Map<String, OutcomeCounts> countsByStream = new TreeMap<>();
   private final Map<Long, OutcomeCounts> countsByCaptureEndUs = new TreeMap<>();
   private final Durations waits = new Durations();
+  private double playedMbpsSum;
 
   @Override
   public void accept(HistoryEvent event) {
@@ -36,9 +38,19 @@ final class LiveScorer implements Scorer {
     joiner.finishHistory(endUs);
     report.put("scored_count", total.getScoredCount());
     report.put("full_share", total.getFullShare());
+    report.put("motion_share", total.getMotionShare());
     report.put("key_share", total.getKeyShare());
-    report.put("worst_cluster_full_share", getLowestFullShare(countsByCluster.values()));
-    report.put("worst_stream_full_share", getLowestFullShare(countsByStream.values()));
+    report.put(
+        "worst_cluster_full_share",
+        getLowestShare(countsByCluster.values(), OutcomeCounts::getFullShare));
+    report.put(
+        "worst_cluster_motion_share",
+        getLowestShare(countsByCluster.values(), OutcomeCounts::getMotionShare));
+    report.put(
+        "worst_stream_full_share",
+        getLowestShare(countsByStream.values(), OutcomeCounts::getFullShare));
+    report.put(
+        "played_mbps", total.getScoredCount() == 0 ? null : playedMbpsSum / total.getScoredCount());
     ObjectNode streamShares = report.putObject("stream_full_shares");
     countsByStream.forEach((stream, counts) -> streamShares.put(stream, counts.getFullShare()));
     report.put("wait_p50_ms", waits.getPercentileMs(50));
@@ -79,22 +91,23 @@ final class LiveScorer implements Scorer {
     countsByCaptureEndUs
         .computeIfAbsent(captured.timeUs(), key -> new OutcomeCounts())
         .addOutcome(outcome);
-    if (played != null && outcome == Outcome.FULL) {
-      waits.addDuration(played.verifiedUs() - captured.timeUs());
+    if (played != null && outcome.isWhole()) {
+      waits.addDuration(played.timeUs() - captured.timeUs());
+      playedMbpsSum +=
+          Ratios.getMbps(
+              captured.renditions().get(played.rendition()).byteCount(), captured.durationMs());
     } else {
       waits.addInfinite();
     }
   }
 
   private static boolean hasWrongHash(Played played, Captured captured) {
-    String expected = played.outcome() == Outcome.FULL ? captured.sha256() : captured.keySha256();
-    return played.sha256() != null && !expected.equals(played.sha256());
+    String expected = captured.findExpectedHash(played);
+    return expected == null || (played.sha256() != null && !expected.equals(played.sha256()));
   }
 
-  private static @Nullable Double getLowestFullShare(Collection<OutcomeCounts> groups) {
-    return groups.stream()
-        .map(OutcomeCounts::getFullShare)
-        .min(Comparator.naturalOrder())
-        .orElse(null);
+  private static @Nullable Double getLowestShare(
+      Collection<OutcomeCounts> groups, Function<OutcomeCounts, @Nullable Double> getter) {
+    return groups.stream().map(getter).min(Comparator.naturalOrder()).orElse(null);
   }
 }

@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 final class OutcomeCounts {
   private long scoredCount;
   private long fullCount;
+  private long reducedCount;
   private long keyOnlyCount;
 
   void addOutcome(Outcome outcome) {
     scoredCount++;
     fullCount += outcome == Outcome.FULL ? 1 : 0;
+    reducedCount += outcome == Outcome.REDUCED ? 1 : 0;
     keyOnlyCount += outcome == Outcome.KEY_ONLY ? 1 : 0;
   }
 
@@ -24,12 +26,19 @@ final class OutcomeCounts {
     return Ratios.divide(fullCount, scoredCount);
   }
 
-  @Nullable Double getKeyShare() {
-    return Ratios.divide(fullCount + keyOnlyCount, scoredCount);
+  @Nullable Double getMotionShare() {
+    return Ratios.divide(fullCount + reducedCount, scoredCount);
   }
 
-  /** Appends the counts of full, key-only and skipped segments. */
+  @Nullable Double getKeyShare() {
+    return Ratios.divide(fullCount + reducedCount + keyOnlyCount, scoredCount);
+  }
+
+  /** Appends the counts of full, key-only, skipped and reduced segments. */
   void appendCounts(ArrayNode row) {
-    row.add(fullCount).add(keyOnlyCount).add(scoredCount - fullCount - keyOnlyCount);
+    row.add(fullCount)
+        .add(keyOnlyCount)
+        .add(scoredCount - fullCount - reducedCount - keyOnlyCount)
+        .add(reducedCount);
   }
 }

@@ -21,8 +21,7 @@ final class PublicationScorer implements Scorer {
   public void accept(HistoryEvent event) {
     if (event instanceof RunStarted run) {
       warmupUs = run.warmupUs();
-    } else if (event instanceof Captured captured
-        && captured.timeUs() - HistoryEvent.SEGMENT_US >= warmupUs) {
+    } else if (event instanceof Captured captured && captured.getStartUs() >= warmupUs) {
       pendingCaptureEndsUs.put(
           SegmentKey.ofStream(captured.stream(), captured.segment()), captured.timeUs());
     } else if (event instanceof Published published) {

@@ -13,4 +13,8 @@ final class Ratios {
   static double divideOrDefault(long numerator, long denominator, double defaultValue) {
     return denominator == 0 ? defaultValue : (double) numerator / denominator;
   }
+
+  static double getMbps(long byteCount, long durationMs) {
+    return 8.0 * byteCount / (1000.0 * durationMs);
+  }
 }

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.gareplay.emulator.json.Json;
-import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.media.StreamFormat;
 
 /** The content of a {@code report.json}. */
 public record Report(JsonNode json) {
@@ -49,6 +49,10 @@ public record Report(JsonNode json) {
     return json.path("violations").isEmpty() ? 0 : 1;
   }
 
+  public String getProtocol() {
+    return json.path("run").path("protocol").asText("-");
+  }
+
   /** Returns a figure. For null it returns NaN, which satisfies no bound. */
   public double getNumber(String key) {
     if (!isFigure(json.path(key))) {
@@ -58,17 +62,14 @@ public record Report(JsonNode json) {
     return json.path(key).asDouble(Double.NaN);
   }
 
-  /** Returns the full share of the segments whose capture starts at or after {@code startS}. */
+  /** Returns the full share of the segments whose capture ends 2 s or more after {@code startS}. */
   public double getFullShareFrom(double startS) {
-    long fullCount = 0;
-    long scoredCount = 0;
-    for (JsonNode row : json.path("series").path("outcomes")) {
-      if (row.path(0).asDouble() - Scenario.SEGMENT_S >= startS) {
-        fullCount += row.path(1).asLong();
-        scoredCount += row.path(1).asLong() + row.path(2).asLong() + row.path(3).asLong();
-      }
-    }
-    return Ratios.divideOrDefault(fullCount, scoredCount, Double.NaN);
+    return getShareFrom(startS, false);
+  }
+
+  /** Returns the motion share of the same segments as {@link #getFullShareFrom}. */
+  public double getMotionShareFrom(double startS) {
+    return getShareFrom(startS, true);
   }
 
   /** Returns the keys of the figures, without those of features that the run did not exercise. */
@@ -124,6 +125,18 @@ public record Report(JsonNode json) {
         .forEach(violation -> lines.add("violation: " + violation));
     lines.add(getExitCode() == 0 ? "All four promises held." : "A promise was broken.");
     return String.join("\n", lines);
+  }
+
+  private double getShareFrom(double startS, boolean includesReduced) {
+    long playedCount = 0;
+    long scoredCount = 0;
+    for (JsonNode row : json.path("series").path("outcomes")) {
+      if (row.path(0).asDouble() - StreamFormat.MAX_SEGMENT_MS / 1e3 >= startS) {
+        playedCount += row.path(1).asLong() + (includesReduced ? row.path(4).asLong() : 0);
+        scoredCount += row.valueStream().skip(1).mapToLong(JsonNode::asLong).sum();
+      }
+    }
+    return Ratios.divideOrDefault(playedCount, scoredCount, Double.NaN);
   }
 
   private List<String> getFigureKeys() {

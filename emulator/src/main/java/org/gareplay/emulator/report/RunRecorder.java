@@ -53,7 +53,7 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
     this.venue = scenario.drawVenue();
     this.outputDirectory = outputDirectory;
     this.writer = writer;
-    this.demand = new DemandCounter(scenario, venue);
+    this.demand = new DemandCounter(venue);
   }
 
   /** Starts a history in {@code outputDirectory}, replacing the three files of an earlier run. */
@@ -171,6 +171,7 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
               .add(Math.rint(seat.yM() * 100) / 100)
               .add(seat.cluster());
       liveScorer.getPhoneCounts(phone).appendCounts(row);
+      row.add(faults.getPhoneMark(phone));
     }
     HtmlPage.writePage(outputDirectory.resolve(PAGE_FILE_NAME), PAGE_FILE_NAME, page);
   }

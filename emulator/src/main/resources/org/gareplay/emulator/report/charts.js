@@ -79,11 +79,12 @@ function toTimelinePoints(values = [], factor = 1) {
   return values.map((value, second) => [second + 0.5, value * factor]);
 }
 
-function toOutcomePoints(rows = [], includeKeyOnly = false) {
-  return rows.map(([timeS, full, keyOnly, skipped]) => [
-    timeS,
-    (100 * (full + (includeKeyOnly ? keyOnly : 0))) / (full + keyOnly + skipped),
-  ]);
+/** Returns the share of the first `levelCount` of the outcomes full, reduced and key-only. */
+function toOutcomePoints(rows = [], levelCount = 1) {
+  return rows.map(([timeS, full, keyOnly, skipped, reduced = 0]) => {
+    const playedCount = [full, reduced, keyOnly].slice(0, levelCount).reduce((sum, count) => sum + count);
+    return [timeS, (100 * playedCount) / (full + reduced + keyOnly + skipped)];
+  });
 }
 
 function toWaitPoints(percentiles = []) {

@@ -2,7 +2,10 @@
 /* global toOutcomePoints, toTimelinePoints, toWaitPoints */
 "use strict";
 
-const { keys, runs } = data;
+const { keys } = data;
+const runs = data.runs.map((run) => (
+  { ...run, label: run.label.includes(run.protocol) ? run.label : `${run.label} (${run.protocol})` }
+));
 const GOLDEN_ANGLE_DEGREES = 137.5;
 
 function createSeries(getPoints) {

@@ -30,6 +30,8 @@ function drawHeader() {
 function drawFigures() {
   const tiles = {
     "Full quality": formatPercent(report.full_share, 3),
+    "Moving video": formatPercent(report.motion_share, 3),
+    "Played bitrate": report.played_mbps === null ? "n/a" : `${report.played_mbps.toFixed(2)} Mbit/s`,
     "Worst cluster": formatPercent(report.worst_cluster_full_share, 3),
     "Wait, p99": report.wait_p99_ms === null ? "∞" : `${Math.round(report.wait_p99_ms)} ms`,
     "Tower copies": report.tower_copies?.toFixed(2) ?? "n/a",
@@ -48,6 +50,15 @@ function drawFigures() {
   getElement("scenario").textContent = JSON.stringify(run.scenario, null, 2);
 }
 
+function drawLostHeads(svg, scaleX, y) {
+  for (const [timeS, count] of series.lost_heads) {
+    const marker = appendElement(svg, "circle", "", { cx: scaleX(timeS), cy: y - 4, r: 4, fill: "var(--text)" });
+    appendElement(marker, "title", `${count} lost at ${timeS} s`);
+  }
+  const totalCount = series.lost_heads.reduce((sum, [, count]) => sum + count, 0);
+  if (totalCount > 0) appendElement(svg, "text", `lost heads (${totalCount})`, { x: 0, y });
+}
+
 /** Draws one row per action; the height of a bar is the number of affected nodes. */
 function drawFaultChart(parent) {
   const rowHeight = 22;
@@ -56,7 +67,9 @@ function drawFaultChart(parent) {
     appendElement(parent, "p", "This run has no faults.");
     return;
   }
-  const { svg, scaleX } = appendPlot(parent, CHART.top + rowHeight * actions.length, run.duration_s, "s");
+  const rowCount = actions.length + (series.lost_heads.length > 0 ? 1 : 0);
+  const { svg, scaleX } = appendPlot(parent, CHART.top + rowHeight * rowCount, run.duration_s, "s");
+  drawLostHeads(svg, scaleX, CHART.top + rowHeight * rowCount - 7);
   actions.forEach(([action, steps], row) => {
     const bottom = CHART.top + rowHeight * (row + 1) - 2;
     const maxCount = Math.max(1, getMaximum(steps.map(([, count]) => count)));
@@ -74,7 +87,8 @@ function drawFaultChart(parent) {
 function drawCharts() {
   const options = { maxX: run.duration_s };
   drawLineChart(getElement("outcomes"), [
-    { label: "at least the key layer", color: "var(--key-only)", points: toOutcomePoints(series.outcomes, true) },
+    { label: "at least the key layer", color: "var(--key-only)", points: toOutcomePoints(series.outcomes, 3) },
+    { label: "moving video", color: "var(--reduced)", points: toOutcomePoints(series.outcomes, 2) },
     { label: "full", color: "var(--full)", points: toOutcomePoints(series.outcomes) },
   ], options);
   drawLineChart(getElement("airtime"), [
@@ -86,7 +100,7 @@ function drawCharts() {
     { label: "uplink", color: "var(--key-only)", points: toTimelinePoints(series.tower_uplink_mbps) },
   ], options);
   const points = report.scored_count === 0 ? [] : toWaitPoints(series.wait_percentiles);
-  const label = "verified in full within this time after the end of the capture";
+  const label = "played with motion within this time after the end of the capture";
   drawWaitChart(getElement("wait"), [{ label, color: "var(--full)", points }]);
   drawFaultChart(getElement("faults"));
 }

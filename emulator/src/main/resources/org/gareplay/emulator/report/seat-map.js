@@ -5,13 +5,16 @@
 const SEAT_CLASSES = [
   { label: "not scored", variable: "--unscored" },
   { label: "all full", variable: "--full" },
+  { label: "some reduced", variable: "--reduced" },
   { label: "some key-only", variable: "--key-only" },
   { label: "some skipped", variable: "--skipped" },
 ];
 
+const MARK_LABELS = { head: "lost as a head", crash: "crashed" };
+
 /** Returns the index in SEAT_CLASSES of the phone's worst outcome. */
-function classifySeat({ full, keyOnly, skipped }) {
-  return [full, keyOnly, skipped].findLastIndex((count) => count > 0) + 1;
+function classifySeat({ full, reduced, keyOnly, skipped }) {
+  return [full, reduced, keyOnly, skipped].findLastIndex((count) => count > 0) + 1;
 }
 
 /** Sizes the canvas and sets each seat's pixel position. */
@@ -31,10 +34,34 @@ function projectSeats(seats, canvas) {
   return `${widthM.toFixed(0)} m × ${heightM.toFixed(0)} m. Point at a phone for its outcomes.`;
 }
 
+/** Draws a ring around each lost head, and a cross on each other phone that crashed. */
+function drawMarks(parent, context, seats, radius) {
+  context.strokeStyle = getComputedStyle(parent).getPropertyValue("--text");
+  context.lineWidth = Math.max(1, radius / 4);
+  context.beginPath();
+  for (const { x, y, mark } of seats) {
+    if (mark === "head") {
+      context.moveTo(x + radius + 4, y);
+      context.arc(x, y, radius + 4, 0, 2 * Math.PI);
+    } else if (mark === "crash") {
+      for (const side of [-radius, radius]) {
+        context.moveTo(x - side, y - radius);
+        context.lineTo(x + side, y + radius);
+      }
+    }
+  }
+  context.stroke();
+  const countMarks = (name) => seats.filter(({ mark }) => mark === name).length;
+  if (countMarks("") < seats.length) {
+    const text = `○ ${MARK_LABELS.head}: ${countMarks("head")} · ✕ ${MARK_LABELS.crash}: ${countMarks("crash")}`;
+    appendElement(parent, "p", text);
+  }
+}
+
 /** Draws on a canvas, because 100,000 SVG elements would freeze the page. */
 function drawSeatMap(parent, rows) {
-  const seats = rows.map(([xM, yM, cluster, full, keyOnly, skipped], phone) => (
-    { phone, xM, yM, cluster, full, keyOnly, skipped }
+  const seats = rows.map(([xM, yM, cluster, full, keyOnly, skipped, reduced, mark], phone) => (
+    { phone, xM, yM, cluster, full, reduced, keyOnly, skipped, mark }
   ));
   const groups = SEAT_CLASSES.map(({ label, variable }, index) => {
     const members = seats.filter((seat) => classifySeat(seat) === index);
@@ -56,12 +83,14 @@ function drawSeatMap(parent, rows) {
       context.fill();
     }
   }
+  drawMarks(parent, context, seats, radius);
   canvas.addEventListener("pointermove", (event) => {
     const scale = canvas.width / canvas.clientWidth;
     const getDistance = ({ x, y }) => Math.hypot(x - event.offsetX * scale, y - event.offsetY * scale);
     const seat = seats.reduce((best, next) => (getDistance(next) < getDistance(best) ? next : best));
     detail.textContent =
       `Phone ${seat.phone}, cluster ${seat.cluster}, at (${seat.xM}, ${seat.yM}) m: ` +
-      `${seat.full} full, ${seat.keyOnly} key-only, ${seat.skipped} skipped`;
+      `${seat.full} full, ${seat.reduced} reduced, ${seat.keyOnly} key-only, ${seat.skipped} skipped` +
+      (seat.mark ? `; ${MARK_LABELS[seat.mark]}` : "");
   });
 }

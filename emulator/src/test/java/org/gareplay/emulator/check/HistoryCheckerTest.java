@@ -7,7 +7,6 @@ import static org.gareplay.emulator.history.TestHistory.createKeyHash;
 
 import java.util.List;
 import org.gareplay.emulator.history.HistoryEvent;
-import org.gareplay.emulator.history.HistoryEvent.ClipPublished;
 import org.gareplay.emulator.history.HistoryEvent.FailoverClock;
 import org.gareplay.emulator.history.HistoryEvent.HeadLost;
 import org.gareplay.emulator.history.HistoryEvent.HeadStarted;
@@ -18,6 +17,8 @@ import org.gareplay.emulator.history.HistoryEvent.RunStarted;
 import org.gareplay.emulator.history.TestHistory;
 import org.gareplay.protocol.phone.Outcome;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test changes a valid history, in which the deadline of segment 2 is 8,010 ms. */
 class HistoryCheckerTest {
@@ -75,10 +76,7 @@ class HistoryCheckerTest {
 
   @Test
   void clipSegmentWithAnotherHashBreaksIntegrity() {
-    history
-        .addEvent(
-            new ClipPublished(0, "goal", List.of(createHash(0), createHash(9)), List.of(1, 1)))
-        .addFetch(1, 0, GOAL, 0);
+    history.addEvent(TestHistory.createClip(0, 2000, 0, 9)).addFetch(1, 0, GOAL, 0);
     assertHeld();
     history.addFetch(2, 0, GOAL, 1);
     assertBroken(Promise.INTEGRITY, "segment 1 of clip goal");
@@ -223,10 +221,71 @@ class HistoryCheckerTest {
         .containsExactly(Promise.FAILOVER, Promise.DURABILITY, Promise.PLAYOUT);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "REDUCED, 0, 0, did not capture",
+    "REDUCED, 2, 1, did not capture",
+    "FULL, 1, 1, did not capture",
+    "REDUCED, 1, 0, with sha256",
+    "KEY_ONLY, 1, 1, with sha256"
+  })
+  void outcomeMustHaveTheHashOfItsRendition(
+      Outcome outcome, int rendition, int hashedRendition, String expectedMessage) {
+    history.removePlayed(1, 2).addPlayed(7000, 1, 2, Outcome.REDUCED);
+    assertHeld();
+    String sha256 = TestHistory.createRenditions(2).get(hashedRendition).sha256();
+    history
+        .removePlayed(1, 2)
+        .addEvent(new Played(7_000_000, 1, "live", 2, outcome, rendition, sha256, 7_000_000));
+    assertBroken(Promise.INTEGRITY, expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FULL, FULL, true",
+    "REDUCED, REDUCED, true",
+    "SKIPPED, KEY_ONLY, true",
+    "FULL, REDUCED, false",
+    "KEY_ONLY, FULL, false",
+    "SKIPPED, REDUCED, false"
+  })
+  void segmentWithoutKeyFrameNeedsItsWholePredecessor(
+      Outcome first, Outcome second, boolean expectedToHold) {
+    history
+        .addOffline(9000, 1)
+        .addShortSegment(50)
+        .addShortSegment(51)
+        .addPlayed(10_500, 0, 50, first)
+        .addPlayed(10_500, 0, 51, second);
+    if (expectedToHold) {
+      assertHeld();
+    } else {
+      assertBroken(Promise.PLAYOUT, "without all of segment 50");
+    }
+  }
+
+  @Test
+  void numberThatIsNeverPublishedMayOnlyBeSkipped() {
+    history.addPlayed(10_000, 0, 3, Outcome.SKIPPED);
+    assertHeld();
+    history.addPlayed(10_000, 1, 3, Outcome.FULL);
+    assertBroken(Promise.INTEGRITY, "not published");
+  }
+
+  @Test
+  void lowerRenditionDoesNotServeARecovery() {
+    history
+        .addRequest(8000, 0, LIVE, 0)
+        .addEvent(
+            new HistoryEvent.Fetched(
+                9_000_000, 0, LIVE, 0, 1, TestHistory.createRenditions(0).get(1).sha256()));
+    assertBroken(Promise.DURABILITY, "never received");
+  }
+
   private void replaceLastOutcome(Outcome outcome, String sha256, long verifiedUs) {
     history
         .removePlayed(1, 2)
-        .addEvent(new Played(7_000_000, 1, "live", 2, outcome, sha256, verifiedUs));
+        .addEvent(new Played(7_000_000, 1, "live", 2, outcome, 0, sha256, verifiedUs));
   }
 
   private void assertHeld() {

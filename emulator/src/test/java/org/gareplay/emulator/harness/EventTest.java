@@ -182,9 +182,9 @@ class EventTest extends HarnessFixture {
   }
 
   private void reportPlayed(int segment, Outcome outcome) {
-    long timeUs = (segment + 2) * HistoryEvent.SEGMENT_US;
+    long timeUs = (segment + 2) * 2_000_000L;
     harness.advanceTo(timeUs);
     harness.onPhoneOutput(
-        new PhoneOutput.Played(timeUs, 0, "live", segment, outcome, null, timeUs));
+        new PhoneOutput.Played(timeUs, 0, "live", segment, outcome, 0, null, timeUs));
   }
 }

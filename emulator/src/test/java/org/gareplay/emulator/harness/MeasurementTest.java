@@ -60,7 +60,7 @@ class MeasurementTest extends HarnessFixture {
         .hasSize(8)
         .allMatch(
             event ->
-                event.byteCount() == 100_000
+                event.renditions().get(0).byteCount() == 100_000
                     && event.timeUs() == (event.segment() + 1) * 2_000_000L);
   }
 

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gareplay.emulator.check.HistoryChecker;
-import org.gareplay.emulator.history.HistoryEvent.ClipPublished;
 import org.gareplay.emulator.history.HistoryEvent.FailoverClock;
 import org.gareplay.emulator.history.HistoryEvent.Fault;
 import org.gareplay.emulator.history.HistoryEvent.HeadLost;
@@ -34,7 +33,9 @@ class HistoryFormatTest {
         .addCrash(7000, 0)
         .addRequest(8000, 1, TestHistory.LIVE, 0)
         .addFetch(9000, 1, HistoryEvent.Source.ofClip("goal"), 0)
-        .addEvent(new ClipPublished(1, "goal", List.of(TestHistory.createHash(0)), List.of(5)))
+        .addEvent(TestHistory.createClip(1, 200, 0))
+        .addShortSegment(41)
+        .addPlayed(9000, 1, 41, Outcome.REDUCED)
         .addEvent(
             new Fault(1_234_567, "cut", true, List.of(1), List.of("edge-0"), List.of("tower")))
         .addEvent(new HeadStarted(5, 1, 0, 2))
@@ -60,13 +61,13 @@ class HistoryFormatTest {
     byte[] bytes =
         writeEvents(
             List.of(
-                new Played(1500, 2, "live", 3, Outcome.KEY_ONLY, "ab", 1250),
+                new Played(1500, 2, "live", 3, Outcome.KEY_ONLY, 1, "ab", 1250),
                 new Fault(2000, "crash", false, List.of(4), List.of("edge-1"), List.of())));
 
     assertThat(new String(bytes, StandardCharsets.UTF_8))
         .isEqualTo(
             """
-        {"t_ms":1.500,"event":"played","phone":2,"stream":"live","segment":3,"outcome":"key_only","sha256":"ab","verified_ms":1.250}
+        {"t_ms":1.500,"event":"played","phone":2,"stream":"live","segment":3,"outcome":"key_only","rendition":1,"sha256":"ab","verified_ms":1.250}
         {"t_ms":2.000,"event":"fault","action":"crash","nodes":[4,"edge-1"]}
         """);
   }

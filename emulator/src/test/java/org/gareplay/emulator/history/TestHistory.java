@@ -1,7 +1,9 @@
 package org.gareplay.emulator.history;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.gareplay.emulator.history.HistoryEvent.Captured;
 import org.gareplay.emulator.history.HistoryEvent.Fault;
 import org.gareplay.emulator.history.HistoryEvent.Fetched;
@@ -18,6 +20,8 @@ import org.gareplay.protocol.phone.Outcome;
 public final class TestHistory {
   public static final HistoryEvent.Source LIVE = HistoryEvent.Source.ofStream("live");
 
+  public static final long SEGMENT_US = 2_000_000;
+
   private final List<HistoryEvent> events = new ArrayList<>();
 
   public static String createHash(int segment) {
@@ -26,6 +30,34 @@ public final class TestHistory {
 
   public static String createKeyHash(int segment) {
     return "f%063x".formatted(segment);
+  }
+
+  /** Returns a top rendition of 1,000 bytes and a lower one of 250. */
+  public static List<HistoryEvent.Rendition> createRenditions(int segment) {
+    return List.of(
+        new HistoryEvent.Rendition(createHash(segment), createKeyHash(segment), 1000),
+        new HistoryEvent.Rendition("a%063x".formatted(segment), "b%063x".formatted(segment), 250));
+  }
+
+  /** Returns the publication of the clip {@code goal}, which consists of live segments. */
+  public static HistoryEvent.ClipPublished createClip(
+      long timeUs, int durationMs, int... segments) {
+    return new HistoryEvent.ClipPublished(
+        timeUs,
+        "goal",
+        Collections.nCopies(segments.length, durationMs),
+        IntStream.range(0, 2)
+            .mapToObj(
+                rendition -> {
+                  List<HistoryEvent.Rendition> sources =
+                      IntStream.of(segments)
+                          .mapToObj(segment -> createRenditions(segment).get(rendition))
+                          .toList();
+                  return new HistoryEvent.ClipRendition(
+                      sources.stream().map(HistoryEvent.Rendition::sha256).toList(),
+                      sources.stream().map(HistoryEvent.Rendition::byteCount).toList());
+                })
+            .toList());
   }
 
   /** Returns a valid history of 60 s in which phones 0 and 1 play segments 0 to 2. */
@@ -53,18 +85,29 @@ public final class TestHistory {
   public TestHistory addCapture(int segment) {
     return addEvent(
         new Captured(
-            (segment + 1) * HistoryEvent.SEGMENT_US,
-            "live",
-            segment,
-            createHash(segment),
-            createKeyHash(segment),
-            1000));
+            (segment + 1) * SEGMENT_US, "live", segment, 2000, true, createRenditions(segment)));
   }
 
   /** Adds a segment of 1,000 bytes that is published 10 ms after its capture. */
   public TestHistory addSegment(int segment) {
-    long timeUs = (segment + 1) * HistoryEvent.SEGMENT_US + 10_000;
+    long timeUs = (segment + 1) * SEGMENT_US + 10_000;
     return addCapture(segment)
+        .addEvent(
+            new Published(
+                timeUs,
+                "live",
+                segment,
+                createHash(segment),
+                createKeyHash(segment),
+                timeUs + 2_000_000));
+  }
+
+  /** Adds a 200 ms segment of a stream that has a key frame in every tenth. */
+  public TestHistory addShortSegment(int segment) {
+    long timeUs = (segment + 1) * 200_000L;
+    return addEvent(
+            new Captured(
+                timeUs, "live", segment, 200, segment % 10 == 0, createRenditions(segment)))
         .addEvent(
             new Published(
                 timeUs,
@@ -86,7 +129,9 @@ public final class TestHistory {
 
   public TestHistory addPlayed(long timeMs, int phone, int segment, Outcome outcome) {
     boolean skipped = outcome == Outcome.SKIPPED;
-    String hash = outcome == Outcome.FULL ? createHash(segment) : createKeyHash(segment);
+    HistoryEvent.Rendition source =
+        createRenditions(segment).get(outcome == Outcome.REDUCED ? 1 : 0);
+    String hash = outcome.isWhole() ? source.sha256() : source.keySha256();
     return addEvent(
         new Played(
             1000 * timeMs,
@@ -94,6 +139,7 @@ public final class TestHistory {
             "live",
             segment,
             outcome,
+            outcome == Outcome.REDUCED ? 1 : 0,
             skipped ? null : hash,
             skipped ? 0 : 1000 * timeMs));
   }
@@ -103,7 +149,7 @@ public final class TestHistory {
   }
 
   public TestHistory addFetch(long timeMs, int phone, HistoryEvent.Source source, int segment) {
-    return addEvent(new Fetched(1000 * timeMs, phone, source, segment, createHash(segment)));
+    return addEvent(new Fetched(1000 * timeMs, phone, source, segment, 0, createHash(segment)));
   }
 
   public TestHistory addCrash(long timeMs, int phone) {

@@ -60,6 +60,38 @@ class RunRecorderTest {
   }
 
   @Test
+  void shortSegmentIsScoredOnlyForPhonesThatSawItsKeyFrame() throws IOException {
+    history
+        .addOnline(0, 0)
+        .addOnline(2100, 1)
+        .addOnline(2000, 2)
+        .addShortSegment(10)
+        .addShortSegment(11);
+    history
+        .addPlayed(2300, 0, 10, Outcome.FULL)
+        .addPlayed(2500, 0, 11, Outcome.FULL)
+        .addPlayed(2700, 2, 10, Outcome.REDUCED)
+        .addPlayed(2700, 2, 11, Outcome.KEY_ONLY);
+
+    assertFigures(
+        "scored_count=4 full_share=0.5 motion_share=0.75 key_share=1 worst_cluster_motion_share=0.5 played_mbps=0.0225 wait_p50_ms=100 violation_count=0");
+  }
+
+  @Test
+  void clipFiguresUseItsRenditionsAndSegmentDurations() throws IOException {
+    history
+        .addEvent(TestHistory.createClip(5_000_000, 200, 0, 1))
+        .addRequest(7000, 0, GOAL, 0)
+        .addRequest(7000, 0, GOAL, 1)
+        .addFetch(7100, 0, GOAL, 0)
+        .addEvent(
+            new HistoryEvent.Fetched(
+                7_301_000, 0, GOAL, 1, 1, TestHistory.createRenditions(1).get(1).sha256()));
+
+    assertFigures("clip_mbps=0.025 clip_stall_share=1 clip_complete_share=1 violation_count=0");
+  }
+
+  @Test
   void unpublishedLateAndMissingSegmentsCountAsSkipped() throws IOException {
     history.addOnline(0, 0).addSegment(1).addSegment(2).addSegment(3).addCapture(4);
     history.addPlayed(4100, 0, 1, Outcome.FULL).addPlayed(8200, 0, 2, Outcome.FULL);
@@ -100,6 +132,7 @@ class RunRecorderTest {
         .addSegment(0)
         .addSegment(1)
         .addSegment(2)
+        .addEvent(TestHistory.createClip(5_000_000, 2000, 0, 1))
         .addRequest(7000, 0, GOAL, 1)
         .addRequest(7000, 2, GOAL, 1)
         .addRequest(7000, 3, LIVE, 1);
@@ -118,6 +151,8 @@ class RunRecorderTest {
         .addFetch(7300, 1, GOAL, 0)
         .addFetch(9301, 1, GOAL, 1);
     history
+        .addSegment(0)
+        .addSegment(1)
         .addRequest(7000, 3, LIVE, 0)
         .addRequest(7000, 3, LIVE, 1)
         .addFetch(8000, 3, LIVE, 1)
@@ -129,7 +164,11 @@ class RunRecorderTest {
 
   @Test
   void requestOfACrashedPhoneIsUnservedButNotPending() throws IOException {
-    history.addRequest(7000, 0, LIVE, 0).addRequest(7000, 1, LIVE, 0).addCrash(7100, 1);
+    history
+        .addSegment(0)
+        .addRequest(7000, 0, LIVE, 0)
+        .addRequest(7000, 1, LIVE, 0)
+        .addCrash(7100, 1);
 
     assertFigures("recovered_share=0 pending_request_count=1");
   }

@@ -13,11 +13,12 @@ import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.phone.ContentStore;
-import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.phone.PlayedSegment;
+import org.gareplay.protocol.phone.RenditionListener;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ public final class EmbeddedPhone {
   }
 
   /** Only live outcomes go to the history, which has no record of the client's requests. */
-  private final class CopyingListener implements PhoneListener {
+  private final class CopyingListener implements RenditionListener {
     private final PhoneListener historyListener;
 
     CopyingListener(PhoneListener historyListener) {
@@ -78,10 +79,14 @@ public final class EmbeddedPhone {
     }
 
     @Override
-    public void onSegmentPlayed(
-        String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
-      listeners.onSegmentPlayed(stream, segment, outcome, bytes, verifiedAtUs);
-      historyListener.onSegmentPlayed(stream, segment, outcome, bytes, verifiedAtUs);
+    public void onSegmentPlayed(PlayedSegment played) {
+      listeners.onSegmentPlayed(played);
+      historyListener.onSegmentPlayed(played);
+    }
+
+    @Override
+    public void onSegmentUnused(String stream, int segment) {
+      listeners.onSegmentUnused(stream, segment);
     }
 
     @Override
@@ -90,8 +95,8 @@ public final class EmbeddedPhone {
     }
 
     @Override
-    public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
-      listeners.onClipSegmentFetched(clip, index, bytes);
+    public void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
+      listeners.onClipSegmentFetched(clip, index, rendition, bytes);
     }
 
     @Override
