@@ -5,7 +5,7 @@ export default [
   { ignores: ["**/target/", "out/"] },
   js.configs.recommended,
   {
-    languageOptions: { globals: { ...globals.browser, Hls: "readonly", uPlot: "readonly" } },
+    languageOptions: { globals: { ...globals.browser, uPlot: "readonly" } },
     rules: {
       eqeqeq: ["error", "smart"],
       "no-eval": "error",

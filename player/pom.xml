@@ -39,11 +39,6 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.webjars.npm</groupId>
-      <artifactId>hls.js</artifactId>
-      <version>1.4.12</version>
-    </dependency>
-    <dependency>
       <groupId>org.gareplay</groupId>
       <artifactId>gareplay-server</artifactId>
       <version>${project.version}</version>

@@ -15,6 +15,7 @@ import org.gareplay.player.http.Exchange;
 import org.gareplay.player.http.HttpError;
 import org.gareplay.player.http.Router;
 import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +26,14 @@ final class FanApi {
 
   private FanApi() {}
 
-  static void addRoutes(Router router, GaReplayClient client, FanSession session) {
-    ReplayLibrary replays = session.getReplays();
+  static void addRoutes(
+      Router router, GaReplayClient client, FanSession session, ClipCatalogue catalogue) {
     router.addRoute(
         "GET /api/state",
-        exchange -> exchange.sendJson(session.describeState(awaitStatus(client))));
+        exchange ->
+            exchange.sendJson(
+                session.describeState(
+                    awaitStatus(client), exchange.getQueryNumber("behind_ms", 0))));
     router.addRoute(
         "PUT /api/subscription",
         exchange -> {
@@ -42,13 +46,14 @@ final class FanApi {
           session.setDutyLimits(FanSettings.parseLimits(exchange.readJson()));
           exchange.setStatus(HttpStatus.SC_NO_CONTENT);
         });
-    router.addRoute("GET /api/clips", exchange -> listClips(exchange, replays));
+    router.addRoute("GET /api/clips", exchange -> listClips(exchange, catalogue));
     router.addRoute(
         "GET /api/clips/*",
         exchange ->
             exchange.sendJson(
                 describeClip(
-                    HttpError.requireFound(replays.findSummary(exchange.getPathText()), "clip"))));
+                    HttpError.requireFound(catalogue.findClip(exchange.getPathText()), "clip"),
+                    catalogue)));
   }
 
   private static PhoneStatus awaitStatus(GaReplayClient client) throws InterruptedException {
@@ -72,22 +77,22 @@ final class FanApi {
     return stream.textValue();
   }
 
-  private static void listClips(Exchange exchange, ReplayLibrary replays) {
+  private static void listClips(Exchange exchange, ClipCatalogue catalogue) {
     long before = exchange.getQueryNumber("before", Integer.MAX_VALUE);
-    List<ReplayLibrary.ClipSummary> clips =
-        replays.listClips((int) Math.min(before, Integer.MAX_VALUE), CLIP_PAGE_SIZE + 1);
+    List<ClipEntry> clips =
+        catalogue.listClips((int) Math.min(before, Integer.MAX_VALUE), CLIP_PAGE_SIZE + 1);
     ObjectNode page = Exchange.createObject().put("has_more", clips.size() > CLIP_PAGE_SIZE);
     ArrayNode rows = page.putArray("clips");
-    clips.stream().limit(CLIP_PAGE_SIZE).forEach(clip -> rows.add(describeClip(clip)));
+    clips.stream().limit(CLIP_PAGE_SIZE).forEach(clip -> rows.add(describeClip(clip, catalogue)));
     exchange.sendJson(page);
   }
 
-  private static JsonNode describeClip(ReplayLibrary.ClipSummary clip) {
+  private static JsonNode describeClip(ClipEntry clip, ClipCatalogue catalogue) {
     return Exchange.createObject()
         .put("sequence", clip.sequence())
         .put("name", clip.name())
         .put("title", clip.title())
         .put("duration_ms", clip.durationMs())
-        .put("has_thumbnail", clip.hasThumbnail());
+        .put("has_thumbnail", catalogue.findThumbnail(clip.name()) != null);
   }
 }

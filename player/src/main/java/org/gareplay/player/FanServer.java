@@ -3,7 +3,11 @@ package org.gareplay.player;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
+import org.apache.hc.core5.concurrent.DefaultThreadFactory;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.player.http.LocalServer;
 import org.gareplay.player.http.Router;
@@ -43,16 +47,21 @@ public final class FanServer implements AutoCloseable {
 
   private final GaReplayClient client;
   private final FanSession session;
+  private final ClipDownloads downloads;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fan-timer", true));
   private final OriginProxy proxy;
   private final LocalServer server;
 
   private FanServer(GaReplayClient client, Options options) throws IOException {
     this.client = client;
-    session = new FanSession(client, options);
+    ClipCatalogue catalogue = new ClipCatalogue();
+    downloads = new ClipDownloads(client, catalogue, System::nanoTime);
+    session = new FanSession(client, catalogue, downloads, options);
     proxy = new OriginProxy(options.originApis(), options.ticketToken(), options.originTls());
     Router router = new Router();
-    FanApi.addRoutes(router, client, session);
-    HlsRoutes.addRoutes(router, session.getLivePlaylist(), session.getReplays());
+    FanApi.addRoutes(router, client, session, catalogue);
+    new MediaRoutes(session.getLivePlaylist(), catalogue, downloads).addRoutes(router);
     proxy.addRoutes(router);
     PageRoutes.addRoutes(router);
     try {
@@ -69,9 +78,12 @@ public final class FanServer implements AutoCloseable {
    *
    * @throws IOException if the address cannot be bound
    */
+  @SuppressWarnings("FutureReturnValueIgnored") // close() ends the task.
   public static FanServer start(GaReplayClient client, Options options) throws IOException {
     FanServer fanServer = new FanServer(client, options);
     client.addListener(fanServer.session);
+    fanServer.timer.scheduleWithFixedDelay(
+        fanServer.downloads::closeUnusedClips, 1, 1, TimeUnit.SECONDS);
     return fanServer;
   }
 
@@ -83,7 +95,9 @@ public final class FanServer implements AutoCloseable {
   @Override
   public void close() {
     client.removeListener(session);
+    timer.shutdown();
     server.close();
+    downloads.closeAllClips();
     proxy.close();
   }
 }

@@ -7,6 +7,7 @@ import java.util.Collections;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Segment;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.player.http.Exchange;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
@@ -26,39 +27,52 @@ final class FanSession implements PhoneListener {
   private final long startedAtMs = System.currentTimeMillis();
   private final LiveOutput live = new LiveOutput(startedAtMs);
   private final GaReplayClient client;
-  private final ReplayLibrary replays;
+  private final ClipCatalogue catalogue;
+  private final ClipDownloads downloads;
   private final boolean sharingAvailable;
   private Directory directory = new Directory(0, 0, 0, Collections.emptyList());
   private @Nullable String stream;
   private DutyLimits limits;
+
+  /** Duration of the latest segments that were not playable. */
+  private int malformedMs;
+
   private boolean unplayable;
   private @Nullable Failure failure;
 
-  FanSession(GaReplayClient client, FanServer.Options options) {
+  FanSession(
+      GaReplayClient client,
+      ClipCatalogue catalogue,
+      ClipDownloads downloads,
+      FanServer.Options options) {
     this.client = client;
-    replays = new ReplayLibrary(client::requestClip);
+    this.catalogue = catalogue;
+    this.downloads = downloads;
     sharingAvailable = !options.originApis().isEmpty();
     stream = options.stream();
     limits = options.limits();
   }
 
-  HlsPlaylist getLivePlaylist() {
+  Playlist getLivePlaylist() {
     return live.getPlaylist();
   }
 
-  ReplayLibrary getReplays() {
-    return replays;
-  }
-
-  /** Returns the body of {@code GET /api/state}. */
-  synchronized JsonNode describeState(PhoneStatus status) {
+  /** Returns {@code GET /api/state} for a page that plays {@code behindMs} behind the phone. */
+  synchronized JsonNode describeState(PhoneStatus status, long behindMs) {
+    Part onScreen =
+        live.getPlaylist()
+            .getSnapshot()
+            .keepStream(stream)
+            .keepUntil(behindMs)
+            .findLastPart(part -> true);
     ObjectNode state =
         Exchange.createObject()
             .put("now_ms", System.currentTimeMillis())
             .put("started_at_ms", startedAtMs)
             .put("stream", stream)
+            .put("outcome", onScreen == null ? null : onScreen.delivery().formatOutcome())
             .put("playout_delay_ms", directory.playoutDelayMs())
-            .put("catalogue_version", replays.getVersion())
+            .put("catalogue_version", catalogue.getVersion())
             .put("head", status.head())
             .put("sharing_available", sharingAvailable)
             .put("unplayable", unplayable)
@@ -77,6 +91,8 @@ final class FanSession implements PhoneListener {
   synchronized void subscribeStream(@Nullable String name) {
     client.subscribeStream(name);
     stream = name;
+    malformedMs = 0;
+    unplayable = false;
   }
 
   synchronized void setDutyLimits(DutyLimits newLimits) {
@@ -88,38 +104,39 @@ final class FanSession implements PhoneListener {
   public synchronized void onSegmentPlayed(
       String name, int number, Outcome outcome, byte[] bytes, long verifiedAtUs) {
     Directory.Entry entry = directory.findStream(name);
-    if (entry != null && entry.stopped()) {
+    if (entry == null || entry.stopped()) {
       return;
     }
+    StreamFormat format = entry.format();
     try {
-      Segment segment =
-          live.addOutcome(
-              name, outcome, bytes, System.currentTimeMillis(), directory.playoutDelayMs());
-      if (segment != null && outcome != Outcome.SKIPPED && entry != null) {
+      Segment segment = live.addOutcome(name, number, outcome, bytes, format.segmentMs());
+      if (segment != null && outcome != Outcome.SKIPPED) {
+        malformedMs = 0;
         unplayable = false;
-        replays.addLiveSegment(new SegmentId(entry.streamId(), number), segment);
+        if (segment.startsWithKeyFrame()) {
+          catalogue.addLiveThumbnail(new SegmentId(entry.streamId(), number), segment);
+        }
       }
     } catch (MalformedMediaException e) {
-      if (!unplayable) {
+      // A server that starts in the middle of a group of pictures cannot use the rest of it.
+      malformedMs += format.segmentMs();
+      if (!unplayable && malformedMs >= format.gopMs()) {
         LOGGER.warn("Segment {} of stream {} is not playable: {}", number, name, e.getMessage());
+        unplayable = true;
       }
-      unplayable = true;
     }
   }
 
   @Override
   public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
-    try {
-      replays.addClipSegment(clip, index, Segment.parse(bytes));
-    } catch (MalformedMediaException e) {
-      LOGGER.warn("Segment {} of clip {} is not playable: {}", index, clip.name(), e.getMessage());
-    }
+    downloads.addSegment(clip, index, bytes);
   }
 
   @Override
   public synchronized void onDirectoryChanged(Directory newDirectory) {
     directory = newDirectory;
-    replays.selectMatch(directory.matchId());
+    catalogue.applyDirectory(directory);
+    downloads.closeUnusedClips();
     directory.streams().stream()
         .filter(Directory.Entry::stopped)
         .forEach(entry -> live.discardStream(entry.name()));
@@ -127,7 +144,8 @@ final class FanSession implements PhoneListener {
 
   @Override
   public void onCatalogueChanged(ClipEntry clip) {
-    replays.applyEntry(clip);
+    catalogue.applyEntry(clip);
+    downloads.closeUnusedClips();
   }
 
   @Override

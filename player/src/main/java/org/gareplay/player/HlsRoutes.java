@@ -2,73 +2,131 @@ package org.gareplay.player;
 
 import static org.gareplay.player.http.HttpError.requireFound;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.hc.core5.http.HttpStatus;
-import org.gareplay.media.Segment;
 import org.gareplay.player.http.Exchange;
 import org.gareplay.player.http.HttpError;
 import org.gareplay.player.http.Router;
-import org.gareplay.protocol.record.ClipEntry;
 
-/** Serves the live playlist under {@code /live} and each clip's under {@code /clips/NAME}. */
+/** Serves a playlist to ordinary players as HLS, with blocking reloads and preload hints. */
 final class HlsRoutes {
+  static final String MP4_TYPE = "video/mp4";
   private static final String PLAYLIST_TYPE = "application/vnd.apple.mpegurl";
-  private static final String MP4_TYPE = "video/mp4";
-  private static final String CLIP_TAGS =
-      "#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-START:TIME-OFFSET=0\n";
-  private static final int RECENT_SEGMENT_COUNT = 5;
+  private static final int ABSENT = -1;
 
-  private HlsRoutes() {}
+  /** HLS refuses a reload that asks for more than this beyond the playlist's end. */
+  private static final int MAX_ADVANCE_SEGMENT_COUNT = 2;
 
-  static void addRoutes(Router router, HlsPlaylist live, ReplayLibrary replays) {
-    Function<Exchange, HlsPlaylist> clip =
-        exchange -> requireFound(replays.openClip(exchange.getPathText()), "clip");
-    router.addRoute(
-        "GET /live/index.m3u8",
-        exchange -> sendPlaylist(exchange, live, LiveOutput.LISTED_SEGMENT_COUNT, "", false));
-    router.addRoute(
-        "GET /live/recent.m3u8",
-        exchange -> sendPlaylist(exchange, live, RECENT_SEGMENT_COUNT, "", true));
-    router.addRoute(
-        "GET /clips/*/index.m3u8",
-        exchange ->
-            sendPlaylist(
-                exchange, clip.apply(exchange), ClipEntry.MAX_SEGMENT_COUNT, CLIP_TAGS, false));
-    router.addRoute(
-        "GET /clips/*/thumbnail.mp4",
-        exchange ->
-            exchange.sendBytes(
-                MP4_TYPE,
-                requireFound(replays.findThumbnail(exchange.getPathText()), "thumbnail")));
-    addSegmentRoutes(router, "GET /live", exchange -> live);
-    addSegmentRoutes(router, "GET /clips/*", clip);
+  private static final int MAX_ADVANCE_PART_COUNT = 3;
+
+  private final Function<Exchange, Playlist> playlists;
+  private final Function<PlaylistSnapshot, String> formatter;
+
+  HlsRoutes(Function<Exchange, Playlist> playlists, Function<PlaylistSnapshot, String> formatter) {
+    this.playlists = playlists;
+    this.formatter = formatter;
   }
 
-  private static void addSegmentRoutes(
-      Router router, String prefix, Function<Exchange, HlsPlaylist> playlist) {
-    router.addRoute(
-        prefix + "/init/*.mp4",
-        exchange -> {
-          Segment segment = playlist.apply(exchange).findSegmentOfPeriod(exchange.getPathNumber());
-          exchange.sendBytes(MP4_TYPE, requireFound(segment, "init segment").getInitBytes());
-        });
-    router.addRoute(
-        prefix + "/segments/*.m4s",
-        exchange -> {
-          Segment segment = playlist.apply(exchange).findSegment(exchange.getPathNumber());
-          exchange.sendBytes(MP4_TYPE, requireFound(segment, "segment").getMediaBytes());
-        });
+  void addRoutes(Router router, String directory) {
+    router.addRoute("GET " + directory + "/index.m3u8", this::sendPlaylist);
+    router.addRoute("GET " + directory + "/init/*.mp4", this::sendInit);
+    router.addRoute("GET " + directory + "/segments/*.m4s", this::sendSegment);
+    router.addRoute("GET " + directory + "/parts/*.m4s", this::sendPart);
   }
 
-  private static void sendPlaylist(
-      Exchange exchange, HlsPlaylist playlist, int maxCount, String tags, boolean snapshot)
+  /** Returns the first snapshot that meets {@code condition} or has ended, or answers 503. */
+  static PlaylistSnapshot awaitVideo(Playlist playlist, Predicate<PlaylistSnapshot> condition)
       throws InterruptedException {
-    if (!playlist.awaitSegment(exchange.getQueryNumber("_HLS_msn", 0))) {
-      throw new HttpError(HttpStatus.SC_SERVICE_UNAVAILABLE, "no verified segment has arrived yet");
+    PlaylistSnapshot snapshot = playlist.awaitSnapshot(condition);
+    if (snapshot == null) {
+      throw new HttpError(HttpStatus.SC_SERVICE_UNAVAILABLE, "the video has not arrived yet");
     }
+    return snapshot;
+  }
+
+  static byte[] concatenateBytes(List<byte[]> arrays) {
+    ByteBuffer output = ByteBuffer.allocate(arrays.stream().mapToInt(bytes -> bytes.length).sum());
+    arrays.forEach(output::put);
+    return output.array();
+  }
+
+  private void sendPlaylist(Exchange exchange) throws InterruptedException {
+    Playlist playlist = playlists.apply(exchange);
+    String stream = exchange.getQueryText("stream");
+    long sequence = exchange.getQueryNumber("_HLS_msn", ABSENT);
+    long index = exchange.getQueryNumber("_HLS_part", ABSENT);
+    checkDirectives(playlist.getSnapshot(), sequence, index);
+    PlaylistSnapshot listed =
+        awaitVideo(
+                playlist,
+                snapshot ->
+                    snapshot.keepStream(stream).hasCompleteSegment()
+                        && hasReached(snapshot, sequence, index))
+            .keepStream(stream);
+    String text = formatter.apply(requireFound(listed.parts().isEmpty() ? null : listed, "video"));
+    exchange.sendBytes(PLAYLIST_TYPE, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static void checkDirectives(PlaylistSnapshot snapshot, long sequence, long index) {
+    if (sequence == ABSENT && index != ABSENT) {
+      throw new IllegalArgumentException("_HLS_part requires _HLS_msn");
+    }
+    if (snapshot.ended()) {
+      return;
+    }
+    long maxSequence = snapshot.openSequence() - 1 + MAX_ADVANCE_SEGMENT_COUNT;
+    if (sequence > maxSequence) {
+      throw new IllegalArgumentException("_HLS_msn is " + sequence + ", above " + maxSequence);
+    }
+    if (sequence >= snapshot.openSequence() && !snapshot.parts().isEmpty()) {
+      // The limit is three seconds if the parts are shorter than a second.
+      int advanceCount = MAX_ADVANCE_PART_COUNT * 1000 / Math.min(1000, snapshot.getPartTargetMs());
+      int maxIndex = snapshot.listSegmentParts(sequence).size() - 1 + advanceCount;
+      if (index > maxIndex) {
+        throw new IllegalArgumentException("_HLS_part is " + index + ", above " + maxIndex);
+      }
+    }
+  }
+
+  /** An index beyond its HLS segment means the first part of the next one. */
+  private static boolean hasReached(PlaylistSnapshot snapshot, long sequence, long index) {
+    if (index == ABSENT) {
+      return sequence < snapshot.openSequence();
+    }
+    Part last = snapshot.getLastPart();
+    return last.sequence() > sequence || (last.sequence() == sequence && last.index() >= index);
+  }
+
+  private void sendInit(Exchange exchange) {
+    long period = exchange.getPathNumber();
+    Part part =
+        playlists.apply(exchange).getSnapshot().findLastPart(other -> other.period() == period);
+    exchange.sendBytes(MP4_TYPE, requireFound(part, "init segment").media().getInitBytes());
+  }
+
+  private void sendSegment(Exchange exchange) {
+    long sequence = exchange.getPathNumber();
+    PlaylistSnapshot snapshot = playlists.apply(exchange).getSnapshot();
+    List<byte[]> parts =
+        snapshot.listSegmentParts(sequence).stream()
+            .map(part -> part.media().getMediaBytes())
+            .collect(Collectors.toList());
+    boolean complete = !parts.isEmpty() && sequence < snapshot.openSequence();
     exchange.sendBytes(
-        PLAYLIST_TYPE,
-        playlist.formatPlaylist(maxCount, tags, snapshot).getBytes(StandardCharsets.UTF_8));
+        MP4_TYPE, requireFound(complete ? concatenateBytes(parts) : null, "segment"));
+  }
+
+  /** Blocks for the next part, which the preload hint names. */
+  private void sendPart(Exchange exchange) throws InterruptedException {
+    long number = exchange.getPathNumber();
+    Part part =
+        awaitVideo(playlists.apply(exchange), snapshot -> snapshot.nextNumber() != number)
+            .findPart(number);
+    exchange.sendBytes(MP4_TYPE, requireFound(part, "part").media().getMediaBytes());
   }
 }

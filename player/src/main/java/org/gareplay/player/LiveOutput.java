@@ -1,83 +1,80 @@
 package org.gareplay.player;
 
-import java.nio.charset.StandardCharsets;
-import java.time.Instant;
-import java.util.Locale;
-import org.apache.hc.core5.net.PercentCodec;
+import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Segment;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.Outcome;
-import org.gareplay.protocol.record.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a phone's outcomes into one gapless playlist. Players stall on a missing segment, so every
- * outcome becomes an ordinary segment, and its title names the outcome and the stream.
+ * Turns a phone's outcomes into one gapless playlist. Players stall on missing video, so every
+ * outcome becomes an ordinary part. Numbers without an outcome take no time. Not thread-safe.
  */
 final class LiveOutput {
-  static final int LISTED_SEGMENT_COUNT = 6;
+  /** HLS segments stay available for one playlist duration after they leave the playlist. */
+  private static final int RETAINED_MS = 2 * HlsFormatter.LISTED_DURATION_MS;
 
-  /** Segments stay available for one playlist duration after they leave the playlist. */
-  private static final int RETAINED_SEGMENT_COUNT = 2 * LISTED_SEGMENT_COUNT;
+  /** The latest part, with the camera's timestamps. */
+  private record Previous(
+      String stream, int number, Outcome outcome, Segment segment, long endDateMs) {}
 
-  /** Lets the capture time estimate follow a camera whose clock is up to 0.1 % slow. */
-  private static final int DRIFT_PER_SEGMENT_MS = 2;
+  private final Playlist playlist;
+  private @Nullable Previous previous;
 
-  private static final int DEADLINE_TOLERANCE_MS = 500;
-
-  private final HlsPlaylist playlist;
-  private @Nullable Segment previous;
-  private @Nullable String previousStream;
-  private long previousEndMs;
-
-  /** Numbers segments from {@code nowMs}, so that sequence numbers also rise across restarts. */
+  /** Numbers the parts from {@code nowMs}, so that their numbers also rise across restarts. */
   LiveOutput(long nowMs) {
-    playlist = new HlsPlaylist(RETAINED_SEGMENT_COUNT, nowMs / 1000);
+    playlist = new Playlist(RETAINED_MS, nowMs / StreamFormat.MIN_SEGMENT_MS);
   }
 
-  HlsPlaylist getPlaylist() {
+  Playlist getPlaylist() {
     return playlist;
   }
 
-  /** Returns the listed segment, or null for a skip before the first picture of {@code stream}. */
+  /**
+   * Returns the listed video, or null for a skip before the first picture of {@code stream}.
+   *
+   * @param segmentMs the duration of a skip
+   * @throws MalformedMediaException if {@code bytes} is not video, or precedes the first key frame
+   */
   @Nullable Segment addOutcome(
-      String stream, Outcome outcome, byte[] bytes, long nowMs, int playoutDelayMs) {
-    Segment predecessor = stream.equals(previousStream) ? previous : null;
+      String stream, int number, Outcome outcome, byte[] bytes, int segmentMs) {
+    Previous last = previous != null && previous.stream.equals(stream) ? previous : null;
+    Segment predecessor = last == null ? null : last.segment;
     Segment segment =
         switch (outcome) {
-          case FULL, REDUCED -> Segment.parse(bytes);
-          case KEY_ONLY -> Segment.fromKeyLayer(bytes);
-          case SKIPPED ->
-              predecessor == null ? null : predecessor.createFiller(Manifest.NOMINAL_DURATION_MS);
+          case FULL, REDUCED -> Segment.parse(bytes, predecessor);
+          case KEY_ONLY -> Segment.fromKeyLayer(bytes, predecessor);
+          case SKIPPED -> predecessor == null ? null : holdPicture(predecessor, segmentMs);
         };
     if (segment == null) {
       return null;
     }
-    // The earliest arrival on a continuous timeline is the best estimate of capture time.
-    long expectedEndMs = previousEndMs + segment.getDurationMs() + DRIFT_PER_SEGMENT_MS;
-    boolean onSchedule =
-        predecessor != null
-            && segment.isContinuationOf(predecessor)
-            && nowMs - expectedEndMs <= playoutDelayMs + DEADLINE_TOLERANCE_MS;
-    previousEndMs = onSchedule ? Math.min(nowMs, expectedEndMs) : nowMs;
-    previous = segment;
-    previousStream = stream;
-    playlist.addSegment(
-        segment,
-        "#EXT-X-PROGRAM-DATE-TIME:"
-            + Instant.ofEpochMilli(previousEndMs - segment.getDurationMs())
-            + "\n",
-        outcome.name().toLowerCase(Locale.ROOT)
-            + " "
-            + PercentCodec.encode(stream, StandardCharsets.UTF_8));
+    long nowMs = System.currentTimeMillis();
+    long startDateMs = nowMs - segment.getDurationMs();
+    boolean resumed =
+        last == null || number != last.number + 1 || !segment.isContinuationOf(last.segment);
+    if (previous != null) {
+      startDateMs = resumed ? Math.max(startDateMs, previous.endDateMs) : previous.endDateMs;
+    }
+    playlist.addPart(
+        segment, new Part.Delivery(stream, outcome, resumed, startDateMs, System.nanoTime()));
+    previous =
+        new Previous(stream, number, outcome, segment, startDateMs + segment.getDurationMs());
     return segment;
   }
 
-  /** Drops all video if the latest segment belongs to {@code stream}. */
+  /** Drops all video if the latest part belongs to {@code stream}. */
   void discardStream(String stream) {
-    if (stream.equals(previousStream)) {
+    if (previous != null && previous.stream.equals(stream)) {
       previous = null;
-      previousStream = null;
-      playlist.removeAllSegments();
+      playlist.removeAllParts();
     }
+  }
+
+  /** Repeats the last picture, or the last key frame where a player must be able to join. */
+  private Segment holdPicture(Segment predecessor, int durationMs) {
+    return playlist.isAtSegmentStart()
+        ? predecessor.createFiller(durationMs)
+        : predecessor.createFreeze(durationMs);
   }
 }

@@ -15,13 +15,6 @@ final class PageRoutes {
   static void addRoutes(Router router) {
     router.addRoute(
         "GET /", exchange -> sendResource(exchange, "page/index.html", "text/html; charset=utf-8"));
-    router.addRoute(
-        "GET /hls.min.js",
-        exchange ->
-            sendResource(
-                exchange,
-                "/META-INF/resources/webjars/hls.js/1.4.12/dist/hls.min.js",
-                "text/javascript"));
     addFileType(router, ".js", "text/javascript; charset=utf-8");
     addFileType(router, ".css", "text/css; charset=utf-8");
     addFileType(router, ".svg", "image/svg+xml");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gareplay.protocol.phone.Outcome.FULL;
 import static org.gareplay.protocol.phone.Outcome.KEY_ONLY;
+import static org.gareplay.protocol.phone.Outcome.REDUCED;
 import static org.gareplay.protocol.phone.Outcome.SKIPPED;
 
 import io.javalin.Javalin;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.MatchResult;
@@ -41,14 +43,18 @@ class FanServerTest {
   @TempDir static Path directory;
   private static List<LayerChunk> segments;
   private static List<LayerChunk> restartedSegments;
+  private static List<LayerChunk> shortSegments;
+  private static List<LayerChunk> smallShortSegments;
 
   private final ScriptedClient client = new ScriptedClient();
   private FanServer server;
 
   @BeforeAll
   static void encodeSegments() throws Exception {
-    segments = TestMedia.createRecording(directory, 320, 5).getWholeSegments();
-    restartedSegments = TestMedia.createRecording(directory, 160, 2).getWholeSegments();
+    segments = TestMedia.encodeSegments(directory, 320, 5, 2000);
+    shortSegments = TestMedia.encodeSegments(directory, 320, 5, 200);
+    smallShortSegments = TestMedia.encodeSegments(directory, 160, 5, 200);
+    restartedSegments = TestMedia.encodeSegments(directory, 160, 2, 2000);
   }
 
   @BeforeEach
@@ -87,15 +93,101 @@ class FanServerTest {
     for (LayerChunk segment : played) {
       allFrames.addAll(hashSourceFrames(segment));
     }
-    // ffmpeg 5.1 ignores EXT-X-DISCONTINUITY, and drops one fragment when timestamps step back.
-    List<String> withoutFragment = new ArrayList<>(allFrames);
-    withoutFragment.subList(60, 66).clear();
-    assertThat(List.of(allFrames.subList(0, 120), withoutFragment.subList(0, 120)))
-        .contains(hashLiveFrames(120));
-    assertThat(fetchLiveBytes())
-        .as("the dropped fragment is served")
-        .containsSequence(ScriptedClient.joinChunk(restartedSegments.get(0)));
+    assertThat(hashLiveFrames(150)).isEqualTo(allFrames.subList(0, 150));
     assertThat(fetchText("/live/index.m3u8").body()).containsOnlyOnce("#EXT-X-DISCONTINUITY\n");
+  }
+
+  @Test
+  void ffmpegDecodesShortSegmentsThroughRenditionSwitchLossAndPause() throws Exception {
+    client.selectSegmentDuration(200);
+    client.playSegments(shortSegments, 0, 10);
+    for (int number = 10; number < 20; number++) {
+      client.playSegment(number, REDUCED, smallShortSegments.get(number));
+    }
+    client.playSegments(shortSegments, 20, 28);
+    client.playSegment(28, KEY_ONLY, shortSegments.get(28));
+    client.playSegment(29, SKIPPED, shortSegments.get(29));
+    client.playSegments(shortSegments, 40, 50);
+    List<String> expected = new ArrayList<>();
+    for (var group :
+        List.of(
+            shortSegments.subList(0, 10),
+            smallShortSegments.subList(10, 20),
+            shortSegments.subList(20, 28))) {
+      expected.addAll(hashSourceFrames(Layers.mergeChunks(group)));
+    }
+    expected.addAll(Collections.nCopies(10, expected.get(expected.size() - 1)));
+    expected.addAll(hashSourceFrames(Layers.mergeChunks(shortSegments.subList(40, 45))));
+    assertThat(hashLiveFrames(expected.size())).isEqualTo(expected);
+  }
+
+  @Test
+  void listsShortSegmentsAsPartsAndBlocksForTheHintedOne() throws Exception {
+    client.selectSegmentDuration(200);
+    client.playSegments(shortSegments, 7, 22);
+    assertThat(fetchText("/api/state").body()).contains("\"unplayable\":false");
+    String playlist = fetchText("/live/index.m3u8").body();
+    assertThat(playlist)
+        .contains("PART-HOLD-BACK=0.600", "#EXT-X-PART-INF:PART-TARGET=0.200")
+        .containsOnlyOnce("#EXTINF:2.000,full main");
+    assertThat(playlist.lines().filter(line -> line.startsWith("#EXT-X-PART:DURATION=0.200")))
+        .hasSize(12)
+        .filteredOn(line -> line.endsWith("INDEPENDENT=YES"))
+        .hasSize(2);
+    String hint = playlist.replaceAll("(?s).*PRELOAD-HINT:TYPE=PART,URI=\"(.*)\"\n", "$1");
+    var part = HTTP.sendAsync(createRequest("/live/" + hint).build(), BodyHandlers.ofByteArray());
+    String reloadPath = "/live/index.m3u8?_HLS_part=2&_HLS_msn=" + (fetchFirstSequence() + 1);
+    var reload = HTTP.sendAsync(createRequest(reloadPath).build(), BodyHandlers.ofString());
+    assertThatThrownBy(() -> CompletableFuture.anyOf(part, reload).get(200, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    client.playSegments(shortSegments, 22, 23);
+    assertThat(part.get().body()).isEqualTo(ScriptedClient.joinChunk(shortSegments.get(22)));
+    assertThat(reload.get().body()).contains("#EXT-X-PART:DURATION=0.200,URI=\"" + hint);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_HLS_part=0, 0, 400",
+    "_HLS_msn=%d, 3, 400",
+    "_HLS_msn=%d&_HLS_part=3, 1, 400",
+    "_HLS_msn=x, 0, 400",
+    "_HLS_msn=%d, 2, 503"
+  })
+  void refusesReloadThatCannotBeAnswered(String query, int sequenceOffset, int expectedStatus)
+      throws Exception {
+    client.playSegment(0, FULL, segments.get(0));
+    String path = "/live/index.m3u8?" + query.formatted(fetchFirstSequence() + sequenceOffset);
+    assertThat(fetchText(path).statusCode()).isEqualTo(expectedStatus);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bytes=4-7, 206, ftyp",
+    "bytes=4-, 206, ftyp",
+    "bytes=-9999999, 206, ftyp",
+    "bytes=9999999-, 416, selects none",
+    "'bytes=0-1,4-7', 200, ftyp"
+  })
+  void servesByteRange(String range, int expectedStatus, String expectedText) throws Exception {
+    client.playSegment(0, FULL, segments.get(0));
+    var response =
+        HTTP.send(
+            createRequest("/live/init/1.mp4").header("Range", range).build(),
+            BodyHandlers.ofString());
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(response.body()).contains(expectedText);
+    if (range.equals("bytes=4-7")) {
+      assertThat(response.body()).isEqualTo("ftyp");
+      assertThat(response.headers().firstValue("Content-Range").orElseThrow())
+          .matches("bytes 4-7/\\d+");
+    }
+  }
+
+  @Test
+  void ffmpegPlaysRecentSeconds() throws Exception {
+    client.selectSegmentDuration(200);
+    client.playSegments(shortSegments, 0, 25);
+    assertThat(hashFrames("-i " + getUrl("/live/recent.m3u8"))).hasSize(150);
   }
 
   @Test
@@ -108,9 +200,7 @@ class FanServerTest {
   @Test
   void reloadBlocksUntilRequestedSegmentExists() throws Exception {
     client.playSegment(0, FULL, segments.get(0));
-    long sequence =
-        Long.parseLong(
-            fetchText("/live/index.m3u8").body().replaceAll("(?s).*MEDIA-SEQUENCE:(\\d+).*", "$1"));
+    long sequence = fetchFirstSequence();
     var response =
         HTTP.sendAsync(
             createRequest("/live/index.m3u8?_HLS_msn=" + (sequence + 1)).build(),
@@ -227,6 +317,11 @@ class FanServerTest {
             .POST(HttpRequest.BodyPublishers.ofString(body))
             .build(),
         BodyHandlers.ofString());
+  }
+
+  private long fetchFirstSequence() throws Exception {
+    return Long.parseLong(
+        fetchText("/live/index.m3u8").body().replaceAll("(?s).*MEDIA-SEQUENCE:(\\d+).*", "$1"));
   }
 
   /** Concatenates the init segments and fragments of the live playlist. */

@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
@@ -26,6 +27,8 @@ public final class ScriptedClient implements GaReplayClient {
   private static final long MATCH_ID = 1;
 
   final List<String> requestedClips = new CopyOnWriteArrayList<>();
+  final List<String> cancelledClips = new CopyOnWriteArrayList<>();
+  private volatile int segmentMs = 2000;
   volatile String stream = MAIN_STREAM;
   volatile DutyLimits limits = DutyLimits.DEFAULT;
   private volatile PhoneListener listener;
@@ -44,22 +47,40 @@ public final class ScriptedClient implements GaReplayClient {
   public void playSegment(int number, Outcome outcome, LayerChunk chunk) {
     byte[] bytes =
         switch (outcome) {
-          case FULL, REDUCED -> joinChunk(chunk);
           case KEY_ONLY -> chunk.keyBytes();
           case SKIPPED -> new byte[0];
+          case FULL, REDUCED -> joinChunk(chunk);
         };
     listener.onSegmentPlayed(stream, number, outcome, bytes, 0);
   }
 
+  /** Plays {@code segments[first..end)} in full, all at once. */
+  void playSegments(List<LayerChunk> segments, int first, int end) {
+    for (int number = first; number < end; number++) {
+      playSegment(number, Outcome.FULL, segments.get(number));
+    }
+  }
+
+  /** Lists the main and the goal camera. */
   public void publishDirectory(int playoutDelayMs, boolean stopped) {
-    listener.onDirectoryChanged(
-        new Directory(
-            1,
-            MATCH_ID,
-            playoutDelayMs,
-            List.of(
-                new Directory.Entry(MAIN_STREAM_ID, MAIN_STREAM, stopped),
-                new Directory.Entry(8, GOAL_STREAM, stopped))));
+    publishStreams(
+        playoutDelayMs,
+        createEntry(MAIN_STREAM_ID, MAIN_STREAM, stopped),
+        createEntry(8, GOAL_STREAM, stopped));
+  }
+
+  void publishStreams(int playoutDelayMs, Directory.Entry... streams) {
+    listener.onDirectoryChanged(new Directory(1, MATCH_ID, playoutDelayMs, List.of(streams)));
+  }
+
+  Directory.Entry createEntry(int streamId, String name, boolean stopped) {
+    return new Directory.Entry(
+        streamId, name, stopped, new StreamFormat(segmentMs, 2000, List.of(300, 200)));
+  }
+
+  void selectSegmentDuration(int newSegmentMs) {
+    segmentMs = newSegmentMs;
+    publishDirectory(2000, false);
   }
 
   ClipEntry publishClip(int sequence, String name, String title, boolean withdrawn) {
@@ -107,7 +128,7 @@ public final class ScriptedClient implements GaReplayClient {
 
   @Override
   public void cancelClip(String clip) {
-    requestedClips.remove(clip);
+    cancelledClips.add(clip);
   }
 
   @Override

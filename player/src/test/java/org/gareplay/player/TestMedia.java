@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.gareplay.media.LayerChunk;
 import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.ingest.Transcoder;
 import org.gareplay.server.ingest.VideoFormat;
@@ -14,15 +15,24 @@ import org.gareplay.server.ingest.VideoFormat;
 final class TestMedia {
   private TestMedia() {}
 
-  /** Encodes a moving test pattern with a tone. */
-  static Recording createRecording(Path directory, int width, int segmentCount)
+  /**
+   * Encodes a moving test pattern with a tone, with a key frame every 2 s. Two widths are
+   * renditions of each other.
+   *
+   * @param segmentMs 200 or 2000
+   */
+  static List<LayerChunk> encodeSegments(Path directory, int width, int gopCount, int segmentMs)
       throws IOException, InterruptedException {
     String name = "source-" + width + ".mp4";
     runFfmpeg(
         directory,
-        "-f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine -t " + 2 * segmentCount + " " + name);
-    return Transcoder.transcodeFile(
-        directory.resolve(name), new VideoFormat(width, width * 9 / 16, 0.3), segmentCount);
+        "-y -f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine -t " + 2 * gopCount + " " + name);
+    Recording recording =
+        Transcoder.transcodeFile(
+            directory.resolve(name), new VideoFormat(width, width * 9 / 16, 0.3), gopCount);
+    return segmentMs == 2000
+        ? recording.getWholeSegments()
+        : recording.segments().stream().flatMap(List::stream).toList();
   }
 
   /** Returns the lines of standard output, and asserts that ffmpeg reported no error. */

@@ -40,7 +40,7 @@ public final class Router {
       throws IOException, InterruptedException {
     URIBuilder uri;
     try {
-      uri = new URIBuilder(request.getPath());
+      uri = new URIBuilder(request.getPath()).setPlusAsBlank(true);
     } catch (URISyntaxException e) {
       throw new IllegalArgumentException("the URL has a character that is not percent-encoded", e);
     }

@@ -11,6 +11,20 @@ export function showToast(message) {
   toastTimer = setTimeout(() => (toast.hidden = true), TOAST_DURATION_MS);
 }
 
+/** Adds a message that stays until the fan dismisses it, and announces it wherever the page is. */
+export function showNotice(message) {
+  const notice = document.importNode(getElement('notice-template').content.firstElementChild, true);
+  notice.querySelector('p').textContent = message;
+  notice.querySelector('button').onclick = () => notice.remove();
+  getElement('notices').append(notice);
+  showToast(message);
+}
+
+/** Returns the message of an error response, with the wait that its Retry-After header gives. */
+export function describeError(body, retryAfterS) {
+  return retryAfterS && body?.error ? `${body.error}. Try again in ${retryAfterS} s.` : body?.error;
+}
+
 /** Sets an element's text and hides it if empty. An unchanged live region is not announced again. */
 export function setText(id, text) {
   const element = getElement(id);
@@ -25,6 +39,8 @@ export async function callApi(method, path, body) {
     body: body instanceof Blob ? body : JSON.stringify(body),
   });
   const result = await response.json().catch(() => ({}));
-  if (!response.ok) throw new Error(result.error ?? `HTTP status ${response.status}`);
-  return result;
+  if (response.ok) return result;
+  const { status, headers } = response;
+  const message = describeError(result, headers.get('Retry-After')) ?? `HTTP status ${status}`;
+  throw Object.assign(new Error(message), { status });
 }

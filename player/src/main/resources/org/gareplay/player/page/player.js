@@ -1,123 +1,139 @@
-const SEGMENT_MS = 2000;
-/** Time from a segment's deadline to its first frame: playlist reload, download and decoder queue. */
-const HAND_OFF_MS = 300;
-const CONTROL_INTERVAL_MS = 100;
-const RETRY_DELAY_MS = 500;
-const SEEK_THRESHOLD_S = 0.5;
-const HOLD_THRESHOLD_S = 0.2;
-const DEAD_BAND_S = 0.05;
-const RATE_CORRECTION = 0.05;
-/** Builds the buffer after a camera switch. Otherwise an early picture is held until it is due. */
-const RATE_AFTER_SWITCH = 0.75;
+import { LiveEdge } from './live-edge.js';
+import { PartLoader, canLoadParts } from './part-loader.js';
 
-/** Splits a live segment's title, "OUTCOME STREAM". */
-function parseTitle(fragment) {
-  const [outcome, stream = ''] = fragment.title.split(' ');
-  return { outcome, stream: decodeURIComponent(stream.replaceAll('+', ' ')) };
-}
+const CONTROL_INTERVAL_MS = 20;
+const RETRY_DELAY_MS = 500;
+/** With less buffered, the audio output underflows, and recovery takes longer than a hold. */
+const MIN_BUFFER_S = 0.14;
+/** Absorbs the controller's own error, so that a part that arrives as expected causes no hold. */
+const MARGIN_S = 0.04;
+/** Rate correction starts above this error, and stops when the error changes sign. */
+const DEAD_BAND_S = 0.025;
+const MIN_RATE_CORRECTION = 0.05;
+const MAX_RATE_CORRECTION = 0.25;
+/** A larger lag takes too long to recover by playing faster. */
+const SEEK_THRESHOLD_S = 0.8;
+/** Live video is removed from the browser's buffer after this long. */
+const BACK_BUFFER_MS = 10_000;
 
 /**
- * Plays the phone's HLS output. Live video is held at the lowest latency at which a segment that
- * arrives at its deadline causes no stall.
+ * Plays the phone's video. With Media Source Extensions it follows the live edge; without them the
+ * browser plays the phone's HLS at its own delay.
  */
 export class Player {
-  stream = null;
-  playoutDelayMs = 0;
-  /** The server's clock minus the browser's. */
-  clockOffsetMs = 0;
   live = true;
 
   #video;
   #onReplayError;
-  #hls = null;
-  #retryTimer;
+  #loading = new AbortController();
+  #lastTimeS = 0;
+  #progressAtMs = -Infinity;
 
   constructor(video, onReplayError) {
     this.#video = video;
     this.#onReplayError = onReplayError;
-    setInterval(() => this.#controlLatency(), CONTROL_INTERVAL_MS);
-  }
-
-  playLive() {
-    this.#loadSource('/live/index.m3u8', true);
-  }
-
-  playReplay(url) {
-    this.#loadSource(url, false);
-  }
-
-  /** Returns the outcome and the stream of the segment on screen, or null without one. */
-  getCurrentSegment() {
-    const fragment = this.#getFragments().findLast(({ start }) => start <= this.#video.currentTime);
-    return fragment && this.#video.videoWidth > 0 ? parseTitle(fragment) : null;
-  }
-
-  /** Returns for how long the next live segment has been overdue; negative while on time. */
-  getOverdueMs() {
-    return this.#getTargetDateMs() - (this.#getFragments().at(-1)?.endProgramDateTime ?? 0);
-  }
-
-  #getFragments() {
-    return this.#hls?.levels[0]?.details?.fragments ?? [];
-  }
-
-  #getTargetDateMs() {
-    return Date.now() + this.clockOffsetMs - SEGMENT_MS - this.playoutDelayMs - HAND_OFF_MS;
-  }
-
-  #loadSource(url, live) {
-    clearTimeout(this.#retryTimer);
-    this.#hls?.destroy();
-    this.live = live;
-    this.#video.playbackRate = 1;
-    if (!Hls.isSupported()) {
-      this.#video.controls = !live;
-      this.#video.src = url; // iPhones play HLS natively.
-      return;
-    }
-    // Creating the native controls blocks the main thread, so it follows the first frame.
-    this.#video.controls = false;
-    this.#video.onloadeddata = () => (this.#video.controls = !live);
-    this.#hls = new Hls({
-      enableWorker: false,
-      backBufferLength: live ? 10 : Infinity,
-      startPosition: live ? -1 : 0,
-      liveSyncDuration: (SEGMENT_MS + this.playoutDelayMs + HAND_OFF_MS) / 1000,
+    video.addEventListener('timeupdate', () => {
+      if (video.currentTime > this.#lastTimeS) this.#progressAtMs = performance.now();
+      this.#lastTimeS = video.currentTime;
     });
-    this.#hls.on(Hls.Events.ERROR, (_, error) => {
-      if (!error.fatal) return;
-      if (live) this.#retryTimer = setTimeout(() => this.playLive(), RETRY_DELAY_MS);
-      else this.#onReplayError();
-    });
-    // If the playlist arrives before the MediaSource opens, hls.js idles until its 100 ms timer.
-    this.#hls.once(Hls.Events.MEDIA_ATTACHED, () => {
-      if (this.#hls.levels.length > 0) this.#hls.startLoad(this.#hls.config.startPosition);
-    });
-    this.#hls.loadSource(url);
-    this.#hls.attachMedia(this.#video);
   }
 
-  #controlLatency() {
+  /** Plays stream, or nothing if it is null. */
+  playLive(stream) {
+    const signal = this.#resetVideo(true);
+    if (stream === null) return;
+    const retry = () => setTimeout(() => signal.aborted || this.playLive(stream), RETRY_DELAY_MS);
+    this.#video.addEventListener('error', retry, { signal });
+    if (canLoadParts) this.#loadLiveParts(stream, signal).catch(retry);
+    else this.#video.src = `/live/index.m3u8?${new URLSearchParams({ stream })}`;
+  }
+
+  /** Plays the replay under directory, which may be a promise. */
+  async playReplay(directory) {
+    const signal = this.#resetVideo(false);
     const video = this.#video;
-    if (!this.live || video.readyState === video.HAVE_NOTHING || video.seeking) return;
-    const listed = this.#getFragments();
-    const firstIndex = listed.findLastIndex((item) => parseTitle(item).stream !== this.stream) + 1;
-    const fragments = listed.slice(firstIndex);
-    if (fragments.length === 0 || this.getOverdueMs() > 0) return;
+    video.addEventListener('error', this.#onReplayError, { signal });
+    // Creating the native controls blocks the main thread, so it follows the first frame.
+    video.addEventListener('loadeddata', () => (video.controls = true), { signal });
+    try {
+      const path = await directory;
+      signal.throwIfAborted();
+      if (canLoadParts) await new PartLoader(video, signal).loadParts(path);
+      else video.src = `${path}/index.m3u8`;
+    } catch {
+      if (!signal.aborted) this.#onReplayError();
+    }
+  }
 
-    const targetDateMs = this.#getTargetDateMs();
-    const due = fragments.findLast((item) => item.programDateTime <= targetDateMs) ?? fragments[0];
-    const targetS = due.start + Math.min(due.duration, (targetDateMs - due.programDateTime) / 1000);
-    const lagS = targetS - video.currentTime;
-    const showsPreviousStream = firstIndex > 0 && video.currentTime < fragments[0].start;
-    if (lagS > SEEK_THRESHOLD_S || showsPreviousStream) {
-      video.currentTime = Math.max(targetS, fragments[0].start + DEAD_BAND_S);
-    } else if (lagS < (video.playbackRate === 0 ? -DEAD_BAND_S : -HOLD_THRESHOLD_S)) {
-      video.playbackRate = firstIndex > 0 ? RATE_AFTER_SWITCH : 0;
-    } else {
-      video.playbackRate = Math.abs(lagS) < DEAD_BAND_S ? 1 : 1 + Math.sign(lagS) * RATE_CORRECTION;
+  hasPicture() {
+    return this.#video.videoWidth > 0;
+  }
+
+  /** Returns for how long the playhead has not advanced; infinite before it first does. */
+  getStalledMs() {
+    return performance.now() - this.#progressAtMs;
+  }
+
+  /** Returns how far the picture is behind the newest video that the browser has. */
+  getBehindMs() {
+    const { buffered, currentTime } = this.#video;
+    const endS = buffered.length > 0 ? buffered.end(buffered.length - 1) : 0;
+    return Math.max(0, Math.round(1000 * (endS - currentTime)));
+  }
+
+  /** Stops the current source, and returns a signal that aborts when the next one is stopped. */
+  #resetVideo(live) {
+    this.#loading.abort();
+    this.#loading = new AbortController();
+    this.live = live;
+    this.#lastTimeS = 0;
+    this.#progressAtMs = -Infinity;
+    this.#video.controls = false;
+    this.#video.removeAttribute('src');
+    this.#video.load();
+    return this.#loading.signal;
+  }
+
+  #loadLiveParts(stream, signal) {
+    const loader = new PartLoader(this.#video, signal);
+    const edge = new LiveEdge();
+    const timer = setInterval(
+      () => this.#followEdge((edge.getExpectedEndMs(performance.now()) - loader.originMs) / 1000),
+      CONTROL_INTERVAL_MS,
+    );
+    signal.addEventListener('abort', () => clearInterval(timer));
+    let checkpoint = null;
+    return loader.loadParts('/live', { stream }, async (part) => {
+      edge.addArrival(part, performance.now() - part.age_ms);
+      checkpoint ??= part;
+      if (part.key_frame && part.start_ms - checkpoint.start_ms >= BACK_BUFFER_MS) {
+        await loader.removeBefore(checkpoint);
+        checkpoint = part;
+      }
+    });
+  }
+
+  /** Steers the playhead so that the buffer is at its minimum just when the next part is due. */
+  #followEdge(expectedEndS) {
+    const video = this.#video;
+    const { buffered, currentTime } = video;
+    if (buffered.length === 0 || document.hidden) return;
+    const startS = buffered.start(buffered.length - 1);
+    const endS = buffered.end(buffered.length - 1);
+    const targetS = expectedEndS - MIN_BUFFER_S - MARGIN_S;
+    const reachableS = Math.max(startS, Math.min(targetS, endS - MIN_BUFFER_S - MARGIN_S));
+    const lagS = targetS - currentTime;
+    if (currentTime < startS - DEAD_BAND_S || (!video.seeking && reachableS - currentTime > SEEK_THRESHOLD_S)) {
+      video.currentTime = reachableS;
+    } else if (endS - currentTime < MIN_BUFFER_S) {
+      video.playbackRate = 0;
+    } else if (Math.abs(lagS) > DEAD_BAND_S) {
+      const correction = Math.min(MAX_RATE_CORRECTION, MIN_RATE_CORRECTION * Math.ceil(Math.abs(lagS) * 10));
+      video.playbackRate = 1 + Math.sign(lagS) * correction;
+    } else if (video.playbackRate === 0 || lagS * (video.playbackRate - 1) < 0) {
+      video.playbackRate = 1;
     }
     // Browsers pause a hidden page's video; a refusal to resume is retried at the next interval.
-    if (video.paused && !document.hidden) video.play().catch(() => {});
+    if (video.paused) video.play().catch(() => {});
   }
 }

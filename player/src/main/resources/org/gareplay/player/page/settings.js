@@ -1,4 +1,4 @@
-import { callApi, getElement, setText } from './common.js';
+import { callApi, getElement } from './common.js';
 
 const LIMITS_KEY = 'gareplay.limits.v1';
 const THUMBNAILS_KEY = 'gareplay.all-thumbnails.v1';
@@ -11,6 +11,9 @@ const allThumbnails = getElement('all-thumbnails');
 
 let lastRequest = Promise.resolve();
 
+/** The line keeps its height while empty, or Close would move between touch and release. */
+const showStatus = (text) => (getElement('settings-status').textContent = text);
+
 /** Sends one request at a time, because concurrent requests could apply older limits last. */
 function sendLimits(limits) {
   lastRequest = Promise.allSettled([lastRequest]).then(() => callApi('PUT', 'settings', limits));
@@ -18,7 +21,7 @@ function sendLimits(limits) {
 }
 
 async function saveLimits() {
-  setText('settings-status', '');
+  showStatus('');
   if (!minBattery.reportValidity() || !maxData.reportValidity()) return;
   const limits = {
     head_duty_allowed: headDuty.checked,
@@ -29,9 +32,9 @@ async function saveLimits() {
     // Stored first, so that a phone that restarts during the request still receives the limits.
     localStorage.setItem(LIMITS_KEY, JSON.stringify(limits));
     await sendLimits(limits);
-    setText('settings-status', 'Saved');
+    showStatus('Saved');
   } catch (error) {
-    setText('settings-status', `Not applied: ${error.message}`);
+    showStatus(`Not applied: ${error.message}`);
   }
 }
 
@@ -40,7 +43,7 @@ async function openSettings() {
   headDuty.checked = settings.head_duty_allowed;
   minBattery.value = Math.round(settings.min_battery_level * 100);
   maxData.value = settings.max_mobile_bytes === null ? '' : settings.max_mobile_bytes / BYTES_PER_MB;
-  setText('settings-status', '');
+  showStatus('');
   getElement('settings').showModal();
 }
 

@@ -1,4 +1,5 @@
-import { callApi, getElement, setText, showToast } from './common.js';
+import { callApi, getElement, setText, showNotice } from './common.js';
+import { initialiseUploads, resetUploadStatus } from './uploads.js';
 
 const FEED_SLICE_MS = 500;
 /** The feed ends when this many slices await upload. */
@@ -6,35 +7,19 @@ const MAX_QUEUED_SLICE_COUNT = 20;
 /** Together these fit a phone's 0.5 Mbit/s uplink. */
 const FEED_BITRATES = { videoBitsPerSecond: 400_000, audioBitsPerSecond: 32_000 };
 
-const getTitleQuery = () =>
-  `?title=${encodeURIComponent(getElement('share-title').value.trim() || 'Fan video')}`;
+/** The origin's latest description of the fan's own feed. */
+let feed = null;
 
-/** Uses XMLHttpRequest because fetch reports no upload progress. */
-function uploadRecording(file) {
-  const progress = getElement('share-progress');
-  const request = new XMLHttpRequest();
-  request.open('POST', `/api/origin/uploads${getTitleQuery()}`);
-  request.responseType = 'json';
-  request.upload.onprogress = (event) => (progress.value = event.loaded / (event.total || 1));
-  request.upload.onload = () => {
-    progress.removeAttribute('value');
-    setText('share-status', 'Preparing your video…');
-  };
-  request.onloadend = () => {
-    progress.hidden = true;
-    getElement('choose-file').disabled = false;
-    if (request.status < 200 || request.status >= 300) {
-      setText('share-status', `Not shared: ${request.response?.error ?? 'the connection failed'}`);
-    } else if (request.response?.state === 'pending') {
-      setText('share-status', 'Sent. It appears under Replays after the venue approves it.');
-    } else {
-      setText('share-status', 'Shared. It appears under Replays.');
-    }
-  };
-  progress.hidden = false;
-  getElement('choose-file').disabled = true;
-  setText('share-status', 'Uploading…');
-  request.send(file);
+const getTitle = () => getElement('share-title').value.trim() || 'Fan video';
+
+/** Says whether other fans can see the feed, which only the signed list of streams tells. */
+export function renderFeedState(streams) {
+  const stream = streams.find(({ name }) => name === feed?.name);
+  if (feed === null) setText('feed-state', 'Connecting…');
+  else if (stream?.stopped) setText('feed-state', 'Stopped by the venue. Nobody can see it.');
+  else if (stream) setText('feed-state', 'Live in the arena');
+  else if (feed.state === 'pending') setText('feed-state', 'Waiting for approval');
+  else setText('feed-state', 'Not on air');
 }
 
 /** Uploads the recorder's slices in order until the fan or the venue ends the feed. */
@@ -44,14 +29,13 @@ function runFeed(camera, path) {
   let queuedCount = 0;
   let failed = false;
   const failFeed = (message) => {
-    if (!failed) showToast(`Your live video ended: ${message}`);
+    if (!failed) showNotice(`Your live video ended: ${message}`);
     failed = true;
     recorder.stop();
   };
   const uploadSlice = async (slice) => {
     if (failed || slice.size === 0) return;
-    const { state } = await callApi('POST', `${path}/data`, slice);
-    setText('feed-state', state === 'pending' ? 'Waiting for approval' : 'Live in the arena');
+    feed = await callApi('POST', `${path}/data`, slice);
   };
   recorder.ondataavailable = ({ data }) => {
     if (++queuedCount > MAX_QUEUED_SLICE_COUNT) failFeed('the connection is too slow');
@@ -69,7 +53,8 @@ function runFeed(camera, path) {
   getElement('stop-feed').onclick = () => recorder.stop();
   getElement('feed-preview').srcObject = camera;
   getElement('feed').hidden = false;
-  setText('feed-state', 'Connecting…');
+  feed = null;
+  renderFeedState([]);
 }
 
 function closeCamera(camera) {
@@ -87,7 +72,7 @@ async function startFeed() {
       video: { facingMode: 'environment', width: 640, height: 360 },
       audio: true,
     });
-    const { name } = await callApi('POST', `origin/feeds${getTitleQuery()}`);
+    const { name } = await callApi('POST', `origin/feeds?title=${encodeURIComponent(getTitle())}`);
     runFeed(camera, `origin/feeds/${encodeURIComponent(name)}`);
     getElement('share').close();
   } catch (error) {
@@ -97,12 +82,10 @@ async function startFeed() {
 }
 
 export function initialiseSharing() {
-  const fileInput = getElement('share-file');
-  getElement('open-share').onclick = () => getElement('share').showModal();
-  getElement('choose-file').onclick = () => fileInput.click();
-  getElement('start-feed').onclick = startFeed;
-  fileInput.onchange = () => {
-    if (fileInput.files.length > 0) uploadRecording(fileInput.files[0]);
-    fileInput.value = '';
+  getElement('open-share').onclick = () => {
+    resetUploadStatus();
+    getElement('share').showModal();
   };
+  getElement('start-feed').onclick = startFeed;
+  initialiseUploads(getTitle);
 }

@@ -1,0 +1,106 @@
+package org.gareplay.player;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.gareplay.media.Segment;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The playable clips and their thumbnails. Nobody relays the video of a stopped stream, so its
+ * clips are left out until it is resumed or removed. Thread-safe.
+ */
+final class ClipCatalogue {
+  private static final int THUMBNAIL_COUNT = 64;
+
+  private final Map<String, ClipEntry> entriesByName = new HashMap<>();
+  private final NavigableMap<Integer, ClipEntry> entriesBySequence = new TreeMap<>();
+  private final Map<SegmentId, byte[]> liveThumbnails = new LruMap<>(THUMBNAIL_COUNT);
+  private final Map<SegmentId, byte[]> clipThumbnails = new LruMap<>(THUMBNAIL_COUNT);
+  private Set<Integer> stoppedStreamIds = Collections.emptySet();
+  private long matchId;
+  private long version;
+
+  /** Returns a number that changes whenever a clip or a thumbnail may have changed. */
+  synchronized long getVersion() {
+    return version;
+  }
+
+  synchronized void applyDirectory(Directory directory) {
+    selectMatch(directory.matchId());
+    stoppedStreamIds =
+        directory.streams().stream()
+            .filter(Directory.Entry::stopped)
+            .map(Directory.Entry::streamId)
+            .collect(Collectors.toSet());
+    version++;
+  }
+
+  synchronized void applyEntry(ClipEntry entry) {
+    selectMatch(entry.matchId());
+    ClipEntry replaced = entriesByName.get(entry.name());
+    if (replaced != null) {
+      if (replaced.sequence() >= entry.sequence()) {
+        return;
+      }
+      entriesBySequence.remove(replaced.sequence());
+    }
+    entriesByName.put(entry.name(), entry);
+    entriesBySequence.put(entry.sequence(), entry);
+    if (!entry.withdrawn()) {
+      clipThumbnails.computeIfAbsent(entry.firstSegment(), liveThumbnails::get);
+    }
+    version++;
+  }
+
+  /** Keeps the key frame of a live segment, which a later clip may start with. */
+  synchronized void addLiveThumbnail(SegmentId id, Segment segment) {
+    liveThumbnails.put(id, segment.createThumbnail());
+  }
+
+  synchronized void addClipThumbnail(ClipEntry clip, Segment segment) {
+    clipThumbnails.put(clip.firstSegment(), segment.createThumbnail());
+    version++;
+  }
+
+  /** Returns up to {@code limit} clips older than {@code beforeSequence}, newest first. */
+  synchronized List<ClipEntry> listClips(int beforeSequence, int limit) {
+    return entriesBySequence.headMap(beforeSequence, false).descendingMap().values().stream()
+        .filter(this::isPlayable)
+        .limit(limit)
+        .collect(Collectors.toList());
+  }
+
+  synchronized @Nullable ClipEntry findClip(String name) {
+    ClipEntry entry = entriesByName.get(name);
+    return entry != null && isPlayable(entry) ? entry : null;
+  }
+
+  synchronized byte @Nullable [] findThumbnail(String name) {
+    ClipEntry clip = findClip(name);
+    return clip == null ? null : clipThumbnails.get(clip.firstSegment());
+  }
+
+  private boolean isPlayable(ClipEntry entry) {
+    return !entry.withdrawn() && !stoppedStreamIds.contains(entry.firstSegment().streamId());
+  }
+
+  /** Empties the catalogue if it belongs to another match. */
+  private void selectMatch(long newMatchId) {
+    if (matchId != newMatchId) {
+      matchId = newMatchId;
+      entriesByName.clear();
+      entriesBySequence.clear();
+      liveThumbnails.clear();
+      clipThumbnails.clear();
+    }
+  }
+}

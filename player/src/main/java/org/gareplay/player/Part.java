@@ -1,0 +1,35 @@
+package org.gareplay.player;
+
+import java.util.Locale;
+import org.gareplay.media.Segment;
+import org.gareplay.protocol.phone.Outcome;
+
+/**
+ * One GaReplay segment in a {@link Playlist}. In HLS it is a partial segment.
+ *
+ * @param number rises by one from part to part
+ * @param sequence the HLS segment that contains it
+ * @param index its position in that HLS segment
+ * @param period rises whenever the init segment changes
+ * @param media the video, on the playlist's continuous timeline
+ */
+record Part(long number, long sequence, int index, long period, Segment media, Delivery delivery) {
+  /**
+   * How the phone delivered a part.
+   *
+   * @param stream the live stream; empty in a clip
+   * @param resumed whether its arrival time is unrelated to its predecessor's, as after a pause
+   * @param startDateMs the estimated wall-clock time of its first frame; 0 in a clip
+   * @param arrivalNs {@link System#nanoTime} at its delivery
+   */
+  record Delivery(
+      String stream, Outcome outcome, boolean resumed, long startDateMs, long arrivalNs) {
+    String formatOutcome() {
+      return outcome.name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  long getEndMs() {
+    return media.getStartMs() + media.getDurationMs();
+  }
+}

@@ -1,0 +1,109 @@
+package org.gareplay.player;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.gareplay.media.Segment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A growing list of parts on one continuous timeline. Each group of pictures is an HLS segment,
+ * unless it is longer than the target duration. Thread-safe.
+ */
+final class Playlist {
+  static final int TARGET_DURATION_MS = 2000;
+
+  /** Lets the parts of a full HLS segment deviate by a frame from their nominal duration. */
+  private static final int DURATION_TOLERANCE_MS = 50;
+
+  /** Three target durations, as HLS specifies for a blocking request. */
+  private static final long BLOCKING_TIMEOUT_MS = 3L * TARGET_DURATION_MS;
+
+  private final List<Part> parts = new ArrayList<>();
+  private final int retainedMs;
+  private @Nullable Part lastPart;
+  private long nextNumber;
+  private long openSequence;
+  private int openPartCount;
+  private int openDurationMs;
+  private boolean ended;
+
+  /** Creates a playlist that numbers its parts and its HLS segments from {@code firstNumber}. */
+  Playlist(int retainedMs, long firstNumber) {
+    this.retainedMs = retainedMs;
+    nextNumber = firstNumber;
+    openSequence = firstNumber;
+  }
+
+  /** Creates a playlist that retains all of its parts. */
+  static Playlist createReplay() {
+    // hls.js makes no blocking reload after sequence number 0.
+    return new Playlist(Integer.MAX_VALUE, 1);
+  }
+
+  /** Appends {@code source}, with new timestamps if its own do not continue the timeline. */
+  synchronized void addPart(Segment source, Part.Delivery delivery) {
+    assert !ended;
+    Segment media = source;
+    long period = 1;
+    if (lastPart != null) {
+      media =
+          source.isContinuationOf(lastPart.media()) ? source : source.moveAfter(lastPart.media());
+      period = lastPart.period() + (source.hasSameInit(lastPart.media()) ? 0 : 1);
+    }
+    if (media.startsWithKeyFrame()) {
+      closeSegment();
+    }
+    lastPart = new Part(nextNumber++, openSequence, openPartCount++, period, media, delivery);
+    parts.add(lastPart);
+    openDurationMs += media.getDurationMs();
+    if (openDurationMs + media.getDurationMs() > TARGET_DURATION_MS + DURATION_TOLERANCE_MS) {
+      closeSegment();
+    }
+    parts.subList(0, parts.size() - getSnapshot().keepLatest(retainedMs).parts().size()).clear();
+    notifyAll();
+  }
+
+  synchronized void markEnded() {
+    closeSegment();
+    ended = true;
+    notifyAll();
+  }
+
+  synchronized void removeAllParts() {
+    closeSegment();
+    parts.clear();
+  }
+
+  /** Returns whether the next part starts an HLS segment even if it has no key frame. */
+  synchronized boolean isAtSegmentStart() {
+    return openPartCount == 0;
+  }
+
+  synchronized PlaylistSnapshot getSnapshot() {
+    return new PlaylistSnapshot(new ArrayList<>(parts), nextNumber, openSequence, ended);
+  }
+
+  /** Returns a snapshot as soon as it meets {@code condition} or has ended; null on timeout. */
+  synchronized @Nullable PlaylistSnapshot awaitSnapshot(Predicate<PlaylistSnapshot> condition)
+      throws InterruptedException {
+    long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(BLOCKING_TIMEOUT_MS);
+    while (!ended && !condition.test(getSnapshot())) {
+      long remainingNs = deadlineNs - System.nanoTime();
+      if (remainingNs <= 0) {
+        return null;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNs);
+    }
+    return getSnapshot();
+  }
+
+  private void closeSegment() {
+    if (openPartCount > 0) {
+      openSequence++;
+      openPartCount = 0;
+      openDurationMs = 0;
+    }
+  }
+}

@@ -1,0 +1,83 @@
+/** iPhones have only the managed variant, from iOS 17.1. */
+const MediaSourceClass = window.MediaSource ?? window.ManagedMediaSource;
+const QUOTA_RETRY_MS = 1000;
+
+export const canLoadParts = MediaSourceClass !== undefined;
+
+const waitForEvent = (target, type) =>
+  new Promise((resolve) => target.addEventListener(type, resolve, { once: true }));
+
+/** Feeds a video element with the parts of one of the phone's playlists. */
+export class PartLoader {
+  /** The position of the element's time 0 on the playlist's timeline. */
+  originMs = 0;
+
+  #source = new MediaSourceClass();
+  #opened = waitForEvent(this.#source, 'sourceopen');
+  #buffer = null;
+  #codecs = null;
+  #signal;
+
+  /** Attaches to video until signal aborts. */
+  constructor(video, signal) {
+    this.#signal = signal;
+    video.disableRemotePlayback = true; // ManagedMediaSource does not open otherwise.
+    const url = URL.createObjectURL(this.#source);
+    video.src = url;
+    signal.addEventListener('abort', () => URL.revokeObjectURL(url));
+  }
+
+  /** Appends each part under directory, and awaits onPart with its description. */
+  async loadParts(directory, query = {}, onPart = () => {}) {
+    let position = {};
+    for (;;) {
+      const url = `${directory}/next?${new URLSearchParams({ ...query, ...position })}`;
+      const response = await fetch(url, { signal: this.#signal });
+      if (response.status === 204) continue;
+      // A replay has ended.
+      if (response.status === 404 && this.#buffer) break;
+      if (!response.ok) throw new Error(`HTTP status ${response.status} for ${url}`);
+      const part = JSON.parse(response.headers.get('GaReplay-Part'));
+      await this.#appendPart(part, await response.arrayBuffer());
+      await onPart(part);
+      position = { number: part.number + 1, period: part.period };
+    }
+    this.#source.endOfStream();
+  }
+
+  /** Drops the video before a part that has a key frame. */
+  async removeBefore(part) {
+    // Browsers remove up to the next key frame, so the range ends just before this one.
+    const endS = (part.start_ms - this.originMs - 1) / 1000;
+    if (endS <= 0) return;
+    this.#buffer.remove(0, endS);
+    await waitForEvent(this.#buffer, 'updateend');
+  }
+
+  async #appendPart(part, bytes) {
+    const type = `video/mp4; codecs="${part.codecs}"`;
+    await this.#opened;
+    if (!this.#buffer) {
+      this.originMs = part.start_ms;
+      this.#buffer = this.#source.addSourceBuffer(type);
+      this.#buffer.timestampOffset = -this.originMs / 1000;
+    } else if (part.codecs !== this.#codecs) {
+      this.#buffer.changeType(type);
+    }
+    this.#codecs = part.codecs;
+    while (!this.#tryAppend(bytes)) await new Promise((resolve) => setTimeout(resolve, QUOTA_RETRY_MS));
+    await waitForEvent(this.#buffer, 'updateend');
+    this.#signal.throwIfAborted();
+  }
+
+  /** Returns false while the buffer is full, which lasts until more of a long clip has played. */
+  #tryAppend(bytes) {
+    try {
+      this.#buffer.appendBuffer(bytes);
+      return true;
+    } catch (error) {
+      if (error.name === 'QuotaExceededError') return false;
+      throw error;
+    }
+  }
+}

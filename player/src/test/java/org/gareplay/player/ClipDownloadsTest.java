@@ -1,0 +1,45 @@
+package org.gareplay.player;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.SegmentId;
+import org.junit.jupiter.api.Test;
+
+class ClipDownloadsTest {
+  private final ScriptedClient client = new ScriptedClient();
+  private final ClipCatalogue catalogue = new ClipCatalogue();
+  private long nowS;
+  private final ClipDownloads downloads =
+      new ClipDownloads(client, catalogue, () -> TimeUnit.SECONDS.toNanos(nowS));
+
+  @Test
+  void cancelsDownloadWhosePlayerHasGone() {
+    ClipEntry watched = publishClip(1);
+    downloads.openClip(watched);
+    Playlist abandoned = downloads.openClip(publishClip(2));
+    nowS = 6;
+    downloads.openClip(watched);
+    nowS = 12;
+    downloads.closeUnusedClips();
+    assertThat(client.requestedClips).containsExactly("clip-1", "clip-2");
+    assertThat(client.cancelledClips).containsExactly("clip-2");
+    assertThat(abandoned.getSnapshot().ended()).isTrue();
+  }
+
+  @Test
+  void cancelsOldestOfFourDownloads() {
+    for (int sequence = 1; sequence <= 4; sequence++) {
+      downloads.openClip(publishClip(sequence));
+    }
+    assertThat(client.cancelledClips).containsExactly("clip-1");
+  }
+
+  private ClipEntry publishClip(int sequence) {
+    ClipEntry clip =
+        new ClipEntry(1, sequence, "clip-" + sequence, "", false, 4000, new SegmentId(1, 0), 2);
+    catalogue.applyEntry(clip);
+    return clip;
+  }
+}

@@ -1,0 +1,141 @@
+package org.gareplay.player;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatList;
+
+import com.microsoft.playwright.Mouse;
+import com.microsoft.playwright.options.BoundingBox;
+import com.microsoft.playwright.options.FilePayload;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.server.ingest.UploadNormaliser;
+import org.junit.jupiter.api.Test;
+
+/** Covers the page's two dialogs: sharing and settings. */
+class DialogPageTest extends PageFixture {
+  private volatile String feedState = "pending";
+
+  @Test
+  void sharesRecordingAndReportsRejectionAfterReload() {
+    origin.post(
+        "/api/v1/uploads",
+        context -> {
+          originRequests.add(
+              context.queryParam("title") + " " + context.bodyInputStream().readAllBytes().length);
+          context.json(Map.of("name", "upload-1", "state", "pending"));
+        });
+    page.click("#open-share");
+    page.fill("#share-title", "Tor & Jubel ⚽");
+    chooseRecording();
+    assertThat(page.locator("#share-status")).containsText("after the venue approves it");
+    assertThatList(originRequests).contains("Tor & Jubel ⚽ 3000000");
+
+    page.click("#share >> text=Close");
+    page.click("#open-share");
+    assertThat(page.locator("#share-status")).isHidden();
+    assertThat(page.locator("#share-title")).isEmpty();
+
+    origin.get("/api/v1/clips/upload-1", context -> context.json(Map.of("state", "withdrawn")));
+    page.reload();
+    assertThat(page.locator("#notices p")).hasText("The venue did not approve “Tor & Jubel ⚽”.");
+  }
+
+  @Test
+  void reportsUploadThatFailsAfterSheetIsClosed() {
+    CountDownLatch sheetClosed = new CountDownLatch(1);
+    origin.post(
+        "/api/v1/uploads",
+        context -> {
+          context.bodyInputStream().readAllBytes();
+          sheetClosed.await();
+          context.status(422).json(Map.of("error", "the file has no video"));
+        });
+    page.click("#open-share");
+    chooseRecording();
+    page.click("#share >> text=Close");
+    sheetClosed.countDown();
+    assertThat(page.locator("#notices p"))
+        .hasText("“Fan video” was not shared: the file has no video");
+    page.click("text=Dismiss");
+    assertThat(page.locator("#notices p")).hasCount(0);
+  }
+
+  @Test
+  void saysHowLongToWaitIfOriginRefusesUnreadUpload() {
+    origin.post(
+        "/api/v1/uploads",
+        context -> context.status(429).header("Retry-After", "75").json(Map.of("error", "limit")));
+    page.click("#open-share");
+    chooseRecording();
+    assertThat(page.locator("#share-status")).containsText("limit. Try again in 75 s.");
+  }
+
+  @Test
+  void refusesOversizedFileWithoutSendingIt() throws IOException {
+    Path path = directory.resolve("large.mp4");
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.setLength(UploadNormaliser.MAX_UPLOAD_BYTES + 1);
+    }
+    page.click("#open-share");
+    page.setInputFiles("#share-file", path);
+    assertThat(page.locator("#share-status")).containsText("it has 257 MiB, and the limit is 256");
+    assertThatList(originRequests).isEmpty();
+  }
+
+  @Test
+  void tellsSharerWhetherOtherFansCanSeeTheCamera() {
+    origin.post("/api/v1/feeds", context -> context.json(Map.of("name", "fan-1")));
+    origin.post(
+        "/api/v1/feeds/fan-1/data",
+        context -> context.json(Map.of("name", "fan-1", "state", feedState)));
+    origin.delete("/api/v1/feeds/fan-1", context -> context.status(204));
+    page.click("#open-share");
+    page.click("#start-feed");
+    assertThat(page.locator("#feed-state")).hasText("Waiting for approval");
+    feedState = "published";
+    assertThat(page.locator("#feed-state")).hasText("Not on air");
+    client.publishStreams(2000, client.createEntry(9, "fan-1", false));
+    assertThat(page.locator("#feed-state")).hasText("Live in the arena");
+    client.publishStreams(2000, client.createEntry(9, "fan-1", true));
+    assertThat(page.locator("#feed-state")).containsText("Stopped by the venue");
+
+    page.click("#stop-feed");
+    page.waitForCondition(() -> originRequests.contains("DELETE /api/v1/feeds/fan-1"));
+  }
+
+  @Test
+  void closesSettingsOnFirstTapAndRestoresThemAfterPhoneRestart() throws IOException {
+    page.click("#open-settings");
+    page.fill("#min-battery", "40");
+    page.uncheck("#head-duty");
+    page.click("#settings >> text=Close");
+    page.click("#open-settings");
+    page.fill("#max-data", "250");
+    // The touch moves the focus, which saves the field and reports the result before the release.
+    BoundingBox close = page.locator("#settings >> text=Close").boundingBox();
+    Mouse mouse = page.mouse();
+    mouse.move(close.x + close.width / 2, close.y + close.height - 4);
+    mouse.down();
+    assertThat(page.locator("#settings-status")).hasText("Saved");
+    mouse.up();
+    assertThat(page.locator("#settings")).isHidden();
+    DutyLimits expected = new DutyLimits(false, 0.4, 250_000_000);
+    page.waitForCondition(() -> client.limits.equals(expected));
+
+    int port = server.getPort();
+    server.close();
+    client.limits = DutyLimits.DEFAULT;
+    server = client.startServer(port);
+    page.waitForCondition(() -> client.limits.equals(expected));
+    assertThat(page.locator("#open-share")).isDisabled();
+  }
+
+  private void chooseRecording() {
+    page.setInputFiles(
+        "#share-file", new FilePayload("goal.mp4", "video/mp4", new byte[3_000_000]));
+  }
+}

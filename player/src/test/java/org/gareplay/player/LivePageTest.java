@@ -1,0 +1,231 @@
+package org.gareplay.player;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatList;
+import static org.gareplay.protocol.phone.Outcome.FULL;
+import static org.gareplay.protocol.phone.Outcome.KEY_ONLY;
+import static org.gareplay.protocol.phone.Outcome.REDUCED;
+import static org.gareplay.protocol.phone.Outcome.SKIPPED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
+import java.nio.file.Path;
+import java.util.List;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.protocol.phone.Outcome;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@SuppressWarnings("try") // A TestCamera runs for the length of its block.
+class LivePageTest extends PageFixture {
+  /** Logs each change of resolution, and each failure or reload of the element. */
+  private static final String RECORD_PLAYBACK =
+      """
+      () => {
+        const video = document.getElementById('video');
+        window.events = [];
+        video.addEventListener('resize', () => events.push(`${video.videoWidth}`));
+        for (const type of ['emptied', 'error']) {
+          video.addEventListener(type, () => events.length > 0 && events.push(type));
+        }
+      }
+      """;
+
+  private static List<LayerChunk> segments;
+  private static List<LayerChunk> smallSegments;
+  private static List<LayerChunk> shortSegments;
+  private static List<LayerChunk> smallShortSegments;
+
+  @BeforeAll
+  static void encodeSegments() throws Exception {
+    segments = TestMedia.encodeSegments(directory, 320, 8, 2000);
+    smallSegments = TestMedia.encodeSegments(directory, 160, 2, 2000);
+    shortSegments = TestMedia.encodeSegments(directory, 320, 20, 200);
+    smallShortSegments = TestMedia.encodeSegments(directory, 160, 4, 200);
+  }
+
+  @Test
+  void lateJoinerPlaysAndMarksEveryOutcomeAndCameraRestart() {
+    page.evaluate(RECORD_PLAYBACK);
+    client.playSegment(1, FULL, segments.get(1));
+    waitForVideo("video.currentTime > 0.2");
+    client.playSegment(2, KEY_ONLY, segments.get(2));
+    assertThat(page.locator("#quality")).hasText("Weak signal: stills only");
+    client.playSegment(3, SKIPPED, segments.get(3));
+    assertThat(page.locator("#quality")).hasText("No signal: video skipped");
+    client.playSegment(9, FULL, smallSegments.get(0));
+    waitForVideo("video.videoWidth === 160 && video.currentTime > 6.2");
+    assertThat(page.locator("#quality")).isHidden();
+    assertEquals(List.of("320", "160"), page.evaluate("events"));
+    assertEquals(1, evaluateOnVideo("video.buffered.length"));
+  }
+
+  @Test
+  void playsShortSegmentsThroughRenditionSwitchesAndLosses() {
+    client.selectSegmentDuration(200);
+    page.evaluate(RECORD_PLAYBACK);
+    try (TestCamera camera = new TestCamera(200, 0, 200, this::playShortSegment)) {
+      waitForVideo("video.currentTime > 8.5");
+    }
+    assertEquals(List.of("320", "160", "320"), page.evaluate("events"));
+    assertEquals(1, evaluateOnVideo("video.buffered.length"));
+  }
+
+  @Test
+  void holdsLateSegmentWithoutEmptyingBufferAndReturnsToLiveEdge() {
+    client.selectSegmentDuration(200);
+    client.playSegments(shortSegments, 0, 5);
+    waitForVideo("video.playbackRate === 0 && video.currentTime > 0.5");
+    assertThat(page.locator("#notice")).hasText("Waiting for main…");
+
+    client.playSegments(shortSegments, 5, 120);
+    waitForVideo("video.currentTime > 23 && video.buffered.start(0) > 5");
+    assertEquals(true, evaluateOnVideo("video.played.end(0) < 20"), "the backlog is not played");
+
+    // This backlog is longer than the phone's window, so the page has to cross a gap.
+    client.playSegments(shortSegments, 0, 200);
+    waitForVideo("video.currentTime > 63");
+  }
+
+  @Test
+  void sizesBufferForRecurringWaitsButNotForOneOutage() {
+    String estimateMarginMs =
+        """
+        async ([lateNumbers, waitMs]) => {
+          const edge = new (await import('/live-edge.js')).LiveEdge();
+          let arrivalMs = 0;
+          for (let number = 0; number < 250; number++) {
+            const part = { start_ms: 200 * number, duration_ms: 200, outcome: 'full' };
+            arrivalMs = Math.max(arrivalMs, part.start_ms + (lateNumbers.includes(number) ? waitMs : 0));
+            edge.addArrival(part, arrivalMs);
+          }
+          return 10 * Math.round(-edge.getExpectedEndMs(0) / 10);
+        }
+        """;
+    assertEquals(0, page.evaluate(estimateMarginMs, List.of(List.of(100), 1900)));
+    assertEquals(300, page.evaluate(estimateMarginMs, List.of(List.of(50, 100), 300)));
+  }
+
+  @Test
+  void returnsToLiveEdgeAfterCameraPause() {
+    String estimateMarginMs =
+        """
+        async () => {
+          const edge = new (await import('/live-edge.js')).LiveEdge();
+          for (let number = 0; number < 100; number++) {
+            const part = { start_ms: 200 * number, duration_ms: 200, outcome: 'full' };
+            part.resumed = number === 90;
+            edge.addArrival(part, part.start_ms + (number >= 90 ? 10_000 : 0));
+          }
+          return 100 * Math.round(-edge.getExpectedEndMs(0) / 100);
+        }
+        """;
+    assertEquals(10_000, page.evaluate(estimateMarginMs));
+  }
+
+  @Test
+  void switchesCameraAndClearsStoppedStream() {
+    client.playSegment(0, KEY_ONLY, segments.get(0));
+    waitForVideo("video.videoWidth === 320");
+    page.getByText(ScriptedClient.GOAL_STREAM).click();
+    assertThat(page.locator("#cameras [aria-pressed=true]")).hasText(ScriptedClient.GOAL_STREAM);
+    client.playSegment(0, FULL, smallSegments.get(0));
+    waitForVideo("video.videoWidth === 160");
+    assertThat(page.locator("#notice")).isHidden();
+
+    client.publishDirectory(2000, true);
+    assertThat(page.locator("#notice")).hasText("The venue has stopped this camera.");
+    waitForVideo("video.videoWidth === 0");
+  }
+
+  @Test
+  void returnsToMainCameraWhenWatchedOneIsRemoved() {
+    page.getByText(ScriptedClient.GOAL_STREAM).click();
+    assertThat(page.locator("#cameras [aria-pressed=true]")).hasText(ScriptedClient.GOAL_STREAM);
+    client.publishStreams(2000, client.createEntry(1, ScriptedClient.MAIN_STREAM, false));
+    assertThat(page.locator("#cameras [aria-pressed=true]")).hasText(ScriptedClient.MAIN_STREAM);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 2000})
+  void playsNativelyWithoutMediaSourceExtensions(int segmentMs) {
+    client.selectSegmentDuration(segmentMs);
+    List<LayerChunk> source = segmentMs == 200 ? shortSegments : segments;
+    int joinNumber = 12_000 / segmentMs;
+    client.playSegments(source, 0, joinNumber);
+    page.addInitScript("delete window.MediaSource; delete window.ManagedMediaSource");
+    page.reload();
+    try (TestCamera camera =
+        new TestCamera(
+            segmentMs,
+            joinNumber,
+            source.size(),
+            number -> client.playSegment(number, FULL, source.get(number)))) {
+      waitForVideo("video.currentSrc.includes('/live/index.m3u8') && video.videoWidth === 320");
+      assertThat(page.locator("#notice")).isHidden();
+      page.click("#last-ten");
+      waitForVideo("video.currentSrc.includes('/recent/') && video.currentTime > 0.2");
+      assertThat(page.locator("#notice")).isHidden();
+    }
+  }
+
+  @Test
+  void playsWithManagedMediaSourceAlone() {
+    page.addInitScript("window.ManagedMediaSource = MediaSource; delete window.MediaSource");
+    page.reload();
+    client.playSegment(0, FULL, segments.get(0));
+    waitForVideo("video.src.startsWith('blob:') && video.disableRemotePlayback");
+    assertThat(page.locator("#notice")).isHidden();
+  }
+
+  /** Needs {@code npm ci}. */
+  @Test
+  void hlsJsPlaysPartsThroughRenditionSwitchesAndLosses() {
+    client.selectSegmentDuration(200);
+    page.route(
+        "**/hls.js",
+        route ->
+            route.fulfill(
+                new Route.FulfillOptions()
+                    .setPath(Path.of("../node_modules/hls.js/dist/hls.min.js"))));
+    page.route("**/fan.js", route -> route.abort());
+    page.reload();
+    page.addScriptTag(new Page.AddScriptTagOptions().setUrl("/hls.js"));
+    page.evaluate(RECORD_PLAYBACK);
+    page.evaluate(
+        """
+        () => {
+          const hls = new Hls({ enableWorker: false });
+          window.partCount = 0;
+          hls.on(Hls.Events.FRAG_LOADED, (_, { part }) => part && partCount++);
+          hls.on(Hls.Events.ERROR, (_, { fatal, type, details }) => {
+            if (fatal || !details.startsWith('buffer')) events.push(details);
+          });
+          hls.loadSource('/live/index.m3u8');
+          hls.attachMedia(document.getElementById('video'));
+        }
+        """);
+    client.playSegments(shortSegments, 0, 10);
+    waitForVideo("video.videoWidth === 320");
+    try (TestCamera camera = new TestCamera(200, 10, 200, this::playShortSegment)) {
+      waitForVideo("video.currentTime > 8.5 && partCount > 10");
+    }
+    assertThatList((List<?>) page.evaluate("events")).isEqualTo(List.of("320", "160", "320"));
+  }
+
+  /** Plays a reduced group of pictures, one with a late loss, and one that is skipped whole. */
+  private void playShortSegment(int number) {
+    Outcome outcome =
+        switch (number / 10) {
+          case 1 -> REDUCED;
+          case 2 -> number < 24 ? FULL : number < 27 ? KEY_ONLY : SKIPPED;
+          case 3 -> SKIPPED;
+          default -> FULL;
+        };
+    client.playSegment(
+        number, outcome, (outcome == REDUCED ? smallShortSegments : shortSegments).get(number));
+  }
+}
