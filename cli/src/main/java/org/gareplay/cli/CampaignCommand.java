@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gareplay.emulator.campaign.Campaign;
+import org.gareplay.emulator.campaign.ScenarioGenerator;
+import org.gareplay.emulator.campaign.SeedResult;
 import org.gareplay.emulator.experiment.ParallelJobs;
+import org.gareplay.media.StreamFormat;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -17,7 +20,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "campaign",
     description =
-        "Simulates random fault scenarios (default: seeds 1-20) and keeps the files of those that fail.")
+        "Simulates random venues and faults of the operating envelope (default: seeds 1-20) and keeps the files of those that fail.")
 final class CampaignCommand implements Callable<Integer> {
   private static final List<Long> DEFAULT_SEEDS = LongStream.rangeClosed(1, 20).boxed().toList();
 
@@ -31,36 +34,62 @@ final class CampaignCommand implements Callable<Integer> {
       description = "Also reduces each failing scenario to the events that its failure needs.")
   private boolean shrink;
 
+  @Option(
+      names = "--one-rendition",
+      description = "Gives streams and clips only the top rendition.")
+  private boolean oneRendition;
+
+  @Option(
+      names = "--segment-ms",
+      paramLabel = "MS",
+      description = "Fixes the segment duration (default: 200 or 2000, by seed).")
+  private @Nullable Integer segmentMs;
+
+  @Option(
+      names = "--scenario-only",
+      description = "Writes each seed's scenario without running it.")
+  private boolean scenarioOnly;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
-    Campaign campaign = new Campaign(options.createRunner(), options.getOutputDirectory(), shrink);
+    if (segmentMs != null
+        && (segmentMs < StreamFormat.MIN_SEGMENT_MS || segmentMs > StreamFormat.MAX_SEGMENT_MS)) {
+      throw new IllegalArgumentException(
+          "--segment-ms: expected "
+              + StreamFormat.MIN_SEGMENT_MS
+              + " to "
+              + StreamFormat.MAX_SEGMENT_MS
+              + ", got "
+              + segmentMs);
+    }
+    Campaign campaign =
+        new Campaign(
+            options.createRunner(),
+            options.getOutputDirectory(),
+            new ScenarioGenerator.Options(oneRendition, segmentMs),
+            shrink);
     List<Long> seeds = options.getSeeds().isEmpty() ? DEFAULT_SEEDS : options.getSeeds();
-    List<Boolean> passed =
+    if (scenarioOnly) {
+      for (long seed : seeds) {
+        output.println(campaign.writeSeed(seed));
+      }
+      return 0;
+    }
+    List<SeedResult> results =
         ParallelJobs.runJobs(
             options.getJobCount(),
             seeds,
             seed -> {
-              List<String> failures = campaign.runSeed(seed);
-              output.println(
-                  "seed "
-                      + seed
-                      + (failures.isEmpty()
-                          ? " passed"
-                          : " FAILED: " + String.join("; ", failures)));
-              return failures.isEmpty();
+              SeedResult result = campaign.runSeed(seed);
+              output.println(result.formatLine());
+              return result;
             });
-    List<String> failedSeeds =
-        IntStream.range(0, seeds.size())
-            .filter(index -> !passed.get(index))
-            .mapToObj(index -> seeds.get(index).toString())
-            .toList();
-    output.println((seeds.size() - failedSeeds.size()) + " of " + seeds.size() + " seeds passed.");
-    if (failedSeeds.isEmpty()) {
+    output.println(SeedResult.formatTotals(results));
+    if (results.stream().allMatch(result -> result.failures().isEmpty())) {
       return 0;
     }
-    output.println("Failed seeds: " + String.join(",", failedSeeds));
-    output.println("Their scenarios, histories and reports are in " + options.getOutputDirectory());
+    output.println("The files of the failed seeds are in " + options.getOutputDirectory());
     return 1;
   }
 }

@@ -1,19 +1,13 @@
 package org.gareplay.emulator.campaign;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.gareplay.emulator.experiment.Requirement;
 import org.gareplay.emulator.experiment.ScenarioRunner;
 import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.report.Report;
@@ -21,45 +15,45 @@ import org.gareplay.emulator.report.RunRecorder;
 import org.gareplay.emulator.scenario.Scenario;
 
 /**
- * Runs generated fault scenarios. A seed passes if the promises hold throughout, the tower never
- * collapses, and the system has fully recovered soon after the last fault.
+ * Runs generated scenarios of the operating envelope.
  *
  * @param shrink whether a failing seed also gets a minimal scenario, in {@code seed-N/shrunk}
  */
-public record Campaign(ScenarioRunner runner, Path outputDirectory, boolean shrink) {
-  private static final int RECOVERED_BY_S = ScenarioGenerator.QUIET_START_S + 10;
-  private static final double MIN_RECOVERED_FULL_SHARE = 0.99;
+public record Campaign(
+    ScenarioRunner runner,
+    Path outputDirectory,
+    ScenarioGenerator.Options options,
+    boolean shrink) {
   private static final String SCENARIO_FILE_NAME = "scenario.json";
-  private static final int MAX_FRAME_COUNT = 6;
-
-  /** Load in the last second, when nothing is left to deliver, reveals a self-sustaining loop. */
-  private static final Map<String, Double> IDLE_LIMITS_BY_SERIES =
-      new TreeMap<>(Map.of("tower_downlink_mbps", 1.0, "airtime_share", 0.1));
-
-  /** Any finite publication lag passes: it means that every captured segment was published. */
-  private static final List<Requirement> REQUIREMENTS =
-      Stream.of("tower_collapses=0", "pending_request_count=0", "publish_lag_max_ms>=0")
-          .map(Requirement::parseRequirement)
-          .toList();
 
   /**
-   * Runs one seed and returns its failures. Only a failing seed keeps its scenario, history and
-   * reports, in {@code outputDirectory/seed-N}.
+   * Runs one seed. Only a failing seed keeps its scenario, history and reports, in {@code
+   * outputDirectory/seed-N}.
    */
-  public List<String> runSeed(long seed) throws IOException {
-    Scenario scenario = ScenarioGenerator.generateScenario(seed);
-    Path directory = outputDirectory.resolve("seed-" + seed);
-    List<String> failures = runScenario(scenario, directory);
-    if (failures.isEmpty()) {
+  public SeedResult runSeed(long seed) throws IOException {
+    Scenario scenario = ScenarioGenerator.generateScenario(seed, options);
+    Path directory = getSeedDirectory(seed);
+    SeedResult result = runScenario(scenario, directory);
+    if (result.failures().isEmpty()) {
       deleteRunFiles(directory);
     } else if (shrink) {
-      shrinkScenario(scenario, failures.get(0).split(" ", 2)[0], directory.resolve("shrunk"));
+      shrinkScenario(
+          scenario, result.failures().keySet().iterator().next(), directory.resolve("shrunk"));
     }
-    return failures;
+    return result;
+  }
+
+  /** Writes a seed's scenario without running it, and returns the file. */
+  public Path writeSeed(long seed) throws IOException {
+    return writeScenario(ScenarioGenerator.generateScenario(seed, options), getSeedDirectory(seed));
+  }
+
+  private Path getSeedDirectory(long seed) {
+    return outputDirectory.resolve("seed-" + seed);
   }
 
   /** Removes each event and clip without which a failure of the same kind still occurs. */
-  private void shrinkScenario(Scenario scenario, String failureKind, Path directory)
+  private void shrinkScenario(Scenario scenario, Failure failure, Path directory)
       throws IOException {
     Scenario smallest = scenario;
     for (String section : List.of("events", "clips")) {
@@ -69,8 +63,7 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory, boolean shri
         ArrayNode elements = Json.MAPPER.readTree(smallest.json()).withArrayProperty(section);
         elements.remove(index);
         Scenario candidate = smallest.withValues(Map.of(section, elements.toString()));
-        if (runScenario(candidate, directory).stream()
-            .anyMatch(failure -> failure.startsWith(failureKind))) {
+        if (runScenario(candidate, directory).failures().containsKey(failure)) {
           smallest = candidate;
         }
       }
@@ -78,53 +71,22 @@ public record Campaign(ScenarioRunner runner, Path outputDirectory, boolean shri
     runScenario(smallest, directory);
   }
 
-  private List<String> runScenario(Scenario scenario, Path directory) throws IOException {
-    Files.createDirectories(directory);
-    Files.writeString(
-        directory.resolve(SCENARIO_FILE_NAME),
-        Json.MAPPER.readTree(scenario.json()).toPrettyString() + "\n");
+  private SeedResult runScenario(Scenario scenario, Path directory) throws IOException {
+    writeScenario(scenario, directory);
     try {
-      return findFailures(runner.runScenario(scenario, directory));
+      return SeedResult.ofReport(scenario, runner.runScenario(scenario, directory));
     } catch (UncheckedIOException e) {
       throw e;
     } catch (RuntimeException | AssertionError e) {
-      return List.of(describeRootCause(e));
+      return SeedResult.ofException(scenario, e);
     }
   }
 
-  private static String describeRootCause(Throwable error) {
-    Throwable cause = error.getCause();
-    return cause != null
-        ? describeRootCause(cause)
-        : error
-            + Stream.of(error.getStackTrace())
-                .limit(MAX_FRAME_COUNT)
-                .map(frame -> " at " + frame)
-                .collect(Collectors.joining());
-  }
-
-  private static List<String> findFailures(Report report) {
-    List<String> failures = new ArrayList<>(Requirement.findFailures(REQUIREMENTS, report));
-    double fullShare = report.getFullShareFrom(RECOVERED_BY_S);
-    if (!(fullShare >= MIN_RECOVERED_FULL_SHARE)) {
-      failures.add(
-          String.format(
-              Locale.ROOT,
-              "full_share from %d s is %.4f, expected >= %s",
-              RECOVERED_BY_S,
-              fullShare,
-              MIN_RECOVERED_FULL_SHARE));
-    }
-    IDLE_LIMITS_BY_SERIES.forEach(
-        (name, limit) -> {
-          JsonNode values = report.json().path("series").path(name);
-          double lastValue = values.path(values.size() - 1).asDouble();
-          if (lastValue > limit) {
-            failures.add(
-                name + " is " + lastValue + " after the last deadline, expected <= " + limit);
-          }
-        });
-    return failures;
+  private static Path writeScenario(Scenario scenario, Path directory) throws IOException {
+    Files.createDirectories(directory);
+    return Files.writeString(
+        directory.resolve(SCENARIO_FILE_NAME),
+        Json.MAPPER.readTree(scenario.json()).toPrettyString() + "\n");
   }
 
   private static void deleteRunFiles(Path directory) throws IOException {

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.campaign;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -14,6 +15,28 @@ record Draws(RandomGenerator random) {
 
   double drawNumber(double min, double max) {
     return Math.floor(100 * new Range(min, max).drawValue(random)) / 100;
+  }
+
+  /** Draws uniformly, except that each bound has a probability of 10 %: limits fail first. */
+  double drawProperty(double min, double max) {
+    double value = drawNumber(min, max);
+    return switch (random.nextInt(10)) {
+      case 0 -> min;
+      case 1 -> max;
+      default -> value;
+    };
+  }
+
+  /** Draws a range within the bounds, for a value that each phone draws from it. */
+  void putRange(ObjectNode section, String key, double min, double max) {
+    double first = drawProperty(min, max);
+    double second = drawProperty(min, max);
+    section.putArray(key).add(Math.min(first, second)).add(Math.max(first, second));
+  }
+
+  /** Draws log-uniformly, so that small values are frequent. Both bounds are inclusive. */
+  int drawLogInt(int min, int max) {
+    return (int) Math.round(min * StrictMath.pow((double) max / min, drawProperty(0, 1)));
   }
 
   boolean drawBoolean(double probability) {

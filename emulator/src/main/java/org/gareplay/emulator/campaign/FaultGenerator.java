@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.scenario.Point;
 import org.gareplay.emulator.scenario.Scenario;
@@ -13,10 +14,12 @@ import org.gareplay.emulator.scenario.Venue;
 final class FaultGenerator {
   private static final int MAX_EVENT_COUNT = 8;
   private static final double MAX_FAULT_DURATION_S = 12;
+  private static final double MAX_WALK_M = 40;
 
   private final Draws draws;
   private final Scenario scenario;
   private final Venue venue;
+  private final List<Integer> occupiedClusters;
   private boolean replicaWiped;
   private boolean permanentCrashAdded;
 
@@ -24,6 +27,11 @@ final class FaultGenerator {
     this.draws = draws;
     this.scenario = scenario;
     this.venue = scenario.drawVenue();
+    occupiedClusters =
+        IntStream.range(0, venue.clusters().size())
+            .filter(cluster -> venue.clusters().get(cluster).phoneCount() > 0)
+            .boxed()
+            .toList();
   }
 
   ArrayNode generateEvents() {
@@ -32,6 +40,10 @@ final class FaultGenerator {
             this::addPhoneFault,
             this::addPhoneFault,
             this::addPhoneFault,
+            this::addHeadRadioFault,
+            this::addWithholding,
+            this::addLateCrowd,
+            this::addTowerShortage,
             this::addPermanentCrash,
             this::addEdgeFault,
             this::addOriginFault,
@@ -66,9 +78,41 @@ final class FaultGenerator {
     addPhoneTarget(event);
   }
 
+  private void addHeadRadioFault(ObjectNode event) {
+    draws
+        .drawSubset(List.of("radio_tx", "radio_rx"))
+        .forEach(event.put("action", "cut").putArray("links")::add);
+    event.putObject("target").put("role", "head").put("count", draws.drawInt(2, 5));
+  }
+
+  private void addWithholding(ObjectNode event) {
+    event
+        .put("action", "withhold")
+        .putObject("target")
+        .put("role", "head")
+        .put("count", 1)
+        .putArray("clusters")
+        .add(draws.drawChoice(occupiedClusters));
+  }
+
+  /** Keeps a crowd's phones off until they all join within half a second. */
+  private void addLateCrowd(ObjectNode event) {
+    double joinS = Math.max(1, event.path("at_s").asDouble());
+    event.put("at_s", 0).put("action", "crash").putArray("duration_s").add(joinS).add(joinS + 0.5);
+    event.putObject("target").put("share", draws.drawChoice(List.of(0.5, 0.9, 1.0)));
+  }
+
+  /** Leaves each sector less capacity than one copy of the stream. */
+  private void addTowerShortage(ObjectNode event) {
+    event
+        .put("action", "set")
+        .putObject("values")
+        .put("tower.sector_mbps", draws.drawNumber(1, 3.5));
+  }
+
   /** Crashes heads for the rest of the run, once, in a cluster that keeps most of its phones. */
   private void addPermanentCrash(ObjectNode event) {
-    int cluster = draws.drawInt(0, venue.clusters().size() - 1);
+    int cluster = draws.drawChoice(occupiedClusters);
     event
         .put("action", "crash")
         .putObject("target")
@@ -107,12 +151,15 @@ final class FaultGenerator {
     }
   }
 
-  /** Walks to a block's centre, fast enough to arrive before the quiet phase. */
+  /** Walks phones of the surrounding blocks to one block, arriving before the quiet phase. */
   private void addWalk(ObjectNode event) {
-    Point destination = draws.drawChoice(venue.clusters()).centre();
+    Point source = venue.clusters().get(draws.drawChoice(occupiedClusters)).centre();
+    Point destination = venue.clusters().get(draws.drawChoice(listClustersNear(source))).centre();
+    List<Integer> sourceClusters = listClustersNear(destination);
     double spreadM = 3;
     double maxDistanceM =
         venue.phones().stream()
+            .filter(seat -> sourceClusters.contains(seat.cluster()))
             .mapToDouble(
                 seat ->
                     StrictMath.hypot(seat.xM() - destination.xM(), seat.yM() - destination.yM()))
@@ -128,7 +175,20 @@ final class FaultGenerator {
         .addArray()
         .add(destination.xM())
         .add(destination.yM());
-    addPhoneTarget(event);
+    ObjectNode target = addPhoneTarget(event);
+    sourceClusters.forEach(target.putArray("clusters")::add);
+  }
+
+  private List<Integer> listClustersNear(Point point) {
+    return IntStream.range(0, venue.clusters().size())
+        .filter(
+            cluster -> {
+              Point centre = venue.clusters().get(cluster).centre();
+              return StrictMath.hypot(centre.xM() - point.xM(), centre.yM() - point.yM())
+                  <= MAX_WALK_M;
+            })
+        .boxed()
+        .toList();
   }
 
   private void addSwitch(ObjectNode event) {
@@ -138,10 +198,11 @@ final class FaultGenerator {
 
   private void addInterferer(ObjectNode event) {
     int periodMs = draws.drawInt(5, 200);
+    Point centre = venue.clusters().get(draws.drawChoice(occupiedClusters)).centre();
     event
         .put("action", "interfere")
-        .put("x_m", draws.drawNumber(-20, 20))
-        .put("y_m", draws.drawNumber(-20, 20))
+        .put("x_m", Math.round(centre.xM()) + draws.drawInt(-20, 20))
+        .put("y_m", Math.round(centre.yM()) + draws.drawInt(-20, 20))
         .put("power_dbm", draws.drawInt(0, 20))
         .put("period_ms", periodMs)
         .put("on_ms", draws.drawNumber(0.05 * periodMs, 0.7 * periodMs))
@@ -162,14 +223,15 @@ final class FaultGenerator {
 
   private void addSettingChange(ObjectNode event) {
     ObjectNode values = event.put("action", "set").putObject("values");
-    switch (draws.drawInt(0, 7)) {
+    switch (draws.drawInt(0, 8)) {
       case 0 -> values.put("phones.loss", draws.drawNumber(0.3, 0.9));
       case 1 -> values.put("phones.downlink_mbps", draws.drawChoice(List.of(0.0, 0.3, 1.0)));
       case 2 -> values.put("phones.battery", draws.drawNumber(0.02, 0.14));
       case 3 -> values.put("radio.max_rate_mbps", draws.drawChoice(List.of(6, 12)));
-      case 4 -> values.put("tower.sector_mbps", draws.drawInt(2, 10));
-      case 5 -> values.putArray("tower.delay_ms").add(40).add(draws.drawInt(60, 150));
+      case 4 -> values.put("tower.sector_mbps", draws.drawInt(4, 10));
+      case 5 -> values.putArray("tower.delay_ms").add(100).add(draws.drawInt(120, 400));
       case 6 -> values.put("streams.0.mbps", draws.drawInt(5, 10));
+      case 7 -> values.put("streams.0.ingest", "whole");
       default -> values.put("origin.fsync_ms", draws.drawInt(50, 800));
     }
     if (values.has("origin.fsync_ms")) {
@@ -179,7 +241,7 @@ final class FaultGenerator {
     }
   }
 
-  private void addPhoneTarget(ObjectNode event) {
+  private ObjectNode addPhoneTarget(ObjectNode event) {
     ObjectNode target = event.putObject("target");
     switch (draws.drawInt(0, 3)) {
       case 0, 1 -> target.put("role", "head").put("count", draws.drawInt(1, 5));
@@ -187,8 +249,9 @@ final class FaultGenerator {
       default -> target.put("share", draws.drawChoice(List.of(0.3, 0.5, 1.0)));
     }
     if (draws.drawBoolean(0.5)) {
-      target.putArray("clusters").add(draws.drawInt(0, venue.clusters().size() - 1));
+      target.putArray("clusters").add(draws.drawChoice(occupiedClusters));
     }
+    return target;
   }
 
   private void addSinglePhoneTarget(ObjectNode event) {
@@ -197,6 +260,6 @@ final class FaultGenerator {
         .put("role", draws.drawChoice(List.of("head", "member")))
         .put("count", 1)
         .putArray("clusters")
-        .add(draws.drawInt(0, venue.clusters().size() - 1));
+        .add(draws.drawChoice(occupiedClusters));
   }
 }

@@ -1,0 +1,80 @@
+package org.gareplay.emulator.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.gareplay.emulator.scenario.Action;
+import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.scenario.ScenarioEvent;
+import org.gareplay.emulator.scenario.Target;
+import org.gareplay.emulator.scenario.Venue;
+import org.junit.jupiter.api.Test;
+
+class ScenarioGeneratorTest {
+  private static final List<Scenario> SCENARIOS =
+      IntStream.range(0, 400)
+          .mapToObj(
+              seed ->
+                  ScenarioGenerator.generateScenario(
+                      seed, ScenarioGenerator.Options.WHOLE_ENVELOPE))
+          .toList();
+
+  @Test
+  void eventsCoverEveryActionAndRoleAndEndBeforeTheQuietPhase() {
+    List<ScenarioEvent> events =
+        SCENARIOS.stream().flatMap(scenario -> scenario.events().stream()).toList();
+
+    assertThat(events.stream().map(event -> event.action().getJsonName()).distinct())
+        .hasSameSizeAs(Action.class.getPermittedSubclasses());
+    assertThat(events).extracting(event -> event.target().role()).contains(Target.Role.values());
+    assertThat(events)
+        .filteredOn(event -> event.durationS() != null)
+        .allMatch(
+            event ->
+                event.atS().max() + event.durationS().max() <= ScenarioGenerator.QUIET_START_S);
+  }
+
+  @Test
+  void layoutsSpanTheEnvelope() {
+    assertThat(SCENARIOS).filteredOn(scenario -> scenario.getClusterCount() > 50).hasSize(100);
+    assertSpan(Scenario::getClusterCount, 1, 400);
+    assertThat(
+            SCENARIOS.stream()
+                .flatMap(scenario -> scenario.drawVenue().clusters().stream())
+                .map(Venue.Cluster::phoneCount)
+                .distinct())
+        .contains(0, 1, 250)
+        .allMatch(count -> count <= 250);
+    assertSpan(
+        scenario ->
+            scenario.drawVenue().clusters().stream()
+                    .filter(block -> block.phoneCount() == 0)
+                    .count()
+                / (double) scenario.getClusterCount(),
+        0,
+        0.7);
+  }
+
+  @Test
+  void propertiesSpanTheEnvelope() {
+    assertSpan(scenario -> scenario.radio().maxRate().getMbps(), 6, 54);
+    assertSpan(scenario -> scenario.radio().pathLossExponent(), 2.5, 4);
+    assertSpan(scenario -> scenario.radio().shadowingDb(), 2, 8);
+    assertSpan(scenario -> scenario.phones().loss().max(), 0.1, 0.3);
+    assertSpan(scenario -> scenario.phones().lossBurstMs().max(), 0, 200);
+    assertSpan(scenario -> scenario.phones().rssiBiasDb().min(), -6, 6);
+    assertSpan(scenario -> scenario.phones().downlinkMbps().min(), 1, 8);
+    assertSpan(scenario -> scenario.tower().delayMs().max(), 16, 300);
+    assertSpan(scenario -> scenario.declared().downloaderLimitFactor(), 0.7, 1.3);
+  }
+
+  private static void assertSpan(ToDoubleFunction<Scenario> property, double min, double max) {
+    double tolerance = 0.02 * (max - min);
+    assertThat(SCENARIOS.stream().mapToDouble(property).min().orElseThrow())
+        .isBetween(min, min + tolerance);
+    assertThat(SCENARIOS.stream().mapToDouble(property).max().orElseThrow())
+        .isBetween(max - tolerance, max);
+  }
+}
