@@ -21,7 +21,7 @@ class DialogPageTest extends PageFixture {
 
   @Test
   void sharesRecordingAndReportsRejectionAfterReload() {
-    origin.post(
+    originRoutes.post(
         "/api/v1/uploads",
         context -> {
           originRequests.add(
@@ -39,7 +39,8 @@ class DialogPageTest extends PageFixture {
     assertThat(page.locator("#share-status")).isHidden();
     assertThat(page.locator("#share-title")).isEmpty();
 
-    origin.get("/api/v1/clips/upload-1", context -> context.json(Map.of("state", "withdrawn")));
+    originRoutes.get(
+        "/api/v1/clips/upload-1", context -> context.json(Map.of("state", "withdrawn")));
     page.reload();
     assertThat(page.locator("#notices p")).hasText("The venue did not approve “Tor & Jubel ⚽”.");
   }
@@ -47,7 +48,7 @@ class DialogPageTest extends PageFixture {
   @Test
   void reportsUploadThatFailsAfterSheetIsClosed() {
     CountDownLatch sheetClosed = new CountDownLatch(1);
-    origin.post(
+    originRoutes.post(
         "/api/v1/uploads",
         context -> {
           context.bodyInputStream().readAllBytes();
@@ -66,7 +67,7 @@ class DialogPageTest extends PageFixture {
 
   @Test
   void saysHowLongToWaitIfOriginRefusesUnreadUpload() {
-    origin.post(
+    originRoutes.post(
         "/api/v1/uploads",
         context -> context.status(429).header("Retry-After", "75").json(Map.of("error", "limit")));
     page.click("#open-share");
@@ -88,11 +89,11 @@ class DialogPageTest extends PageFixture {
 
   @Test
   void tellsSharerWhetherOtherFansCanSeeTheCamera() {
-    origin.post("/api/v1/feeds", context -> context.json(Map.of("name", "fan-1")));
-    origin.post(
+    originRoutes.post("/api/v1/feeds", context -> context.json(Map.of("name", "fan-1")));
+    originRoutes.post(
         "/api/v1/feeds/fan-1/data",
         context -> context.json(Map.of("name", "fan-1", "state", feedState)));
-    origin.delete("/api/v1/feeds/fan-1", context -> context.status(204));
+    originRoutes.delete("/api/v1/feeds/fan-1", context -> context.status(204));
     page.click("#open-share");
     page.click("#start-feed");
     assertThat(page.locator("#feed-state")).hasText("Waiting for approval");

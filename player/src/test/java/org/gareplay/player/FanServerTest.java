@@ -306,8 +306,10 @@ class FanServerTest {
 
   /** Starts a server that echoes each upload with {@code status}. */
   private static Javalin startReplica(int status) {
-    return Javalin.create(config -> config.showJavalinBanner = false)
-        .post("/api/v1/uploads", context -> context.status(status).result(context.body()))
+    return Javalin.create(
+            config ->
+                config.routes.post(
+                    "/api/v1/uploads", context -> context.status(status).result(context.body())))
         .start("127.0.0.1", 0);
   }
 

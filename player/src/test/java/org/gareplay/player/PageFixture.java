@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.microsoft.playwright.Page;
 import io.javalin.Javalin;
+import io.javalin.config.RoutesConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ abstract class PageFixture {
   final List<String> originRequests = new CopyOnWriteArrayList<>();
   private final List<String> pageErrors = new CopyOnWriteArrayList<>();
   Javalin origin;
+  RoutesConfig originRoutes;
   FanServer server;
   Page page;
 
@@ -41,11 +43,13 @@ abstract class PageFixture {
 
   @BeforeEach
   void openPage() throws IOException {
-    origin = Javalin.create(config -> config.showJavalinBanner = false).start("127.0.0.1", 0);
-    origin.before(
+    origin =
+        Javalin.create(config -> config.startup.showJavalinBanner = false).start("127.0.0.1", 0);
+    originRoutes = origin.unsafe.routes;
+    originRoutes.before(
         context ->
             assertEquals("Bearer " + ScriptedClient.TICKET_TOKEN, context.header("Authorization")));
-    origin.after(context -> originRequests.add(context.method() + " " + context.path()));
+    originRoutes.after(context -> originRequests.add(context.method() + " " + context.path()));
     server = client.startServer(0, URI.create("http://127.0.0.1:" + origin.port()));
     page = browser.openPage();
     page.onPageError(pageErrors::add);

@@ -94,7 +94,7 @@ class ReplayPageTest extends PageFixture {
 
   @Test
   void replaysLastSecondsEvenIfOriginRefusesCut() {
-    origin.post(
+    originRoutes.post(
         "/api/v1/clips", context -> context.status(429).json(Map.of("error", context.body())));
     client.playSegment(0, FULL, segments.get(0));
     page.click("#last-ten");

@@ -32,7 +32,7 @@ final class ScriptedEdge implements AutoCloseable {
 
   ScriptedEdge(KeyDirectory keys) throws IOException {
     http = new HttpService(new Address(Address.LOOPBACK_HOST, 0), keys, config -> {});
-    http.getApp()
+    http.getRoutes()
         .get(
             "/status",
             context -> {

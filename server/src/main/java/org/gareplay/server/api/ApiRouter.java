@@ -1,6 +1,6 @@
 package org.gareplay.server.api;
 
-import io.javalin.Javalin;
+import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Handler;
@@ -8,11 +8,10 @@ import io.javalin.http.HandlerType;
 import io.javalin.http.UnauthorizedResponse;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.FfmpegMissingException;
 import org.gareplay.server.ingest.InvalidVideoException;
@@ -29,36 +28,34 @@ final class ApiRouter {
   private static final String PREFIX = "/api/v1/";
   private static final String PHONE_ID_ATTRIBUTE = "phoneId";
 
-  /**
-   * Together fewer than the 250 server threads, so fans never starve operators or health checks.
-   */
-  private static final int MAX_FAN_REQUEST_COUNT = 180;
-
-  private static final int MAX_OPERATOR_REQUEST_COUNT = 50;
-
   private final HttpService http;
   private final String adminToken;
   private final String monitorToken;
   private final byte[] ticketSecret;
   private final List<String> routes = new ArrayList<>();
-  private final Semaphore fanPermits = new Semaphore(MAX_FAN_REQUEST_COUNT);
-  private final Semaphore operatorPermits = new Semaphore(MAX_OPERATOR_REQUEST_COUNT);
-  private volatile boolean draining;
+
+  // Together fewer than the 250 server threads, so no pool starves another or the health checks.
+  private final RequestPool fanRequests = new RequestPool("requests", 140, 12);
+  private final RequestPool fanTransfers = new RequestPool("video transfers", 40, 2);
+  private final RequestPool operatorRequests = new RequestPool("requests", 50, 50);
 
   ApiRouter(HttpService http, KeyDirectory keys) throws IOException {
     this.http = http;
     adminToken = keys.readToken(Role.ADMIN);
     monitorToken = keys.readToken(Role.MONITOR);
     ticketSecret = keys.readTicketSecret();
-    Javalin app = http.getApp();
-    app.exception(
+    RoutesConfig errors = http.getRoutes();
+    errors.exception(
         CommandException.class,
         (error, context) -> sendError(context, getHttpStatus(error.toResult().status()), error));
-    app.exception(
+    errors.exception(
         IllegalArgumentException.class, (error, context) -> sendError(context, 400, error));
-    app.exception(StorageFormatException.class, (error, context) -> sendError(context, 500, error));
-    app.exception(InvalidVideoException.class, (error, context) -> sendError(context, 422, error));
-    app.exception(FfmpegMissingException.class, (error, context) -> sendError(context, 501, error));
+    errors.exception(
+        StorageFormatException.class, (error, context) -> sendError(context, 500, error));
+    errors.exception(
+        InvalidVideoException.class, (error, context) -> sendError(context, 422, error));
+    errors.exception(
+        FfmpegMissingException.class, (error, context) -> sendError(context, 501, error));
   }
 
   private static void sendError(Context context, int status, Exception error) {
@@ -79,7 +76,7 @@ final class ApiRouter {
   /** Adds a read-only route that also accepts the monitor token, and is never shed under load. */
   void addMonitorRoute(String path, Handler handler) {
     routes.add("GET " + path);
-    http.getApp()
+    http.getRoutes()
         .get(
             PREFIX + path,
             context -> {
@@ -104,28 +101,35 @@ final class ApiRouter {
 
   /** Adds a route that accepts a ticket token or the admin token. */
   void addFanRoute(String route, Handler handler) {
+    addRoute(route, fanRequests, handler);
+  }
+
+  /** Adds a fan route whose handler streams a large body, at a pace that the client chooses. */
+  void addTransferRoute(String route, Handler handler) {
+    String path = PREFIX + route.substring(route.indexOf(' ') + 1);
+    http.allowStreamedBody("^" + path.replace("{name}", "[^/]+") + "$");
+    addRoute(route, fanTransfers, handler);
+  }
+
+  private void addRoute(String route, RequestPool fanPool, Handler handler) {
     routes.add(route);
     Timer timer = http.getRegistry().timer("gareplay.origin.requests", "route", route);
     int separatorIndex = route.indexOf(' ');
-    http.getApp()
+    http.getRoutes()
         .addHttpHandler(
-            HandlerType.valueOf(route.substring(0, separatorIndex)),
+            HandlerType.findOrCreate(route.substring(0, separatorIndex)),
             PREFIX + route.substring(separatorIndex + 1),
             context -> {
-              context.attribute(PHONE_ID_ATTRIBUTE, authenticateCaller(context));
-              Semaphore permits = isOperator(context) ? operatorPermits : fanPermits;
-              if (draining || !permits.tryAcquire()) {
-                context.header("Retry-After", "1");
-                throw new CommandException(
-                    CommandResult.Status.UNAVAILABLE,
-                    draining ? "the replica is stopping" : "too many concurrent requests");
-              }
+              int phoneId = authenticateCaller(context);
+              context.attribute(PHONE_ID_ATTRIBUTE, phoneId);
+              RequestPool pool = isOperator(context) ? operatorRequests : fanPool;
+              pool.acquireSlot(context, phoneId);
               Timer.Sample sample = Timer.start();
               try {
                 handler.handle(context);
               } finally {
                 sample.stop(timer);
-                permits.release();
+                pool.releaseSlot(phoneId);
               }
             });
   }
@@ -171,15 +175,15 @@ final class ApiRouter {
     return routes;
   }
 
-  /** Refuses new requests, and waits for the running ones of operators and of fans. */
-  void drainRequests(long timeoutMs) {
-    if (draining) {
-      return;
-    }
-    draining = true;
+  /** Refuses new requests, and waits up to {@code timeout} for the running ones. */
+  void drainRequests(Duration timeout) {
+    List<RequestPool> pools = List.of(operatorRequests, fanRequests, fanTransfers);
+    pools.forEach(RequestPool::close);
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
     try {
-      operatorPermits.tryAcquire(MAX_OPERATOR_REQUEST_COUNT, timeoutMs, TimeUnit.MILLISECONDS);
-      fanPermits.tryAcquire(MAX_FAN_REQUEST_COUNT, timeoutMs, TimeUnit.MILLISECONDS);
+      for (RequestPool pool : pools) {
+        pool.awaitIdle(deadlineNs);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -145,7 +145,7 @@ final class FanFeed {
 
   private void publishSegments() throws IOException, InterruptedException {
     OriginOptions options = replica.getOptions();
-    Path spool = Files.createTempDirectory("gareplay-feed");
+    Path spool = Files.createTempDirectory(options.getTemporaryDirectory(), "feed");
     try (PublisherClient publisher =
         PublisherClient.start(options.venue(), options.keys(), name, spool, manifest -> {})) {
       boolean open = true;

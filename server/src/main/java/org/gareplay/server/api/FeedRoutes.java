@@ -59,7 +59,7 @@ final class FeedRoutes implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // expireFeeds handles its own failures.
   void addRoutes(ApiRouter router) {
     router.addFanRoute("POST feeds", this::startFeed);
-    router.addFanRoute(
+    router.addTransferRoute(
         "POST feeds/{name}/data",
         routeToHost(
             context -> {

@@ -4,7 +4,10 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +20,12 @@ import org.gareplay.server.origin.OriginStatus;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
+import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.HttpService;
 
 /** An origin process: one replica and its HTTP API. */
 public final class OriginServer implements AutoCloseable {
-  private static final long SHUTDOWN_TIMEOUT_MS = 3000;
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(6);
 
   private final OriginReplica replica;
   private final HttpService http;
@@ -30,6 +34,11 @@ public final class OriginServer implements AutoCloseable {
 
   private OriginServer(OriginOptions options, OriginReplica replica) throws IOException {
     this.replica = replica;
+    // The replica has locked its data directory, so these files belong to a process that ended.
+    Path temporaryDirectory = options.getTemporaryDirectory();
+    Directories.deleteRecursively(temporaryDirectory);
+    Files.createDirectory(temporaryDirectory);
+    SegmentReader downloads = new SegmentReader(replica);
     http =
         new HttpService(
             options.venue().origins().get(options.replicaId()).getHttpAddress(),
@@ -38,10 +47,10 @@ public final class OriginServer implements AutoCloseable {
     router = new ApiRouter(http, options.keys());
     feeds = new FeedRoutes(replica);
     feeds.addRoutes(router);
-    new StreamRoutes(replica).addRoutes(router);
+    new StreamRoutes(replica, downloads).addRoutes(router);
     new ClipRoutes(replica).addRoutes(router);
-    new PreviewRoutes(replica, feeds).addRoutes(router);
-    new UploadRoutes(replica).addRoutes(router);
+    new PreviewRoutes(replica, feeds, downloads, temporaryDirectory).addRoutes(router);
+    new UploadRoutes(replica, temporaryDirectory).addRoutes(router);
     addServerRoutes();
     registerMeters(http.getRegistry());
     http.setHealthCheck(() -> replica.getStatus().problem() == null);
@@ -74,7 +83,7 @@ public final class OriginServer implements AutoCloseable {
                   "public_key",
                   HexFormat.of().formatHex(SignedRecord.derivePublicKey(privateKey))));
         });
-    http.getApp()
+    http.getRoutes()
         .get(
             "/openapi.yaml",
             context ->
@@ -127,7 +136,7 @@ public final class OriginServer implements AutoCloseable {
   /** Lets running requests finish, then stops the replica. */
   @Override
   public synchronized void close() {
-    router.drainRequests(SHUTDOWN_TIMEOUT_MS);
+    router.drainRequests(SHUTDOWN_TIMEOUT);
     feeds.close();
     http.close();
     replica.close();

@@ -5,10 +5,11 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.javalin.http.Context;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
-import org.gareplay.media.Segment;
+import org.gareplay.media.Mp4Writer;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.ingest.Thumbnails;
 import org.gareplay.server.origin.Clip;
@@ -20,16 +21,25 @@ final class PreviewRoutes {
 
   private final OriginReplica replica;
   private final FeedRoutes feeds;
-  private final Semaphore ffmpegPermits = new Semaphore(4, true);
+  private final SegmentReader downloads;
+
+  /** Separate from {@link #downloads}, which slow clients can occupy. Also limits ffmpeg runs. */
+  private final SegmentReader thumbnailSources;
+
+  private final Path temporaryDirectory;
   private final AsyncCache<SegmentId, byte[]> thumbnails =
       Caffeine.newBuilder()
           .maximumWeight(CACHE_BYTES)
           .weigher((SegmentId segment, byte[] jpeg) -> jpeg.length)
           .buildAsync();
 
-  PreviewRoutes(OriginReplica replica, FeedRoutes feeds) {
+  PreviewRoutes(
+      OriginReplica replica, FeedRoutes feeds, SegmentReader downloads, Path temporaryDirectory) {
     this.replica = replica;
     this.feeds = feeds;
+    this.downloads = downloads;
+    this.temporaryDirectory = temporaryDirectory;
+    thumbnailSources = new SegmentReader(replica);
   }
 
   void addRoutes(ApiRouter router) {
@@ -42,7 +52,7 @@ final class PreviewRoutes {
     if (clip.kind() == Clip.Kind.FAN_FEED) {
       ApiRouter.requireOperator(context, "the thumbnail of a live feed");
       context
-          .result(renderThumbnail(feeds.getLatestSegment(clip.name())))
+          .result(Thumbnails.createJpeg(feeds.getLatestSegment(clip.name()), temporaryDirectory))
           .header("Cache-Control", "no-store");
     } else {
       context
@@ -57,10 +67,7 @@ final class PreviewRoutes {
     CompletableFuture<byte[]> created = new CompletableFuture<>();
     CompletableFuture<byte[]> existing = thumbnails.asMap().putIfAbsent(segment, created);
     try {
-      byte[] jpeg =
-          existing != null
-              ? existing.get()
-              : renderThumbnail(StreamRoutes.readSource(replica, segment));
+      byte[] jpeg = existing != null ? existing.get() : renderThumbnail(segment);
       created.complete(jpeg);
       return jpeg;
     } catch (Exception e) {
@@ -69,28 +76,22 @@ final class PreviewRoutes {
     }
   }
 
-  private byte[] renderThumbnail(byte[] segment) throws IOException, InterruptedException {
-    ffmpegPermits.acquire();
-    try {
-      return Thumbnails.createJpeg(segment);
-    } finally {
-      ffmpegPermits.release();
-    }
+  private byte[] renderThumbnail(SegmentId segment) throws IOException, InterruptedException {
+    ByteArrayOutputStream jpeg = new ByteArrayOutputStream();
+    thumbnailSources.readSegments(
+        List.of(segment),
+        source -> jpeg.writeBytes(Thumbnails.createJpeg(source, temporaryDirectory)));
+    return jpeg.toByteArray();
   }
 
-  private void sendPreview(Context context) throws InterruptedException {
+  private void sendPreview(Context context) throws IOException, InterruptedException {
     Clip clip = ClipRoutes.getVisibleClip(replica, context, context.pathParam("name"));
-    ByteArrayOutputStream video = new ByteArrayOutputStream();
+    context.header("Cache-Control", "no-store").contentType("video/mp4");
+    Mp4Writer writer = new Mp4Writer(context.res().getOutputStream());
     if (clip.kind() == Clip.Kind.FAN_FEED) {
-      video.writeBytes(feeds.getLatestSegment(clip.name()));
+      writer.writeSegment(feeds.getLatestSegment(clip.name()));
+    } else {
+      downloads.readSegments(clip.listSegments(), writer::writeSegment);
     }
-    for (SegmentId segment : clip.listSegments()) {
-      byte[] source = StreamRoutes.readSource(replica, segment);
-      video.writeBytes(video.size() == 0 ? source : Segment.parse(source).getMediaBytes());
-    }
-    context
-        .header("Cache-Control", "no-store")
-        .contentType("video/mp4")
-        .result(video.toByteArray());
   }
 }

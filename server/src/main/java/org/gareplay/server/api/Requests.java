@@ -5,16 +5,16 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.Objects;
 import org.gareplay.server.origin.Names;
+import org.gareplay.server.transport.HttpService;
 import org.gareplay.server.transport.Json;
 import org.jspecify.annotations.Nullable;
 
 /** Reads bounded request bodies and parameters, with errors that name the field. */
 final class Requests {
-  private static final int MAX_JSON_BYTES = 16 << 10;
-
   private Requests() {}
 
   static byte[] readBody(Context context, int maxBytes) throws IOException {
@@ -33,7 +33,7 @@ final class Requests {
 
   static <T> T readJson(Context context, Class<T> type) throws IOException {
     try {
-      T value = Json.MAPPER.readValue(readBody(context, MAX_JSON_BYTES), type);
+      T value = Json.MAPPER.readValue(readBody(context, HttpService.MAX_BODY_BYTES), type);
       if (value != null) {
         return value;
       }
@@ -46,6 +46,8 @@ final class Requests {
       }
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("invalid JSON: " + e.getOriginalMessage(), e);
+    } catch (CharConversionException e) {
+      throw new IllegalArgumentException("invalid JSON encoding: " + e.getMessage(), e);
     }
     throw new IllegalArgumentException("the request body must be one JSON object");
   }

@@ -1,26 +1,18 @@
 package org.gareplay.server.api;
 
 import io.javalin.http.Context;
-import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.Command;
-import org.gareplay.server.origin.CommandException;
-import org.gareplay.server.origin.CommandResult;
-import org.gareplay.server.origin.OriginMessage;
 import org.gareplay.server.runtime.OriginReplica;
 import org.jspecify.annotations.Nullable;
 
 /** Lists, ranks, stops and resumes live streams, and serves their saved segments. */
 final class StreamRoutes {
-  private static final int REPAIR_ATTEMPT_COUNT = 20;
-  private static final long REPAIR_POLL_MS = 50;
-
   record StreamView(String name, int streamId, boolean stopped, int segmentCount) {}
 
   record StreamList(int playoutDelayMs, List<StreamView> streams) {}
@@ -28,9 +20,11 @@ final class StreamRoutes {
   record OrderRequest(@Nullable List<@Nullable String> names) {}
 
   private final OriginReplica replica;
+  private final SegmentReader downloads;
 
-  StreamRoutes(OriginReplica replica) {
+  StreamRoutes(OriginReplica replica, SegmentReader downloads) {
     this.replica = replica;
+    this.downloads = downloads;
   }
 
   void addRoutes(ApiRouter router) {
@@ -101,35 +95,17 @@ final class StreamRoutes {
     context.json(Map.of("segments", segments));
   }
 
-  private void sendSegment(Context context) throws InterruptedException {
+  private void sendSegment(Context context) throws IOException, InterruptedException {
     String name = context.pathParam("name");
     int number =
         Requests.parseInteger("number", context.pathParam("number"), 0, SegmentId.MAX_NUMBER);
     SegmentId segment =
         replica.queryMatch(match -> new SegmentId(match.getStream(name).streamId(), number));
-    context.contentType("video/mp4").result(readSource(replica, segment));
-  }
-
-  /** Returns the camera's bytes. Waits briefly if the file is being repaired from a peer. */
-  static byte[] readSource(OriginReplica replica, SegmentId segment) throws InterruptedException {
-    for (int attempt = 0; attempt < REPAIR_ATTEMPT_COUNT; attempt++) {
-      Optional<OriginMessage.StoredSegment> stored =
-          replica.queryMatch(
-              match -> {
-                if (!match.isSaved(segment)) {
-                  throw new NotFoundResponse("segment " + segment.number() + " is not stored");
-                }
-                return Optional.ofNullable(match.readSegment(segment));
-              });
-      if (stored.isPresent()) {
-        return stored.get().joinLayers();
-      }
-      Thread.sleep(REPAIR_POLL_MS);
-    }
-    throw new CommandException(
-        CommandResult.Status.UNAVAILABLE,
-        "the file of segment "
-            + segment.number()
-            + " is damaged, and no reachable replica has a copy");
+    downloads.readSegments(
+        List.of(segment),
+        source -> {
+          context.contentType("video/mp4").res().setContentLength(source.length);
+          context.res().getOutputStream().write(source);
+        });
   }
 }

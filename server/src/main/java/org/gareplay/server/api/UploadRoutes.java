@@ -7,6 +7,7 @@ import io.javalin.http.TooManyRequestsResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +30,11 @@ final class UploadRoutes {
   private static final int MAX_PENDING_COUNT = 200;
   private static final Duration RECEIVE_TIMEOUT = Duration.ofMinutes(15);
 
+  /** Uploads share the disk with the match, and must leave it several minutes of live video. */
+  private static final long MIN_FREE_BYTES = 256 << 20;
+
   private final OriginReplica replica;
+  private final Path temporaryDirectory;
   private final RateLimiter limiter = new RateLimiter("uploads", 3, Duration.ofMinutes(2));
   private final Set<Integer> uploadingPhoneIds = new HashSet<>();
 
@@ -38,12 +43,13 @@ final class UploadRoutes {
 
   private final Semaphore operatorTranscoder = new Semaphore(1, true);
 
-  UploadRoutes(OriginReplica replica) {
+  UploadRoutes(OriginReplica replica, Path temporaryDirectory) {
     this.replica = replica;
+    this.temporaryDirectory = temporaryDirectory;
   }
 
   void addRoutes(ApiRouter router) {
-    router.addFanRoute("POST uploads", this::handleUpload);
+    router.addTransferRoute("POST uploads", this::handleUpload);
   }
 
   private void handleUpload(Context context) throws IOException, InterruptedException {
@@ -128,7 +134,7 @@ final class UploadRoutes {
 
   private Recording receiveRecording(Context context, String name, Semaphore transcoder)
       throws IOException, InterruptedException {
-    Path file = Files.createTempFile("gareplay-upload", null);
+    Path file = Files.createTempFile(temporaryDirectory, "upload", null);
     try {
       saveBody(context, file);
       checkNameIsFree(name);
@@ -145,6 +151,7 @@ final class UploadRoutes {
 
   private static void saveBody(Context context, Path file) throws IOException {
     long startNs = System.nanoTime();
+    FileStore fileStore = Files.getFileStore(file);
     InputStream body = context.bodyInputStream();
     byte[] buffer = new byte[1 << 16];
     long sizeBytes = 0;
@@ -155,6 +162,11 @@ final class UploadRoutes {
         if (System.nanoTime() - startNs > RECEIVE_TIMEOUT.toNanos()) {
           throw new RequestTimeoutResponse(
               "the upload took longer than " + RECEIVE_TIMEOUT.toMinutes() + " minutes");
+        }
+        if (fileStore.getUsableSpace() < MIN_FREE_BYTES) {
+          throw new CommandException(
+              CommandResult.Status.DISK_FULL,
+              "disk full: an upload needs " + (MIN_FREE_BYTES >> 20) + " MiB to stay free");
         }
         output.write(buffer, 0, length);
       }

@@ -1,12 +1,13 @@
 package org.gareplay.server.dashboard;
 
-import io.javalin.Javalin;
+import io.javalin.config.RoutesConfig;
 import io.javalin.http.BadGatewayResponse;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.ServiceUnavailableResponse;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
@@ -68,7 +69,7 @@ public final class DashboardServer implements AutoCloseable {
               config.staticFiles.enableWebjars();
             });
     Gauge.builder("gareplay.problems", this::countProblems).register(http.getRegistry());
-    Javalin app = http.getApp();
+    RoutesConfig app = http.getRoutes();
     app.before(
         context ->
             context
@@ -175,10 +176,12 @@ public final class DashboardServer implements AutoCloseable {
                   context.method().name(),
                   HttpRequest.BodyPublishers.ofByteArray(context.bodyAsBytes()))
               .build();
-      HttpResponse<byte[]> response =
-          originClient.send(request, HttpResponse.BodyHandlers.ofByteArray());
-      response.headers().firstValue("Content-Type").ifPresent(context::contentType);
-      context.status(response.statusCode()).result(response.body());
+      HttpResponse<InputStream> response =
+          originClient.send(request, HttpResponse.BodyHandlers.ofInputStream());
+      try (InputStream body = response.body()) {
+        response.headers().firstValue("Content-Type").ifPresent(context::contentType);
+        body.transferTo(context.status(response.statusCode()).res().getOutputStream());
+      }
     } catch (URISyntaxException e) {
       throw new BadRequestResponse("the URL has a character that is not percent-encoded");
     } catch (IOException e) {

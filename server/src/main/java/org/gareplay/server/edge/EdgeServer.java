@@ -164,8 +164,8 @@ public final class EdgeServer implements AutoCloseable {
 
   private void startHttp(String monitorToken) throws IOException {
     EdgeMetrics metrics = new EdgeMetrics(http.getRegistry(), getReport());
-    http.getApp().before("/metrics", context -> metrics.updateMeters(getReport()));
-    http.getApp()
+    http.getRoutes().before("/metrics", context -> metrics.updateMeters(getReport()));
+    http.getRoutes()
         .get(
             "/status",
             context -> {

@@ -13,8 +13,8 @@ public final class Thumbnails {
   private Thumbnails() {}
 
   /** Returns the first frame of a segment or an MP4 file as a JPEG of at most 480x480 pixels. */
-  public static byte[] createJpeg(byte[] segmentOrMp4) throws IOException {
-    Path file = Files.createTempFile("gareplay-thumbnail", ".mp4");
+  public static byte[] createJpeg(byte[] segmentOrMp4, Path temporaryDirectory) throws IOException {
+    Path file = Files.createTempFile(temporaryDirectory, "thumbnail", ".mp4");
     try {
       List<String> arguments =
           FfmpegArguments.buildFileInput(

@@ -39,4 +39,9 @@ public record OriginOptions(
   public OriginOptions {
     ReplicaConfig.checkReplicaId(replicaId, venue.origins().size());
   }
+
+  /** Returns the directory for files that no restart needs. Each start empties it. */
+  public Path getTemporaryDirectory() {
+    return dataDirectory.resolve("tmp");
+  }
 }

@@ -2,6 +2,7 @@ package org.gareplay.server.transport;
 
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
+import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.UnauthorizedResponse;
@@ -18,11 +19,20 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.http.pathmap.RegexPathSpec;
+import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.handler.EagerContentHandler;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +46,15 @@ public final class HttpService implements AutoCloseable {
     JavalinLogger.enabled = false;
   }
 
+  public static final int MAX_BODY_BYTES = 16 << 10;
+
   private static final Logger logger = LoggerFactory.getLogger(HttpService.class);
+
+  /** A request body arrives whole before its handler runs, so a slow client holds no thread. */
+  private final EagerContentHandler bodyLoader =
+      new EagerContentHandler(
+          new EagerContentHandler.RetainedContentLoaderFactory(
+              MAX_BODY_BYTES + 1, /* framingOverhead= */ 0, /* reject= */ true));
 
   private final Address address;
   private final Javalin app;
@@ -54,50 +72,69 @@ public final class HttpService implements AutoCloseable {
     app =
         Javalin.create(
             config -> {
-              config.showJavalinBanner = false;
-              config.startupWatcherEnabled = false;
+              config.startup.showJavalinBanner = false;
+              config.startup.showOldJavalinVersionWarning = false;
+              config.startup.startupWatcherEnabled = false;
               config.jsonMapper(new JavalinJackson(Json.MAPPER, false));
               config.jetty.addConnector(
-                  (server, httpConfiguration) -> {
-                    ServerConnector connector =
-                        new ServerConnector(
-                            server, tls, new HttpConnectionFactory(httpConfiguration));
-                    connector.setHost(address.getBindHost());
-                    connector.setPort(address.port());
-                    return connector;
+                  (server, configuration) -> createConnector(server, configuration, address, tls));
+              config.jetty.modifyServer(
+                  server -> {
+                    server.setErrorHandler(new JsonErrorHandler());
+                    server.setHandler(new HeadAsGetHandler(bodyLoader));
                   });
               customizer.accept(config);
             });
-    app.before(context -> context.header("X-Content-Type-Options", "nosniff"));
-    app.exception(
+    addCommonRoutes(getRoutes());
+    new JvmMemoryMetrics().bindTo(registry);
+    new ProcessorMetrics().bindTo(registry);
+    new FileDescriptorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+  }
+
+  private static ServerConnector createConnector(
+      Server server,
+      HttpConfiguration configuration,
+      Address address,
+      SslContextFactory.@Nullable Server tls) {
+    // There is one certificate and no virtual host, and load balancers probe by IP address.
+    configuration.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+    ServerConnector connector =
+        new ServerConnector(server, tls, new HttpConnectionFactory(configuration));
+    connector.setHost(address.getBindHost());
+    connector.setPort(address.port());
+    return connector;
+  }
+
+  private void addCommonRoutes(RoutesConfig routes) {
+    routes.before(context -> context.header("X-Content-Type-Options", "nosniff"));
+    routes.exception(
         HttpResponseException.class,
         (error, context) -> sendError(context, error.getStatus(), Failures.describeFailure(error)));
-    app.exception(
-        Exception.class,
-        (error, context) -> {
-          logger
-              .atError()
-              .addKeyValue("path", context.path())
-              .setCause(error)
-              .log("request failed");
-          sendError(context, 500, "internal error");
-        });
-    app.get(
+    routes.exception(Exception.class, HttpService::handleFailure);
+    routes.get(
         "/healthz",
         context -> {
           boolean healthy = healthCheck.getAsBoolean();
           context.status(healthy ? 200 : 503).json(Map.of("healthy", healthy));
         });
-    app.get(
+    routes.get(
         "/metrics",
         context ->
             context
                 .contentType("text/plain; version=0.0.4; charset=utf-8")
                 .result(registry.scrape()));
-    new JvmMemoryMetrics().bindTo(registry);
-    new ProcessorMetrics().bindTo(registry);
-    new FileDescriptorMetrics().bindTo(registry);
-    new UptimeMetrics().bindTo(registry);
+  }
+
+  private static void handleFailure(Exception error, Context context) {
+    if (error instanceof EofException) {
+      sendError(context, 400, "the request body is incomplete or malformed");
+    } else if (error instanceof IOException && error.getCause() instanceof TimeoutException) {
+      sendError(context, 408, "the connection was idle for too long");
+    } else {
+      logger.atError().addKeyValue("path", context.path()).setCause(error).log("request failed");
+      sendError(context, 500, "internal error");
+    }
   }
 
   /**
@@ -111,12 +148,28 @@ public final class HttpService implements AutoCloseable {
     }
   }
 
+  /** If the response has begun, closes the connection, so that the client sees it as incomplete. */
   public static void sendError(Context context, int status, String message) {
-    context.status(status).json(Map.of("error", message));
+    if (context.res().isCommitted()) {
+      ServletContextRequest.getServletContextRequest(context.req())
+          .getServletChannel()
+          .abort(new IOException(message));
+    } else {
+      context.res().resetBuffer();
+      context.status(status).json(Map.of("error", message));
+    }
   }
 
-  public Javalin getApp() {
-    return app;
+  public RoutesConfig getRoutes() {
+    return app.unsafe.routes;
+  }
+
+  /**
+   * Exempts the paths that match {@code pathRegex} from {@link #MAX_BODY_BYTES}. Its handler blocks
+   * a thread while it reads the body, so it must limit its concurrency.
+   */
+  public void allowStreamedBody(String pathRegex) {
+    bodyLoader.exclude(new RegexPathSpec(pathRegex));
   }
 
   public MeterRegistry getRegistry() {

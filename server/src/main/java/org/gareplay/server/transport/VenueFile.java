@@ -7,10 +7,14 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -38,8 +42,13 @@ public record VenueFile(
   public static final int VERSION = 1;
   private static final int MAX_FILE_BYTES = 4 << 20;
 
-  /** The channel that all phones share. */
-  public record Radio(int widthMhz, int maxRateMbps, int maxPowerDbm) {
+  /** The channel that all phones share; see {@link RadioProfile}. */
+  public record Radio(
+      int widthMhz, int maxRateMbps, int maxPowerDbm, boolean powerControl, boolean rssi) {
+    public Radio(int widthMhz, int maxRateMbps, int maxPowerDbm) {
+      this(widthMhz, maxRateMbps, maxPowerDbm, true, true);
+    }
+
     public Radio {
       checkField(Set.of(20, 40, 80).contains(widthMhz), "width_mhz must be 20, 40 or 80", widthMhz);
       checkField(
@@ -122,7 +131,12 @@ public record VenueFile(
     RadioProfile radio = capacity.radio();
     return new VenueFile(
         VERSION,
-        new Radio(radio.widthMhz(), radio.maxRate().getMbps(), radio.maxPowerDbm()),
+        new Radio(
+            radio.widthMhz(),
+            radio.maxRate().getMbps(),
+            radio.maxPowerDbm(),
+            radio.powerControl(),
+            radio.rssi()),
         new Tower(map.edgesPerSector(), capacity.sectorMbps(), capacity.sectorDownloaderLimit()),
         origins,
         edges,
@@ -148,9 +162,15 @@ public record VenueFile(
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
             .setDefaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL));
     try {
-      VenueFile venue = strictMapper.readValue(Files.readAllBytes(path), VenueFile.class);
-      checkField(venue != null, path + ": must be a JSON object", "null");
-      return venue;
+      JsonNode root = strictMapper.readTree(Files.readAllBytes(path));
+      checkField(root.isObject(), path + ": must be a JSON object", root.getNodeType());
+      if (root.path("radio") instanceof ObjectNode radio) {
+        radio.putIfAbsent("power_control", BooleanNode.TRUE);
+        radio.putIfAbsent("rssi", BooleanNode.TRUE);
+      }
+      return strictMapper.treeToValue(root, VenueFile.class);
+    } catch (CharConversionException e) {
+      throw new IllegalArgumentException(path + ": invalid encoding: " + e.getMessage(), e);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(path + ": " + describeError(e), e);
     }
@@ -178,7 +198,11 @@ public record VenueFile(
   public EdgeConfig.Capacity toCapacity() {
     return new EdgeConfig.Capacity(
         new RadioProfile(
-            radio.widthMhz(), Rate.findAtMost(radio.maxRateMbps()), radio.maxPowerDbm()),
+            radio.widthMhz(),
+            Rate.findAtMost(radio.maxRateMbps()),
+            radio.maxPowerDbm(),
+            radio.powerControl(),
+            radio.rssi()),
         tower.sectorMbps(),
         tower.sectorDownloaderLimit());
   }

@@ -102,9 +102,15 @@ final class LoopbackOrigins implements AutoCloseable {
   }
 
   List<Manifest> publishRecording(String stream, Recording recording) throws IOException {
+    return publishRecording(venue, keys, stream, directory.resolve("spool"), recording);
+  }
+
+  static List<Manifest> publishRecording(
+      VenueFile venue, KeyDirectory keys, String stream, Path spool, Recording recording)
+      throws IOException {
     List<Manifest> manifests = new CopyOnWriteArrayList<>();
     try (PublisherClient publisher =
-        PublisherClient.start(venue, keys, stream, directory.resolve("spool"), manifests::add)) {
+        PublisherClient.start(venue, keys, stream, spool, manifests::add)) {
       recording.segments().stream()
           .flatMap(List::stream)
           .forEach(chunk -> publisher.addChunk(chunk, false));

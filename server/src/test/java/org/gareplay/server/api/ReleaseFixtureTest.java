@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.gareplay.protocol.record.Manifest;
-import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.HttpService;
 import org.gareplay.server.transport.Json;
@@ -143,17 +143,13 @@ class ReleaseFixtureTest {
   }
 
   private static List<String> readClipHashes(LoopbackOrigins origins, int id, String name)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
+    OriginReplica replica = origins.servers[id].getReplica();
     List<String> hashes = new ArrayList<>();
-    for (SegmentId segment :
-        origins
-            .servers[id]
-            .getReplica()
-            .queryMatch(match -> match.getCatalogue().getClip(name).listSegments())) {
-      hashes.add(
-          Sha256.hashBytes(StreamRoutes.readSource(origins.servers[id].getReplica(), segment))
-              .toString());
-    }
+    new SegmentReader(replica)
+        .readSegments(
+            replica.queryMatch(match -> match.getCatalogue().getClip(name).listSegments()),
+            source -> hashes.add(Sha256.hashBytes(source).toString()));
     return hashes;
   }
 }

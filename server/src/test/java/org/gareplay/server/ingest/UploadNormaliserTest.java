@@ -57,7 +57,7 @@ class UploadNormaliserTest {
 
     assertThat(text).contains("51.5334");
     assertThat(new String(output, StandardCharsets.ISO_8859_1)).doesNotContain("51.5334", "loci");
-    var picture = ImageIO.read(new ByteArrayInputStream(Thumbnails.createJpeg(output)));
+    var picture = ImageIO.read(new ByteArrayInputStream(Thumbnails.createJpeg(output, directory)));
     assertThat(picture.getWidth() + "x" + picture.getHeight()).isEqualTo("270x480");
     assertThat(picture.getRGB(200, 100) & 0xff).isGreaterThan(230);
     assertThat(picture.getRGB(70, 380) & 0xff).isLessThan(25);

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.venue.VenueMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +27,17 @@ class VenueFileTest {
       """;
 
   @TempDir Path directory;
+
+  @Test
+  void passesTheOptionalRadioCapabilitiesToTheEdges() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("venue.json"),
+            VALID.replace("\"width_mhz\"", "\"rssi\": false, \"width_mhz\""));
+    RadioProfile radio = VenueFile.readFile(file).toCapacity().radio();
+    assertThat(radio.rssi()).isFalse();
+    assertThat(radio.powerControl()).isTrue();
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"UTF-8", "UTF-16LE"})

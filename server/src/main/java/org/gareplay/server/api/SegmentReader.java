@@ -1,0 +1,74 @@
+package org.gareplay.server.api;
+
+import io.javalin.http.NotFoundResponse;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.server.origin.CommandException;
+import org.gareplay.server.origin.CommandResult;
+import org.gareplay.server.origin.OriginMessage;
+import org.gareplay.server.runtime.OriginReplica;
+
+/**
+ * Reads saved segments for requests. Few are in memory at a time, which also bounds the reads that
+ * wait on the replica's event loop.
+ */
+final class SegmentReader {
+  private static final int MAX_CONCURRENT_COUNT = 4;
+  private static final long WAIT_TIMEOUT_SECONDS = 20;
+  private static final int REPAIR_ATTEMPT_COUNT = 20;
+  private static final long REPAIR_POLL_MS = 50;
+
+  /** Receives the camera's bytes of one segment, and must not retain them. */
+  interface Sink {
+    void acceptSource(byte[] sourceBytes) throws IOException;
+  }
+
+  private final OriginReplica replica;
+  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_COUNT, true);
+
+  SegmentReader(OriginReplica replica) {
+    this.replica = replica;
+  }
+
+  void readSegments(List<SegmentId> segments, Sink sink) throws IOException, InterruptedException {
+    if (!permits.tryAcquire(WAIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      throw new CommandException(
+          CommandResult.Status.UNAVAILABLE,
+          MAX_CONCURRENT_COUNT + " other requests are reading video; try again later");
+    }
+    try {
+      for (SegmentId segment : segments) {
+        sink.acceptSource(readSource(segment));
+      }
+    } finally {
+      permits.release();
+    }
+  }
+
+  /** Waits briefly if the file is being repaired from a peer. */
+  private byte[] readSource(SegmentId segment) throws InterruptedException {
+    for (int attempt = 0; attempt < REPAIR_ATTEMPT_COUNT; attempt++) {
+      Optional<OriginMessage.StoredSegment> stored =
+          replica.queryMatch(
+              match -> {
+                if (!match.isSaved(segment)) {
+                  throw new NotFoundResponse("segment " + segment.number() + " is not stored");
+                }
+                return Optional.ofNullable(match.readSegment(segment));
+              });
+      if (stored.isPresent()) {
+        return stored.get().joinLayers();
+      }
+      Thread.sleep(REPAIR_POLL_MS);
+    }
+    throw new CommandException(
+        CommandResult.Status.UNAVAILABLE,
+        "the file of segment "
+            + segment.number()
+            + " is damaged, and no reachable replica has a copy");
+  }
+}

@@ -1,0 +1,110 @@
+package org.gareplay.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the origin, the edge and the dashboard share. All requests use TLS and an IP address. */
+class HttpServiceTest {
+  @TempDir static Path directory;
+  private static KeyDirectory keys;
+  private static HttpService service;
+
+  @BeforeAll
+  static void startService() throws IOException {
+    KeyGenerator.generateKeys(directory, List.of("localhost"));
+    keys = new KeyDirectory(directory);
+    service = new HttpService(new Address("localhost", 0), keys, config -> {});
+    service.setHealthCheck(() -> false);
+    service
+        .getRoutes()
+        .get("/private", context -> HttpService.requireToken(context, Role.ADMIN, "a"));
+    service.getRoutes().post("/echo", context -> context.result(context.bodyAsBytes()));
+    service
+        .getRoutes()
+        .get(
+            "/failing",
+            context -> {
+              context.res().getOutputStream().write(new byte[100_000]);
+              throw new IllegalStateException("the second part is unavailable");
+            });
+    service.start();
+  }
+
+  @AfterAll
+  static void stopService() {
+    service.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/healthz, 503", "/metrics, 200", "/private, 401", "/none, 404"})
+  void shouldAnswerHeadLikeGetWithoutABody(String path, int expectedStatus) throws IOException {
+    assertThat(sendRequest("GET " + path, "\r\n"))
+        .startsWith("HTTP/1.1 " + expectedStatus)
+        .doesNotEndWith("Connection: close\r\n\r\n");
+    assertThat(sendRequest("HEAD " + path, "\r\n"))
+        .startsWith("HTTP/1.1 " + expectedStatus)
+        .containsOnlyOnce("\r\n\r\n")
+        .endsWith("\r\n\r\n");
+  }
+
+  @Test
+  void shouldReportMalformedRequestsAsJson() throws IOException {
+    assertThat(sendRequest("GET /%zz", "\r\n")).startsWith("HTTP/1.1 400").contains("{\"error\":");
+    assertThat(sendRequest("POST /echo", "Transfer-Encoding: chunked\r\n\r\nzz\r\n"))
+        .startsWith("HTTP/1.1 400")
+        .contains("{\"error\":");
+  }
+
+  @Test
+  void shouldRefuseABodyAboveTheLimit() throws IOException {
+    int limit = HttpService.MAX_BODY_BYTES;
+    assertThat(
+            sendRequest("POST /echo", "Content-Length: " + limit + "\r\n\r\n" + "x".repeat(limit)))
+        .startsWith("HTTP/1.1 200");
+    assertThat(
+            sendRequest(
+                "POST /echo",
+                "Content-Length: " + (limit + 1) + "\r\n\r\n" + "x".repeat(limit + 1)))
+        .startsWith("HTTP/1.1 413")
+        .contains("{\"error\":");
+  }
+
+  @Test
+  void shouldNotCompleteAResponseThatFailsMidway() throws IOException {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                new Address("localhost", service.getPort()).toHttpUri().resolve("/failing"))
+            .build();
+    HttpClient client = keys.createHttpClient();
+    assertThatThrownBy(() -> client.send(request, HttpResponse.BodyHandlers.discarding()))
+        .isInstanceOf(IOException.class);
+  }
+
+  private static String sendRequest(String requestLine, String remainder) throws IOException {
+    try (Socket socket =
+        keys.createClientTlsContext()
+            .getSocketFactory()
+            .createSocket(Address.LOOPBACK_HOST, service.getPort())) {
+      socket.setSoTimeout(60_000);
+      String request =
+          requestLine + " HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: close\r\n" + remainder;
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+    }
+  }
+}
