@@ -38,6 +38,13 @@ public record CaptureChunk(List<LayerChunk> renditions, boolean keyFrame) {
     return renditions.get(0).durationMs();
   }
 
+  /** Returns the size of both layers of all renditions. */
+  public int getByteCount() {
+    return renditions.stream()
+        .mapToInt(chunk -> chunk.keyBytes().length + chunk.dependentBytes().length)
+        .sum();
+  }
+
   public boolean isEndOfSegment() {
     return renditions.get(0).endOfSegment();
   }

@@ -38,9 +38,15 @@ final class SyntheticOrigin implements MessageHandler {
   }
 
   @Override
-  public void onMessage(Connection connection, byte[] subscription) {
-    connection.sendMessage(directoryMessage);
-    edge.complete(connection);
+  public void onMessage(Connection connection, byte[] message) {
+    if (OriginMessage.parseMessage(message) instanceof OriginMessage.Subscription subscription) {
+      connection.sendMessage(
+          new OriginMessage.LeaderReply(
+                  0, subscription.heartbeat().sentUs(), ServerClock.getNowUs(), 0)
+              .toBytes());
+      connection.sendMessage(directoryMessage);
+      edge.complete(connection);
+    }
   }
 
   void awaitEdge() {

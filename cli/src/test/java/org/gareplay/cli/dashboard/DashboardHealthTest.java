@@ -131,6 +131,13 @@ class DashboardHealthTest extends DashboardFixture {
   }
 
   @Test
+  void reportsClockSkew() throws IOException {
+    openHealthyDashboard();
+    edge.clockSkewMs = -3000;
+    assertProblem("edge 0: the wall clock differs from the origin's by -3.0 s; check NTP");
+  }
+
+  @Test
   void reportsAHungEdge() throws IOException {
     openHealthyDashboard();
     edge.hung = true;

@@ -27,6 +27,7 @@ final class ScriptedEdge implements AutoCloseable {
   volatile int overloadedBlockCount;
   volatile int towerMbps = 320;
   volatile boolean hung;
+  volatile long clockSkewMs;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final HttpService http;
 
@@ -80,6 +81,10 @@ final class ScriptedEdge implements AutoCloseable {
     var earlier = new EdgeStatus.Cluster(0, earlierPhoneCount, List.of(), 18, 1.6, 0, Map.of());
     window.addSample(0, new EdgeStatus(0, 0, List.of(), List.of(earlier), Map.of()));
     return new EdgeReport(
-        System.currentTimeMillis(), true, status, window.measureActivity(DURATION_MS, status));
+        System.currentTimeMillis(),
+        true,
+        clockSkewMs,
+        status,
+        window.measureActivity(DURATION_MS, status));
   }
 }

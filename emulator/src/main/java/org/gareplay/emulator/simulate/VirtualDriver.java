@@ -118,7 +118,10 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
         .edges
         .get(edgeId)
         .addInput(
-            arrivalUs, (process, nowUs) -> process.edge().onPhoneMessage(nowUs, phone, message));
+            arrivalUs,
+            (feed, nowUs) ->
+                feed.callEdge(
+                    nowUs, (node, matchUs) -> node.onPhoneMessage(matchUs, phone, message)));
   }
 
   @Override
@@ -165,7 +168,7 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
     backbone
         .edges
         .get(edgeId)
-        .addInput(getNowUs(), (process, nowUs) -> process.edge().setCapacity(nowUs, capacity));
+        .addInput(getNowUs(), (feed, nowUs) -> feed.setCapacity(nowUs, capacity));
   }
 
   @Override

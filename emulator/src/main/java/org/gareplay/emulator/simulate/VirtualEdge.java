@@ -4,16 +4,12 @@ import java.util.Map;
 import java.util.Objects;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
-import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.wire.Counters;
 import org.gareplay.server.feed.OriginFeed;
 
 /** An edge and its origin feed. A phone's connection identifier is its phone number. */
-final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implements EdgeHost {
-  /** The two state machines of an edge server. */
-  record EdgeProcess(EdgeNode edge, OriginFeed feed) {}
-
+final class VirtualEdge extends VirtualServer<OriginFeed> implements EdgeHost {
   private final SimulationContext context;
   private final Backbone backbone;
   private final int serverId;
@@ -31,12 +27,15 @@ final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implement
   void startEdge(long timeUs, EdgeConfig config) {
     startProcess(
         timeUs,
-        serverTimeUs -> {
-          EdgeNode edge =
-              context.plugin().createEdge(config, this, context.content().getPayloadEngine());
-          return new EdgeProcess(
-              edge, new OriginFeed(edgeId, backbone.replicas.size(), this::sendToOrigin, edge));
-        });
+        serverTimeUs ->
+            new OriginFeed(
+                edgeId,
+                backbone.replicas.size(),
+                this::sendToOrigin,
+                () ->
+                    context
+                        .plugin()
+                        .createEdge(config, this, context.content().getPayloadEngine())));
   }
 
   Map<String, Long> getCounters() {
@@ -52,14 +51,13 @@ final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implement
   }
 
   @Override
-  void onTimer(EdgeProcess process, long serverTimeUs) {
-    process.feed().onTimer(serverTimeUs);
-    process.edge().onTimer(serverTimeUs);
+  void onTimer(OriginFeed feed, long serverTimeUs) {
+    feed.onTimer(serverTimeUs);
   }
 
   @Override
-  long getNextTimerUs(EdgeProcess process) {
-    return Math.min(process.feed().getNextTimerUs(), process.edge().getNextTimerUs());
+  long getNextTimerUs(OriginFeed feed) {
+    return feed.getNextTimerUs();
   }
 
   @Override
@@ -75,12 +73,12 @@ final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implement
 
   @Override
   public void sendToEdges(int targetEdgeId, byte[] message) {
-    Objects.requireNonNull(getProcess()).feed().sendToEdges(targetEdgeId, message);
+    Objects.requireNonNull(getProcess()).sendToEdges(targetEdgeId, message);
   }
 
   @Override
   public void fetchSegment(SegmentId segment) {
-    Objects.requireNonNull(getProcess()).feed().fetchSegment(segment);
+    Objects.requireNonNull(getProcess()).fetchSegment(segment);
   }
 
   @Override
@@ -99,8 +97,8 @@ final class VirtualEdge extends VirtualServer<VirtualEdge.EdgeProcess> implement
   }
 
   private Map<String, Long> getProcessCounters() {
-    EdgeProcess process = getProcess();
-    return process == null ? Map.of() : process.edge().getStatus(EPOCH_US + getNowUs()).counters();
+    OriginFeed feed = getProcess();
+    return feed == null ? Map.of() : feed.getEdgeStatus(EPOCH_US + getNowUs()).counters();
   }
 
   private void sendToOrigin(int replicaId, byte[] message) {

@@ -77,7 +77,7 @@ final class VirtualOrigin extends VirtualServer<Origin> implements OriginHost, A
         lastEdgeMessage = OriginMessage.parseMessage(message);
       }
       OriginMessage parsed = lastEdgeMessage;
-      sendMessage(edge, (process, nowUs) -> process.feed().onMessage(nowUs, replicaId, parsed));
+      sendMessage(edge, (feed, nowUs) -> feed.onMessage(nowUs, replicaId, parsed));
     }
   }
 

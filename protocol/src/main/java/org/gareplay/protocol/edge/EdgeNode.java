@@ -4,9 +4,9 @@ import java.util.List;
 import org.gareplay.protocol.record.SignedRecord;
 
 /**
- * An edge as a state machine without I/O. The driver serialises all calls, passes the venue's
- * server time (microseconds since the epoch, shared with the origin) as {@code nowUs}, and reads
- * {@link #getNextTimerUs} after each call. Byte arrays are immutable and may be retained.
+ * An edge as a state machine without I/O. The driver serialises all calls, passes match time in
+ * microseconds, which never decreases, as {@code nowUs}, and reads {@link #getNextTimerUs} after
+ * each call. Byte arrays are immutable and may be retained.
  */
 public interface EdgeNode {
   /** Handles a message from a phone. {@code connectionId} is any value unique to the connection. */

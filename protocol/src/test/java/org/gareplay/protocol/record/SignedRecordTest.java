@@ -38,9 +38,9 @@ class SignedRecordTest {
     SegmentId reduced = SEGMENT.withRendition(7);
     return Stream.of(
         arguments(
-            new GenerationAnnouncement(GENERATION, true),
+            new GenerationAnnouncement(GENERATION, false, true),
             "21",
-            "0000004d 00000005 00" + GENERATION_HEX + "01"),
+            "0000004d 00000005 00" + GENERATION_HEX + "00 01"),
         arguments(
             new Manifest(SEGMENT, 2000, 3, 4, true, HASH, zero, List.of(GENERATION)),
             "22",

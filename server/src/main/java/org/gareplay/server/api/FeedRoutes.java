@@ -21,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.CommandException;
@@ -90,9 +89,7 @@ final class FeedRoutes implements AutoCloseable {
                   Clip.State.PENDING,
                   feed.getPhoneId(),
                   options.hooks().clockUs().getAsLong() / 1000,
-                  0,
-                  new SegmentId(0, 0),
-                  0)));
+                  Clip.Content.NONE)));
     } catch (RuntimeException e) {
       feeds.remove(name);
       feed.abort();

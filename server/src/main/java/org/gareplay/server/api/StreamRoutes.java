@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.runtime.OriginReplica;
@@ -84,12 +83,8 @@ final class StreamRoutes {
         replica.queryMatch(
             match -> {
               int streamId = match.getStream(name).streamId();
-              return IntStream.range(
-                      first, Math.min(first + limit, match.getSegmentCount(streamId)))
-                  .mapToObj(
-                      number ->
-                          SegmentView.describeSegment(
-                              name, match.readManifest(new SegmentId(streamId, number))))
+              return match.listSegments(streamId, first, limit).stream()
+                  .map(segment -> SegmentView.describeSegment(name, match.readManifest(segment)))
                   .toList();
             });
     context.json(Map.of("segments", segments));

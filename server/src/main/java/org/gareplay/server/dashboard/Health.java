@@ -51,6 +51,9 @@ public record Health(
   /** Fewer phones may well leave together, as in a rehearsal. */
   private static final int MIN_PEAK_PHONE_COUNT = 20;
 
+  /** Skew costs no video, but one of this size means that NTP has failed. */
+  private static final long MAX_CLOCK_SKEW_MS = 1000;
+
   /** The summary of a {@link Health}. */
   public enum State {
     HEALTHY,
@@ -240,6 +243,7 @@ public record Health(
     if (origin.problem() != null) {
       problems.add(origin.problem());
     }
+    problems.addAll(listClockProblems(origin.clockSkewMs()));
     return problems;
   }
 
@@ -248,6 +252,17 @@ public record Health(
     if (!edge.originConnected()) {
       problems.add("no connection to the origin's leader");
     }
+    problems.addAll(listClockProblems(edge.clockSkewMs()));
     return problems;
+  }
+
+  private static List<String> listClockProblems(long skewMs) {
+    return Math.abs(skewMs) < MAX_CLOCK_SKEW_MS
+        ? List.of()
+        : List.of(
+            String.format(
+                Locale.ROOT,
+                "the wall clock differs from the origin's by %+.1f s; check NTP",
+                skewMs / 1000.0));
   }
 }

@@ -42,7 +42,7 @@ public final class EdgeServer implements AutoCloseable {
   /**
    * The settings of one edge process.
    *
-   * @param clockUs the venue's server time
+   * @param clockUs the machine's monotonic time
    * @param nodeFactory creates the state machine
    */
   public record Options(
@@ -71,7 +71,6 @@ public final class EdgeServer implements AutoCloseable {
 
   private final LongSupplier clockUs;
   private final EventLoop loop;
-  private final EdgeNode node;
   private final OriginFeed feed;
   private final NodeTimer nodeTimer;
   private final Map<Integer, MessageClient> origins = new ConcurrentHashMap<>();
@@ -92,13 +91,17 @@ public final class EdgeServer implements AutoCloseable {
             ticketSecretHex,
             venue.toCapacity(),
             new SecureRandom().nextLong());
-    node = options.nodeFactory().apply(config, new SocketHost());
-    feed = new OriginFeed(options.edgeId(), venue.origins().size(), this::sendToOrigin, node);
+    feed =
+        new OriginFeed(
+            options.edgeId(),
+            venue.origins().size(),
+            this::sendToOrigin,
+            () -> options.nodeFactory().apply(config, new SocketHost()));
     http =
         new HttpService(
             venue.edges().get(options.edgeId()).getHttpAddress(), options.keys(), javalin -> {});
     loop = EventLoops.createEventLoop("edge-" + options.edgeId());
-    nodeTimer = new NodeTimer(loop, clockUs, node::getNextTimerUs, node::onTimer);
+    nodeTimer = new NodeTimer(loop, clockUs, feed::getNextTimerUs, feed::onTimer);
   }
 
   /** Returns once the edge listens; it connects to the origin in the background. */
@@ -128,7 +131,7 @@ public final class EdgeServer implements AutoCloseable {
   public void setCapacity(EdgeConfig.Capacity capacity) {
     loop.execute(
         () -> {
-          node.setCapacity(clockUs.getAsLong(), capacity);
+          feed.setCapacity(clockUs.getAsLong(), capacity);
           nodeTimer.reschedule();
         });
   }
@@ -138,10 +141,11 @@ public final class EdgeServer implements AutoCloseable {
     return CompletableFuture.supplyAsync(
             () -> {
               long nowUs = clockUs.getAsLong();
-              EdgeStatus status = node.getStatus(nowUs);
+              EdgeStatus status = feed.getEdgeStatus(nowUs);
               return new EdgeReport(
-                  nowUs / 1000,
-                  feed.isConnected(),
+                  feed.getMatchTimeUs(nowUs) / 1000,
+                  feed.isConnected(nowUs),
+                  feed.getWallClockSkewMs(nowUs, nowUs + ServerClock.getWallClockOffsetUs()),
                   status,
                   window.measureActivity(getMonotonicMs(), status));
             },
@@ -179,7 +183,7 @@ public final class EdgeServer implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the event loop.
   private void startSampling() {
     loop.scheduleWithFixedDelay(
-        () -> window.addSample(getMonotonicMs(), node.getStatus(clockUs.getAsLong())),
+        () -> window.addSample(getMonotonicMs(), feed.getEdgeStatus(clockUs.getAsLong())),
         0,
         StatusWindow.SAMPLE_INTERVAL_MS,
         TimeUnit.MILLISECONDS);
@@ -221,7 +225,6 @@ public final class EdgeServer implements AutoCloseable {
               }));
     }
     loop.execute(nodeTimer::reschedule);
-    loop.execute(new NodeTimer(loop, clockUs, feed::getNextTimerUs, feed::onTimer)::reschedule);
   }
 
   private void sendToOrigin(int replicaId, byte[] message) {
@@ -280,13 +283,17 @@ public final class EdgeServer implements AutoCloseable {
   private final class PhoneEvents implements MessageHandler {
     @Override
     public void onMessage(Connection connection, byte[] message) {
-      node.onPhoneMessage(clockUs.getAsLong(), connection.getId(), message);
+      feed.callEdge(
+          clockUs.getAsLong(),
+          (edge, matchUs) -> edge.onPhoneMessage(matchUs, connection.getId(), message));
       nodeTimer.reschedule();
     }
 
     @Override
     public void onClosed(Connection connection) {
-      node.onPhoneDisconnected(clockUs.getAsLong(), connection.getId());
+      feed.callEdge(
+          clockUs.getAsLong(),
+          (edge, matchUs) -> edge.onPhoneDisconnected(matchUs, connection.getId()));
       nodeTimer.reschedule();
     }
   }

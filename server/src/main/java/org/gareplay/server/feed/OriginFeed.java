@@ -1,45 +1,69 @@
 package org.gareplay.server.feed;
 
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.MalformedMessageException;
+import org.gareplay.server.origin.MatchClock;
 import org.gareplay.server.origin.OriginMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An edge's client of the origin, without I/O. It stays subscribed to all replicas, so it needs no
- * failure detection: whichever replica leads pushes to it, and a gap triggers a replay.
+ * An edge's client of the origin, without I/O. It stays subscribed to all replicas: whichever one
+ * leads pushes to it, directly or through a follower, and a gap triggers a replay.
+ *
+ * <p>Every {@code nowUs} is the machine's monotonic time. The feed passes match time to the edge,
+ * and passes nothing before it knows that time.
  */
 public final class OriginFeed {
-  private static final long SUBSCRIPTION_INTERVAL_US = 250_000;
-  private static final long LEADER_TIMEOUT_US = 600_000;
+  private static final long SUBSCRIPTION_INTERVAL_US = 50_000;
+
+  /** With the next heartbeat, a follower serves the edge before its timeline is 400 ms old. */
+  private static final long LEADER_TIMEOUT_US = 200_000;
+
+  /** Covers the usual election of a new leader. */
+  private static final long CONNECTION_TIMEOUT_US = 1_000_000;
 
   private final int edgeId;
   private final int replicaCount;
   private final OriginTransport transport;
-  private final EdgeNode edge;
+  private final Supplier<EdgeNode> edgeFactory;
+  private final LeaderLink link = new LeaderLink(LEADER_TIMEOUT_US);
+  private final MatchClock clock = link.getClock();
+  private EdgeNode edge;
+  private EdgeConfig.@Nullable Capacity capacity;
+
+  /** The time of the current event, for the calls that the edge makes from within it. */
+  private long eventUs;
+
   private long nextSubscriptionUs;
+  private long connectedUntilUs = Long.MIN_VALUE;
   private long matchId;
   private int position;
   private int clipSequence;
-  private int leaderId = -1;
-  private long leaderHeardAtUs;
-
   private long malformedMessageCount;
 
-  public OriginFeed(int edgeId, int replicaCount, OriginTransport transport, EdgeNode edge) {
+  /** {@code edgeFactory} is called again if match time steps back, which an edge cannot follow. */
+  public OriginFeed(
+      int edgeId, int replicaCount, OriginTransport transport, Supplier<EdgeNode> edgeFactory) {
     this.edgeId = edgeId;
     this.replicaCount = replicaCount;
     this.transport = transport;
-    this.edge = edge;
+    this.edgeFactory = edgeFactory;
+    edge = edgeFactory.get();
   }
 
-  /** Asks the leader, or without one every replica. May be called from within the edge. */
+  /** Implements {@code EdgeHost.fetchSegment}. Without a leader it asks every replica. */
   public void fetchSegment(SegmentId segment) {
     byte[] request = new OriginMessage.Fetch(segment).toBytes();
+    int preferredId = link.getReplicaId(eventUs);
     for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
-      if (leaderId < 0 || replicaId == leaderId) {
+      if (preferredId < 0 || replicaId == preferredId) {
         transport.sendToOrigin(replicaId, request);
       }
     }
@@ -47,9 +71,18 @@ public final class OriginFeed {
 
   /** Implements {@code EdgeHost.sendToEdges}. */
   public void sendToEdges(int targetEdgeId, byte[] message) {
-    if (leaderId >= 0) {
+    int replicaId = link.getReplicaId(eventUs);
+    if (replicaId >= 0) {
       transport.sendToOrigin(
-          leaderId, new OriginMessage.EdgeMessage(targetEdgeId, message).toBytes());
+          replicaId, new OriginMessage.EdgeMessage(targetEdgeId, message).toBytes());
+    }
+  }
+
+  /** Passes the edge and the match time to {@code event}, unless that time is still unknown. */
+  public void callEdge(long nowUs, ObjLongConsumer<EdgeNode> event) {
+    eventUs = nowUs;
+    if (clock.isRunning()) {
+      event.accept(edge, clock.toMatchUs(nowUs));
     }
   }
 
@@ -66,75 +99,115 @@ public final class OriginFeed {
 
   /** Handles a parsed message, which several feeds in one process may share. */
   public void onMessage(long nowUs, int replicaId, OriginMessage message) {
-    if (message instanceof OriginMessage.Generation generation) {
-      edge.onGeneration(nowUs, generation.announcement(), generation.content());
+    eventUs = nowUs;
+    if (message instanceof OriginMessage.LeaderReply reply) {
+      onLeaderReply(nowUs, replicaId, reply);
+    } else if (!clock.isRunning()) {
+      sendSubscription(nowUs, replicaId);
+    } else if (message instanceof OriginMessage.Generation generation) {
+      edge.onGeneration(clock.toMatchUs(nowUs), generation.announcement(), generation.content());
     } else if (message instanceof OriginMessage.StoredSegment segment) {
-      edge.onStoredSegment(nowUs, segment.manifest(), segment.contents());
+      edge.onStoredSegment(clock.toMatchUs(nowUs), segment.manifest(), segment.contents());
     } else if (message instanceof OriginMessage.Records records) {
       onRecords(nowUs, replicaId, records);
     } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
-      edge.onEdgeMessage(nowUs, edgeMessage.payload());
+      edge.onEdgeMessage(clock.toMatchUs(nowUs), edgeMessage.payload());
+    }
+  }
+
+  private void onLeaderReply(long nowUs, int replicaId, OriginMessage.LeaderReply reply) {
+    boolean wasRunning = clock.isRunning();
+    int stepCount = clock.getBackwardStepCount();
+    link.onReply(nowUs, replicaId, reply);
+    connectedUntilUs = nowUs + CONNECTION_TIMEOUT_US;
+    boolean stepped = clock.getBackwardStepCount() != stepCount;
+    if (stepped) {
+      edge = edgeFactory.get();
+      matchId = 0;
+    }
+    if ((stepped || !wasRunning) && capacity != null) {
+      setCapacity(nowUs, capacity);
     }
   }
 
   private void onRecords(long nowUs, int replicaId, OriginMessage.Records message) {
-    leaderId = replicaId;
-    leaderHeardAtUs = nowUs;
     if (message.matchId() != matchId) {
       matchId = message.matchId();
       position = 0;
       clipSequence = 0;
     }
+    if (message.requiredPosition() > position) {
+      // After a gap the edge may lack the key or the directory for these records.
+      sendSubscription(nowUs, replicaId);
+      return;
+    }
+    position = Math.max(position, message.position());
     for (SignedRecord record : message.records()) {
-      edge.onRecord(nowUs, record);
-      if (record.getBody() instanceof ClipEntry entry
-          && entry.sequence() == clipSequence + 1
-          && isInContext(message)) {
+      edge.onRecord(clock.toMatchUs(nowUs), record);
+      if (record.getBody() instanceof ClipEntry entry && entry.sequence() == clipSequence + 1) {
         clipSequence++;
       }
     }
-    if (message.requiredPosition() <= position) {
-      position = Math.max(position, message.position());
-    } else {
-      sendSubscription(replicaId);
+    if (message.position() == 0) {
+      sendSubscription(nowUs, replicaId);
     }
-  }
-
-  /** After a gap the edge may lack the key or directory for a pushed record; a replay has both. */
-  private boolean isInContext(OriginMessage.Records message) {
-    return message.requiredPosition() <= position || message.records().size() > 1;
   }
 
   public void onTimer(long nowUs) {
-    if (nowUs < nextSubscriptionUs) {
-      return;
+    eventUs = nowUs;
+    if (nowUs >= nextSubscriptionUs) {
+      nextSubscriptionUs = nowUs + SUBSCRIPTION_INTERVAL_US;
+      for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
+        sendSubscription(nowUs, replicaId);
+      }
     }
-    nextSubscriptionUs = nowUs + SUBSCRIPTION_INTERVAL_US;
-    if (nowUs - leaderHeardAtUs > LEADER_TIMEOUT_US) {
-      leaderId = -1;
-    }
-    for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
-      sendSubscription(replicaId);
+    if (nowUs >= getEdgeTimerUs()) {
+      callEdge(nowUs, EdgeNode::onTimer);
     }
   }
 
-  /** Returns 0 before the first {@link #onTimer}. */
+  /** Covers the edge's timer too. Returns 0 before the first {@link #onTimer}. */
   public long getNextTimerUs() {
-    return nextSubscriptionUs;
+    return Math.min(nextSubscriptionUs, getEdgeTimerUs());
+  }
+
+  private long getEdgeTimerUs() {
+    return clock.isRunning() ? clock.toLocalUs(edge.getNextTimerUs()) : Long.MAX_VALUE;
+  }
+
+  public void setCapacity(long nowUs, EdgeConfig.Capacity newCapacity) {
+    capacity = newCapacity;
+    callEdge(nowUs, (node, matchUs) -> node.setCapacity(matchUs, newCapacity));
+  }
+
+  public EdgeStatus getEdgeStatus(long nowUs) {
+    return edge.getStatus(getMatchTimeUs(nowUs));
+  }
+
+  /** Returns {@code nowUs} until the leader has answered. */
+  public long getMatchTimeUs(long nowUs) {
+    return clock.toMatchUs(nowUs);
+  }
+
+  /** Returns how far {@code wallClockUs}, read at {@code nowUs}, is ahead of the median replica. */
+  public long getWallClockSkewMs(long nowUs, long wallClockUs) {
+    return link.getWallClockSkewMs(nowUs, wallClockUs);
   }
 
   /** Returns whether a leader answered recently. */
-  public boolean isConnected() {
-    return leaderId >= 0;
+  public boolean isConnected(long nowUs) {
+    return nowUs < connectedUntilUs;
   }
 
   public long getMalformedMessageCount() {
     return malformedMessageCount;
   }
 
-  private void sendSubscription(int replicaId) {
+  private void sendSubscription(long nowUs, int replicaId) {
+    OriginMessage.Heartbeat heartbeat = link.createHeartbeat(nowUs, replicaId);
     transport.sendToOrigin(
         replicaId,
-        new OriginMessage.Subscription(edgeId, matchId, position, clipSequence).toBytes());
+        new OriginMessage.Subscription(heartbeat, edgeId, matchId, position, clipSequence)
+            .toBytes());
   }
 }

@@ -6,30 +6,39 @@ import org.gareplay.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The payload of one log entry. The leader signs records before it proposes them, so every replica
- * publishes the same bytes.
+ * What one log entry changes: a signed record, a clip, both, a segment, or nothing.
  *
  * @param requestId idempotency key: a command's id or a segment's token
  * @param privateKey the new key if {@code record} is a key rotation, otherwise empty
  */
 @SuppressWarnings("ArrayRecordComponent") // The array keeps the key out of toString.
 record Change(
-    long requestId, @Nullable SignedRecord record, @Nullable Clip clip, byte[] privateKey) {
+    long requestId,
+    @Nullable SignedRecord record,
+    @Nullable Clip clip,
+    byte[] privateKey,
+    @Nullable SavedSegment segment) {
+  static final Change NONE = new Change(0, null, null);
+
   Change(long requestId, @Nullable SignedRecord record, @Nullable Clip clip) {
-    this(requestId, record, clip, new byte[0]);
+    this(requestId, record, clip, new byte[0], null);
   }
 
-  static Change parseChange(byte[] bytes, Signer signer) {
-    WireReader in = new WireReader(bytes);
+  Change(long requestId, SavedSegment segment) {
+    this(requestId, null, null, new byte[0], segment);
+  }
+
+  static Change readFrom(WireReader in) {
     return new Change(
         in.readInt64(),
-        in.readBoolean() ? signer.loadRecord(in.readBlob()) : null,
+        in.readBoolean() ? SignedRecord.parseRecord(in.readBlob()) : null,
         in.readBoolean() ? Clip.readFrom(in) : null,
-        in.readBlob());
+        in.readBlob(),
+        in.readBoolean() ? SavedSegment.readFrom(in) : null);
   }
 
-  byte[] toBytes() {
-    WireWriter writer = new WireWriter().writeInt64(requestId).writeBoolean(record != null);
+  void writeTo(WireWriter writer) {
+    writer.writeInt64(requestId).writeBoolean(record != null);
     if (record != null) {
       writer.writeBlob(record.getBytes());
     }
@@ -37,6 +46,9 @@ record Change(
     if (clip != null) {
       clip.writeTo(writer);
     }
-    return writer.writeBlob(privateKey).toByteArray();
+    writer.writeBlob(privateKey).writeBoolean(segment != null);
+    if (segment != null) {
+      segment.writeTo(writer);
+    }
   }
 }

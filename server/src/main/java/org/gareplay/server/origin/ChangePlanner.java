@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.CommandResult.Status;
@@ -17,13 +15,17 @@ import org.gareplay.server.replication.ReplicaContext;
 final class ChangePlanner {
   private final ReplicaContext context;
   private final MatchState state;
+  private final MatchTimeService time;
+  private final ClipCutter cutter;
   private final int playoutDelayMs;
   private final Predicate<String> hasPublisher;
 
-  ChangePlanner(Replica replica, Predicate<String> hasPublisher) {
+  ChangePlanner(Replica replica, MatchTimeService time, Predicate<String> hasPublisher) {
+    this.time = time;
     this.hasPublisher = hasPublisher;
     context = replica.context();
     state = replica.state();
+    cutter = new ClipCutter(state);
     playoutDelayMs = replica.config().playoutDelayMs();
   }
 
@@ -34,9 +36,9 @@ final class ChangePlanner {
    */
   Change planChange(long requestId, Command command) {
     if (command instanceof Command.CutClip cut) {
-      return cutClip(requestId, cut);
+      return cutClip(requestId, cut.name(), cut.title(), cut.stream(), cutter.selectRange(cut));
     } else if (command instanceof Command.CutRecentClip cut) {
-      return cutClip(requestId, resolveRange(cut));
+      return cutClip(requestId, cut.name(), cut.title(), cut.stream(), cutter.selectRecent(cut));
     } else if (command instanceof Command.AddClip add) {
       return addClip(requestId, add.clip());
     } else if (command instanceof Command.ModerateClip moderate) {
@@ -44,9 +46,10 @@ final class ChangePlanner {
     } else if (command instanceof Command.RotateKey rotate) {
       return new Change(
           requestId,
-          state.getSigner().signRotation(rotate.privateKey(), context.getNowMs()),
+          state.getSigner().signRotation(rotate.privateKey(), time.getNowMs()),
           null,
-          rotate.privateKey());
+          rotate.privateKey(),
+          null);
     }
     return new Change(requestId, signDirectory(changeStreams(command)), null);
   }
@@ -63,27 +66,23 @@ final class ChangePlanner {
         previous.matchId() != 0
             ? previous.matchId()
             : context.getRandom().nextLong(1, Long.MAX_VALUE);
-    long version = Math.max(previous.version() + 1, context.getNowMs());
+    long version = Math.max(previous.version() + 1, time.getWallClockMs());
     return state
         .getSigner()
-        .signRecord(new Directory(version, matchId, playoutDelayMs, streams), context.getNowMs());
+        .signRecord(new Directory(version, matchId, playoutDelayMs, streams), time.getNowMs());
   }
 
   private List<Directory.Entry> changeStreams(Command command) {
     List<Directory.Entry> streams = new ArrayList<>(state.getDirectory().streams());
     if (command instanceof Command.SetStreamStopped stop) {
       Directory.Entry entry = state.getStream(stop.stream());
-      Clip clip = state.getCatalogue().findClip(entry.name());
-      if (!stop.stopped()
-          && clip != null
-          && clip.kind() == Clip.Kind.FAN_FEED
-          && clip.state() == Clip.State.WITHDRAWN) {
+      if (!stop.stopped() && isUnapprovedFeed(entry.name())) {
         throw new CommandException(
             Status.CONFLICT, "camera \"" + entry.name() + "\" was withdrawn and cannot resume");
       }
       streams.set(
           streams.indexOf(entry),
-          new Directory.Entry(entry.streamId(), entry.name(), stop.stopped()));
+          new Directory.Entry(entry.streamId(), entry.name(), stop.stopped(), entry.format()));
     } else if (command instanceof Command.RankStreams rank) {
       List<Directory.Entry> ranked = rank.streams().stream().map(state::getStream).toList();
       streams.removeAll(ranked);
@@ -101,13 +100,18 @@ final class ChangePlanner {
       }
       streams.remove(entry);
     } else {
-      addStream(streams, ((Command.CreateStream) command).stream());
+      configureStream(streams, (Command.ConfigureStream) command);
     }
     return streams;
   }
 
-  private void addStream(List<Directory.Entry> streams, String name) {
-    if (state.getDirectory().findStream(name) != null) {
+  private void configureStream(List<Directory.Entry> streams, Command.ConfigureStream command) {
+    String name = command.stream();
+    Directory.Entry existing = state.getDirectory().findStream(name);
+    if (existing != null) {
+      streams.set(
+          streams.indexOf(existing),
+          new Directory.Entry(existing.streamId(), name, existing.stopped(), command.format()));
       return;
     }
     if (isUnapprovedFeed(name)) {
@@ -119,7 +123,7 @@ final class ChangePlanner {
           Status.CONFLICT,
           "the directory has reached its limit of " + Directory.MAX_STREAM_COUNT + " streams");
     }
-    streams.add(new Directory.Entry(drawStreamId(), name, false));
+    streams.add(new Directory.Entry(drawStreamId(), name, false, command.format()));
   }
 
   int drawStreamId() {
@@ -137,74 +141,40 @@ final class ChangePlanner {
         && clip.state() != Clip.State.PUBLISHED;
   }
 
-  private Command.CutClip resolveRange(Command.CutRecentClip cut) {
-    int streamId = state.getStream(cut.stream()).streamId();
-    int count = state.getSegmentCount(streamId);
-    if (count == 0) {
-      throw new CommandException(
-          Status.NOT_FOUND, "stream \"" + cut.stream() + "\" has no segments yet");
-    }
-    int first = count;
-    int durationMs = 0;
-    while (first > 0
-        && durationMs < cut.durationMs()
-        && count - first < ClipEntry.MAX_SEGMENT_COUNT) {
-      durationMs += state.readManifest(new SegmentId(streamId, --first)).durationMs();
-    }
-    return new Command.CutClip(cut.name(), cut.title(), cut.stream(), first, count - 1);
-  }
-
-  private Change cutClip(long requestId, Command.CutClip cut) {
-    if (cut.first() < 0
-        || cut.last() < cut.first()
-        || cut.last() - cut.first() >= ClipEntry.MAX_SEGMENT_COUNT) {
-      throw new CommandException(
-          Status.INVALID,
-          "first is %d and last is %d, expected a range of 1 to %d segments"
-              .formatted(cut.first(), cut.last(), ClipEntry.MAX_SEGMENT_COUNT));
-    }
-    int streamId = state.getStream(cut.stream()).streamId();
-    if (cut.last() >= state.getSegmentCount(streamId)) {
-      throw new CommandException(
-          Status.NOT_FOUND,
-          "last is %d, but stream \"%s\" has only %d segments"
-              .formatted(cut.last(), cut.stream(), state.getSegmentCount(streamId)));
-    }
-    String name =
-        cut.name().isEmpty() ? cut.stream() + "-" + cut.first() + "-" + cut.last() : cut.name();
-    SegmentId firstSegment = new SegmentId(streamId, cut.first());
-    int count = cut.last() - cut.first() + 1;
+  private Change cutClip(
+      long requestId, String requestedName, String title, String stream, Clip.Content content) {
+    int first = content.runs().get(0).firstNumber();
+    ClipEntry.Run lastRun = content.runs().get(content.runs().size() - 1);
+    int last = lastRun.firstNumber() + lastRun.count() - 1;
+    String name = requestedName.isEmpty() ? stream + "-" + first + "-" + last : requestedName;
     Clip existing = state.getCatalogue().findClip(name);
     if (existing != null
         && existing.state() == Clip.State.PUBLISHED
-        && existing.firstSegment().equals(firstSegment)
-        && existing.segmentCount() == count) {
-      boolean retitled = !cut.title().isEmpty() && !cut.title().equals(existing.title());
-      Clip clip = retitled ? existing.withTitle(cut.title()) : existing;
+        && existing.content().equals(content)) {
+      boolean retitled = !title.isEmpty() && !title.equals(existing.title());
+      Clip clip = retitled ? existing.withTitle(title) : existing;
       return new Change(requestId, retitled ? signClipEntry(clip) : null, clip);
     }
-    int startSeconds = cut.first() * (Manifest.NOMINAL_DURATION_MS / 1000);
-    String title =
-        cut.title().isEmpty()
-            ? String.format(
-                Locale.ROOT, "%s at %d:%02d", cut.stream(), startSeconds / 60, startSeconds % 60)
-            : cut.title();
-    int durationMs =
-        IntStream.rangeClosed(cut.first(), cut.last())
-            .map(number -> state.readManifest(new SegmentId(streamId, number)).durationMs())
-            .sum();
     return addClip(
         requestId,
         new Clip(
             name,
-            title,
+            title.isEmpty() ? stream + " at " + formatStartTime(content.streamId(), first) : title,
             Clip.Kind.CUT,
             Clip.State.PUBLISHED,
             Clip.OPERATOR,
-            context.getNowMs(),
-            durationMs,
-            firstSegment,
-            count));
+            time.getWallClockMs(),
+            content));
+  }
+
+  /** Returns the minutes and seconds from the start of the stream to segment {@code number}. */
+  private String formatStartTime(int streamId, int number) {
+    long seconds =
+        Math.round(
+            (state.readDescription(new SegmentId(streamId, number)).capturedAtMs()
+                    - state.readDescription(new SegmentId(streamId, 0)).capturedAtMs())
+                / 1000.0);
+    return String.format(Locale.ROOT, "%d:%02d", seconds / 60, seconds % 60);
   }
 
   private Change addClip(long requestId, Clip clip) {
@@ -218,15 +188,9 @@ final class ChangePlanner {
                   ? "\" was withdrawn"
                   : "\" already exists"));
     }
-    if (clip.segmentCount() > ClipEntry.MAX_SEGMENT_COUNT
-        || !clip.listSegments().stream().allMatch(state::isSaved)) {
+    if (!clip.listSegments().stream().allMatch(state::isSaved)) {
       throw new CommandException(
-          Status.INVALID,
-          "clip \""
-              + clip.name()
-              + "\" needs at most "
-              + ClipEntry.MAX_SEGMENT_COUNT
-              + " segments, all saved");
+          Status.INVALID, "clip \"" + clip.name() + "\" has unsaved segments");
     }
     boolean announced = clip.state() == Clip.State.PUBLISHED && clip.kind() != Clip.Kind.FAN_FEED;
     return new Change(requestId, announced ? signClipEntry(clip) : null, clip);
@@ -259,8 +223,9 @@ final class ChangePlanner {
             clip.title(),
             clip.state() == Clip.State.WITHDRAWN,
             clip.durationMs(),
-            clip.firstSegment(),
-            clip.segmentCount());
-    return state.getSigner().signRecord(entry, context.getNowMs());
+            clip.content().format(),
+            clip.content().streamId(),
+            clip.content().runs());
+    return state.getSigner().signRecord(entry, time.getNowMs());
   }
 }

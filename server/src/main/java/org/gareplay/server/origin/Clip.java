@@ -1,8 +1,12 @@
 package org.gareplay.server.origin;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.StreamFormats;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
@@ -10,6 +14,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * An item of the catalogue as the operator sees it. Phones learn only of published replays.
  *
  * @param phoneId the ticket of the fan who submitted it, or {@link #OPERATOR}
+ * @param createdAtMs wall-clock time
  */
 public record Clip(
     String name,
@@ -18,10 +23,14 @@ public record Clip(
     State state,
     int phoneId,
     long createdAtMs,
-    int durationMs,
-    SegmentId firstSegment,
-    int segmentCount) {
+    Content content) {
   public static final int OPERATOR = -1;
+
+  /** The saved segments of a clip. A fan's feed has none. */
+  public record Content(
+      int streamId, StreamFormat format, List<ClipEntry.Run> runs, int durationMs) {
+    public static final Content NONE = new Content(0, StreamFormat.BASIC, List.of(), 0);
+  }
 
   /** Where the video comes from. */
   public enum Kind {
@@ -45,23 +54,46 @@ public record Clip(
     Names.checkTitle(title);
   }
 
+  public int durationMs() {
+    return content.durationMs;
+  }
+
+  public int segmentCount() {
+    return content.runs.stream().mapToInt(ClipEntry.Run::count).sum();
+  }
+
+  public SegmentId firstSegment() {
+    return new SegmentId(content.streamId, content.runs.get(0).firstNumber());
+  }
+
+  /** Returns the top rendition of each segment. */
   public List<SegmentId> listSegments() {
-    return IntStream.range(0, segmentCount)
-        .mapToObj(index -> new SegmentId(firstSegment.streamId(), firstSegment.number() + index))
+    return content.runs.stream()
+        .flatMapToInt(run -> IntStream.range(run.firstNumber(), run.firstNumber() + run.count()))
+        .mapToObj(number -> new SegmentId(content.streamId, number))
         .toList();
   }
 
   Clip withState(State newState) {
-    return new Clip(
-        name, title, kind, newState, phoneId, createdAtMs, durationMs, firstSegment, segmentCount);
+    return new Clip(name, title, kind, newState, phoneId, createdAtMs, content);
   }
 
   Clip withTitle(String newTitle) {
-    return new Clip(
-        name, newTitle, kind, state, phoneId, createdAtMs, durationMs, firstSegment, segmentCount);
+    return new Clip(name, newTitle, kind, state, phoneId, createdAtMs, content);
   }
 
   static Clip readFrom(WireReader in) {
+    return readFrom(
+        in,
+        content ->
+            new Content(
+                content.readInt32(),
+                StreamFormats.readFormat(content),
+                content.readList(ClipEntry.MAX_RUN_COUNT, ClipEntry.Run::readFrom),
+                content.readInt32()));
+  }
+
+  static Clip readFrom(WireReader in, Function<WireReader, Content> contentReader) {
     return new Clip(
         in.readString(),
         in.readString(),
@@ -69,15 +101,14 @@ public record Clip(
         State.valueOf(in.readString()),
         in.readInt32(),
         in.readInt64(),
-        in.readInt32(),
-        SegmentId.readFrom(in),
-        in.readUint8());
+        contentReader.apply(in));
   }
 
   void writeTo(WireWriter writer) {
     writer.writeString(name).writeString(title).writeString(kind.name()).writeString(state.name());
-    firstSegment
-        .writeTo(writer.writeInt32(phoneId).writeInt64(createdAtMs).writeInt32(durationMs))
-        .writeInt8(segmentCount);
+    writer.writeInt32(phoneId).writeInt64(createdAtMs).writeInt32(content.streamId);
+    StreamFormats.writeFormat(writer, content.format)
+        .writeList(content.runs, ClipEntry.Run::writeRun)
+        .writeInt32(content.durationMs);
   }
 }

@@ -3,9 +3,11 @@ package org.gareplay.server.origin;
 import java.util.List;
 import java.util.Set;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
-import org.gareplay.media.LayerChunk;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.StreamFormats;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -25,10 +27,14 @@ public sealed interface Command {
       case 2 ->
           new CutRecentClip(in.readString(), in.readString(), in.readString(), in.readInt32());
       case 3 ->
-          new StoreSegment(SegmentId.readFrom(in), in.readBoolean(), OriginMessage.readChunk(in));
+          new StoreSegment(
+              SegmentId.readFrom(in),
+              in.readBoolean(),
+              StreamFormats.readFormat(in),
+              OriginMessage.readChunk(in));
       case 4 -> new AddClip(Clip.readFrom(in));
       case 5 -> new ModerateClip(in.readString(), in.readBoolean());
-      case 6 -> new CreateStream(in.readString());
+      case 6 -> new ConfigureStream(in.readString(), StreamFormats.readFormat(in));
       case 7 -> new SetStreamStopped(in.readString(), in.readBoolean());
       case 8 -> new RankStreams(in.readList(Directory.MAX_STREAM_COUNT, WireReader::readString));
       case 9 -> new RemoveStream(in.readString());
@@ -46,8 +52,9 @@ public sealed interface Command {
   }
 
   /**
-   * Publishes segments {@code first} to {@code last}, inclusive, as a replay. An empty {@code name}
-   * or {@code title} is derived from the range, so that equal requests yield one clip.
+   * Publishes segments {@code first} to {@code last}, inclusive, as a replay that starts with the
+   * key frame of {@code first}. An empty {@code name} or {@code title} is derived from the range,
+   * so that equal requests yield one clip.
    */
   record CutClip(String name, String title, String stream, int first, int last) implements Command {
     public CutClip {
@@ -85,10 +92,18 @@ public sealed interface Command {
   }
 
   /** Stores one whole segment of an upload. */
-  record StoreSegment(SegmentId segment, boolean last, LayerChunk chunk) implements Command {
+  record StoreSegment(SegmentId segment, boolean last, StreamFormat format, CaptureChunk chunk)
+      implements Command {
+    public StoreSegment {
+      if (!chunk.isEndOfSegment()) {
+        throw new IllegalArgumentException("chunk of " + segment + " is not a whole segment");
+      }
+    }
+
     @Override
     public void writeTo(WireWriter writer) {
-      OriginMessage.writeChunk(segment.writeTo(writer.writeInt8(3)).writeBoolean(last), chunk);
+      segment.writeTo(writer.writeInt8(3)).writeBoolean(last);
+      OriginMessage.writeChunk(StreamFormats.writeFormat(writer, format), chunk);
     }
   }
 
@@ -112,15 +127,15 @@ public sealed interface Command {
     }
   }
 
-  /** Adds a live stream with the lowest rank, unless it exists. */
-  record CreateStream(String stream) implements Command {
-    public CreateStream {
+  /** Sets the format of a live stream, and adds it with the lowest rank if it is new. */
+  record ConfigureStream(String stream, StreamFormat format) implements Command {
+    public ConfigureStream {
       Names.checkStreamName(stream);
     }
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt8(6).writeString(stream);
+      StreamFormats.writeFormat(writer.writeInt8(6).writeString(stream), format);
     }
   }
 

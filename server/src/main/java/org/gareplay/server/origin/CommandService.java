@@ -2,12 +2,10 @@ package org.gareplay.server.origin;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.gareplay.media.Layers;
-import org.gareplay.protocol.record.Manifest;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.origin.CommandResult.Status;
@@ -20,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * and reports that only after it has applied the change itself, so a caller reads its own writes.
  */
 final class CommandService {
-  private static final int REQUEST = 1;
-  private static final int REPLY = 2;
   private static final long RETRY_INTERVAL_US = 500_000;
   private static final long TIMEOUT_US = 10_000_000;
   private static final int MAX_PENDING_COUNT = 1000;
@@ -51,6 +47,8 @@ final class CommandService {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final MatchState state;
+  private final MatchTimeService time;
+  private final EntryWriter entries;
   private final ChangePlanner planner;
   private final Map<Long, Submission> submissions = new LinkedHashMap<>();
   private final Map<Long, Request> requests = new LinkedHashMap<>();
@@ -61,12 +59,15 @@ final class CommandService {
   /** The one request that is being replicated, or 0. The next is planned on its outcome. */
   private long committingRequestId;
 
-  CommandService(Replica replica, Predicate<String> hasPublisher) {
+  CommandService(
+      Replica replica, MatchTimeService time, EntryWriter entries, Predicate<String> hasPublisher) {
     config = replica.config();
     context = replica.context();
     log = replica.log();
     state = replica.state();
-    planner = new ChangePlanner(replica, hasPublisher);
+    this.time = time;
+    this.entries = entries;
+    planner = new ChangePlanner(replica, time, hasPublisher);
   }
 
   void submitCommand(Command command, Consumer<CommandResult> callback) {
@@ -103,17 +104,15 @@ final class CommandService {
     return context.getRandom().nextLong() | 1;
   }
 
-  void onPeerMessage(int replicaId, WireReader message) {
-    int type = message.readUint8();
-    long requestId = message.readInt64();
-    if (type == REQUEST) {
-      onRequest(requestId, new Request(replicaId, Command.readFrom(message)));
-    } else if (type == REPLY) {
-      onReply(
-          requestId,
-          message.readInt32(),
-          new CommandResult(Status.valueOf(message.readString()), message.readString()));
-    }
+  void onPeerRequest(int replicaId, WireReader in) {
+    onRequest(in.readInt64(), new Request(replicaId, Command.readFrom(in)));
+  }
+
+  void onPeerReply(WireReader in) {
+    onReply(
+        in.readInt64(),
+        in.readInt32(),
+        new CommandResult(Status.valueOf(in.readString()), in.readString()));
   }
 
   void onLeadershipChanged() {
@@ -123,6 +122,9 @@ final class CommandService {
   }
 
   void onChangeApplied(Change change) {
+    if (change.requestId() == 0 || (change.segment() != null && change.segment().live())) {
+      return;
+    }
     appliedRequests.put(change.requestId(), change.clip() == null ? "" : change.clip().name());
     if (appliedRequests.size() > REMEMBERED_REQUEST_COUNT) {
       appliedRequests.remove(appliedRequests.keySet().iterator().next());
@@ -136,7 +138,7 @@ final class CommandService {
   void advanceCommands() {
     do {
       submissions.forEach(this::forwardSubmission);
-      if (log.isLeader()) {
+      if (time.canPropose()) {
         executeRequests();
       }
     } while (completeSubmission());
@@ -156,7 +158,9 @@ final class CommandService {
     } else {
       log.sendPeerMessage(
           leaderId,
-          writer -> submission.command.writeTo(writer.writeInt8(REQUEST).writeInt64(requestId)));
+          writer ->
+              submission.command.writeTo(
+                  PeerMessageKind.COMMAND_REQUEST.writeTo(writer).writeInt64(requestId)));
     }
   }
 
@@ -237,7 +241,7 @@ final class CommandService {
 
   private void proposeChange(Change change) {
     committingRequestId = change.requestId();
-    log.proposeEntry(change.toBytes(), null);
+    entries.proposeChange(change, null);
   }
 
   private void storeSegment(long requestId, Command.StoreSegment command) {
@@ -247,23 +251,22 @@ final class CommandService {
       throw new CommandException(
           Status.CONFLICT, segment + " is not the next segment of an upload");
     }
-    SegmentBuilder builder = new SegmentBuilder(segment, config.generationTargetBytes());
+    long nowMs = time.getNowMs();
+    StreamFormat format = command.format();
+    SegmentSlot slot =
+        new SegmentSlot(segment.number(), segment.number() - 1, 0, format.segmentMs());
+    SegmentBuilder builder =
+        new SegmentBuilder(segment.streamId(), slot, format, config.generationTargetBytes());
     try {
-      builder.addChunk(Layers.mergeChunks(List.of(command.chunk())), (generation, content) -> {});
+      builder.addChunk(command.chunk(), (generation, content) -> {});
     } catch (IllegalArgumentException e) {
       throw new CommandException(Status.INVALID, String.valueOf(e.getMessage()));
     }
     committingRequestId = requestId;
-    builder.replicateContent(
-        log,
-        blob -> {
-          Manifest manifest = builder.createManifest(context.getNowMs(), 0, command.last());
-          log.proposeEntry(
-              new Change(
-                      requestId, state.getSigner().signRecord(manifest, context.getNowMs()), null)
-                  .toBytes(),
-              blob);
-        });
+    SegmentBuilder.Result result =
+        builder.finishSegment(nowMs, nowMs, /* live= */ false, command.last());
+    result.replicateContents(
+        log, blob -> entries.proposeChange(new Change(requestId, result.segment()), blob));
   }
 
   private void sendReply(int replicaId, long requestId, CommandResult result) {
@@ -273,8 +276,8 @@ final class CommandService {
       log.sendPeerMessage(
           replicaId,
           writer ->
-              writer
-                  .writeInt8(REPLY)
+              PeerMessageKind.COMMAND_REPLY
+                  .writeTo(writer)
                   .writeInt64(requestId)
                   .writeInt32(log.getAppliedIndex())
                   .writeString(result.status().name())

@@ -1,136 +1,149 @@
 package org.gareplay.server.origin;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.origin.ClientTransport.Client;
 import org.gareplay.server.replication.ReplicaContext;
 import org.gareplay.server.replication.ReplicatedLog;
 
 /**
  * Serves the edges. They subscribe to every replica, so a new leader can push without waiting for
- * them to notice the failover.
+ * them to notice the failover. An edge's position is the log index of the last record that it has.
  */
 final class FeedService {
   private static final long SUBSCRIPTION_TIMEOUT_US = 3_000_000;
+
+  /** Short, because an edge that reaches the leader again receives everything twice meanwhile. */
+  private static final long RELAYED_SUBSCRIPTION_TIMEOUT_US = 400_000;
+
   private static final long REPLAY_WINDOW_MS = 10_000;
-  private static final int MAX_REPLAY_MANIFEST_COUNT = 64;
+  private static final int MAX_REPLAY_SEGMENT_COUNT =
+      (int) REPLAY_WINDOW_MS / StreamFormat.MIN_SEGMENT_MS;
   private static final int CLIP_PAGE_SIZE = 500;
-  private static final int CACHED_SEGMENT_COUNT = 8;
+  private static final int MAX_CACHED_BYTES = 32 << 20;
+
+  private record Subscriber(int edgeId, long expiryUs) {}
 
   private final OriginHost host;
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final MatchState state;
-  private final Map<Integer, Long> expiryUsByConnection = new LinkedHashMap<>();
+  private final MatchTimeService time;
+  private final ClientTransport clients;
+  private final Map<Client, Subscriber> subscribers = new LinkedHashMap<>();
 
   /** Encoded answers: after a goal, every edge asks for the same few segments. */
   private final Map<SegmentId, byte[]> segmentCache = new LinkedHashMap<>();
 
-  private final Map<Integer, Integer> connectionsByEdgeId = new HashMap<>();
+  private int cachedBytes;
   private int position;
 
-  FeedService(Replica replica) {
+  /** The position of an edge that has received all of this leader's messages. */
+  private int pushedPosition;
+
+  FeedService(Replica replica, MatchTimeService time, ClientTransport clients) {
     host = replica.host();
     context = replica.context();
     log = replica.log();
     state = replica.state();
+    this.time = time;
+    this.clients = clients;
   }
 
+  /** Returns the number of edges that are connected to this replica. */
   int getSubscriberCount() {
-    removeExpiredSubscribers();
-    return expiryUsByConnection.size();
+    return (int) listSubscribers(EdgeHost.ALL_EDGES).stream().filter(clients::isLocal).count();
   }
 
-  void pushGeneration(SignedRecord announcement, byte[] content) {
-    pushMessage(new OriginMessage.Generation(announcement, content));
+  private List<Client> listSubscribers(int edgeId) {
+    List<Client> matches = new ArrayList<>();
+    subscribers.forEach(
+        (client, subscriber) -> {
+          if (subscriber.expiryUs >= context.getNowUs()
+              && (edgeId == EdgeHost.ALL_EDGES || edgeId == subscriber.edgeId)) {
+            matches.add(client);
+          }
+        });
+    return matches;
   }
 
-  void pushRecord(SignedRecord record) {
-    position++;
-    pushMessage(
-        new OriginMessage.Records(
-            state.getDirectory().matchId(), position - 1, position, List.of(record)));
+  void onEntryApplied(int logIndex) {
+    position = logIndex;
   }
 
   /** Makes edges ask for the records that the previous leader committed but did not push. */
-  void onLeadershipChanged() {
-    if (position > 0) {
-      pushMessage(
-          new OriginMessage.Records(state.getDirectory().matchId(), position, position, List.of()));
-    }
+  void resetPosition() {
+    pushedPosition = position;
+  }
+
+  void pushGeneration(SignedRecord announcement, byte[] content) {
+    clients.sendMessage(
+        listSubscribers(EdgeHost.ALL_EDGES), new OriginMessage.Generation(announcement, content));
+  }
+
+  /** Pushes {@code records}, which cover all entries that were applied since the previous push. */
+  void pushRecords(List<SignedRecord> records) {
+    clients.sendMessage(
+        listSubscribers(EdgeHost.ALL_EDGES),
+        new OriginMessage.Records(
+            state.getDirectory().matchId(), pushedPosition, position, records));
+    pushedPosition = position;
   }
 
   void onEdgeMessage(OriginMessage.EdgeMessage message) {
-    Integer connectionId = connectionsByEdgeId.get(message.edgeId());
-    if (message.edgeId() == EdgeHost.ALL_EDGES) {
-      pushMessage(message);
-    } else if (connectionId != null) {
-      host.sendToClient(connectionId, message.toBytes());
-    }
+    clients.sendMessage(listSubscribers(message.edgeId()), message);
   }
 
-  private void pushMessage(OriginMessage message) {
-    if (log.isLeader()) {
-      removeExpiredSubscribers();
-      byte[] bytes = message.toBytes();
-      expiryUsByConnection.keySet().forEach(connectionId -> host.sendToClient(connectionId, bytes));
-    }
-  }
-
-  private void removeExpiredSubscribers() {
-    expiryUsByConnection.values().removeIf(expiryUs -> expiryUs < context.getNowUs());
-  }
-
-  void onSubscription(int connectionId, OriginMessage.Subscription subscription) {
-    if (expiryUsByConnection.put(connectionId, context.getNowUs() + SUBSCRIPTION_TIMEOUT_US)
-        == null) {
-      removeExpiredSubscribers();
-    }
-    connectionsByEdgeId.put(subscription.edgeId(), connectionId);
-    SignedRecord directory = state.getDirectoryRecord();
-    if (!log.isLeader() || directory == null) {
-      return;
+  void onSubscription(Client client, OriginMessage.Subscription subscription) {
+    long nowUs = context.getNowUs();
+    long timeoutUs =
+        clients.isLocal(client) ? SUBSCRIPTION_TIMEOUT_US : RELAYED_SUBSCRIPTION_TIMEOUT_US;
+    if (subscribers.put(client, new Subscriber(subscription.edgeId(), nowUs + timeoutUs)) == null) {
+      subscribers.values().removeIf(subscriber -> subscriber.expiryUs < nowUs);
     }
     long matchId = state.getDirectory().matchId();
     boolean sameMatch = subscription.matchId() == matchId;
-    List<SignedRecord> records = new ArrayList<>();
-    boolean complete = true;
-    if (!sameMatch || subscription.position() < position) {
-      records.addAll(state.getSigner().getRotations());
-      records.add(directory);
-      state
-          .getDirectory()
-          .streams()
-          .forEach(stream -> records.addAll(readRecentManifests(stream.streamId())));
-      complete = addClipPage(records, sameMatch ? subscription.clipSequence() : 0);
+    if (!time.isServing() || (sameMatch && subscription.position() >= position)) {
+      return;
+    }
+    List<SignedRecord> records = new ArrayList<>(state.getSigner().getRotations());
+    records.add(Objects.requireNonNull(state.getDirectoryRecord()));
+    for (Directory.Entry stream : state.getDirectory().streams()) {
+      addRecentManifests(records, stream.streamId(), sameMatch ? subscription.position() : 0);
     }
     // An incomplete replay does not advance the edge's position, so the edge asks for the next
     // page.
-    host.sendToClient(
-        connectionId,
-        new OriginMessage.Records(matchId, complete ? 0 : position, position, records).toBytes());
+    boolean complete = addClipPage(records, sameMatch ? subscription.clipSequence() : 0);
+    clients.sendMessage(
+        client, new OriginMessage.Records(matchId, 0, complete ? position : 0, records));
   }
 
-  private Collection<SignedRecord> readRecentManifests(int streamId) {
-    ArrayDeque<SignedRecord> manifests = new ArrayDeque<>();
-    for (int number = state.getSegmentCount(streamId) - 1;
-        number >= 0 && manifests.size() < MAX_REPLAY_MANIFEST_COUNT;
-        number--) {
-      SignedRecord manifest = state.readManifestRecord(new SegmentId(streamId, number));
-      if (!manifests.isEmpty()
-          && manifest.getSignedAtMs() < context.getNowMs() - REPLAY_WINDOW_MS) {
-        break;
+  /**
+   * Adds the latest segment and those of the replay window, if they follow {@code knownPosition}.
+   */
+  private void addRecentManifests(List<SignedRecord> records, int streamId, int knownPosition) {
+    SegmentIndex index = state.getIndex(streamId);
+    long oldestDeadlineMs =
+        time.getNowMs() - REPLAY_WINDOW_MS + state.getDirectory().playoutDelayMs();
+    int count = index.getCount();
+    for (int segmentIndex = Math.max(0, count - MAX_REPLAY_SEGMENT_COUNT);
+        segmentIndex < count;
+        segmentIndex++) {
+      SegmentId segment = new SegmentId(streamId, index.getNumber(segmentIndex));
+      if (index.getLogIndex(segmentIndex) > knownPosition
+          && (segmentIndex == count - 1 || state.getDeadlineMs(segment) >= oldestDeadlineMs)) {
+        records.addAll(state.signManifests(segment));
       }
-      manifests.addFirst(manifest);
     }
-    return manifests;
   }
 
   /** Adds clip entries after {@code knownSequence}, and returns whether these were all. */
@@ -143,11 +156,21 @@ final class FeedService {
     return lastSequence == catalogue.getLastSequence();
   }
 
-  /** Saved segments never change, so any replica answers, also without a quorum. */
-  void onFetch(int connectionId, SegmentId segment) {
-    if (!log.isCaughtUp() || !state.isPublic(segment.streamId()) || !state.isSaved(segment)) {
+  /**
+   * Saved segments never change, so any replica answers, also without a quorum. The answer for a
+   * number in a gap is the next segment, whose manifest proves the gap.
+   */
+  void onFetch(int connectionId, SegmentId requested) {
+    if (!log.isCaughtUp() || !state.isPublic(requested.streamId())) {
       return;
     }
+    for (SegmentId next : state.listSegments(requested.streamId(), requested.number(), 1)) {
+      SegmentId rendition = next.withRendition(requested.rendition());
+      sendSegment(connectionId, state.isSaved(rendition) ? rendition : next);
+    }
+  }
+
+  private void sendSegment(int connectionId, SegmentId segment) {
     byte[] answer = segmentCache.get(segment);
     if (answer == null) {
       OriginMessage.StoredSegment stored = state.readSegment(segment);
@@ -155,11 +178,20 @@ final class FeedService {
         return;
       }
       answer = stored.toBytes();
-      segmentCache.put(segment, answer);
-      if (segmentCache.size() > CACHED_SEGMENT_COUNT) {
-        segmentCache.remove(segmentCache.keySet().iterator().next());
+      if (!state.getUnrecordedSegments().contains(segment.withRendition(0))) {
+        cacheAnswer(segment, answer);
       }
     }
     host.sendToClient(connectionId, answer);
+  }
+
+  private void cacheAnswer(SegmentId segment, byte[] answer) {
+    segmentCache.put(segment, answer);
+    cachedBytes += answer.length;
+    for (Iterator<byte[]> oldest = segmentCache.values().iterator();
+        cachedBytes > MAX_CACHED_BYTES; ) {
+      cachedBytes -= oldest.next().length;
+      oldest.remove();
+    }
   }
 }

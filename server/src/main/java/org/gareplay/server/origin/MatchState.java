@@ -1,14 +1,18 @@
 package org.gareplay.server.origin;
 
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
-import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
@@ -16,8 +20,11 @@ import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.replication.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 
-/** The committed state of the match. It holds indexes; manifests and video stay on disk. */
+/** The committed state of the match. It holds indexes; descriptions and video stay on disk. */
 public final class MatchState {
+  /** Covers the replay to a reconnecting edge: 10 s of 16 streams of 200 ms with 5 renditions. */
+  private static final int CACHED_MANIFEST_COUNT = 4096;
+
   private final ReplicatedLog log;
   private final Signer signer;
   private final Catalogue catalogue = new Catalogue();
@@ -26,23 +33,28 @@ public final class MatchState {
   /** Live streams and published uploads. Other uploads never leave the origin. */
   private final Set<Integer> publicStreamIds = new HashSet<>();
 
+  /** In log order, the saved live segments whose deadlines are not in the log yet. */
+  private final Set<SegmentId> unrecordedSegments = new LinkedHashSet<>();
+
+  /** Deadlines that a leader has signed, until the log holds them. */
+  private final Map<SegmentId, Long> unrecordedDeadlinesMs = new HashMap<>();
+
+  private final Map<Manifest, SignedRecord> signedManifests = new LinkedHashMap<>();
   private @Nullable SignedRecord directoryRecord;
   private int segmentCount;
+  private long lastEntryTimeMs;
 
   MatchState(ReplicatedLog log, Signer signer) {
     this.log = log;
     this.signer = signer;
   }
 
-  void applyChange(int logIndex, Change change) {
+  void applyEntry(int logIndex, MatchEntry entry) {
+    lastEntryTimeMs = Math.max(lastEntryTimeMs, entry.timeMs());
+    Change change = entry.change();
     SignedRecord record = change.record();
     if (record != null) {
-      if (record.getBody() instanceof Manifest manifest) {
-        indexesByStreamId
-            .computeIfAbsent(manifest.segment().streamId(), id -> new SegmentIndex())
-            .addSegment(logIndex, change.requestId());
-        segmentCount++;
-      } else if (record.getBody() instanceof Directory directory) {
+      if (record.getBody() instanceof Directory directory) {
         applyDirectory(record, directory);
       } else if (record.getBody() instanceof ClipEntry) {
         catalogue.addEntry(logIndex);
@@ -53,6 +65,10 @@ public final class MatchState {
     if (change.clip() != null) {
       applyClip(change.clip());
     }
+    if (change.segment() != null) {
+      applySegment(logIndex, change.requestId(), change.segment());
+    }
+    entry.deadlines().forEach(this::applyDeadline);
   }
 
   private void applyDirectory(SignedRecord record, Directory directory) {
@@ -71,15 +87,53 @@ public final class MatchState {
       return;
     }
     if (clip.state() == Clip.State.PUBLISHED) {
-      publicStreamIds.add(clip.firstSegment().streamId());
+      publicStreamIds.add(clip.content().streamId());
     } else if (clip.state() == Clip.State.WITHDRAWN) {
-      publicStreamIds.remove(clip.firstSegment().streamId());
+      publicStreamIds.remove(clip.content().streamId());
       if (previous != null && previous.state() == Clip.State.PENDING) {
         // A rejected upload frees its space. What the arena has seen stays in the archive.
         clip.listSegments().forEach(segment -> log.deleteBlob(getLogIndex(segment)));
-        indexesByStreamId.remove(clip.firstSegment().streamId());
+        indexesByStreamId.remove(clip.content().streamId());
       }
     }
+  }
+
+  private void applySegment(int logIndex, long token, SavedSegment segment) {
+    indexesByStreamId
+        .computeIfAbsent(segment.streamId(), id -> new SegmentIndex())
+        .addSegment(logIndex, token, segment);
+    segmentCount++;
+    if (segment.live()) {
+      unrecordedSegments.add(segment.getId());
+    }
+  }
+
+  private void applyDeadline(MatchEntry.Deadline deadline) {
+    SegmentId segment = deadline.segment();
+    if (unrecordedSegments.remove(segment)) {
+      SegmentIndex index = getIndex(segment.streamId());
+      index.setDeadlineMs(index.findNumber(segment.number()), deadline.deadlineMs());
+      unrecordedDeadlinesMs.remove(segment);
+    }
+  }
+
+  /** Remembers a signed deadline, possibly before this replica has applied its segment. */
+  void addUnrecordedDeadline(MatchEntry.Deadline deadline) {
+    SegmentId segment = deadline.segment();
+    if (unrecordedSegments.contains(segment) || !isSaved(segment)) {
+      unrecordedDeadlinesMs.put(segment, deadline.deadlineMs());
+    }
+  }
+
+  Collection<SegmentId> getUnrecordedSegments() {
+    return Collections.unmodifiableSet(unrecordedSegments);
+  }
+
+  /** Returns the deadline of a saved live segment, or 0 if this replica knows of none. */
+  long getDeadlineMs(SegmentId segment) {
+    SegmentIndex index = getIndex(segment.streamId());
+    return unrecordedDeadlinesMs.getOrDefault(
+        segment.withRendition(0), index.getDeadlineMs(index.findNumber(segment.number())));
   }
 
   /** Returns a directory of version 0 without streams until the match has begun. */
@@ -114,30 +168,77 @@ public final class MatchState {
     return getIndex(streamId).getCount();
   }
 
+  /** Returns up to {@code limit} saved segments whose numbers are at least {@code firstNumber}. */
+  public List<SegmentId> listSegments(int streamId, int firstNumber, int limit) {
+    SegmentIndex index = getIndex(streamId);
+    return IntStream.range(index.countBelow(firstNumber), index.getCount())
+        .limit(limit)
+        .mapToObj(segmentIndex -> new SegmentId(streamId, index.getNumber(segmentIndex)))
+        .toList();
+  }
+
   public boolean isSaved(SegmentId segment) {
-    return segment.number() >= 0 && segment.number() < getSegmentCount(segment.streamId());
+    return getIndex(segment.streamId()).findNumber(segment.number()) >= 0
+        && (segment.rendition() == 0
+            || segment.rendition() < readDescription(segment).renditions().size());
   }
 
   /** Reads the manifest of a saved segment. */
   public Manifest readManifest(SegmentId segment) {
-    return (Manifest) readManifestRecord(segment).getBody();
+    return createManifest(readEntry(getLogIndex(segment)), segment.rendition());
   }
 
-  /** Reads a saved segment, or returns null while its file is being repaired. */
+  /** Until this replica learns a live segment's deadline, it assumes the earliest possible one. */
+  private Manifest createManifest(MatchEntry entry, int rendition) {
+    SavedSegment segment = Objects.requireNonNull(entry.change().segment());
+    long deadlineMs = getDeadlineMs(segment.getId());
+    if (segment.live() && deadlineMs == 0) {
+      deadlineMs = entry.timeMs() + getDirectory().playoutDelayMs();
+    }
+    return segment.createManifest(rendition, deadlineMs);
+  }
+
+  /** Returns the manifest of each rendition. Every replica produces the same bytes. */
+  List<SignedRecord> signManifests(SegmentId segment) {
+    MatchEntry entry = readEntry(getLogIndex(segment));
+    return IntStream.range(0, Objects.requireNonNull(entry.change().segment()).renditions().size())
+        .mapToObj(rendition -> signManifest(entry, rendition))
+        .toList();
+  }
+
+  private SignedRecord signManifest(MatchEntry entry, int rendition) {
+    SignedRecord record =
+        signedManifests.computeIfAbsent(
+            createManifest(entry, rendition),
+            manifest -> signer.signRecord(manifest, entry.timeMs()));
+    if (signedManifests.size() > CACHED_MANIFEST_COUNT) {
+      signedManifests.remove(signedManifests.keySet().iterator().next());
+    }
+    return record;
+  }
+
+  /** Reads one rendition of a saved segment, or returns null while its file is being repaired. */
   public OriginMessage.@Nullable StoredSegment readSegment(SegmentId segment) {
     WireReader blob = log.readBlob(getLogIndex(segment));
     if (blob == null) {
       return null;
     }
-    SignedRecord record = readManifestRecord(segment);
-    List<GenerationInfo> generations = ((Manifest) record.getBody()).generations();
+    MatchEntry entry = readEntry(getLogIndex(segment));
+    SavedSegment description = Objects.requireNonNull(entry.change().segment());
+    blob.skipBytes(description.getBlobOffset(segment.rendition()));
     return new OriginMessage.StoredSegment(
-        record,
-        generations.stream().map(generation -> blob.readBytes(generation.length())).toList());
+        signManifest(entry, segment.rendition()),
+        description.renditions().get(segment.rendition()).generations().stream()
+            .map(generation -> blob.readBytes(generation.length()))
+            .toList());
   }
 
   @Nullable SignedRecord getDirectoryRecord() {
     return directoryRecord;
+  }
+
+  long getLastEntryTimeMs() {
+    return lastEntryTimeMs;
   }
 
   Signer getSigner() {
@@ -153,15 +254,20 @@ public final class MatchState {
     return index == null ? new SegmentIndex() : index;
   }
 
-  SignedRecord readManifestRecord(SegmentId segment) {
-    return readRecord(getLogIndex(segment));
+  SavedSegment readDescription(SegmentId segment) {
+    return Objects.requireNonNull(readEntry(getLogIndex(segment)).change().segment());
   }
 
   SignedRecord readRecord(int logIndex) {
-    return Objects.requireNonNull(Change.parseChange(log.readPayload(logIndex), signer).record());
+    return Objects.requireNonNull(readEntry(logIndex).change().record());
+  }
+
+  private MatchEntry readEntry(int logIndex) {
+    return MatchEntry.parseEntry(log.readPayload(logIndex), signer);
   }
 
   private int getLogIndex(SegmentId segment) {
-    return getIndex(segment.streamId()).getLogIndex(segment.number());
+    SegmentIndex index = getIndex(segment.streamId());
+    return index.getLogIndex(index.findNumber(segment.number()));
   }
 }

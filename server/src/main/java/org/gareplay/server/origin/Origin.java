@@ -4,10 +4,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.gareplay.media.LayerChunk;
-import org.gareplay.protocol.record.Manifest;
-import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.origin.ClientTransport.Client;
 import org.gareplay.server.replication.ReplicaConfig;
 import org.gareplay.server.replication.ReplicaContext;
 import org.gareplay.server.replication.ReplicatedLog;
@@ -19,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One origin replica as a deterministic state machine without sockets, threads or a clock. The
- * driver serialises all calls, passes the server time in microseconds since the epoch, and reads
+ * driver serialises all calls, passes a monotonic time in microseconds since the epoch, and reads
  * {@link #getNextTimerUs} after each call. Byte arrays are immutable and may be retained.
  *
  * <p>A disk failure is thrown to the driver, which must stop the replica.
@@ -31,10 +30,13 @@ public final class Origin {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final MatchState state;
+  private final MatchTimeService time;
+  private final ClientTransport clients;
+  private final EntryWriter entries;
+  private final PublicationService publications;
   private final FeedService feed;
   private final CommandService commands;
   private final IngestService ingest;
-  private final OriginHost host;
   private final ReplicatedLog.Listener logListener = new LogListener();
   private long malformedMessageCount;
 
@@ -44,7 +46,6 @@ public final class Origin {
    * @throws StorageFormatException if the stored data cannot be used
    */
   public Origin(OriginConfig config, OriginHost host, Disk disk, long nowUs) {
-    this.host = host;
     syncQueue = new SyncQueue(disk, host::requestDiskSync);
     // Request ids and incarnations must differ between replicas and restarts, even with one seed.
     SplittableRandom random =
@@ -61,9 +62,13 @@ public final class Origin {
     log = new ReplicatedLog(context);
     state = new MatchState(log, new Signer(config.signingKey()));
     Replica replica = new Replica(config, host, context, log, state);
-    feed = new FeedService(replica);
-    commands = new CommandService(replica, this::hasPublisher);
-    ingest = new IngestService(replica, feed, commands);
+    time = new MatchTimeService(replica);
+    clients = new ClientTransport(replica);
+    entries = new EntryWriter(replica, time);
+    feed = new FeedService(replica, time, clients);
+    commands = new CommandService(replica, time, entries, this::hasPublisher);
+    ingest = new IngestService(replica, time, clients, entries, feed, commands);
+    publications = new PublicationService(replica, time, entries, feed, ingest::onSegmentPublished);
   }
 
   /** Handles a message from an authenticated peer. */
@@ -73,32 +78,60 @@ public final class Origin {
 
   /** Handles a message from an authenticated publisher. */
   public void onPublisherMessage(long nowUs, int connectionId, byte[] bytes) {
-    handleMessage(
-        nowUs,
-        () -> {
-          OriginMessage message = OriginMessage.parseMessage(bytes);
-          if (message instanceof OriginMessage.Probe probe && log.isLeader()) {
-            ingest.onProbe(connectionId, probe);
-          } else if (message instanceof OriginMessage.Chunk chunk && log.isLeader()) {
-            ingest.onChunk(connectionId, chunk);
-          }
-        });
+    handleMessage(nowUs, () -> dispatchPublisherMessage(getLocalClient(connectionId), bytes));
   }
 
   /** Handles a message from an authenticated edge. */
   public void onEdgeMessage(long nowUs, int connectionId, byte[] bytes) {
-    handleMessage(
-        nowUs,
-        () -> {
-          OriginMessage message = OriginMessage.parseMessage(bytes);
-          if (message instanceof OriginMessage.Subscription subscription) {
-            feed.onSubscription(connectionId, subscription);
-          } else if (message instanceof OriginMessage.Fetch fetch) {
-            feed.onFetch(connectionId, fetch.segment());
-          } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
-            feed.onEdgeMessage(edgeMessage);
-          }
-        });
+    handleMessage(nowUs, () -> dispatchEdgeMessage(getLocalClient(connectionId), bytes));
+  }
+
+  private Client getLocalClient(int connectionId) {
+    return new Client(context.getConfig().replicaId(), connectionId);
+  }
+
+  private void dispatchPublisherMessage(Client client, byte[] bytes) {
+    OriginMessage message = OriginMessage.parseMessage(bytes);
+    if (message instanceof OriginMessage.Probe probe) {
+      answerHeartbeat(PeerMessageKind.FROM_PUBLISHER, client, probe.heartbeat(), bytes);
+      if (time.isServing()) {
+        ingest.onProbe(client, probe);
+      }
+    } else if (message instanceof OriginMessage.Chunk chunk) {
+      if (time.isServing()) {
+        // On a slow link, probes wait behind chunks; this shows that the path works.
+        clients.sendMessage(client, time.createReply(MatchClock.UNKNOWN));
+        ingest.onChunk(client, chunk);
+      } else {
+        clients.forwardToLeader(PeerMessageKind.FROM_PUBLISHER, client, bytes);
+      }
+    }
+  }
+
+  private void dispatchEdgeMessage(Client client, byte[] bytes) {
+    OriginMessage message = OriginMessage.parseMessage(bytes);
+    if (message instanceof OriginMessage.Subscription subscription) {
+      answerHeartbeat(PeerMessageKind.FROM_EDGE, client, subscription.heartbeat(), bytes);
+      feed.onSubscription(client, subscription);
+    } else if (message instanceof OriginMessage.Fetch fetch && clients.isLocal(client)) {
+      feed.onFetch(client.connectionId(), fetch.segment());
+    } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
+      if (log.isLeader()) {
+        feed.onEdgeMessage(edgeMessage);
+      } else {
+        clients.forwardToLeader(PeerMessageKind.FROM_EDGE, client, bytes);
+      }
+    }
+  }
+
+  private void answerHeartbeat(
+      PeerMessageKind kind, Client client, OriginMessage.Heartbeat heartbeat, byte[] message) {
+    time.onWitness(heartbeat.witnessUs());
+    if (time.isServing()) {
+      clients.sendMessage(client, time.createReply(heartbeat.sentUs()));
+    } else if (heartbeat.relayRequested()) {
+      clients.forwardToLeader(kind, client, message);
+    }
   }
 
   public void onDiskSynced(long nowUs) {
@@ -110,7 +143,7 @@ public final class Origin {
   }
 
   public long getNextTimerUs() {
-    return log.getNextTimerUs();
+    return Math.min(log.getNextTimerUs(), time.getNextTimerUs());
   }
 
   /** Executes {@code command} through the leader. {@code callback} must not call this object. */
@@ -118,9 +151,7 @@ public final class Origin {
     handleEvent(nowUs, () -> commands.submitCommand(command, callback));
   }
 
-  /**
-   * Stores and publishes an operator's clip; each element of {@code segments} is a whole segment.
-   */
+  /** Stores and publishes an operator's clip of whole {@link StreamFormat#BASIC} segments. */
   public void uploadClip(
       long nowUs,
       String name,
@@ -136,7 +167,7 @@ public final class Origin {
         nowUs,
         () ->
             commands.submitInOrder(
-                upload.createCommands(commands.drawStreamId(), context.getNowMs()).iterator(),
+                upload.createCommands(commands.drawStreamId(), time.getWallClockMs()).iterator(),
                 callback));
   }
 
@@ -165,7 +196,8 @@ public final class Origin {
         state.getCatalogue().getClipCount(),
         state.getKeyIndex(),
         feed.getSubscriberCount(),
-        malformedMessageCount);
+        malformedMessageCount,
+        time.getWallClockSkewMs());
   }
 
   private boolean hasPublisher(String stream) {
@@ -194,45 +226,46 @@ public final class Origin {
     handler.run();
     do {
       log.runDueTasks(logListener);
+      time.runDueTasks();
+      publications.publishChanges();
       commands.advanceCommands();
-    } while (log.getNextTimerUs() <= nowUs);
+      entries.proposeDueEntry();
+    } while (getNextTimerUs() <= nowUs);
     syncQueue.startPendingSync(nowUs);
   }
 
   private final class LogListener implements ReplicatedLog.Listener {
     @Override
     public void applyEntry(int index, byte[] payload) {
-      Change change = Change.parseChange(payload, state.getSigner());
-      state.applyChange(index, change);
-      SignedRecord record = change.record();
-      Manifest manifest = record != null && record.getBody() instanceof Manifest body ? body : null;
-      boolean liveSegment = manifest != null && manifest.deadlineMs() != 0;
-      if (!liveSegment) {
-        commands.onChangeApplied(change);
-      }
-      if (record == null) {
-        return;
-      }
-      host.onPublished(record);
-      if (manifest == null || liveSegment) {
-        feed.pushRecord(record);
-      }
-      if (liveSegment) {
-        ingest.onSegmentSaved(change.requestId(), record);
-      }
+      MatchEntry entry = MatchEntry.parseEntry(payload, state.getSigner());
+      state.applyEntry(index, entry);
+      commands.onChangeApplied(entry.change());
+      publications.onChangeApplied(index, entry.change());
     }
 
     @Override
     public void onLeadershipChanged() {
-      state.getSigner().clearPendingRotation();
+      time.onLeadershipChanged();
+      entries.onLeadershipChanged();
       ingest.onLeadershipChanged();
       commands.onLeadershipChanged();
-      feed.onLeadershipChanged();
+      publications.onLeadershipChanged();
     }
 
     @Override
-    public void onPeerMessage(int replicaId, WireReader message) {
-      commands.onPeerMessage(replicaId, message);
+    public void onPeerMessage(int replicaId, WireReader in) {
+      switch (PeerMessageKind.readFrom(in)) {
+        case COMMAND_REQUEST -> commands.onPeerRequest(replicaId, in);
+        case COMMAND_REPLY -> commands.onPeerReply(in);
+        case PING -> time.onPing(replicaId, in);
+        case PONG -> time.onPong(replicaId, in);
+        case CLOCK_SAMPLE -> time.onClockSample(in);
+        case DEADLINE -> state.addUnrecordedDeadline(MatchEntry.Deadline.readFrom(in));
+        case FROM_PUBLISHER ->
+            dispatchPublisherMessage(new Client(replicaId, in.readInt32()), in.readBlob());
+        case FROM_EDGE -> dispatchEdgeMessage(new Client(replicaId, in.readInt32()), in.readBlob());
+        case TO_CLIENTS -> clients.deliverRelayedMessage(in);
+      }
     }
   }
 }

@@ -11,6 +11,14 @@ public interface OriginHost extends PeerTransport {
   /** Asks for {@code Disk.completeSync}, then {@link Origin#onDiskSynced}. One runs at a time. */
   void requestDiskSync();
 
-  /** Reports a committed record. Every replica reports it, and again after each restart. */
+  /** Returns the wall-clock time minus the monotonic time that the driver passes as nowUs. */
+  default long getWallClockOffsetUs() {
+    return 0;
+  }
+
+  /**
+   * Reports a committed record, possibly more than once. The leader reports the manifests of live
+   * segments; every replica reports directories, clip entries and rotations.
+   */
   default void onPublished(SignedRecord record) {}
 }

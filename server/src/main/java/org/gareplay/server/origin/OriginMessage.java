@@ -1,14 +1,18 @@
 package org.gareplay.server.origin;
 
+import java.io.ByteArrayOutputStream;
 import java.util.List;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.StreamFormats;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
@@ -17,7 +21,10 @@ import org.gareplay.protocol.wire.WireWriter;
 /** A message between an origin replica and a publisher or an edge: version, type code, fields. */
 @SuppressWarnings("ArrayRecordComponent") // Buffers are passed without copying and never compared.
 public sealed interface OriginMessage {
-  int VERSION = 1;
+  int VERSION = 2;
+
+  /** A publisher has at most this many segments on their way to the log. */
+  int MAX_WINDOW_SEGMENT_COUNT = 32;
 
   /** Writes the type code and the fields. */
   void writeTo(WireWriter writer);
@@ -33,18 +40,33 @@ public sealed interface OriginMessage {
     WireReader.checkRange("origin protocol version", in.readUint8(), VERSION, VERSION);
     int typeCode = in.readUint8();
     return switch (typeCode) {
-      case 1 -> new Probe(IngestPosition.readFrom(in), in.readInt32());
-      case 2 -> new ProbeReply(in.readInt32(), in.readUint16(), in.readUint16());
+      case 1 ->
+          new Probe(
+              Heartbeat.readFrom(in),
+              in.readString(),
+              in.readInt64(),
+              StreamFormats.readFormat(in),
+              in.readInt64(),
+              in.readInt64(),
+              in.readInt64(),
+              in.readInt32());
+      case 2 -> new ProbeReply(in.readInt32(), in.readInt64(), in.readInt64());
       case 3 ->
           new Chunk(
-              IngestPosition.readFrom(in),
-              in.readInt32("chunk age", 0, Integer.MAX_VALUE),
+              in.readString(),
+              in.readInt64(),
+              in.readInt64(),
+              in.readInt64(),
+              in.readInt64(),
+              StreamFormats.readFormat(in),
+              readTime(in),
               in.readBoolean(),
               readChunk(in));
       case 4 -> new Acknowledgement(in.readInt64(), readRecord(in, Manifest.class));
       case 5 -> new Refusal(in.readInt64(), in.readBoolean(), in.readString());
       case 6 ->
           new Subscription(
+              Heartbeat.readFrom(in),
               in.readInt32(),
               in.readInt64(),
               in.readInt32(),
@@ -54,7 +76,7 @@ public sealed interface OriginMessage {
               in.readInt64(),
               in.readInt32(),
               in.readInt32(),
-              in.readList(4096, element -> readRecord(element, RecordBody.class)));
+              in.readList(0xffff, element -> readRecord(element, RecordBody.class)));
       case 8 -> new Generation(readRecord(in, GenerationAnnouncement.class), in.readBlob());
       case 9 -> new Fetch(SegmentId.readFrom(in));
       case 10 ->
@@ -62,6 +84,7 @@ public sealed interface OriginMessage {
               readRecord(in, Manifest.class),
               in.readList(Manifest.MAX_GENERATION_COUNT, WireReader::readBlob));
       case 11 -> new EdgeMessage(in.readInt32(), in.readBlob());
+      case 12 -> new LeaderReply(in.readUint8(), in.readInt64(), readTime(in), in.readInt64());
       default -> throw new UnknownTypeException("origin message", typeCode);
     };
   }
@@ -75,64 +98,137 @@ public sealed interface OriginMessage {
     return record;
   }
 
-  static LayerChunk readChunk(WireReader reader) {
+  /** Reads a match time, in either unit, or {@link MatchClock#UNKNOWN}. */
+  static long readTime(WireReader reader) {
+    long time = reader.readInt64();
+    // The limit is 2,283 years in microseconds, which records can still express in milliseconds.
+    if (time < MatchClock.UNKNOWN || time >= 1L << 56) {
+      throw new MalformedMessageException("match time is " + time + ", expected -1 to 2^56");
+    }
+    return time;
+  }
+
+  static CaptureChunk readChunk(WireReader reader) {
+    boolean keyFrame = reader.readBoolean();
+    List<LayerChunk> renditions =
+        reader.readList(StreamFormat.MAX_RENDITION_COUNT, OriginMessage::readLayers);
+    try {
+      return new CaptureChunk(renditions, keyFrame);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedMessageException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  static LayerChunk readLayers(WireReader reader) {
     int durationMs = reader.readInt32("chunk duration", 0, 1 << 24);
     boolean endOfSegment = reader.readBoolean();
     return new LayerChunk(reader.readBlob(), reader.readBlob(), durationMs, endOfSegment);
   }
 
-  static WireWriter writeChunk(WireWriter writer, LayerChunk chunk) {
+  static WireWriter writeChunk(WireWriter writer, CaptureChunk chunk) {
     return writer
-        .writeInt32(chunk.durationMs())
-        .writeBoolean(chunk.endOfSegment())
-        .writeBlob(chunk.keyBytes())
-        .writeBlob(chunk.dependentBytes());
+        .writeBoolean(chunk.keyFrame())
+        .writeList(
+            chunk.renditions(),
+            (out, layers) ->
+                out.writeInt32(layers.durationMs())
+                    .writeBoolean(layers.endOfSegment())
+                    .writeBlob(layers.keyBytes())
+                    .writeBlob(layers.dependentBytes()));
   }
 
   /**
-   * A publisher's progress in its oldest unacknowledged segment.
+   * The part of a client's periodic message that a {@link LeaderReply} answers.
    *
-   * @param publisherId random for each run of a publisher
-   * @param segmentToken random idempotency key of the segment, or 0 if the publisher is idle
-   * @param chunkIndex index of the next chunk that the publisher sends to this replica
+   * @param sentUs the client's monotonic time
+   * @param witnessUs the client's reading of match time, or {@link MatchClock#UNKNOWN}
+   * @param relayRequested whether a follower should pass the message to the leader
    */
-  record IngestPosition(String stream, long publisherId, long segmentToken, int chunkIndex) {
-    static IngestPosition readFrom(WireReader in) {
-      return new IngestPosition(in.readString(), in.readInt64(), in.readInt64(), in.readUint16());
+  record Heartbeat(long sentUs, long witnessUs, boolean relayRequested) {
+    static Heartbeat readFrom(WireReader in) {
+      return new Heartbeat(in.readInt64(), readTime(in), in.readBoolean());
     }
 
     WireWriter writeTo(WireWriter writer) {
-      return writer
-          .writeString(stream)
-          .writeInt64(publisherId)
-          .writeInt64(segmentToken)
-          .writeInt16(chunkIndex);
+      return writer.writeInt64(sentUs).writeInt64(witnessUs).writeBoolean(relayRequested);
     }
   }
 
-  /** A publisher's heartbeat to every replica. Only the leader answers. */
-  record Probe(IngestPosition position, int attempt) implements OriginMessage {
-    @Override
-    public void writeTo(WireWriter writer) {
-      position.writeTo(writer.writeInt8(1)).writeInt32(attempt);
-    }
-  }
-
-  /** Says how many of the {@code sentCount} chunks that preceded a probe the leader holds. */
-  record ProbeReply(int attempt, int sentCount, int receivedCount) implements OriginMessage {
-    @Override
-    public void writeTo(WireWriter writer) {
-      writer.writeInt8(2).writeInt32(attempt).writeInt16(sentCount).writeInt16(receivedCount);
-    }
-  }
-
-  /** Video that was captured {@code ageMs} ago. The publisher's clock need not be synchronised. */
-  record Chunk(IngestPosition position, int ageMs, boolean endOfFeed, LayerChunk chunk)
+  /**
+   * Shows a client its path to the leader, and the match time.
+   *
+   * @param echoedUs the heartbeat's {@code sentUs}, or {@link MatchClock#UNKNOWN} after a chunk
+   * @param wallOffsetMs the median replica's wall-clock time minus match time
+   */
+  record LeaderReply(int leaderId, long echoedUs, long matchUs, long wallOffsetMs)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
-      writeChunk(
-          position.writeTo(writer.writeInt8(3)).writeInt32(ageMs).writeBoolean(endOfFeed), chunk);
+      writer
+          .writeInt8(12)
+          .writeInt8(leaderId)
+          .writeInt64(echoedUs)
+          .writeInt64(matchUs)
+          .writeInt64(wallOffsetMs);
+    }
+  }
+
+  /**
+   * A publisher's heartbeat to every replica. Only the leader answers.
+   *
+   * @param publisherId random for each run of a publisher
+   * @param format the format of the oldest unacknowledged segment, or else of the next one
+   * @param oldestToken random idempotency key of that segment, or 0 if the publisher is idle
+   * @param oldestSequence sequence number of that segment's first chunk
+   * @param sentSequence sequence number of the next chunk that the publisher sends
+   */
+  record Probe(
+      Heartbeat heartbeat,
+      String stream,
+      long publisherId,
+      StreamFormat format,
+      long oldestToken,
+      long oldestSequence,
+      long sentSequence,
+      int attempt)
+      implements OriginMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      heartbeat.writeTo(writer.writeInt8(1)).writeString(stream).writeInt64(publisherId);
+      StreamFormats.writeFormat(writer, format).writeInt64(oldestToken).writeInt64(oldestSequence);
+      writer.writeInt64(sentSequence).writeInt32(attempt);
+    }
+  }
+
+  /** Names the chunk that the leader expects, or -1 if it accepts none until a later probe. */
+  record ProbeReply(int attempt, long sentSequence, long nextSequence) implements OriginMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(2).writeInt32(attempt).writeInt64(sentSequence).writeInt64(nextSequence);
+    }
+  }
+
+  /**
+   * Video of the segment {@code token}, whose predecessor at the camera is {@code previousToken}.
+   *
+   * @param capturedAtMs match time of the end of capture, or {@link MatchClock#UNKNOWN}
+   */
+  record Chunk(
+      String stream,
+      long publisherId,
+      long sequence,
+      long token,
+      long previousToken,
+      StreamFormat format,
+      long capturedAtMs,
+      boolean endOfFeed,
+      CaptureChunk chunk)
+      implements OriginMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(3).writeString(stream).writeInt64(publisherId).writeInt64(sequence);
+      StreamFormats.writeFormat(writer.writeInt64(token).writeInt64(previousToken), format);
+      writeChunk(writer.writeInt64(capturedAtMs).writeBoolean(endOfFeed), chunk);
     }
   }
 
@@ -153,12 +249,12 @@ public sealed interface OriginMessage {
   }
 
   /** An edge's heartbeat to every replica. The leader answers with what the edge lacks. */
-  record Subscription(int edgeId, long matchId, int position, int clipSequence)
+  record Subscription(Heartbeat heartbeat, int edgeId, long matchId, int position, int clipSequence)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
-      writer
-          .writeInt8(6)
+      heartbeat
+          .writeTo(writer.writeInt8(6))
           .writeInt32(edgeId)
           .writeInt64(matchId)
           .writeInt32(position)
@@ -167,8 +263,8 @@ public sealed interface OriginMessage {
   }
 
   /**
-   * Brings an edge that has reached {@code requiredPosition} to {@code position}. A position counts
-   * the committed records of the match.
+   * Brings an edge that has reached {@code requiredPosition} to {@code position}. A position is a
+   * log index. Both are 0 in a replay that continues on a further page.
    */
   record Records(long matchId, int requiredPosition, int position, List<SignedRecord> records)
       implements OriginMessage {
@@ -224,10 +320,13 @@ public sealed interface OriginMessage {
 
     /** Returns the bytes that the camera produced. */
     public byte[] joinLayers() {
-      List<GenerationInfo> generations = ((Manifest) manifest.getBody()).generations();
-      return Layers.joinLayers(
-          SegmentBuilder.concatenateLayer(generations, contents, true),
-          SegmentBuilder.concatenateLayer(generations, contents, false));
+      ByteArrayOutputStream keyLayer = new ByteArrayOutputStream();
+      ByteArrayOutputStream dependentLayer = new ByteArrayOutputStream();
+      for (GenerationInfo generation : ((Manifest) manifest.getBody()).generations()) {
+        (generation.keyLayer() ? keyLayer : dependentLayer)
+            .writeBytes(contents.get(generation.index()));
+      }
+      return Layers.joinLayers(keyLayer.toByteArray(), dependentLayer.toByteArray());
     }
   }
 }

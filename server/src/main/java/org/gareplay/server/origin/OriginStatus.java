@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problem why the replica cannot accept video now, or null
  * @param keyIndex number of signing-key rotations
+ * @param clockSkewMs how far this replica's wall clock is ahead of the median replica's
  */
 public record OriginStatus(
     ReplicaStatus replica,
@@ -16,4 +17,5 @@ public record OriginStatus(
     int clipCount,
     int keyIndex,
     int edgeCount,
-    long malformedMessageCount) {}
+    long malformedMessageCount,
+    long clockSkewMs) {}

@@ -1,38 +1,98 @@
 package org.gareplay.server.origin;
 
-import java.io.ByteArrayOutputStream;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.GenerationCutter;
 import org.gareplay.protocol.record.GenerationInfo;
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.ReplicatedLog;
 
-/** Turns the chunks of one segment into generations and a manifest. */
+/** Turns the chunks of one segment into the generations and hashes of each rendition. */
 final class SegmentBuilder {
+  /** Limit on all renditions of a segment together, which share one blob. */
+  static final int MAX_TOTAL_BYTES = 16 << 20;
+
   private static final int MAX_DURATION_MS = 60_000;
   private static final int MAX_CHUNK_COUNT = 10_000;
 
-  private final SegmentId segment;
-  private final GenerationCutter cutter;
-  private final List<GenerationInfo> generations = new ArrayList<>();
-  private final List<byte[]> contents = new ArrayList<>();
-  private final MessageDigest sourceDigest = Sha256.createDigest();
-  private final MessageDigest keyDigest = Sha256.createDigest();
+  private static final class RenditionBuilder {
+    final SegmentId id;
+    final GenerationCutter cutter;
+    final List<GenerationInfo> generations = new ArrayList<>();
+    final List<byte[]> contents = new ArrayList<>();
+    final MessageDigest sourceDigest = Sha256.createDigest();
+    final MessageDigest keyDigest = Sha256.createDigest();
+
+    RenditionBuilder(SegmentId id, int generationTargetBytes) {
+      this.id = id;
+      cutter = new GenerationCutter(generationTargetBytes);
+    }
+
+    void addChunk(LayerChunk chunk, BiConsumer<GenerationInfo, byte[]> listener) {
+      byte[] source = Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes());
+      for (GenerationCutter.Generation generation : cutter.addChunk(chunk)) {
+        GenerationInfo info =
+            GenerationInfo.describeContent(
+                id, generations.size(), generation.keyLayer(), generation.content());
+        generations.add(info);
+        contents.add(generation.content());
+        listener.accept(info, generation.content());
+      }
+      if (chunk.endOfSegment() && generations.isEmpty()) {
+        throw new IllegalArgumentException(
+            "rendition " + id.rendition() + " of the segment is empty");
+      }
+      sourceDigest.update(source);
+      keyDigest.update(chunk.keyBytes());
+    }
+  }
+
+  /**
+   * A complete segment that is not durable yet.
+   *
+   * @param contents the generations of all renditions, in order
+   */
+  record Result(SavedSegment segment, List<byte[]> contents, int byteCount) {
+    /**
+     * Stores the contents as one blob, named after the generation ids; then calls {@code proposer}.
+     */
+    void replicateContents(ReplicatedLog log, Consumer<BlobId> proposer) {
+      long hash =
+          segment.renditions().stream()
+              .flatMap(rendition -> rendition.generations().stream())
+              .mapToLong(GenerationInfo::id)
+              .sum();
+      log.replicateBlob(hash, contents, proposer);
+    }
+  }
+
+  private final int streamId;
+  private final SegmentSlot slot;
+  private final StreamFormat format;
+  private final List<RenditionBuilder> renditions = new ArrayList<>();
+  private boolean keyFrame;
   private int chunkCount;
+  private int byteCount;
   private int durationMs;
 
-  SegmentBuilder(SegmentId segment, int generationTargetBytes) {
-    this.segment = segment;
-    cutter = new GenerationCutter(generationTargetBytes);
+  SegmentBuilder(int streamId, SegmentSlot slot, StreamFormat format, int generationTargetBytes) {
+    this.streamId = streamId;
+    this.slot = slot;
+    this.format = format;
+    for (int index = 0; index < format.getRenditionCount(); index++) {
+      renditions.add(
+          new RenditionBuilder(
+              new SegmentId(streamId, slot.number(), index), generationTargetBytes));
+    }
   }
 
   /**
@@ -41,62 +101,54 @@ final class SegmentBuilder {
    *
    * @throws IllegalArgumentException if the segment is malformed, empty or too large
    */
-  void addChunk(LayerChunk chunk, BiConsumer<GenerationInfo, byte[]> listener) {
-    durationMs += chunk.durationMs();
-    if (durationMs > MAX_DURATION_MS || ++chunkCount > MAX_CHUNK_COUNT) {
+  void addChunk(CaptureChunk chunk, BiConsumer<GenerationInfo, byte[]> listener) {
+    if (chunk.renditions().size() != renditions.size()) {
       throw new IllegalArgumentException(
-          "segment exceeds " + MAX_DURATION_MS + " ms or " + MAX_CHUNK_COUNT + " chunks");
+          "chunk has " + chunk.renditions().size() + " renditions, expected " + renditions.size());
     }
-    byte[] source = Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes());
-    for (GenerationCutter.Generation generation : cutter.addChunk(chunk)) {
-      GenerationInfo info =
-          GenerationInfo.describeContent(
-              segment, generations.size(), generation.keyLayer(), generation.content());
-      generations.add(info);
-      contents.add(generation.content());
-      listener.accept(info, generation.content());
+    keyFrame = chunkCount == 0 ? chunk.keyFrame() : keyFrame;
+    durationMs += chunk.getDurationMs();
+    byteCount += chunk.getByteCount();
+    if (durationMs > MAX_DURATION_MS
+        || ++chunkCount > MAX_CHUNK_COUNT
+        || byteCount > MAX_TOTAL_BYTES) {
+      throw new IllegalArgumentException(
+          "segment exceeds %d ms, %d chunks or %d bytes in all renditions"
+              .formatted(MAX_DURATION_MS, MAX_CHUNK_COUNT, MAX_TOTAL_BYTES));
     }
-    if (chunk.endOfSegment() && generations.isEmpty()) {
-      throw new IllegalArgumentException("segment is empty");
+    for (int index = 0; index < renditions.size(); index++) {
+      renditions.get(index).addChunk(chunk.renditions().get(index), listener);
     }
-    sourceDigest.update(source);
-    keyDigest.update(chunk.keyBytes());
   }
 
-  SegmentId getSegment() {
-    return segment;
-  }
-
-  int getChunkCount() {
-    return chunkCount;
-  }
-
-  /** Stores the generations as one blob, named after their ids, and then calls {@code proposer}. */
-  void replicateContent(ReplicatedLog log, Consumer<BlobId> proposer) {
-    log.replicateBlob(generations.stream().mapToLong(GenerationInfo::id).sum(), contents, proposer);
+  SegmentSlot getSlot() {
+    return slot;
   }
 
   /** Finishes the hashes, so it may be called only once. */
-  Manifest createManifest(long capturedAtMs, long deadlineMs, boolean last) {
-    return new Manifest(
-        segment,
-        durationMs,
-        capturedAtMs,
-        deadlineMs,
-        last,
-        Sha256.fromDigest(sourceDigest.digest()),
-        Sha256.fromDigest(keyDigest.digest()),
-        generations);
-  }
-
-  static byte[] concatenateLayer(
-      List<GenerationInfo> generations, List<byte[]> contents, boolean keyLayer) {
-    ByteArrayOutputStream layer = new ByteArrayOutputStream();
-    for (GenerationInfo generation : generations) {
-      if (generation.keyLayer() == keyLayer) {
-        layer.writeBytes(contents.get(generation.index()));
-      }
+  Result finishSegment(long nowMs, long capturedAtMs, boolean live, boolean last) {
+    List<SavedSegment.Rendition> descriptions = new ArrayList<>();
+    List<byte[]> contents = new ArrayList<>();
+    for (RenditionBuilder rendition : renditions) {
+      descriptions.add(
+          new SavedSegment.Rendition(
+              Sha256.fromDigest(rendition.sourceDigest.digest()),
+              Sha256.fromDigest(rendition.keyDigest.digest()),
+              rendition.generations));
+      contents.addAll(rendition.contents);
     }
-    return layer.toByteArray();
+    return new Result(
+        new SavedSegment(
+            streamId,
+            slot.alignToCompletion(nowMs),
+            format,
+            live,
+            keyFrame,
+            last,
+            durationMs,
+            capturedAtMs,
+            descriptions),
+        contents,
+        byteCount);
   }
 }

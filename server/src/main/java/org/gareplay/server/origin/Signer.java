@@ -22,68 +22,46 @@ final class Signer {
   private final List<byte[]> privateKeys = new ArrayList<>();
   private final List<SignedRecord> rotations = new ArrayList<>();
 
-  /** While a rotation is being committed: the last time at which the current key is valid. */
-  private long maxSigningTimeMs = Long.MAX_VALUE;
-
+  /** 0 until the first directory is applied. */
   private long matchId;
 
   Signer(byte[] firstKey) {
     privateKeys.add(firstKey);
   }
 
-  SignedRecord signRecord(RecordBody body, long nowMs) {
+  /** Signs with the key that was in use at {@code signedAtMs}, so the result is reproducible. */
+  SignedRecord signRecord(RecordBody body, long signedAtMs) {
     int keyIndex = 0;
     while (keyIndex < rotations.size()
-        && rotations.get(keyIndex).getSignedAtMs() + ACTIVATION_DELAY_MS <= nowMs) {
+        && rotations.get(keyIndex).getSignedAtMs() + ACTIVATION_DELAY_MS <= signedAtMs) {
       keyIndex++;
     }
+    return signWithKey(body, signedAtMs, keyIndex);
+  }
+
+  SignedRecord signWithKey(RecordBody body, long signedAtMs, int keyIndex) {
     return SignedRecord.signRecord(
         body,
         body instanceof Directory directory ? directory.matchId() : matchId,
-        Math.min(nowMs, maxSigningTimeMs),
+        signedAtMs,
         keyIndex,
-        privateKeys.get(keyIndex));
+        privateKeys.get(WireReader.checkRange("key index", keyIndex, 0, rotations.size())));
   }
 
   SignedRecord signRotation(byte[] nextKey, long nowMs) {
-    int keyIndex = rotations.size();
-    if (keyIndex == MAX_KEY_INDEX) {
+    if (rotations.size() == MAX_KEY_INDEX) {
       throw new CommandException(
           CommandResult.Status.CONFLICT,
           "a match allows at most " + MAX_KEY_INDEX + " key rotations");
     }
-    maxSigningTimeMs = nowMs + KeyChain.ROTATION_OVERLAP_MS;
     KeyRotation rotation =
         new KeyRotation(HexFormat.of().formatHex(SignedRecord.derivePublicKey(nextKey)));
-    return SignedRecord.signRecord(rotation, matchId, nowMs, keyIndex, privateKeys.get(keyIndex));
-  }
-
-  void clearPendingRotation() {
-    maxSigningTimeMs = Long.MAX_VALUE;
+    return signWithKey(rotation, nowMs, rotations.size());
   }
 
   void addKey(SignedRecord rotation, byte[] privateKey) {
-    clearPendingRotation();
     rotations.add(rotation);
     privateKeys.add(privateKey);
-  }
-
-  /** Parses a record of the log, and signs it again if it has version 1. */
-  SignedRecord loadRecord(byte[] bytes) {
-    if (!LegacyRecord.isLegacy(bytes)) {
-      return SignedRecord.parseRecord(bytes);
-    }
-    LegacyRecord legacy = LegacyRecord.parseRecord(bytes);
-    if (matchId == 0) {
-      checkFirstKey(legacy::isSignedBy);
-    }
-    int keyIndex = WireReader.checkRange("key index", legacy.keyIndex(), 0, rotations.size());
-    return SignedRecord.signRecord(
-        legacy.body(),
-        legacy.body() instanceof Directory directory ? directory.matchId() : matchId,
-        legacy.signedAtMs(),
-        keyIndex,
-        privateKeys.get(keyIndex));
   }
 
   void startMatch(SignedRecord firstDirectory) {
@@ -91,8 +69,9 @@ final class Signer {
     matchId = firstDirectory.getMatchId();
   }
 
-  private void checkFirstKey(Predicate<byte[]> isSignedBy) {
-    if (!isSignedBy.test(SignedRecord.derivePublicKey(privateKeys.get(0)))) {
+  /** Checks the signature of the log's first record. Does nothing for later records. */
+  void checkFirstKey(Predicate<byte[]> isSignedBy) {
+    if (matchId == 0 && !isSignedBy.test(SignedRecord.derivePublicKey(privateKeys.get(0)))) {
       throw new StorageFormatException(
           "the match was signed with a different key; use its keys or a new data directory");
     }

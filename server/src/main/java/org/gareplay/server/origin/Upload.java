@@ -2,7 +2,9 @@ package org.gareplay.server.origin;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SegmentId;
 
@@ -10,41 +12,55 @@ import org.gareplay.protocol.record.SegmentId;
  * A normalised video file to store as a clip; each element of {@code segments} is a whole segment.
  */
 public record Upload(
-    String name, String title, int phoneId, Clip.State state, List<LayerChunk> segments) {
+    String name,
+    String title,
+    int phoneId,
+    Clip.State state,
+    StreamFormat format,
+    List<CaptureChunk> segments) {
   public Upload {
     Names.checkClipName(name);
     Names.checkTitle(title);
-    if (segments.isEmpty() || segments.size() > ClipEntry.MAX_SEGMENT_COUNT) {
+    int maxCount = ClipEntry.getMaxSegmentCount(format.segmentMs());
+    if (segments.isEmpty() || segments.size() > maxCount) {
       throw new IllegalArgumentException(
-          "clip has "
-              + segments.size()
-              + " segments, expected 1 to "
-              + ClipEntry.MAX_SEGMENT_COUNT);
+          "clip has " + segments.size() + " segments, expected 1 to " + maxCount);
+    }
+    if (!segments.get(0).keyFrame() || !segments.stream().allMatch(CaptureChunk::isEndOfSegment)) {
+      throw new IllegalArgumentException(
+          "clip must consist of whole segments, the first with a key frame");
     }
   }
 
-  List<Command> createCommands(int streamId, long nowMs) {
+  /** Describes an upload of {@link StreamFormat#BASIC}. */
+  public Upload(
+      String name, String title, int phoneId, Clip.State state, List<LayerChunk> segments) {
+    this(
+        name,
+        title,
+        phoneId,
+        state,
+        StreamFormat.BASIC,
+        segments.stream().map(CaptureChunk::new).toList());
+  }
+
+  List<Command> createCommands(int streamId, long createdAtMs) {
     List<Command> commands = new ArrayList<>();
     for (int number = 0; number < segments.size(); number++) {
       commands.add(
           new Command.StoreSegment(
               new SegmentId(streamId, number),
               number == segments.size() - 1,
+              format,
               segments.get(number)));
     }
-    int durationMs = segments.stream().mapToInt(LayerChunk::durationMs).sum();
+    int durationMs = segments.stream().mapToInt(CaptureChunk::getDurationMs).sum();
+    Clip.Content content =
+        new Clip.Content(
+            streamId, format, List.of(new ClipEntry.Run(0, segments.size())), durationMs);
     commands.add(
         new Command.AddClip(
-            new Clip(
-                name,
-                title,
-                Clip.Kind.UPLOAD,
-                state,
-                phoneId,
-                nowMs,
-                durationMs,
-                new SegmentId(streamId, 0),
-                segments.size())));
+            new Clip(name, title, Clip.Kind.UPLOAD, state, phoneId, createdAtMs, content)));
     return commands;
   }
 }

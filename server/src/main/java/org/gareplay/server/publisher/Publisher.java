@@ -1,9 +1,15 @@
 package org.gareplay.server.publisher;
 
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.wire.MalformedMessageException;
+import org.gareplay.server.feed.LeaderLink;
+import org.gareplay.server.origin.MatchClock;
 import org.gareplay.server.origin.Names;
 import org.gareplay.server.origin.OriginMessage;
 import org.gareplay.server.storage.Disk;
@@ -12,25 +18,41 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one live stream to the origin, without I/O of its own. Each chunk goes through the spool,
- * which keeps it until its segment is acknowledged.
+ * which keeps it until its segment is acknowledged. Every {@code nowUs} is a monotonic time.
  *
  * <p>The origin numbers the segments and recognises a retry by the segment's random token, so a
- * publisher needs no memory of earlier runs. It probes all replicas; the one that answers leads.
+ * publisher needs no memory of earlier runs. It sends a window of segments ahead of the
+ * acknowledgements, so an overloaded origin slows it down.
  */
 public final class Publisher {
   private static final long PROBE_INTERVAL_US = 50_000;
 
+  /** Leaves time to reach the leader through a follower within 1 s. */
+  private static final long LEADER_TIMEOUT_US = 500_000;
+
+  /** Sustains 25 Mbit/s while a commit takes up to 0.6 s. */
+  private static final int WINDOW_BYTES = 2 << 20;
+
   private final String stream;
+  private final StreamFormat format;
   private final int replicaCount;
   private final long randomSeed;
   private final PublisherHost host;
   private final Spool spool;
   private final SyncQueue syncQueue;
+  private final LeaderLink link = new LeaderLink(LEADER_TIMEOUT_US);
+
+  /** By sequence number, the local capture times of chunks that preceded the match time. */
+  private final NavigableMap<Long, Long> untimedChunksUs = new TreeMap<>();
+
   private @Nullable SplittableRandom random;
   private long publisherId;
   private long nextProbeUs;
-  private int leaderId = -1;
-  private int sentChunkCount;
+
+  /** The replica that takes the chunks, or -1 until a probe is answered. */
+  private int receiverId = -1;
+
+  private long sentSequence;
 
   /** Changes whenever sending restarts, which makes the replies to earlier probes obsolete. */
   private int attempt;
@@ -40,9 +62,22 @@ public final class Publisher {
 
   private String lastRefusalReason = "";
 
+  /** Publishes a stream of {@link StreamFormat#BASIC}. */
   public Publisher(
       String stream, int replicaCount, long randomSeed, PublisherHost host, Disk disk) {
+    this(stream, StreamFormat.BASIC, replicaCount, randomSeed, host, disk);
+  }
+
+  /** {@code format} applies to new chunks; those in the spool keep their own. */
+  public Publisher(
+      String stream,
+      StreamFormat format,
+      int replicaCount,
+      long randomSeed,
+      PublisherHost host,
+      Disk disk) {
     this.stream = Names.checkStreamName(stream);
+    this.format = format;
     this.replicaCount = replicaCount;
     this.randomSeed = randomSeed;
     this.host = host;
@@ -61,11 +96,28 @@ public final class Publisher {
     return random;
   }
 
-  /** Adds a chunk whose capture ended now. {@code endOfFeed} marks the last chunk of the feed. */
   public void addChunk(long nowUs, LayerChunk chunk, boolean endOfFeed) {
-    spool.appendChunk(nowUs, chunk, endOfFeed, ensureStarted(nowUs).nextLong() | 1);
-    discardRejectedSegment();
-    sendChunks(nowUs);
+    addChunk(nowUs, new CaptureChunk(chunk), endOfFeed);
+  }
+
+  /** Adds a chunk whose capture ended now. {@code endOfFeed} marks the last chunk of the feed. */
+  public void addChunk(long nowUs, CaptureChunk chunk, boolean endOfFeed) {
+    addChunk(nowUs, chunk, endOfFeed, nowUs);
+  }
+
+  /** Adds a chunk whose capture ended at {@code capturedAtUs}. */
+  public void addChunk(long nowUs, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
+    MatchClock clock = link.getClock();
+    long capturedAtMs =
+        clock.isRunning() ? clock.convertPastUs(capturedAtUs) / 1000 : MatchClock.UNKNOWN;
+    long sequence =
+        spool.appendChunk(
+            chunk, capturedAtMs, endOfFeed, format, ensureStarted(nowUs).nextLong() | 1);
+    if (!clock.isRunning()) {
+      untimedChunksUs.put(sequence, capturedAtUs);
+    }
+    discardRejectedSegment(nowUs);
+    sendChunks();
     syncQueue.runAfterSync(() -> {});
     syncQueue.startPendingSync(nowUs);
   }
@@ -78,44 +130,57 @@ public final class Publisher {
       reportRefusal("malformed message from replica " + replicaId + ": " + e.getMessage(), false);
       return;
     }
-    if (message instanceof OriginMessage.ProbeReply reply) {
+    if (message instanceof OriginMessage.LeaderReply reply) {
+      link.onReply(nowUs, replicaId, reply);
+    } else if (message instanceof OriginMessage.ProbeReply reply) {
       if (rejection == null
           && reply.attempt() == attempt
-          && (replicaId != leaderId || reply.receivedCount() < reply.sentCount())) {
-        restartSending(nowUs, replicaId, reply.receivedCount());
+          && replicaId == link.getReplicaId(nowUs)
+          && (replicaId != receiverId || reply.nextSequence() < reply.sentSequence())) {
+        restartSending(reply.nextSequence() < 0 ? -1 : replicaId, reply.nextSequence());
       }
     } else if (message instanceof OriginMessage.Acknowledgement acknowledgement
         && isOldestSegment(acknowledgement.segmentToken())) {
       lastRefusalReason = "";
-      rejection = null;
-      spool.removeOldestSegment();
+      removeOldestSegment(nowUs);
       host.onAcknowledged((Manifest) acknowledgement.manifest().getBody());
-      restartSending(nowUs, replicaId, 0);
+      sendChunks();
     } else if (message instanceof OriginMessage.Refusal refusal
         && isOldestSegment(refusal.segmentToken())) {
+      restartSending(-1, 0);
       if (refusal.permanent()) {
         rejection = refusal;
       }
-      if (!discardRejectedSegment()) {
+      if (!discardRejectedSegment(nowUs)) {
         reportRefusal(refusal.reason(), false);
       }
-      restartSending(nowUs, -1, 0);
     }
   }
 
   /** Waits for the segment's last chunk, because its remainder must not become a segment. */
-  private boolean discardRejectedSegment() {
+  private boolean discardRejectedSegment(long nowUs) {
     if (rejection == null || !spool.isOldestComplete()) {
       return false;
     }
-    spool.removeOldestSegment();
-    reportRefusal(rejection.reason(), true);
-    rejection = null;
+    String reason = rejection.reason();
+    removeOldestSegment(nowUs);
+    reportRefusal(reason, true);
     return true;
   }
 
+  private void removeOldestSegment(long nowUs) {
+    spool.removeOldestSegment();
+    rejection = null;
+    untimedChunksUs.headMap(spool.getStartSequence()).clear();
+    if (receiverId < 0 || sentSequence < spool.getStartSequence()) {
+      restartSending(-1, 0);
+      nextProbeUs = nowUs;
+    }
+  }
+
   private boolean isOldestSegment(long segmentToken) {
-    return segmentToken != 0 && segmentToken == spool.getOldestToken();
+    Spool.Header oldest = spool.getOldestHeader();
+    return oldest != null && oldest.token() == segmentToken;
   }
 
   private void reportRefusal(String reason, boolean discarded) {
@@ -125,29 +190,34 @@ public final class Publisher {
     }
   }
 
-  private void restartSending(long nowUs, int replicaId, int chunkIndex) {
+  private void restartSending(int replicaId, long sequence) {
     attempt++;
-    leaderId = replicaId;
-    sentChunkCount = chunkIndex;
-    sendChunks(nowUs);
+    receiverId = replicaId;
+    sentSequence = Math.max(sequence, spool.getStartSequence());
+    sendChunks();
   }
 
-  private void sendChunks(long nowUs) {
-    for (; leaderId >= 0 && sentChunkCount < spool.getOldestChunkCount(); sentChunkCount++) {
-      Spool.Entry entry = spool.readOldestChunk(sentChunkCount);
-      int ageMs =
-          (int) Math.max(0, Math.min(Integer.MAX_VALUE, (nowUs - entry.capturedAtUs()) / 1000));
+  private void sendChunks() {
+    long windowEnd = spool.getWindowEnd(OriginMessage.MAX_WINDOW_SEGMENT_COUNT, WINDOW_BYTES);
+    for (; receiverId >= 0 && sentSequence < windowEnd; sentSequence++) {
+      Spool.Entry entry = spool.readChunk(sentSequence);
+      Long capturedAtUs = untimedChunksUs.get(sentSequence);
       host.sendToOrigin(
-          leaderId,
+          receiverId,
           new OriginMessage.Chunk(
-                  getPosition(sentChunkCount), ageMs, entry.endOfFeed(), entry.chunk())
+                  stream,
+                  publisherId,
+                  sentSequence,
+                  entry.header().token(),
+                  entry.header().previousToken(),
+                  entry.header().format(),
+                  capturedAtUs == null
+                      ? entry.capturedAtMs()
+                      : link.getClock().convertPastUs(capturedAtUs) / 1000,
+                  entry.endOfFeed(),
+                  entry.chunk())
               .toBytes());
     }
-  }
-
-  private OriginMessage.IngestPosition getPosition(int chunkIndex) {
-    return new OriginMessage.IngestPosition(
-        stream, publisherId, spool.getOldestToken(), chunkIndex);
   }
 
   public void onDiskSynced(long nowUs) {
@@ -157,15 +227,24 @@ public final class Publisher {
 
   public void onTimer(long nowUs) {
     ensureStarted(nowUs);
-    if (nowUs >= nextProbeUs) {
-      nextProbeUs = nowUs + PROBE_INTERVAL_US;
-      for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
-        host.sendToOrigin(
-            replicaId,
-            new OriginMessage.Probe(
-                    getPosition(replicaId == leaderId ? sentChunkCount : 0), attempt)
-                .toBytes());
-      }
+    if (nowUs < nextProbeUs) {
+      return;
+    }
+    nextProbeUs = nowUs + PROBE_INTERVAL_US;
+    Spool.Header oldest = spool.getOldestHeader();
+    for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
+      host.sendToOrigin(
+          replicaId,
+          new OriginMessage.Probe(
+                  link.createHeartbeat(nowUs, replicaId),
+                  stream,
+                  publisherId,
+                  oldest == null ? format : oldest.format(),
+                  oldest == null ? 0 : oldest.token(),
+                  spool.getStartSequence(),
+                  sentSequence,
+                  attempt)
+              .toBytes());
     }
   }
 

@@ -1,54 +1,76 @@
 package org.gareplay.server.publisher;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.StreamFormats;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.origin.MatchClock;
 import org.gareplay.server.origin.OriginMessage;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.StorageFormatException;
+import org.jspecify.annotations.Nullable;
 
-/** The unacknowledged segments of one stream: one file per segment, one frame per chunk. */
+/**
+ * The unacknowledged segments of one stream: one file per segment, one frame per chunk. The chunks
+ * have consecutive sequence numbers, which hold for one run.
+ */
 final class Spool {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}\\.spool");
 
-  /** A chunk and the publisher's time at the end of its capture. */
-  record Entry(long segmentToken, long capturedAtUs, boolean endOfFeed, LayerChunk chunk) {}
+  /**
+   * Identifies a segment.
+   *
+   * @param previousToken the segment that the camera produced before it, or 0 if that is unusable
+   */
+  record Header(long token, long previousToken, StreamFormat format) {}
+
+  /** A chunk and the match time of the end of its capture, or {@link MatchClock#UNKNOWN}. */
+  record Entry(Header header, long capturedAtMs, boolean endOfFeed, CaptureChunk chunk) {}
 
   private static final class SegmentFile {
     final String name;
     final List<Integer> frameOffsets = new ArrayList<>(List.of(0));
-    long token;
-    long capturedAtUs;
+    final long firstSequence;
+    final long precedingBytes;
+    final Header header;
+    final boolean keyFrame;
     boolean complete;
 
-    SegmentFile(String name) {
+    SegmentFile(
+        String name, long firstSequence, long precedingBytes, Header header, boolean keyFrame) {
       this.name = name;
+      this.firstSequence = firstSequence;
+      this.precedingBytes = precedingBytes;
+      this.header = header;
+      this.keyFrame = keyFrame;
     }
 
     int getSize() {
       return frameOffsets.get(frameOffsets.size() - 1);
     }
-
-    void addEntry(Entry entry, int frameBytes) {
-      frameOffsets.add(getSize() + frameBytes);
-      token = entry.segmentToken;
-      capturedAtUs = entry.capturedAtUs;
-      complete = entry.chunk.endOfSegment();
-    }
   }
 
   private final Disk disk;
   private final String stream;
-  private final ArrayDeque<SegmentFile> files = new ArrayDeque<>();
+  private final NavigableMap<Long, SegmentFile> filesBySequence = new TreeMap<>();
   private long nextFileNumber;
+  private long endSequence;
+  private long totalBytes;
+
+  /** The token that the next segment may name as its predecessor. */
+  private long previousToken;
 
   Spool(Disk disk, String stream) {
     this.disk = disk;
@@ -57,41 +79,58 @@ final class Spool {
       if (FILE_NAME.matcher(name).matches()) {
         nextFileNumber = HexFormat.fromHexDigitsToLong(name, 0, 16) + 1;
         try {
-          recoverFile(new SegmentFile(name));
+          recoverFile(name);
         } catch (MalformedMessageException e) {
           throw new StorageFormatException(
               "spool file " + name + " is malformed: " + e.getMessage());
         }
       }
     }
+    previousToken = 0;
   }
 
   /** Keeps the intact chunks, and ends the segment there if its capture was interrupted. */
-  private void recoverFile(SegmentFile file) {
-    byte[] bytes = disk.readBytes(file.name, 0, Math.toIntExact(disk.getSize(file.name)));
+  private void recoverFile(String name) {
+    byte[] bytes = disk.readBytes(name, 0, Math.toIntExact(disk.getSize(name)));
+    SegmentFile file = null;
+    long capturedAtMs = MatchClock.UNKNOWN;
     WireReader frame;
-    while (!file.complete
-        && (frame = Frames.openFrame(bytes, file.getSize(), Integer.MAX_VALUE)) != null) {
+    while ((file == null || !file.complete)
+        && (frame = Frames.openFrame(bytes, file == null ? 0 : file.getSize(), Integer.MAX_VALUE))
+            != null) {
       int frameBytes = Frames.HEADER_BYTES + frame.getRemaining();
-      file.addEntry(parseEntry(frame), frameBytes);
+      Entry entry = parseEntry(frame);
+      capturedAtMs = entry.capturedAtMs;
+      if (file == null) {
+        Header header = entry.header;
+        boolean predecessorTruncated = previousToken == 0 && !filesBySequence.isEmpty();
+        file =
+            addFile(
+                name,
+                predecessorTruncated ? new Header(header.token, 0, header.format) : header,
+                entry.chunk);
+      }
+      addFrame(file, entry.chunk, frameBytes);
     }
-    if (file.getSize() == 0) {
-      disk.deleteFile(file.name);
-      return;
-    }
-    files.add(file);
-    if (!file.complete) {
-      disk.truncateFile(file.name, file.getSize());
-      appendChunk(
-          file.capturedAtUs, new LayerChunk(new byte[0], new byte[0], 0, true), false, file.token);
+    if (file == null) {
+      disk.deleteFile(name);
+    } else if (!file.complete) {
+      disk.truncateFile(name, file.getSize());
+      LayerChunk end = new LayerChunk(new byte[0], new byte[0], 0, true);
+      List<LayerChunk> renditions =
+          Collections.nCopies(file.header.format.getRenditionCount(), end);
+      writeEntry(
+          file,
+          new Entry(file.header, capturedAtMs, false, new CaptureChunk(renditions, file.keyFrame)));
+      previousToken = 0;
     }
   }
 
   private Entry parseEntry(WireReader frame) {
     int version = frame.readUint8();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new StorageFormatException(
-          "spool has format version " + version + ", expected " + FORMAT_VERSION);
+          "spool has format version " + version + ", expected 1 to " + FORMAT_VERSION);
     }
     String spooledStream = frame.readString();
     if (!spooledStream.equals(stream)) {
@@ -102,43 +141,102 @@ final class Spool {
               + stream
               + "\"");
     }
+    long token = frame.readInt64();
+    if (version == 1) {
+      frame.readInt64(); // The capture time on the publisher's wall clock.
+      return new Entry(
+          new Header(token, 0, StreamFormat.BASIC),
+          MatchClock.UNKNOWN,
+          frame.readBoolean(),
+          new CaptureChunk(OriginMessage.readLayers(frame)));
+    }
     return new Entry(
-        frame.readInt64(), frame.readInt64(), frame.readBoolean(), OriginMessage.readChunk(frame));
+        new Header(token, frame.readInt64(), StreamFormats.readFormat(frame)),
+        OriginMessage.readTime(frame),
+        frame.readBoolean(),
+        OriginMessage.readChunk(frame));
   }
 
-  /** Appends to the open segment, or starts a segment under {@code unusedToken}. */
-  void appendChunk(long capturedAtUs, LayerChunk chunk, boolean endOfFeed, long unusedToken) {
-    if (files.isEmpty() || files.getLast().complete) {
-      files.add(new SegmentFile(HexFormat.of().toHexDigits(nextFileNumber++) + ".spool"));
-      files.getLast().token = unusedToken;
+  /**
+   * Appends to the open segment, or starts a segment of {@code format} under {@code unusedToken}.
+   * Returns the chunk's sequence number.
+   */
+  long appendChunk(
+      CaptureChunk chunk,
+      long capturedAtMs,
+      boolean endOfFeed,
+      StreamFormat format,
+      long unusedToken) {
+    SegmentFile file = filesBySequence.isEmpty() ? null : filesBySequence.lastEntry().getValue();
+    if (file == null || file.complete) {
+      String name = HexFormat.of().toHexDigits(nextFileNumber++) + ".spool";
+      file = addFile(name, new Header(unusedToken, previousToken, format), chunk);
     }
-    SegmentFile file = files.getLast();
+    writeEntry(file, new Entry(file.header, capturedAtMs, endOfFeed, chunk));
+    return endSequence - 1;
+  }
+
+  private SegmentFile addFile(String name, Header header, CaptureChunk firstChunk) {
+    SegmentFile file =
+        new SegmentFile(name, endSequence, totalBytes, header, firstChunk.keyFrame());
+    filesBySequence.put(endSequence, file);
+    previousToken = header.token;
+    return file;
+  }
+
+  private void writeEntry(SegmentFile file, Entry entry) {
     WireWriter writer = new WireWriter().writeInt8(FORMAT_VERSION).writeString(stream);
-    writer.writeInt64(file.token).writeInt64(capturedAtUs).writeBoolean(endOfFeed);
-    byte[] frame = Frames.encodeFrame(OriginMessage.writeChunk(writer, chunk).toByteArray());
+    writer.writeInt64(entry.header.token).writeInt64(entry.header.previousToken);
+    StreamFormats.writeFormat(writer, entry.header.format);
+    writer.writeInt64(entry.capturedAtMs).writeBoolean(entry.endOfFeed);
+    byte[] frame = Frames.encodeFrame(OriginMessage.writeChunk(writer, entry.chunk).toByteArray());
     disk.appendBytes(file.name, frame);
-    file.addEntry(new Entry(file.token, capturedAtUs, endOfFeed, chunk), frame.length);
+    addFrame(file, entry.chunk, frame.length);
+  }
+
+  private void addFrame(SegmentFile file, CaptureChunk chunk, int frameBytes) {
+    file.frameOffsets.add(file.getSize() + frameBytes);
+    file.complete = chunk.isEndOfSegment();
+    totalBytes += frameBytes;
+    endSequence++;
   }
 
   int getSegmentCount() {
-    return files.size();
+    return filesBySequence.size();
   }
 
-  /** Returns 0 if the spool is empty. */
-  long getOldestToken() {
-    return files.isEmpty() ? 0 : files.getFirst().token;
+  @Nullable Header getOldestHeader() {
+    return filesBySequence.isEmpty() ? null : getOldestFile().header;
   }
 
   boolean isOldestComplete() {
-    return files.getFirst().complete;
+    return getOldestFile().complete;
   }
 
-  int getOldestChunkCount() {
-    return files.isEmpty() ? 0 : files.getFirst().frameOffsets.size() - 1;
+  /** Returns the sequence number of the oldest chunk, or of the next one if the spool is empty. */
+  long getStartSequence() {
+    return filesBySequence.isEmpty() ? endSequence : filesBySequence.firstKey();
   }
 
-  Entry readOldestChunk(int index) {
-    SegmentFile file = files.getFirst();
+  /**
+   * Returns the sequence number that follows the window: the oldest segments that have one format,
+   * up to {@code maxCount} of them, each starting within {@code maxBytes}.
+   */
+  long getWindowEnd(int maxCount, int maxBytes) {
+    int count = 0;
+    for (SegmentFile file : filesBySequence.values()) {
+      if (count++ == maxCount
+          || file.precedingBytes - getOldestFile().precedingBytes >= maxBytes
+          || !file.header.format.equals(getOldestFile().header.format)) {
+        return file.firstSequence;
+      }
+    }
+    return endSequence;
+  }
+
+  Entry readChunk(long sequence) {
+    SegmentFile file = filesBySequence.floorEntry(sequence).getValue();
+    int index = (int) (sequence - file.firstSequence);
     int offset = file.frameOffsets.get(index);
     WireReader frame =
         Frames.openFrame(
@@ -148,10 +246,15 @@ final class Spool {
     if (frame == null) {
       throw new StorageFormatException("spool file " + file.name + " is damaged at byte " + offset);
     }
-    return parseEntry(frame);
+    Entry entry = parseEntry(frame);
+    return new Entry(file.header, entry.capturedAtMs, entry.endOfFeed, entry.chunk);
   }
 
   void removeOldestSegment() {
-    disk.deleteFile(files.removeFirst().name);
+    disk.deleteFile(filesBySequence.pollFirstEntry().getValue().name);
+  }
+
+  private SegmentFile getOldestFile() {
+    return filesBySequence.firstEntry().getValue();
   }
 }

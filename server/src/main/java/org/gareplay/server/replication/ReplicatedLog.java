@@ -235,9 +235,22 @@ public final class ReplicatedLog {
   }
 
   public void sendPeerMessage(int replicaId, Consumer<WireWriter> messageWriter) {
+    context.sendToReplica(replicaId, createPeerMessage(messageWriter));
+  }
+
+  /** Sends a small peer message that does not wait behind blobs. */
+  public void sendControlMessage(int replicaId, Consumer<WireWriter> messageWriter) {
+    context.sendControlToReplica(replicaId, createPeerMessage(messageWriter));
+  }
+
+  public void broadcastControlMessage(Consumer<WireWriter> messageWriter) {
+    context.getConfig().getPeerIds().forEach(id -> sendControlMessage(id, messageWriter));
+  }
+
+  private static byte[] createPeerMessage(Consumer<WireWriter> messageWriter) {
     WireWriter writer = PeerMessageType.APPLICATION.startMessage();
     messageWriter.accept(writer);
-    context.sendToReplica(replicaId, writer.toByteArray());
+    return writer.toByteArray();
   }
 
   public ReplicaStatus getStatus() {

@@ -30,6 +30,7 @@ import org.gareplay.server.transport.Connection;
 import org.gareplay.server.transport.MessageClient;
 import org.gareplay.server.transport.MessageServer;
 import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.VenueFile;
 import org.jspecify.annotations.Nullable;
 
@@ -218,6 +219,11 @@ public final class OriginReplica implements AutoCloseable {
     @Override
     public void requestDiskSync() {
       runner.requestSync(options.hooks().minSyncUs().getAsLong(), origin::onDiskSynced);
+    }
+
+    @Override
+    public long getWallClockOffsetUs() {
+      return ServerClock.getWallClockOffsetUs();
     }
 
     @Override

@@ -12,7 +12,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.origin.Names;
 import org.gareplay.server.publisher.Publisher;
@@ -38,6 +40,7 @@ public final class PublisherClient implements AutoCloseable {
 
   private PublisherClient(
       String stream,
+      StreamFormat format,
       int replicaCount,
       NodeRunner runner,
       Consumer<Manifest> acknowledgementListener) {
@@ -46,14 +49,34 @@ public final class PublisherClient implements AutoCloseable {
     this.acknowledgementListener = acknowledgementListener;
     publisher =
         new Publisher(
-            stream, replicaCount, new SecureRandom().nextLong(), new Host(), runner.getDisk());
+            stream,
+            format,
+            replicaCount,
+            new SecureRandom().nextLong(),
+            new Host(),
+            runner.getDisk());
   }
 
-  /** Starts to send what the spool holds. {@code acknowledgementListener} must not block. */
+  /** Starts a stream of {@link StreamFormat#BASIC}. */
   public static PublisherClient start(
       VenueFile venue,
       KeyDirectory keys,
       String stream,
+      Path spoolDirectory,
+      Consumer<Manifest> acknowledgementListener)
+      throws IOException {
+    return start(venue, keys, stream, StreamFormat.BASIC, spoolDirectory, acknowledgementListener);
+  }
+
+  /**
+   * Starts to send what the spool holds. {@code acknowledgementListener} receives the manifest of
+   * each segment's top rendition, and must not block.
+   */
+  public static PublisherClient start(
+      VenueFile venue,
+      KeyDirectory keys,
+      String stream,
+      StreamFormat format,
       Path spoolDirectory,
       Consumer<Manifest> acknowledgementListener)
       throws IOException {
@@ -62,7 +85,8 @@ public final class PublisherClient implements AutoCloseable {
             "publisher-" + Names.checkStreamName(stream), spoolDirectory, ServerClock::getNowUs);
     try {
       PublisherClient client =
-          new PublisherClient(stream, venue.origins().size(), runner, acknowledgementListener);
+          new PublisherClient(
+              stream, format, venue.origins().size(), runner, acknowledgementListener);
       for (VenueFile.Node node : venue.origins()) {
         int replicaId = client.replicas.size();
         client.replicas.add(
@@ -83,13 +107,23 @@ public final class PublisherClient implements AutoCloseable {
     }
   }
 
+  public void addChunk(LayerChunk chunk, boolean endOfFeed) {
+    addChunk(new CaptureChunk(chunk), endOfFeed);
+  }
+
+  /** Queues a chunk whose capture ended now. */
+  public void addChunk(CaptureChunk chunk, boolean endOfFeed) {
+    addChunk(chunk, endOfFeed, 0);
+  }
+
   /**
-   * Queues a chunk whose capture ended now.
+   * Queues a chunk whose capture ended {@code ageUs} ago.
    *
    * @throws UncheckedIOException if the spool has failed or every replica refuses the token
    */
-  public void addChunk(LayerChunk chunk, boolean endOfFeed) {
-    runner.submitEvent(nowUs -> publisher.addChunk(nowUs, chunk, endOfFeed));
+  public void addChunk(CaptureChunk chunk, boolean endOfFeed, long ageUs) {
+    long capturedAtUs = ServerClock.getNowUs() - ageUs;
+    runner.submitEvent(nowUs -> publisher.addChunk(nowUs, chunk, endOfFeed, capturedAtUs));
     checkFailure();
   }
 

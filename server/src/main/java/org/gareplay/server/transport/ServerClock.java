@@ -1,21 +1,28 @@
 package org.gareplay.server.transport;
 
 import java.time.Instant;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The venue's server time: the system clock, which NTP keeps equal between hosts. After a backward
- * step of the system clock it holds its value, so that it never decreases.
+ * The process's monotonic clock. It starts at the wall-clock time and ignores later steps of it.
  */
 public final class ServerClock {
-  private static final AtomicLong latestUs = new AtomicLong();
+  private static final long START_US = getWallClockUs();
+  private static final long START_NS = System.nanoTime();
 
   private ServerClock() {}
 
   /** Returns microseconds since the epoch. */
   public static long getNowUs() {
+    return START_US + (System.nanoTime() - START_NS) / 1000;
+  }
+
+  /** Returns how far the wall clock has moved against {@link #getNowUs} since the start. */
+  public static long getWallClockOffsetUs() {
+    return getWallClockUs() - getNowUs();
+  }
+
+  private static long getWallClockUs() {
     Instant now = Instant.now();
-    return latestUs.accumulateAndGet(
-        now.getEpochSecond() * 1_000_000 + now.getNano() / 1000, Math::max);
+    return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
   }
 }

@@ -235,7 +235,7 @@ class OriginServerTest {
       admin | PUT streams/order | {"names":[null]} | 400 | stream name
       fan   | POST clips | {"stream":"live","last_seconds":10,"title":"a"} | 403 | admin token
       admin | POST clips | {"stream":"live","last_seconds":65}             | 400 | last_seconds
-      admin | POST clips | {"stream":"live","first":4,"last":6}            | 404 | only 6 segments
+      admin | POST clips | {"stream":"live","first":4,"last":6}            | 404 | its latest is 5
       admin | POST clips | {"stream":"live","first":4,"last":3}            | 400 | first is 4
       admin | POST clips | {"stream":"none","last_seconds":2}              | 404 | does not exist
       admin | POST clips | {"stream":"live","name":"../a","last_seconds":2}| 400 | clip name

@@ -16,12 +16,14 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.origin.OriginMessage;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.EventLoops;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.MessageServer;
 import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.TestSockets;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.AfterEach;
@@ -32,11 +34,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class EdgeServerTest {
+  private static final long MATCH_TIME_LAG_US = 600_000_000;
+
   @TempDir Path directory;
   private final EventLoop originLoop = EventLoops.createEventLoop("origin");
   private KeyDirectory keys;
   private VenueFile venue;
   private EdgeServer edge;
+  private volatile boolean originAnswers;
 
   @BeforeEach
   void startEdgeWithASilentOrigin() throws IOException {
@@ -48,7 +53,19 @@ class EdgeServerTest {
             new Address("127.0.0.1", 0),
             keys,
             Set.of(Role.EDGE),
-            (connection, message) -> {});
+            (connection, message) -> {
+              if (originAnswers
+                  && OriginMessage.parseMessage(message)
+                      instanceof OriginMessage.Subscription subscription) {
+                connection.sendMessage(
+                    new OriginMessage.LeaderReply(
+                            0,
+                            subscription.heartbeat().sentUs(),
+                            ServerClock.getNowUs() - MATCH_TIME_LAG_US,
+                            0)
+                        .toBytes());
+              }
+            });
     venue =
         new VenueFile(
             1,
@@ -68,6 +85,7 @@ class EdgeServerTest {
 
   @Test
   void appointsAnEnrolledPhoneAsHeadAndForgetsItWhenItDisconnects() throws Exception {
+    connectOrigin();
     try (Socket socket = TestSockets.openSocket(edge.getPort())) {
       // The edge appoints only a phone that it has heard recently.
       do {
@@ -88,6 +106,7 @@ class EdgeServerTest {
 
   @Test
   void rejectsAnotherVenuesTicketAndCountsAMalformedMessage() throws Exception {
+    connectOrigin();
     try (Socket socket = TestSockets.openSocket(edge.getPort())) {
       TestSockets.writeMessages(socket, new byte[0], createStatus(new byte[32]));
       assertThat(DownlinkMessage.parseMessage(TestSockets.readMessage(socket)))
@@ -111,6 +130,21 @@ class EdgeServerTest {
   void refusesAnEdgeIdOutsideTheVenue() {
     assertThatThrownBy(() -> new EdgeServer.Options(venue, keys, 1))
         .hasMessage("edge id must be in [0, 0], got 1");
+  }
+
+  @Test
+  void takesItsTimeFromTheOriginAndReportsTheSkewOfItsWallClock() throws Exception {
+    connectOrigin();
+    EdgeReport report = edge.getReport();
+    assertThat(System.currentTimeMillis() - report.timeMs()).isBetween(570_000L, 660_000L);
+    assertThat(report.clockSkewMs()).isBetween(570_000L, 630_000L);
+  }
+
+  private void connectOrigin() throws InterruptedException {
+    originAnswers = true;
+    while (!edge.getReport().originConnected()) {
+      Thread.sleep(5);
+    }
   }
 
   private static byte[] createStatus(byte[] ticketSecret) {

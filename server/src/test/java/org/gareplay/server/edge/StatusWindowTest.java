@@ -53,7 +53,7 @@ class StatusWindowTest {
   }
 
   private EdgeReport createReport(EdgeStatus status) {
-    return new EdgeReport(0, true, status, window.measureActivity(1000, status));
+    return new EdgeReport(0, true, 0, status, window.measureActivity(1000, status));
   }
 
   private static EdgeStatus createStatus(

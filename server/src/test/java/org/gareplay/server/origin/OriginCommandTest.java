@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationCutter;
@@ -68,7 +69,8 @@ class OriginCommandTest {
     assertThat(cluster.edge.fetchedHashes.values())
         .containsExactly(Sha256.hashBytes(new byte[700_000]));
     assertThat(cluster.edge.clipEntries.get(1).firstSegment()).isEqualTo(segment);
-    assertThat(cluster.published.get(segment).deadlineMs()).isZero();
+    assertThat(cluster.getOrigin(followerId).getMatch().readManifest(segment).deadlineMs())
+        .isZero();
   }
 
   @Test
@@ -202,16 +204,23 @@ class OriginCommandTest {
 
   @Test
   void shouldRefuseASecondPublisherOfAStream() {
-    OriginMessage chunk =
-        new OriginMessage.Chunk(
-            new OriginMessage.IngestPosition("live", 7, 7, 0), 0, false, UPLOADED_SEGMENT);
+    OriginMessage probe =
+        new OriginMessage.Probe(
+            new OriginMessage.Heartbeat(0, MatchClock.UNKNOWN, false),
+            "live",
+            7,
+            StreamFormat.BASIC,
+            7,
+            0,
+            0,
+            0);
     List<byte[]> answers = new ArrayList<>();
     cluster.messageObserver = answers::add;
     cluster
         .getOrigin(cluster.getLeaderId())
-        .onPublisherMessage(cluster.nowUs, EDGE, chunk.toBytes());
+        .onPublisherMessage(cluster.nowUs, EDGE, probe.toBytes());
 
-    assertThat(OriginMessage.parseMessage(answers.get(0)))
+    assertThat(OriginMessage.parseMessage(answers.get(1)))
         .isEqualTo(new OriginMessage.Refusal(7, false, "stream \"live\" has another publisher"));
     cluster.assertConverged();
   }

@@ -425,7 +425,7 @@ class OriginFaultTest {
       cluster.advanceMs(3000);
       cluster.setIsolated(EDGE, true);
       cluster.advanceMs(18_000);
-      assertThat(cluster.feed.isConnected()).isFalse();
+      assertThat(cluster.feed.isConnected(cluster.nowUs)).isFalse();
       cluster.setIsolated(EDGE, false);
       cluster.advanceMs(300);
       assertThat(cluster.edge.manifests.keySet())

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeNode;
@@ -18,6 +19,7 @@ import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
 
 /** An edge that verifies and keeps what its feed delivers. */
 final class RecordingEdge implements EdgeNode {
@@ -27,6 +29,7 @@ final class RecordingEdge implements EdgeNode {
   final Map<SegmentId, Sha256> fetchedHashes = new HashMap<>();
   final Map<Integer, ClipEntry> clipEntries = new TreeMap<>();
   final List<byte[]> edgeMessages = new ArrayList<>();
+  final NavigableMap<Long, Timeline> timelinesByArrivalUs = new TreeMap<>();
   Directory directory;
   int lastKeyIndex;
   int rejectedRecordCount;
@@ -52,6 +55,8 @@ final class RecordingEdge implements EdgeNode {
       manifests.put(manifest.segment(), manifest);
       manifestTimesUs.putIfAbsent(manifest.segment(), nowUs);
       lastKeyIndex = record.getKeyIndex();
+    } else if (record.getBody() instanceof Timeline timeline) {
+      timelinesByArrivalUs.put(nowUs, timeline);
     } else if (record.getBody() instanceof ClipEntry entry) {
       clipEntries.put(entry.sequence(), entry);
     } else if (record.getBody() instanceof Directory next

@@ -4,21 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.security.MessageDigest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.feed.OriginFeed;
 import org.gareplay.server.publisher.Publisher;
@@ -29,7 +36,8 @@ import org.gareplay.server.storage.SimulatedDisk;
 
 /**
  * Origin replicas, a camera with its publisher, and an edge in virtual time, 1 ms apart. It asserts
- * on each publication that the segment has only one manifest.
+ * on each publication that the segment has only one manifest, except that another leader may sign a
+ * later deadline.
  */
 final class VirtualCluster implements AutoCloseable {
   static final byte[] SIGNING_KEY = new byte[32];
@@ -47,30 +55,58 @@ final class VirtualCluster implements AutoCloseable {
     long fsyncUs = 5000;
     long sendDelayUs = 1000;
     long pausedUntilUs;
+
+    /** The monotonic clock's offset from true time and its rate error. */
+    long clockOffsetUs;
+
+    int clockDriftPpm;
+    long wallClockOffsetUs;
     boolean running;
     int incarnation;
     private long timerUs;
-    private final long[] linkIdleAtUs = new long[PUBLISHER];
+    private final Map<Integer, ArrayDeque<byte[]>> linkQueues = new HashMap<>();
 
     Node(int id) {
       this.id = id;
     }
 
+    long getLocalUs() {
+      return nowUs + clockOffsetUs + nowUs * clockDriftPpm / 1_000_000;
+    }
+
+    @Override
+    public long getWallClockOffsetUs() {
+      return wallClockOffsetUs;
+    }
+
     @Override
     public void sendToReplica(int replicaId, byte[] message) {
-      long queueUs = 0;
-      if (id < PUBLISHER && replicaId < PUBLISHER && replicaLinkBytesPerSecond > 0) {
-        linkIdleAtUs[replicaId] =
-            Math.max(nowUs, linkIdleAtUs[replicaId])
-                + 1_000_000L * message.length / replicaLinkBytesPerSecond;
-        queueUs = linkIdleAtUs[replicaId] - nowUs;
+      if (id >= PUBLISHER || replicaId >= PUBLISHER || replicaLinkBytesPerSecond == 0) {
+        sendMessage(this, nodes.get(replicaId), message);
+        return;
       }
-      sendMessage(this, nodes.get(replicaId), message, queueUs);
+      ArrayDeque<byte[]> queue = linkQueues.computeIfAbsent(replicaId, key -> new ArrayDeque<>());
+      queue.add(message);
+      if (queue.size() == 1) {
+        transmitQueue(replicaId, queue);
+      }
+    }
+
+    /** Each message takes the capacity that the link has when its transmission starts. */
+    private void transmitQueue(int replicaId, ArrayDeque<byte[]> queue) {
+      scheduleEvent(
+          nowUs + 1_000_000L * queue.element().length / replicaLinkBytesPerSecond,
+          () -> {
+            sendMessage(this, nodes.get(replicaId), queue.remove());
+            if (!queue.isEmpty()) {
+              transmitQueue(replicaId, queue);
+            }
+          });
     }
 
     @Override
     public void sendControlToReplica(int replicaId, byte[] message) {
-      sendMessage(this, nodes.get(replicaId), message, 0);
+      sendMessage(this, nodes.get(replicaId), message);
     }
 
     @Override
@@ -80,6 +116,14 @@ final class VirtualCluster implements AutoCloseable {
 
     @Override
     public void sendToClient(int connectionId, byte[] message) {
+      if (connectionId == EDGE
+          && OriginMessage.parseMessage(message) instanceof OriginMessage.Records records) {
+        for (SignedRecord record : records.records()) {
+          if (record.getBody() instanceof Timeline timeline) {
+            timelines.add(timeline);
+          }
+        }
+      }
       sendToReplica(connectionId, message);
     }
 
@@ -90,9 +134,9 @@ final class VirtualCluster implements AutoCloseable {
           () -> {
             disk.completeSync();
             if (id == PUBLISHER) {
-              publisher.onDiskSynced(nowUs);
+              publisher.onDiskSynced(getLocalUs());
             } else {
-              origin.onDiskSynced(nowUs);
+              origin.onDiskSynced(getLocalUs());
             }
           });
     }
@@ -100,8 +144,18 @@ final class VirtualCluster implements AutoCloseable {
     @Override
     public void onPublished(SignedRecord record) {
       if (record.getBody() instanceof Manifest manifest) {
-        assertThat(published.computeIfAbsent(manifest.segment(), segment -> manifest))
-            .isEqualTo(manifest);
+        int term = origin.getStatus().replica().term();
+        Manifest first = published.computeIfAbsent(manifest.segment(), segment -> manifest);
+        int firstTerm = publicationTerms.computeIfAbsent(manifest.segment(), segment -> term);
+        if (!manifest.equals(first)) {
+          assertThat(term).isGreaterThan(firstTerm);
+          assertThat(manifest)
+              .usingRecursiveComparison()
+              .ignoringFields("deadlineMs")
+              .isEqualTo(first);
+          assertThat(manifest.deadlineMs()).isGreaterThan(first.deadlineMs());
+          changedDeadlineCount++;
+        }
       }
     }
 
@@ -133,21 +187,24 @@ final class VirtualCluster implements AutoCloseable {
     }
 
     private void scheduleTimer() {
-      long dueUs =
-          Math.max(
-              nowUs,
-              id == PUBLISHER
-                  ? publisher.getNextTimerUs()
-                  : id == EDGE ? feed.getNextTimerUs() : origin.getNextTimerUs());
-      if (dueUs != timerUs) {
+      long localDueUs =
+          id == PUBLISHER
+              ? publisher.getNextTimerUs()
+              : id == EDGE ? feed.getNextTimerUs() : origin.getNextTimerUs();
+      long dueUs = nowUs + Math.max(0, localDueUs - getLocalUs());
+      if (dueUs < timerUs) {
         timerUs = dueUs;
         scheduleCall(
             dueUs,
             () -> {
+              if (timerUs != dueUs) {
+                return;
+              }
+              timerUs = Long.MAX_VALUE;
               switch (id) {
-                case PUBLISHER -> publisher.onTimer(nowUs);
-                case EDGE -> feed.onTimer(nowUs);
-                default -> origin.onTimer(nowUs);
+                case PUBLISHER -> publisher.onTimer(getLocalUs());
+                case EDGE -> feed.onTimer(getLocalUs());
+                default -> origin.onTimer(getLocalUs());
               }
             });
       }
@@ -157,6 +214,10 @@ final class VirtualCluster implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
   final Map<SegmentId, Manifest> published = new LinkedHashMap<>();
   final List<Manifest> acknowledged = new ArrayList<>();
+
+  /** Every timeline that a replica has sent towards the edge, also over a cut link. */
+  final Set<Timeline> timelines = new LinkedHashSet<>();
+
   final List<String> refusals = new ArrayList<>();
 
   /** The hash of each segment that the camera finished. */
@@ -180,19 +241,30 @@ final class VirtualCluster implements AutoCloseable {
   int maxMessageBytes = Integer.MAX_VALUE;
   int chunkBytes = 2000;
   boolean capturing = true;
+  int changedDeadlineCount;
+
+  /** Takes effect when the publisher starts. Segments last a multiple of 200 ms. */
+  StreamFormat format;
+
   long nowUs;
 
+  private final Map<SegmentId, Integer> publicationTerms = new HashMap<>();
   private final int replicaCount;
   private final long seed;
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeUs).thenComparingLong(Event::sequence));
-  private final ByteArrayOutputStream openSegment = new ByteArrayOutputStream();
+  private final List<ByteArrayOutputStream> openRenditions = new ArrayList<>();
   private long nextSequence;
   private int chunkIndex;
   private int captureNumber;
 
   VirtualCluster(int replicaCount, long seed) {
+    this(replicaCount, seed, StreamFormat.BASIC);
+  }
+
+  VirtualCluster(int replicaCount, long seed, StreamFormat format) {
+    this.format = format;
     this.replicaCount = replicaCount;
     this.seed = seed;
     random = new SplittableRandom(seed);
@@ -202,7 +274,7 @@ final class VirtualCluster implements AutoCloseable {
         startNode(id);
       }
     }
-    scheduleEvent(200_000, this::captureChunk);
+    scheduleEvent(200_000, this::scheduleCapture);
   }
 
   void startNode(int id) {
@@ -212,23 +284,32 @@ final class VirtualCluster implements AutoCloseable {
   void startNode(int id, StartMode mode) {
     Node node = nodes.get(id);
     if (id == PUBLISHER) {
-      publisher = new Publisher("live", replicaCount, 1, node, node.disk);
+      publisher = new Publisher("live", format, replicaCount, 1, node, node.disk);
       chunkIndex = 0;
     } else if (id == EDGE) {
-      edge = new RecordingEdge();
-      feed = new OriginFeed(0, replicaCount, node, edge);
+      feed = new OriginFeed(0, replicaCount, node, this::createEdge);
     } else {
       node.origin =
           new Origin(
               new OriginConfig(id, replicaCount, SIGNING_KEY, PLAYOUT_DELAY_MS, 5000, mode, seed),
               node,
               node.disk,
-              nowUs);
+              node.getLocalUs());
     }
     node.running = true;
     node.incarnation++;
-    node.timerUs = -1;
+    node.timerUs = Long.MAX_VALUE;
     node.scheduleTimer();
+  }
+
+  private RecordingEdge createEdge() {
+    edge = new RecordingEdge();
+    return edge;
+  }
+
+  /** Returns the edge's reading of match time. */
+  long getMatchTimeMs() {
+    return feed.getMatchTimeUs(nodes.get(EDGE).getLocalUs()) / 1000;
   }
 
   /** Cuts the node's power, which may tear unsynced files. */
@@ -294,7 +375,8 @@ final class VirtualCluster implements AutoCloseable {
   }
 
   CommandResult executeCommand(int id, Command command) {
-    return awaitResult(id, callback -> getOrigin(id).submitCommand(nowUs, command, callback));
+    return awaitResult(
+        id, callback -> getOrigin(id).submitCommand(nodes.get(id).getLocalUs(), command, callback));
   }
 
   CommandResult awaitResult(int id, Consumer<Consumer<CommandResult>> call) {
@@ -330,20 +412,25 @@ final class VirtualCluster implements AutoCloseable {
     capturing = false;
     advanceMs(6000);
     assertThat(publisher.getSpooledSegmentCount()).as("unacknowledged segments").isZero();
-    List<Manifest> manifests =
-        published.values().stream().filter(manifest -> manifest.deadlineMs() != 0).toList();
-    assertThat(manifests).isNotEmpty().containsAll(acknowledged);
-    assertThat(manifests.stream().map(manifest -> manifest.segment().number()))
-        .containsExactlyElementsOf(IntStream.range(0, manifests.size()).boxed().toList());
+    List<Manifest> manifests = listTopManifests();
+    assertThat(manifests)
+        .isNotEmpty()
+        .extracting(Manifest::sha256)
+        .containsAll(acknowledged.stream().map(Manifest::sha256).toList());
+    for (int index = 0; index < manifests.size(); index++) {
+      Manifest previous = index == 0 ? null : manifests.get(index - 1);
+      assertFollows(manifests.get(index), previous);
+    }
     assertThat(manifests.stream().map(manifest -> captureNumbers.get(manifest.sha256())))
         .doesNotContainNull()
         .doesNotHaveDuplicates()
         .isSorted();
     assertThat(manifests.stream().map(Manifest::deadlineMs)).isSorted();
-    assertThat(edge.manifests).containsValue(manifests.get(manifests.size() - 1));
+    assertThat(timelines.stream().map(Timeline::timeMs)).isSorted();
+    assertThat(edge.manifests).containsKey(manifests.get(manifests.size() - 1).segment());
     for (int id = 0; id < replicaCount; id++) {
       assertThat(getOrigin(id).getStatus().malformedMessageCount()).isZero();
-      for (Manifest manifest : manifests) {
+      for (Manifest manifest : published.values()) {
         OriginMessage.StoredSegment segment =
             getOrigin(id).getMatch().readSegment(manifest.segment());
         assertThat(segment).as("%s on replica %d", manifest.segment(), id).isNotNull();
@@ -352,38 +439,73 @@ final class VirtualCluster implements AutoCloseable {
     }
   }
 
-  private void captureChunk() {
-    scheduleEvent(nowUs + 200_000, this::captureChunk);
-    nodes
-        .get(PUBLISHER)
-        .scheduleCall(
-            nowUs,
-            () -> {
-              if (chunkIndex == 0) {
-                if (!capturing) {
-                  return;
-                }
-                openSegment.reset();
-                captureNumber++;
-              }
-              byte[] bytes = new byte[chunkBytes];
-              random.nextBytes(bytes);
-              openSegment.writeBytes(bytes);
-              Sha256 hash = Sha256.hashBytes(openSegment.toByteArray());
-              captureNumbers.put(hash, captureNumber);
-              publisher.addChunk(
-                  nowUs,
-                  Layers.createChunk(
-                      bytes, chunkIndex == 0 ? chunkBytes : 100, 200, chunkIndex == 9),
-                  false);
-              chunkIndex = (chunkIndex + 1) % 10;
-              if (chunkIndex == 0) {
-                capturedHashes.add(hash);
-              }
-            });
+  List<Manifest> listTopManifests() {
+    return published.values().stream()
+        .filter(manifest -> manifest.segment().rendition() == 0)
+        .toList();
   }
 
-  private void sendMessage(Node sender, Node receiver, byte[] message, long queueUs) {
+  /** Asserts the chain of references, and that no timeline promised a later deadline. */
+  private void assertFollows(Manifest manifest, Manifest previous) {
+    assertThat(manifest.previousNumber())
+        .isEqualTo(previous == null ? -1 : previous.segment().number());
+    if (!manifest.keyFrame()) {
+      assertThat(captureNumbers.get(previous.sha256()))
+          .isEqualTo(captureNumbers.get(manifest.sha256()) - 1);
+    }
+    long promisedMs = 0;
+    for (Timeline timeline : timelines) {
+      Timeline.Stream stream = timeline.findStream(manifest.segment().streamId());
+      int latestNumber = stream == null ? -1 : stream.latestNumber();
+      if (latestNumber < manifest.segment().number()) {
+        promisedMs = Math.max(promisedMs, timeline.timeMs() + PLAYOUT_DELAY_MS);
+      } else if (latestNumber == manifest.segment().number()) {
+        promisedMs = Math.max(promisedMs, timeline.getEarliestDeadlineMs(stream, latestNumber));
+      }
+    }
+    // A new leader's clock may differ from the previous one's by the error of its estimate.
+    assertThat(manifest.deadlineMs()).as("%s", manifest.segment()).isGreaterThan(promisedMs - 5);
+  }
+
+  private void scheduleCapture() {
+    scheduleEvent(nowUs + 200_000, this::scheduleCapture);
+    nodes.get(PUBLISHER).scheduleCall(nowUs, this::captureChunk);
+  }
+
+  /** {@link #chunkIndex} counts within the group of pictures, which a pause starts again. */
+  private void captureChunk() {
+    int chunksPerSegment = format.segmentMs() / 200;
+    if (chunkIndex % chunksPerSegment == 0) {
+      if (!capturing) {
+        chunkIndex = 0;
+        return;
+      }
+      openRenditions.clear();
+      format.renditionKbps().forEach(kbps -> openRenditions.add(new ByteArrayOutputStream()));
+      captureNumber++;
+    }
+    boolean endOfSegment = (chunkIndex + 1) % chunksPerSegment == 0;
+    List<LayerChunk> renditions = new ArrayList<>();
+    for (ByteArrayOutputStream rendition : openRenditions) {
+      byte[] bytes = new byte[chunkBytes >> renditions.size()];
+      random.nextBytes(bytes);
+      rendition.writeBytes(bytes);
+      renditions.add(
+          Layers.createChunk(bytes, chunkIndex == 0 ? bytes.length : 100, 200, endOfSegment));
+    }
+    Sha256 hash = Sha256.hashBytes(openRenditions.get(0).toByteArray());
+    captureNumbers.put(hash, captureNumber);
+    publisher.addChunk(
+        nodes.get(PUBLISHER).getLocalUs(),
+        new CaptureChunk(renditions, chunkIndex < chunksPerSegment),
+        false);
+    chunkIndex = (chunkIndex + 1) % (format.gopMs() / 200);
+    if (endOfSegment) {
+      capturedHashes.add(hash);
+    }
+  }
+
+  private void sendMessage(Node sender, Node receiver, byte[] message) {
     trafficDigest.update(
         new WireWriter()
             .writeInt64(nowUs)
@@ -398,18 +520,18 @@ final class VirtualCluster implements AutoCloseable {
       return;
     }
     receiver.scheduleCall(
-        nowUs + queueUs + sender.sendDelayUs,
+        nowUs + sender.sendDelayUs,
         () -> {
           if (receiver.id == PUBLISHER) {
-            publisher.onMessage(nowUs, sender.id, message);
+            publisher.onMessage(receiver.getLocalUs(), sender.id, message);
           } else if (receiver.id == EDGE) {
-            feed.onMessage(nowUs, sender.id, message);
+            feed.onMessage(receiver.getLocalUs(), sender.id, message);
           } else if (sender.id == PUBLISHER) {
-            receiver.origin.onPublisherMessage(nowUs, sender.id, message);
+            receiver.origin.onPublisherMessage(receiver.getLocalUs(), sender.id, message);
           } else if (sender.id == EDGE) {
-            receiver.origin.onEdgeMessage(nowUs, sender.id, message);
+            receiver.origin.onEdgeMessage(receiver.getLocalUs(), sender.id, message);
           } else {
-            receiver.origin.onReplicaMessage(nowUs, sender.id, message);
+            receiver.origin.onReplicaMessage(receiver.getLocalUs(), sender.id, message);
           }
         });
   }

@@ -66,6 +66,11 @@ final class EdgeService implements NodeService {
     }
 
     @Override
+    public void sendToEdges(int edgeId, byte[] message) {
+      host.sendToEdges(edgeId, message);
+    }
+
+    @Override
     public void fetchSegment(SegmentId segment) {
       host.fetchSegment(segment);
     }

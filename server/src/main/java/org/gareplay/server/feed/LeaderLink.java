@@ -1,0 +1,66 @@
+package org.gareplay.server.feed;
+
+import org.gareplay.server.origin.MatchClock;
+import org.gareplay.server.origin.OriginMessage;
+
+/**
+ * A client's path to the origin's leader, and the match time that it learns there. The client sends
+ * heartbeats to every replica. While the leader does not answer directly, it asks the followers to
+ * pass them on, and uses the first one that returns an answer.
+ */
+public final class LeaderLink {
+  private static final long UNHEARD = Long.MIN_VALUE;
+
+  private final long timeoutUs;
+  private final MatchClock clock = new MatchClock();
+  private int replicaId = -1;
+  private long heardAtUs;
+  private long heardDirectlyAtUs = UNHEARD;
+  private long wallOffsetMs;
+
+  /** A path counts as broken after {@code timeoutUs} without an answer. */
+  public LeaderLink(long timeoutUs) {
+    this.timeoutUs = timeoutUs;
+  }
+
+  public MatchClock getClock() {
+    return clock;
+  }
+
+  /** Returns the replica that leads or relays, or -1 if the leader has not answered recently. */
+  public int getReplicaId(long nowUs) {
+    return nowUs - heardAtUs < timeoutUs ? replicaId : -1;
+  }
+
+  /** Returns how far {@code wallClockUs}, read at {@code nowUs}, is ahead of the median replica. */
+  public long getWallClockSkewMs(long nowUs, long wallClockUs) {
+    return clock.isRunning() ? (wallClockUs - clock.toMatchUs(nowUs)) / 1000 - wallOffsetMs : 0;
+  }
+
+  public OriginMessage.Heartbeat createHeartbeat(long nowUs, int receiverId) {
+    if (heardDirectlyAtUs == UNHEARD) {
+      heardDirectlyAtUs = nowUs;
+    }
+    return new OriginMessage.Heartbeat(
+        nowUs, clock.getWitnessUs(nowUs), needsRelay(nowUs, receiverId));
+  }
+
+  public void onReply(long nowUs, int senderId, OriginMessage.LeaderReply reply) {
+    if (senderId == reply.leaderId()) {
+      heardDirectlyAtUs = nowUs;
+    } else if (!needsRelay(nowUs, senderId)) {
+      return;
+    }
+    replicaId = senderId;
+    heardAtUs = nowUs;
+    wallOffsetMs = reply.wallOffsetMs();
+    if (reply.echoedUs() != MatchClock.UNKNOWN) {
+      clock.addSample(reply.echoedUs(), nowUs, reply.matchUs());
+    }
+  }
+
+  private boolean needsRelay(long nowUs, int followerId) {
+    int currentId = getReplicaId(nowUs);
+    return nowUs - heardDirectlyAtUs >= timeoutUs && (currentId < 0 || currentId == followerId);
+  }
+}

@@ -1,0 +1,77 @@
+package org.gareplay.server.origin;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.replication.ReplicatedLog;
+
+/**
+ * The leader's path to publishers and edges. A client that cannot reach the leader sends through a
+ * follower, and the answers return the same way.
+ */
+final class ClientTransport {
+  /** A connection of a publisher or an edge, and the replica that holds it. */
+  record Client(int replicaId, int connectionId) {}
+
+  private final int replicaId;
+  private final OriginHost host;
+  private final ReplicatedLog log;
+
+  ClientTransport(Replica replica) {
+    replicaId = replica.config().replicaId();
+    host = replica.host();
+    log = replica.log();
+  }
+
+  boolean isLocal(Client client) {
+    return client.replicaId == replicaId;
+  }
+
+  /** Passes a local client's message to the leader, if another replica leads. */
+  void forwardToLeader(PeerMessageKind kind, Client client, byte[] message) {
+    int leaderId = log.getLeaderId();
+    if (isLocal(client) && leaderId >= 0 && leaderId != replicaId) {
+      log.sendPeerMessage(
+          leaderId, out -> kind.writeTo(out).writeInt32(client.connectionId).writeBlob(message));
+    }
+  }
+
+  void sendMessage(Client client, OriginMessage message) {
+    sendMessage(List.of(client), message);
+  }
+
+  /** Sends one copy to each follower, however many of {@code clients} it holds. */
+  void sendMessage(Collection<Client> clients, OriginMessage message) {
+    byte[] bytes = message.toBytes();
+    Map<Integer, List<Integer>> relayedConnectionIds = new TreeMap<>();
+    for (Client client : clients) {
+      if (isLocal(client)) {
+        host.sendToClient(client.connectionId, bytes);
+      } else {
+        relayedConnectionIds
+            .computeIfAbsent(client.replicaId, id -> new ArrayList<>())
+            .add(client.connectionId);
+      }
+    }
+    relayedConnectionIds.forEach(
+        (followerId, connectionIds) ->
+            log.sendPeerMessage(
+                followerId,
+                out ->
+                    PeerMessageKind.TO_CLIENTS
+                        .writeTo(out)
+                        .writeList(connectionIds, WireWriter::writeInt32)
+                        .writeBlob(bytes)));
+  }
+
+  /** Delivers the leader's message to this follower's clients. */
+  void deliverRelayedMessage(WireReader in) {
+    List<Integer> connectionIds = in.readList(0xffff, WireReader::readInt32);
+    byte[] message = in.readBlob();
+    connectionIds.forEach(connectionId -> host.sendToClient(connectionId, message));
+  }
+}

@@ -1,0 +1,252 @@
+package org.gareplay.server.origin;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.replication.ReplicaContext;
+import org.gareplay.server.replication.ReplicatedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps match time on one replica, and confirms the leadership with a majority at the timeline's
+ * pace.
+ *
+ * <p>Match time starts at the first leader's wall-clock time and then follows only monotonic
+ * clocks. Followers, edges and publishers track the leader's. A replica that restarts takes it from
+ * any of these witnesses. If none is left, the leader resumes at the horizon: {@link #HORIZON_MS}
+ * after the last log entry, which no signed time has exceeded.
+ */
+final class MatchTimeService {
+  /** Exceeds a host's reboot, so that the time does not fall behind the clocks of the phones. */
+  static final long HORIZON_MS = 600_000;
+
+  /** Covers the longest reconnection delay of a client, and one heartbeat. */
+  private static final long WITNESS_TIMEOUT_US = 1_000_000;
+
+  /** For this long after the clock has started, a witness that is ahead moves it forward. */
+  private static final long CORRECTION_WINDOW_US = 5_000_000;
+
+  /** Shorter than the silence after which the followers elect another leader. */
+  private static final long CONFIRMATION_TIMEOUT_US = 400_000;
+
+  private static final long PING_INTERVAL_US = 1000L * Timeline.INTERVAL_MS;
+  private static final long NEVER_US = Long.MIN_VALUE / 2;
+  private static final Logger logger = LoggerFactory.getLogger(MatchTimeService.class);
+
+  private final OriginHost host;
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final MatchState state;
+  private final long startUs;
+  private final MatchClock clock = new MatchClock();
+
+  /** The last known wall-clock time minus match time of each replica. */
+  private final Map<Integer, Long> wallOffsetsMs = new TreeMap<>();
+
+  /** The median of {@link #wallOffsetsMs} on the leader, against which skew is measured. */
+  private long referenceWallOffsetMs;
+
+  private long correctionEndUs = Long.MAX_VALUE;
+  private long nextPingUs;
+
+  /** The local time of the latest ping that a majority answered in this term. */
+  private long confirmedAtUs = NEVER_US;
+
+  private long confirmedTimeMs;
+
+  MatchTimeService(Replica replica) {
+    host = replica.host();
+    context = replica.context();
+    log = replica.log();
+    state = replica.state();
+    startUs = context.getNowUs();
+  }
+
+  long getNowMs() {
+    return getNowUs() / 1000;
+  }
+
+  private long getNowUs() {
+    return clock.toMatchUs(context.getNowUs());
+  }
+
+  long getWallClockMs() {
+    return (context.getNowUs() + host.getWallClockOffsetUs()) / 1000;
+  }
+
+  /** Returns how far this replica's wall clock is ahead of the median replica's. */
+  long getWallClockSkewMs() {
+    return clock.isRunning() ? getWallClockMs() - getNowMs() - referenceWallOffsetMs : 0;
+  }
+
+  /** Returns whether this replica leads and knows the time, so that it may append to the log. */
+  boolean canPropose() {
+    return log.isLeader() && clock.isRunning();
+  }
+
+  /** Returns whether this replica may sign the current time and answer clients as the leader. */
+  boolean isServing() {
+    return canPropose()
+        && context.getNowUs() - confirmedAtUs < CONFIRMATION_TIMEOUT_US
+        && getNowMs() < state.getLastEntryTimeMs() + HORIZON_MS;
+  }
+
+  /** Returns a match time at which no later leader existed yet. Requires {@link #isServing}. */
+  long getConfirmedTimeMs() {
+    return confirmedTimeMs;
+  }
+
+  /** Returns the leader's answer to a client's heartbeat. */
+  OriginMessage.LeaderReply createReply(long echoedUs) {
+    return new OriginMessage.LeaderReply(
+        context.getConfig().replicaId(), echoedUs, getNowUs(), referenceWallOffsetMs);
+  }
+
+  void onWitness(long witnessUs) {
+    if (witnessUs == MatchClock.UNKNOWN || context.getNowUs() >= correctionEndUs) {
+      return;
+    }
+    if (!clock.isRunning() || witnessUs > getNowUs() + MatchClock.MAX_WITNESS_ERROR_US) {
+      setTime(witnessUs);
+    }
+  }
+
+  private void setTime(long matchUs) {
+    clock.setTime(context.getNowUs(), matchUs, MatchClock.MAX_WITNESS_ERROR_US);
+    correctionEndUs = Math.min(correctionEndUs, context.getNowUs() + CORRECTION_WINDOW_US);
+    wallOffsetsMs.clear();
+    referenceWallOffsetMs = getWallClockMs() - getNowMs();
+  }
+
+  void onLeadershipChanged() {
+    nextPingUs = context.getNowUs();
+    confirmedAtUs = NEVER_US;
+    wallOffsetsMs.clear();
+  }
+
+  void runDueTasks() {
+    if (!log.isLeader()) {
+      return;
+    }
+    resumeClock();
+    long nowUs = context.getNowUs();
+    if (nowUs < nextPingUs) {
+      return;
+    }
+    nextPingUs = nowUs + PING_INTERVAL_US;
+    long timeMs = clock.isRunning() ? getNowMs() : MatchClock.UNKNOWN;
+    if (clock.isRunning()) {
+      updateWallOffset(context.getConfig().replicaId(), getWallClockMs() - timeMs);
+    }
+    if (context.getConfig().replicaCount() == 1) {
+      confirmLeadership(nowUs, timeMs);
+    }
+    log.broadcastControlMessage(
+        out ->
+            PeerMessageKind.PING
+                .writeTo(out)
+                .writeInt32(log.getTerm())
+                .writeInt64(nowUs)
+                .writeInt64(timeMs));
+  }
+
+  long getNextTimerUs() {
+    return log.isLeader() ? nextPingUs : Long.MAX_VALUE;
+  }
+
+  /** Starts the leader's clock if no witness did, or if the witness precedes the log. */
+  private void resumeClock() {
+    long lastEntryUs = 1000 * state.getLastEntryTimeMs();
+    if (clock.isRunning() && getNowUs() + MatchClock.MAX_WITNESS_ERROR_US >= lastEntryUs) {
+      return;
+    }
+    if (state.getDirectoryRecord() == null) {
+      setTime(context.getNowUs() + host.getWallClockOffsetUs());
+    } else if (clock.isRunning() || context.getNowUs() >= startUs + WITNESS_TIMEOUT_US) {
+      logger.info("No running server knows the match time; resuming after the last log entry");
+      setTime(lastEntryUs + 1000 * HORIZON_MS);
+    }
+  }
+
+  void onPing(int replicaId, WireReader in) {
+    int term = in.readInt32();
+    long sentUs = in.readInt64();
+    long timeMs = in.readInt64();
+    long nowUs = context.getNowUs();
+    if (term == log.getTerm()) {
+      log.sendControlMessage(
+          replicaId,
+          out -> {
+            PeerMessageKind.PONG
+                .writeTo(out)
+                .writeInt32(term)
+                .writeInt64(sentUs)
+                .writeInt64(timeMs);
+            out.writeInt64(nowUs).writeInt64(clock.getWitnessUs(nowUs));
+            out.writeInt64(getWallClockMs() - getNowMs());
+          });
+    }
+  }
+
+  void onPong(int replicaId, WireReader in) {
+    int term = in.readInt32();
+    long pingSentUs = in.readInt64();
+    long pingTimeMs = in.readInt64();
+    long pongSentUs = in.readInt64();
+    long witnessUs = OriginMessage.readTime(in);
+    long wallOffsetMs = in.readInt64();
+    if (!log.isLeader() || term != log.getTerm()) {
+      return;
+    }
+    onWitness(witnessUs);
+    if (witnessUs != MatchClock.UNKNOWN) {
+      updateWallOffset(replicaId, wallOffsetMs);
+    }
+    confirmLeadership(pingSentUs, pingTimeMs);
+    if (isServing()) {
+      log.sendControlMessage(
+          replicaId,
+          out ->
+              PeerMessageKind.CLOCK_SAMPLE
+                  .writeTo(out)
+                  .writeInt32(term)
+                  .writeInt64(pongSentUs)
+                  .writeInt64(getNowUs())
+                  .writeInt64(referenceWallOffsetMs));
+    }
+  }
+
+  void onClockSample(WireReader in) {
+    if (in.readInt32() == log.getTerm() && !log.isLeader()) {
+      clock.addSample(in.readInt64(), context.getNowUs(), OriginMessage.readTime(in));
+      referenceWallOffsetMs = in.readInt64();
+      correctionEndUs = Math.min(correctionEndUs, context.getNowUs());
+    }
+  }
+
+  /** The leader and one follower are a majority, because there are at most three replicas. */
+  private void confirmLeadership(long pingSentUs, long pingTimeMs) {
+    if (pingTimeMs != MatchClock.UNKNOWN && pingSentUs > confirmedAtUs) {
+      confirmedAtUs = pingSentUs;
+      confirmedTimeMs = pingTimeMs;
+    }
+  }
+
+  /** Of two offsets, the one closer to the previous reference counts as the median. */
+  private void updateWallOffset(int replicaId, long wallOffsetMs) {
+    wallOffsetsMs.put(replicaId, wallOffsetMs);
+    List<Long> offsetsMs = new ArrayList<>(wallOffsetsMs.values());
+    if (offsetsMs.size() == 2) {
+      offsetsMs.add(referenceWallOffsetMs);
+    }
+    if (offsetsMs.size() >= context.getConfig().replicaCount()) {
+      Collections.sort(offsetsMs);
+      referenceWallOffsetMs = offsetsMs.get(offsetsMs.size() / 2);
+    }
+  }
+}

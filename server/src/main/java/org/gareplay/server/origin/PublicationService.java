@@ -1,0 +1,146 @@
+package org.gareplay.server.origin;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
+import org.gareplay.server.replication.ReplicatedLog;
+
+/**
+ * Publishes what the log has committed: it signs the deadlines of live segments, and the timeline.
+ *
+ * <p>A deadline is chosen after the commit. The followers hear of it at once and a later entry
+ * records it, so the next leader keeps it. A segment that no leader is known to have published gets
+ * the whole playout delay from the next one.
+ */
+final class PublicationService {
+  private final OriginHost host;
+  private final ReplicatedLog log;
+  private final MatchState state;
+  private final MatchTimeService time;
+  private final EntryWriter entries;
+  private final FeedService feed;
+
+  /** The committed changes that this leader has not published yet. */
+  private final ArrayDeque<Change> changes = new ArrayDeque<>();
+
+  /** Segments that an earlier leader committed, possibly without publishing them. */
+  private final ArrayDeque<SegmentId> inheritedSegments = new ArrayDeque<>();
+
+  private final BiConsumer<Long, SignedRecord> segmentListener;
+  private long timelineMs;
+
+  /** {@code segmentListener} receives the token and the top manifest of each own live segment. */
+  PublicationService(
+      Replica replica,
+      MatchTimeService time,
+      EntryWriter entries,
+      FeedService feed,
+      BiConsumer<Long, SignedRecord> segmentListener) {
+    host = replica.host();
+    log = replica.log();
+    state = replica.state();
+    this.time = time;
+    this.entries = entries;
+    this.feed = feed;
+    this.segmentListener = segmentListener;
+  }
+
+  void onLeadershipChanged() {
+    changes.clear();
+    inheritedSegments.clear();
+    if (log.isLeader()) {
+      inheritedSegments.addAll(state.getUnrecordedSegments());
+    }
+    feed.resetPosition();
+  }
+
+  void onChangeApplied(int logIndex, Change change) {
+    if (change.record() != null) {
+      host.onPublished(change.record());
+    }
+    if (change.record() != null || (change.segment() != null && change.segment().live())) {
+      feed.onEntryApplied(logIndex);
+      if (log.isLeader()) {
+        changes.add(change);
+      }
+    }
+  }
+
+  void publishChanges() {
+    if (!time.isServing()) {
+      return;
+    }
+    // Edges that lack an inherited segment get it in the replay that their position triggers.
+    List<MatchEntry.Deadline> deadlines = new ArrayList<>();
+    while (!inheritedSegments.isEmpty()) {
+      publishSegment(inheritedSegments.remove(), deadlines);
+    }
+    List<SignedRecord> records = new ArrayList<>();
+    while (!changes.isEmpty()) {
+      Change change = changes.remove();
+      if (change.segment() == null) {
+        records.add(Objects.requireNonNull(change.record()));
+      } else {
+        List<SignedRecord> manifests = publishSegment(change.segment().getId(), deadlines);
+        records.addAll(manifests);
+        segmentListener.accept(change.requestId(), manifests.get(0));
+      }
+    }
+    if (time.getConfirmedTimeMs() > timelineMs) {
+      timelineMs = time.getConfirmedTimeMs();
+      records.add(state.getSigner().signRecord(createTimeline(), timelineMs));
+    }
+    if (!records.isEmpty()) {
+      feed.pushRecords(records);
+    }
+    for (MatchEntry.Deadline deadline : deadlines) {
+      entries.addDeadline(deadline);
+      log.broadcastControlMessage(
+          out ->
+              MatchEntry.Deadline.writeDeadline(PeerMessageKind.DEADLINE.writeTo(out), deadline));
+    }
+  }
+
+  private List<SignedRecord> publishSegment(
+      SegmentId segment, List<MatchEntry.Deadline> deadlines) {
+    long deadlineMs = state.getDeadlineMs(segment);
+    MatchEntry.Deadline deadline =
+        new MatchEntry.Deadline(segment, deadlineMs != 0 ? deadlineMs : chooseDeadlineMs(segment));
+    state.addUnrecordedDeadline(deadline);
+    deadlines.add(deadline);
+    List<SignedRecord> manifests = state.signManifests(segment);
+    manifests.forEach(host::onPublished);
+    return manifests;
+  }
+
+  /** The deadlines of a stream increase strictly, also after a change of the playout delay. */
+  private long chooseDeadlineMs(SegmentId segment) {
+    SegmentIndex index = state.getIndex(segment.streamId());
+    int previousIndex = index.countBelow(segment.number()) - 1;
+    long previousMs =
+        previousIndex < 0
+            ? 0
+            : state.getDeadlineMs(segment.withNumber(index.getNumber(previousIndex)));
+    return Math.max(previousMs + 1, time.getNowMs() + state.getDirectory().playoutDelayMs());
+  }
+
+  private Timeline createTimeline() {
+    List<Timeline.Stream> streams = new ArrayList<>();
+    for (Directory.Entry entry : state.getDirectory().streams()) {
+      SavedSegment latest = state.getIndex(entry.streamId()).getLatest();
+      if (latest != null) {
+        SegmentSlot slot = latest.slot();
+        streams.add(
+            new Timeline.Stream(
+                entry.streamId(), slot.number(), latest.last(), slot.epochMs(), slot.segmentMs()));
+      }
+    }
+    return new Timeline(timelineMs, state.getDirectory().playoutDelayMs(), streams);
+  }
+}

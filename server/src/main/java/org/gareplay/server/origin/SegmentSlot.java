@@ -1,0 +1,47 @@
+package org.gareplay.server.origin;
+
+import org.gareplay.protocol.record.SegmentId;
+
+/**
+ * A segment's number, and the schedule that gives it: number {@code n} stands for the capture
+ * interval that starts at match time {@code epochMs + n * segmentMs}.
+ *
+ * <p>No segment is published before its interval ends, and none is captured long after. A phone
+ * that hears nothing can therefore skip on schedule: it is never late, and never skips later video.
+ */
+record SegmentSlot(int number, int previousNumber, long epochMs, int segmentMs) {
+  /** The schedule runs this far ahead of the camera, so that jitter does not change it. */
+  private static final int JITTER_ALLOWANCE_MS = 50;
+
+  /** Returns a slot whose interval starts just before {@code startMs}. */
+  static SegmentSlot startSchedule(int number, int previousNumber, long startMs, int segmentMs) {
+    long epochMs = startMs - JITTER_ALLOWANCE_MS - (long) number * segmentMs;
+    return new SegmentSlot(number, previousNumber, epochMs, segmentMs);
+  }
+
+  long getEndMs() {
+    return epochMs + (number + 1L) * segmentMs;
+  }
+
+  /**
+   * Returns the slot of the next segment, whose capture started at {@code startMs}. It keeps the
+   * next number if it is less than {@code toleranceMs} late.
+   */
+  SegmentSlot getNext(long startMs, int toleranceMs, int nextSegmentMs) {
+    long latenessMs = startMs - getEndMs();
+    long gapCount = latenessMs < toleranceMs ? 0 : latenessMs / segmentMs;
+    // Leaves half of the remaining numbers after any pause.
+    boolean gapFits = gapCount < (SegmentId.MAX_NUMBER - number) / 2;
+    int nextNumber = number + 1 + (gapFits ? (int) gapCount : 0);
+    return gapFits && nextSegmentMs == segmentMs
+        ? new SegmentSlot(nextNumber, number, epochMs, segmentMs)
+        : startSchedule(nextNumber, number, startMs, nextSegmentMs);
+  }
+
+  /** Moves the schedule earlier if the segment is complete at {@code nowMs}, before its end. */
+  SegmentSlot alignToCompletion(long nowMs) {
+    return nowMs >= getEndMs()
+        ? this
+        : startSchedule(number, previousNumber, nowMs - segmentMs, segmentMs);
+  }
+}
