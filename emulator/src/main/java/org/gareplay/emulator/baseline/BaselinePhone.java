@@ -232,8 +232,9 @@ final class BaselinePhone implements PhoneNode {
   }
 
   private void sendRegistration(long nowUs) {
+    // A peripheral phone receives only its neighbours' beacons, so its mean can look central.
     double centralityDbm =
-        beaconStrengthsDbm.getCount() == 0
+        beaconStrengthsDbm.getCount() == 0 || radio.ticket().block() != radio.groupId()
             ? Double.NEGATIVE_INFINITY
             : beaconStrengthsDbm.getAverage();
     Registration registration =
