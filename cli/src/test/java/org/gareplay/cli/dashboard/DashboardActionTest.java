@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.gareplay.server.api.OriginApiClient;
 import org.gareplay.server.ingest.BuiltInCamera;
@@ -22,7 +23,7 @@ import org.gareplay.server.runtime.PublisherClient;
 import org.gareplay.server.transport.Role;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each action of the operator must apply to the item that the operator saw, and to no other. */
 class DashboardActionTest extends DashboardFixture {
@@ -120,18 +121,17 @@ class DashboardActionTest extends DashboardFixture {
 
   /** A click count of 1 is a second click too slow for the system to call it a double click. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void secondClickDoesNotApproveTheNextUpload(int clickCount) throws IOException {
-    openWithClips(Clip.State.PENDING);
-    clickTwice("#pending-clips", "Approve", "b", clickCount);
-    assertThat(listClipNames("published")).containsExactly("a");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void secondClickDoesNotWithdrawTheNextClip(int clickCount) throws IOException {
-    openWithClips(Clip.State.PUBLISHED);
-    clickTwice("#published-clips", "Withdraw", "a", clickCount);
+  @CsvSource({
+    "PENDING, Approve, b, 1",
+    "PENDING, Approve, b, 2",
+    "PUBLISHED, Withdraw, a, 1",
+    "PUBLISHED, Withdraw, a, 2"
+  })
+  void secondClickDoesNotApplyToTheNextClip(
+      Clip.State state, String label, String nextTitle, int clickCount) throws IOException {
+    openWithClips(state);
+    clickTwice(
+        "#" + state.name().toLowerCase(Locale.ROOT) + "-clips", label, nextTitle, clickCount);
     assertThat(listClipNames("published")).containsExactly("a");
   }
 

@@ -1,7 +1,9 @@
 package org.gareplay.emulator.baseline;
 
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
@@ -13,7 +15,7 @@ final class BaselinePlayout {
   private final PhoneListener listener;
   private final String stream;
   private final TreeMap<Integer, Manifest> manifestsByNumber = new TreeMap<>();
-  private final int[] outcomeCounts = new int[Outcome.values().length];
+  private final Map<Outcome, Integer> outcomeCounts = new EnumMap<>(Outcome.class);
 
   /** The next segment to play, or -1 before the first record of the stream. */
   private int nextNumber = -1;
@@ -43,8 +45,10 @@ final class BaselinePlayout {
   /** Returns the counts since the previous call, in the order of {@link Outcome}. */
   List<Integer> takeOutcomeCounts() {
     List<Integer> counts =
-        Arrays.stream(outcomeCounts).mapToObj(count -> Math.min(255, count)).toList();
-    Arrays.fill(outcomeCounts, 0);
+        Arrays.stream(Outcome.values())
+            .map(outcome -> Math.min(255, outcomeCounts.getOrDefault(outcome, 0)))
+            .toList();
+    outcomeCounts.clear();
     return counts;
   }
 
@@ -87,7 +91,7 @@ final class BaselinePlayout {
       }
       listener.onSegmentPlayed(
           stream, nextNumber, outcome, bytes == null ? new byte[0] : bytes, nowUs);
-      outcomeCounts[outcome.ordinal()]++;
+      outcomeCounts.merge(outcome, 1, Integer::sum);
       manifestsByNumber.remove(nextNumber++);
       deadlineMs += Manifest.NOMINAL_DURATION_MS;
       needsManifest = manifest == null;
