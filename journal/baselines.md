@@ -96,3 +96,53 @@ Tuning does not rescue `flood`. Rates 18, 24 and 54 all gave 0.01 with about 90 
 did sending the newest generation first; rate 18 had the best `key_share`. In the storm some phones
 heard no record of the first segment and gave it no outcome, so a phone without a manifest now asks
 the edge every 1.5 s. Only the last row includes that change.
+
+## Single sender
+
+`per-cluster` gets 0.01 on the stand at 4 Mbit/s, but one phone can reach the whole stand, so that comparison
+flattered GaReplay. `single-sender` covers the map greedily with groups of blocks. Each group has one sender,
+one tower download and one feedback group; the rest is `per-cluster`. On one cluster the two are identical.
+
+Stand, seed 1, 20 to 24 s, `full_share` and p99 wait:
+
+| Mbit/s | Setting | Result |
+|---|---|---|
+| 6 | rate 12, 18, 24, 36 | 0.001; 1 (1,787 ms); **1 (695 ms)**; 0.001 |
+| 6.75 | rate 24, 30 flushes | **0.9999** |
+| 6.75 | repair factor 1, 50 flushes at 8 ms | 0.993 |
+| 6.75 | redundancy 1.8, repair factor 1.1, 20 flushes at 30 ms | 0.9999 |
+| 7.25 | three settings | 0.24 to 0.29 |
+
+Seed 1 misled me: seed 101 then gave 0.80 at 4 Mbit/s, with 4.5 air bytes per source byte. I suspected the
+election, because a peripheral phone hears only its neighbours' beacons and so has a high mean. Electing within
+the centre block brought that seed to 3.4 air bytes and 0.81 at 5.5 Mbit/s. Rate 18 was worse there (0.40).
+The sender repairs for its worst listener, so one shadowed phone sets the capacity, which varies by seed.
+
+Bowl with 10 phones per cluster, seed 1, 12 s, `full_share`:
+
+| Group radius, rate, airtime | 1 Mbit/s | 2 Mbit/s | 4 Mbit/s |
+|---|---|---|---|
+| 16 m, 36, 0.15 (0.3 at 4 Mbit/s) | 0.68 | | 0.014 |
+| 22 m, 24, 0.3 (0.5 at 4 Mbit/s) | 0.78 | 0.18 | 0.008 |
+| 22 m, 24, unpaced | | 0.28 | 0.021 |
+| 22 m, 18, 0.5 | | 0.22 | 0.014 |
+| 32 m, 12, unpaced (0.5 at 1 Mbit/s) | 0.86 | 0.31 | 0.004 |
+| **32 m, 18, unpaced** | **0.90** | **0.53** | 0.004 |
+| 32 m, 24, 0.5 | 0.80 | | 0.004 |
+| 45 m, 18, unpaced | 0.76 | | 0.031 |
+| 60 m, 9, unpaced | 0.59 | | |
+
+No setting carries 4 Mbit/s, so the choice follows the lower bitrates. The search preceded the election's fix.
+
+Final settings, `./gareplay simulate scenarios/NAME.json --set protocol=...`. No search used seeds 104 to 106.
+
+| Layout, duration, seeds | Mbit/s | `single-sender` | `per-cluster` | Tower copies |
+|---|---|---|---|---|
+| cluster, 60 s, 104 to 106 | 4 | 1, 1, 1 | 1, 1, 1 | 1.01 and 1.01 |
+| stand, 30 s, 104 to 106 | 4 | 0.9998, 0.9989, 1 | 0.01, 0.01, 0.01 | 0.105 and 1.01 |
+| | 5 | 0.9998, 0.42, 1 | | 0.105 |
+| | 6 | 0.66, 0.17, 1 | | 0.105 |
+| arena, 16 s, 101 | 4 | 0.0004 (`key_share` 0.83) | 0.01 (`key_share` 0.98) | 0.047 and 1.02 |
+
+So the better baseline is `single-sender` on the stand, where it carries about 5 Mbit/s, and `per-cluster` in
+the arena, where neither carries 4.

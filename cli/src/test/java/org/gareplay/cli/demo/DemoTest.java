@@ -33,10 +33,9 @@ class DemoTest {
     try (TestBrowser browser = new TestBrowser()) {
       List<String> urls = readUrls(demo);
       assertThat(urls).hasSize(2);
-      try (Page fanPage = browser.openPage()) {
-        fanPage.navigate(urls.get(0));
-        waitForVideo(fanPage);
-      }
+      Page fanPage = browser.openPage();
+      fanPage.navigate(urls.get(0));
+      waitForVideo(fanPage);
       Page dashboard = browser.openPage();
       dashboard.navigate(urls.get(1));
       assertThat(dashboard.locator("#seat-map .full")).hasCount(20);
@@ -63,13 +62,24 @@ class DemoTest {
           .containsText(Pattern.compile("\\d % full"));
       assertThat(dashboard.locator("#seat-map .idle")).hasCount(0);
 
+      dashboard.click("text=Switch to GaReplay");
+      assertThat(dashboard.locator("#head-count")).hasText("Heads: 5");
+      assertThat(dashboard.locator("#seat-map .full")).hasCount(20);
+      // 300 frames are more than the player can have buffered before the switch.
+      fanPage.evaluate(
+          "() => { const video = document.querySelector('video'); window.frameCount = 0; const countFrame = () => { frameCount++; video.requestVideoFrameCallback(countFrame); }; countFrame(); }");
+      fanPage.waitForCondition(
+          () -> (boolean) fanPage.evaluate("frameCount > 300"),
+          new Page.WaitForConditionOptions().setTimeout(90_000));
+
       for (int rank = 0; rank < 2; rank++) {
         Locator row = dashboard.locator("#streams li").nth(rank);
         row.locator("button:text-is('Stop')").click();
         assertThat(row).containsText("stopped");
       }
       assertThat(dashboard.locator("#problems")).containsText("no stream is live");
-      assertThat(dashboard.locator("#full-share")).hasText("0 %");
+      // A phone unsubscribes from a stopped stream, so no viewer remains.
+      assertThat(dashboard.locator("#full-share")).hasText("–");
       children = demo.descendants().toList();
     } finally {
       demo.destroy();
