@@ -65,7 +65,7 @@ public final class DashboardServer implements AutoCloseable {
             address,
             keys,
             config -> {
-              config.staticFiles.add("/dashboard");
+              config.staticFiles.add("/org/gareplay/server/dashboard/page");
               config.staticFiles.enableWebjars();
             });
     Gauge.builder("gareplay.problems", this::countProblems).register(http.getRegistry());
