@@ -7,14 +7,16 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import org.gareplay.client.runtime.DiskContentStore;
-import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.phone.PlayedSegment;
+import org.gareplay.protocol.phone.RenditionListener;
 import org.gareplay.protocol.phone.node.Phone;
+import org.gareplay.protocol.record.Directory;
 
 /**
  * Replays a recording into a new phone with the production engine and disk cache. It measures
@@ -30,6 +32,7 @@ public final class ReceivePathReplay {
   private final RecordingFile recording;
   private final Path cacheDirectory;
   private int fullSegmentCount;
+  private int segmentMs;
   private long peakHeapBytes;
   private long allocatedBytes;
 
@@ -74,8 +77,17 @@ public final class ReceivePathReplay {
         PhoneRecorder.createProxy(
             PhoneHost.class, (proxy, method, arguments) -> recording.readHostResult(method));
     PhoneListener listener =
-        (stream, segment, outcome, bytes, verifiedAtUs) ->
-            fullSegmentCount += outcome == Outcome.FULL ? 1 : 0;
+        new RenditionListener() {
+          @Override
+          public void onSegmentPlayed(PlayedSegment played) {
+            fullSegmentCount += played.outcome() == Outcome.FULL ? 1 : 0;
+          }
+
+          @Override
+          public void onDirectoryChanged(Directory directory) {
+            directory.streams().forEach(stream -> segmentMs = stream.format().segmentMs());
+          }
+        };
     PhoneNode phone =
         new Phone(recording.readConfig(), host, listener, store, new RlncContentEngine());
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
@@ -100,8 +112,8 @@ public final class ReceivePathReplay {
     return THREADS.getCurrentThreadCpuTime() / 1e9 + pauseMs / 1e3;
   }
 
-  private int getVideoSeconds() {
-    return fullSegmentCount * Scenario.SEGMENT_S;
+  private double getVideoSeconds() {
+    return fullSegmentCount * segmentMs / 1e3;
   }
 
   private static long measureLiveHeapBytes() {

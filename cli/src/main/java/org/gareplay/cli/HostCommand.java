@@ -55,6 +55,9 @@ final class HostCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (!Host.ROLES.contains(role)) {
+      throw new IllegalArgumentException("--role: expected phone, edge or origin");
+    }
     if (advertisedHost == null && role != NodeId.Kind.PHONE) {
       throw new IllegalArgumentException("--advertise is required for the edge and origin roles");
     }

@@ -2,7 +2,7 @@ package org.gareplay.emulator.baseline;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.gareplay.emulator.harness.ProtocolPlugin;
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;

@@ -47,6 +47,9 @@ final class FaultGenerator {
             this::addPermanentCrash,
             this::addEdgeFault,
             this::addOriginFault,
+            this::addOriginCut,
+            this::addClockStep,
+            this::addCameraFault,
             this::addWalk,
             this::addSwitch,
             this::addInterferer,
@@ -126,17 +129,54 @@ final class FaultGenerator {
     }
   }
 
+  private void addOriginCut(ObjectNode event) {
+    boolean leaderOnly = draws.drawBoolean(0.5);
+    event.put("action", "cut").put("leader_only", leaderOnly).putArray("links").add("origin");
+    ObjectNode target =
+        event.putObject("target").put("role", draws.drawBoolean(0.25) ? "camera" : "edge");
+    if (!leaderOnly || draws.drawBoolean(0.5)) {
+      target.put("count", 1);
+    }
+  }
+
+  private void addClockStep(ObjectNode event) {
+    event
+        .put("action", "clock_step")
+        .put("offset_ms", draws.drawChoice(List.of(-600_000, -3000, -200, 200, 3000, 600_000)))
+        .putObject("target")
+        .put(
+            "role",
+            draws.drawChoice(List.of("origin_leader", "origin_leader", "origin", "edge", "camera")))
+        .put("count", 1);
+  }
+
+  private void addCameraFault(ObjectNode event) {
+    event
+        .put("action", draws.drawBoolean(0.7) ? "pause" : "crash")
+        .putObject("target")
+        .put("role", "camera");
+  }
+
   private void addEdgeFault(ObjectNode event) {
     addOutage(event, List.of("tower"), true);
     event.putObject("target").put("role", "edge").put("count", 1);
   }
 
-  /** Wipes at most one of several replicas: losing more disks may lose published segments. */
+  /**
+   * Wipes or rolls back at most one of several replicas: losing more disks may lose published
+   * segments.
+   */
   private void addOriginFault(ObjectNode event) {
     int replicaCount = scenario.origin().replicaCount();
     int count = draws.drawBoolean(0.3) ? draws.drawInt(1, replicaCount) : 1;
-    addOutage(event, List.of("replicas"), count == 1 && replicaCount > 1 && !replicaWiped);
-    replicaWiped |= event.path("wipe").asBoolean();
+    boolean mayLoseDisk = count == 1 && replicaCount > 1 && !replicaWiped;
+    addOutage(event, List.of("replicas"), mayLoseDisk);
+    if (mayLoseDisk
+        && event.path("action").asText().equals("crash")
+        && !event.path("wipe").asBoolean()) {
+      event.put("disk_age_s", draws.drawInt(0, 10));
+    }
+    replicaWiped |= event.path("wipe").asBoolean() || event.path("disk_age_s").asInt() > 0;
     event
         .putObject("target")
         .put("role", count == 1 && draws.drawBoolean(0.7) ? "origin_leader" : "origin")

@@ -138,7 +138,11 @@ public final class ScenarioGenerator {
     int gopMs = Math.max(1, draws.drawChoice(List.of(1000, 2000)) / segmentMs) * segmentMs;
     List<Double> ladder =
         draws.drawChoice(List.of(List.of(3.2, 2.4, 1.6, 0.8, 0.4), List.of(2.4, 1.2, 0.4)));
-    ObjectNode format = Json.MAPPER.createObjectNode();
+    ObjectNode format =
+        Json.MAPPER.createObjectNode().put("segment_ms", segmentMs).put("gop_ms", gopMs);
+    if (!options.oneRendition()) {
+      ladder.forEach(format.putArray("renditions_mbps")::add);
+    }
     // FORMAT
     ArrayNode streams = document.putArray("streams");
     streams
@@ -170,8 +174,8 @@ public final class ScenarioGenerator {
       } else {
         clip.putObject("from")
             .put("stream", "camera-0")
-            .put("first", 2000 * draws.drawInt(0, 2) / 2000)
-            .put("last", 2000 * draws.drawInt(3, 4) / 2000 - 1);
+            .put("first", 2000 * draws.drawInt(0, 2) / segmentMs)
+            .put("last", 2000 * draws.drawInt(3, 4) / segmentMs - 1);
       }
     }
   }

@@ -50,6 +50,7 @@ final class ScenarioSummary {
     values.put("delay_ms", formatRange(scenario.tower().delayMs()));
     values.put("limit_factor", scenario.declared().downloaderLimitFactor());
     // FORMAT
+    values.put("segment_ms", scenario.streams().get(0).encoding().segmentMs());
     values.put("clips", scenario.clips().size());
     values.put(
         "faults",

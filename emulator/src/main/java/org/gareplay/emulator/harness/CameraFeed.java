@@ -2,86 +2,196 @@ package org.gareplay.emulator.harness;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.scenario.ClipSettings;
+import org.gareplay.emulator.scenario.Encoding;
 import org.gareplay.emulator.scenario.StreamSettings;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.jspecify.annotations.Nullable;
 
-/** The camera of one live stream. It passes chunks to the driver at the pace of the capture. */
+/**
+ * The camera of one live stream. It passes chunks to the driver at the pace of the capture. A fault
+ * ends the current segment early; the capture resumes with the next group of pictures on the
+ * original schedule, which leaves a gap in the segment numbers.
+ */
 final class CameraFeed {
   /** For how long after a chunk the heads count as having video to send. */
   private static final long ACTIVITY_TIMEOUT_US = 500_000;
 
+  /** A segment that is being captured, and its chunks so far. */
+  private record Capture(int slot, long startUs, List<CaptureChunk> chunks) {}
+
   private final RunContext context;
   private final int streamIndex;
-  private final String name;
-  private final int segmentCount;
+  private final StreamSettings initialSettings;
+  private final Encoding encoding;
+  private final int slotCount;
   private final @Nullable FileVideo file;
-  private final List<HistoryEvent.Captured> capturedSegments = new ArrayList<>();
+  private final BitSet startedSegments = new BitSet();
+  private final Map<Integer, HistoryEvent.Captured> capturedSegments = new HashMap<>();
+  private final Map<ClipSettings, List<Integer>> segmentsByClip = new HashMap<>();
+  private @Nullable Supplier<List<CaptureChunk>> group;
+  private @Nullable Capture capture;
+  private boolean isRunning;
+
+  /** The slot of segment 0, which is the first with any video. */
+  private int firstSlot;
+
   private long activeUntilUs;
 
   CameraFeed(RunContext context, int streamIndex) throws IOException {
     this.context = context;
     this.streamIndex = streamIndex;
-    StreamSettings stream = context.scenario.streams().get(streamIndex);
-    name = stream.name();
-    segmentCount = context.scenario.getSegmentCount(stream);
+    initialSettings = context.scenario.streams().get(streamIndex);
+    encoding = initialSettings.encoding();
+    slotCount = context.scenario.getSegmentCount(initialSettings);
     file =
-        stream.file() == null
+        initialSettings.file() == null
             ? null
-            : new FileVideo(streamIndex, stream.file(), stream.mbps(), segmentCount);
-    context.scheduler.scheduleTask(Scheduler.toMicroseconds(stream.offsetS()), this::beginSegment);
+            : new FileVideo(
+                streamIndex, initialSettings.file(), initialSettings.getFormat(), slotCount);
+    context.scheduler.scheduleTask(
+        Scheduler.toMicroseconds(initialSettings.offsetS()), () -> beginSlot(0));
   }
 
   boolean isActive() {
     return context.getNowUs() < activeUntilUs;
   }
 
-  List<HistoryEvent.Captured> getCapturedSegments() {
-    return capturedSegments;
+  /** Returns the numbers of the segments that were or are being captured. */
+  BitSet getStartedSegments() {
+    return (BitSet) startedSegments.clone();
   }
 
-  private void beginSegment() {
-    int segment = capturedSegments.size();
-    if (segment == segmentCount) {
+  HistoryEvent.Captured getCapturedSegment(int segment) {
+    return Objects.requireNonNull(capturedSegments.get(segment));
+  }
+
+  /** Selects, once, the existing segments of a cut's range and those back to its key frame. */
+  List<Integer> selectClipSegments(ClipSettings clip) {
+    ClipSettings.Source from = Objects.requireNonNull(clip.from());
+    return segmentsByClip.computeIfAbsent(
+        clip,
+        key -> {
+          int first = startedSegments.nextSetBit(from.first());
+          return first < 0 || first > from.last()
+              ? List.of()
+              : IntStream.rangeClosed(encoding.getGopStart(first), from.last())
+                  .filter(startedSegments::get)
+                  .boxed()
+                  .toList();
+        });
+  }
+
+  /**
+   * Starts or stops the capture.
+   *
+   * @param isPublisherRunning if false, the publisher ends the interrupted segment when it restarts
+   */
+  void setRunning(boolean running, boolean isPublisherRunning) {
+    isRunning = running;
+    Capture interrupted = capture;
+    if (running) {
+      return;
+    }
+    group = null;
+    if (interrupted == null) {
+      return;
+    }
+    capture = null;
+    if (interrupted.chunks().isEmpty()) {
+      startedSegments.clear(interrupted.slot() - firstSlot);
+      return;
+    }
+    recordCapture(interrupted);
+    if (isPublisherRunning) {
+      CaptureChunk first = interrupted.chunks().get(0);
+      LayerChunk end = new LayerChunk(new byte[0], new byte[0], 0, true);
+      context.driver.addChunk(
+          streamIndex,
+          new CaptureChunk(Collections.nCopies(first.renditions().size(), end), first.keyFrame()),
+          false);
+    }
+  }
+
+  private void beginSlot(int slot) {
+    if (slot == slotCount) {
       return;
     }
     StreamSettings stream = context.overrides.getGlobalScenario().streams().get(streamIndex);
-    List<LayerChunk> pieces =
-        file == null
-            ? SyntheticVideo.createLiveSegment(
-                stream, context.scenario.createRandom("video of stream " + streamIndex, segment))
-            : file.readSegment();
-    LayerChunk whole = Layers.mergeChunks(pieces);
-    List<LayerChunk> chunks =
-        stream.ingest() == StreamSettings.Ingest.WHOLE ? List.of(whole) : pieces;
-    for (int index = 0; index < chunks.size(); index++) {
-      LayerChunk chunk = chunks.get(index);
-      long timeUs = context.getNowUs() + 2_000_000L * (index + 1) / chunks.size();
-      context.scheduler.scheduleTask(timeUs, () -> emitChunk(chunk, whole));
+    if (isRunning && encoding.getGopStart(slot) == slot) {
+      firstSlot = startedSegments.isEmpty() ? slot : firstSlot;
+      group =
+          file != null
+              ? file.openGroup(slot)
+              : SyntheticVideo.createLiveGroup(
+                      stream, context.scenario.createRandom("video of stream " + streamIndex, slot))
+                  ::readSegment;
     }
+    long durationUs = 1000L * encoding.segmentMs();
+    if (group != null) {
+      List<CaptureChunk> pieces = group.get();
+      List<CaptureChunk> chunks =
+          stream.ingest() == StreamSettings.Ingest.WHOLE ? List.of(mergeChunks(pieces)) : pieces;
+      Capture started = new Capture(slot, context.getNowUs(), new ArrayList<>());
+      capture = started;
+      startedSegments.set(slot - firstSlot);
+      for (int index = 0; index < chunks.size(); index++) {
+        CaptureChunk chunk = chunks.get(index);
+        context.scheduler.scheduleTask(
+            context.getNowUs() + durationUs * (index + 1) / chunks.size(),
+            () -> emitChunk(started, chunk));
+      }
+    }
+    context.scheduler.scheduleTask(context.getNowUs() + durationUs, () -> beginSlot(slot + 1));
   }
 
-  private void emitChunk(LayerChunk chunk, LayerChunk whole) {
-    if (chunk.endOfSegment()) {
-      byte[] bytes = Layers.joinLayers(whole.keyBytes(), whole.dependentBytes());
-      HistoryEvent.Captured captured =
-          new HistoryEvent.Captured(
-              context.getNowUs(),
-              name,
-              capturedSegments.size(),
-              2000,
-              true,
-              List.of(
-                  new HistoryEvent.Rendition(
-                      Hashes.hashToHex(bytes), Hashes.hashToHex(whole.keyBytes()), bytes.length)));
-      capturedSegments.add(captured);
-      context.history.accept(captured);
-      context.scheduler.scheduleTask(context.getNowUs(), this::beginSegment);
+  private void emitChunk(Capture owner, CaptureChunk chunk) {
+    if (capture == null || capture.slot() != owner.slot()) {
+      return;
+    }
+    owner.chunks().add(chunk);
+    if (chunk.isEndOfSegment()) {
+      recordCapture(owner);
+      capture = null;
     }
     activeUntilUs = context.getNowUs() + ACTIVITY_TIMEOUT_US;
-    context.driver.addChunk(name, chunk, capturedSegments.size() == segmentCount);
+    context.driver.addChunk(
+        streamIndex, chunk, chunk.isEndOfSegment() && owner.slot() == slotCount - 1);
+  }
+
+  private void recordCapture(Capture ended) {
+    CaptureChunk whole = mergeChunks(ended.chunks());
+    HistoryEvent.Captured captured =
+        new HistoryEvent.Captured(
+            context.getNowUs(),
+            initialSettings.name(),
+            ended.slot() - firstSlot,
+            (int) ((context.getNowUs() - ended.startUs()) / 1000),
+            whole.keyFrame(),
+            Hashes.describeRenditions(whole));
+    capturedSegments.put(captured.segment(), captured);
+    context.history.accept(captured);
+  }
+
+  private static CaptureChunk mergeChunks(List<CaptureChunk> chunks) {
+    return new CaptureChunk(
+        IntStream.range(0, chunks.get(0).renditions().size())
+            .mapToObj(
+                rendition ->
+                    Layers.mergeChunks(
+                        chunks.stream().map(chunk -> chunk.renditions().get(rendition)).toList()))
+            .toList(),
+        chunks.get(0).keyFrame());
   }
 }

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.harness;
 
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;

@@ -3,7 +3,10 @@ package org.gareplay.emulator.harness;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import org.gareplay.media.LayerChunk;
+import java.util.Set;
+import org.gareplay.emulator.scenario.StreamSettings;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.server.origin.OriginConfig;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +24,19 @@ public interface Driver {
   /** Starts or restarts a replica, with an empty disk if {@code wipe} is set. */
   void startOrigin(OriginConfig config, boolean wipe);
 
+  /** Starts or restarts the publisher of a stream, on the spool of its previous start. */
+  void startPublisher(int streamIndex, StreamSettings stream);
+
   /** Stops a running or paused node silently. Its unsynced writes are lost. */
   void crashNode(NodeId node);
 
   /** Announces, up to 5 s ahead and possibly before the crash, that a node will be restarted. */
   default void prepareRestart(NodeId node) {}
 
-  /** Freezes or resumes a node. It handles its messages and commands when it resumes. */
+  /**
+   * Freezes or resumes a node other than a camera. It handles its messages and commands when it
+   * resumes.
+   */
   void setPaused(NodeId node, boolean isPaused);
 
   /** Passes a command to {@link EmulatedPhone#applyCommand} of a phone that is not crashed. */
@@ -42,14 +51,28 @@ public interface Driver {
   /** Sets the duration of a replica's disk sync. It outlasts restarts. */
   void setFsyncUs(int replicaId, long fsyncUs);
 
-  /** Passes a captured chunk to the publisher of {@code stream}. */
-  void addChunk(String stream, LayerChunk chunk, boolean endOfFeed);
+  /**
+   * Sets the replicas that an edge or a camera cannot exchange messages with. It outlasts restarts.
+   */
+  void setUnreachableReplicas(NodeId node, Set<Integer> replicaIds);
+
+  /** Sets how far a server's wall clock is ahead of the true time. It outlasts restarts. */
+  void setWallClockError(NodeId node, long errorUs);
+
+  /** Saves a copy of a replica's disk under {@code copyId}. */
+  void copyDisk(int replicaId, int copyId);
+
+  /** Makes a crashed replica restart on an earlier {@link #copyDisk}. */
+  void restoreDisk(int replicaId, int copyId);
+
+  /** Passes a captured chunk to the running publisher of a stream. */
+  void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed);
 
   /** Tries once to cut a clip. The harness repeats the call until the clip is published. */
   void cutClip(String name, String stream, int first, int last);
 
   /** Tries once to upload a clip, one chunk per segment; repeated like {@link #cutClip}. */
-  void uploadClip(String name, List<LayerChunk> segments);
+  void uploadClip(String name, StreamFormat format, List<CaptureChunk> segments);
 
   /** Returns a recent {@link EmulatedPhone#takeSample}, or null if there is none. */
   @Nullable PhoneSample getPhoneSample(int phone);

@@ -2,6 +2,7 @@ package org.gareplay.emulator.harness;
 
 import java.util.function.Consumer;
 import org.gareplay.emulator.content.SharedContent;
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.DutyLimits;

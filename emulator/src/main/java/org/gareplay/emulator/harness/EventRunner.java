@@ -37,6 +37,15 @@ final class EventRunner {
   void addEvent(ScenarioEvent event) {
     int eventIndex = events.size();
     events.add(event);
+    if (event.action() instanceof Action.Crash crash && crash.diskAgeS() > 0) {
+      // The target is not known yet.
+      context.scheduler.scheduleTask(
+          Scheduler.toMicroseconds(event.atS().min() - crash.diskAgeS()),
+          -1,
+          () ->
+              context.replicas.forEach(
+                  replica -> context.driver.copyDisk(replica.id.index(), eventIndex)));
+    }
     context.scheduler.scheduleTask(
         Scheduler.toMicroseconds(event.atS().min()), eventIndex, () -> fireEvent(eventIndex));
   }
@@ -135,7 +144,15 @@ final class EventRunner {
     }
     nodesByStartUs.forEach(
         (timeUs, nodes) ->
-            context.scheduler.scheduleTask(timeUs, eventIndex, () -> applyAction(action, nodes)));
+            context.scheduler.scheduleTask(
+                timeUs,
+                eventIndex,
+                () -> {
+                  if (action instanceof Action.Crash crash && crash.diskAgeS() > 0) {
+                    nodes.forEach(node -> node.pendingDiskCopy = eventIndex);
+                  }
+                  applyAction(action, nodes);
+                }));
     nodesByEndUs.forEach(
         (timeUs, nodes) ->
             context.scheduler.scheduleTask(timeUs, eventIndex, () -> undoAction(action, nodes)));

@@ -50,7 +50,11 @@ final class FailoverClocks {
   boolean hasVideoToSend(int cluster) {
     return context.driver.getOriginLeader().isPresent()
         && context.getClusterEdges(cluster).stream()
-            .anyMatch(edge -> edge.isRunning() && !edge.isCut(Action.Link.TOWER))
+            .anyMatch(
+                edge ->
+                    edge.isRunning()
+                        && !edge.isCut(Action.Link.TOWER)
+                        && !edge.isCutFromAllReplicas())
         && context.getClusterPhones(cluster).stream()
             .anyMatch(
                 phone ->

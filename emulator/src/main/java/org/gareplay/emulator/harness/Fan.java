@@ -10,7 +10,6 @@ import java.util.Objects;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.ClipSettings;
-import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.protocol.phone.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +18,7 @@ final class Fan {
   private static final int NO_ABSENCE = -1;
 
   private final RunContext context;
+  private final Map<String, CameraFeed> cameras;
   private final PhoneState phone;
   private final @Nullable String initialStream;
 
@@ -35,7 +35,12 @@ final class Fan {
   private int nextSegment;
   private int firstMissedSegment = NO_ABSENCE;
 
-  Fan(RunContext context, PhoneState phone, @Nullable String initialStream) {
+  Fan(
+      RunContext context,
+      Map<String, CameraFeed> cameras,
+      PhoneState phone,
+      @Nullable String initialStream) {
+    this.cameras = cameras;
     this.context = context;
     this.phone = phone;
     this.initialStream = initialStream;
@@ -114,7 +119,7 @@ final class Fan {
     outcomeCounts.merge(played.outcome(), 1, Integer::sum);
     if (played.stream().equals(stream)) {
       nextSegment = played.segment() + 1;
-      if (firstMissedSegment != NO_ABSENCE && played.outcome() == Outcome.FULL) {
+      if (firstMissedSegment != NO_ABSENCE && played.outcome().isWhole()) {
         playedWhileAbsent.set(played.segment());
       }
     }
@@ -139,7 +144,8 @@ final class Fan {
     boolean hasSwitched = !Objects.equals(selected, stream);
     if (hasSwitched) {
       stream = selected;
-      nextSegment = selected == null ? 0 : Math.max(0, countStartedSegments(selected) - 1);
+      nextSegment =
+          selected == null ? 0 : Math.max(0, getCamera(selected).getStartedSegments().length() - 1);
       firstMissedSegment = firstMissedSegment == NO_ABSENCE ? NO_ABSENCE : nextSegment;
       playedWhileAbsent.clear();
     }
@@ -168,8 +174,8 @@ final class Fan {
 
   private void recoverMissedSegments() {
     if (stream != null) {
-      BitSet missed = new BitSet();
-      missed.set(firstMissedSegment, Math.max(firstMissedSegment, countStartedSegments(stream)));
+      BitSet missed = getCamera(stream).getStartedSegments();
+      missed.clear(0, firstMissedSegment);
       missed.andNot(playedWhileAbsent);
       requestSegments(HistoryEvent.Source.ofStream(stream), missed);
     }
@@ -181,8 +187,15 @@ final class Fan {
     if (phone.isRunning()) {
       for (ClipSettings clip : deferredClips) {
         BitSet segments = new BitSet();
-        segments.set(0, clip.getSegmentCount());
-        requestSegments(HistoryEvent.Source.ofClip(clip.name()), segments);
+        ClipSettings.Source from = clip.from();
+        segments.set(
+            0,
+            from == null
+                ? clip.getUploadSegmentCount()
+                : getCamera(from.stream()).selectClipSegments(clip).size());
+        if (!segments.isEmpty()) {
+          requestSegments(HistoryEvent.Source.ofClip(clip.name()), segments);
+        }
       }
       deferredClips.clear();
     }
@@ -214,15 +227,7 @@ final class Fan {
     }
   }
 
-  /** Returns the number of segments of a stream whose capture began before now. */
-  private int countStartedSegments(String name) {
-    StreamSettings settings =
-        context.scenario.streams().stream()
-            .filter(candidate -> candidate.name().equals(name))
-            .findFirst()
-            .orElseThrow();
-    double elapsedUs = context.getNowUs() - (double) Scheduler.toMicroseconds(settings.offsetS());
-    int count = (int) Math.ceil(Math.max(0, elapsedUs) / 2_000_000);
-    return Math.min(count, context.scenario.getSegmentCount(settings));
+  private CameraFeed getCamera(String name) {
+    return Objects.requireNonNull(cameras.get(name));
   }
 }

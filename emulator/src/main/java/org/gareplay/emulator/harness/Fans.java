@@ -2,6 +2,7 @@ package org.gareplay.emulator.harness;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.gareplay.emulator.scenario.ClipSettings;
 import org.gareplay.emulator.scenario.Scenario;
 
@@ -9,14 +10,17 @@ import org.gareplay.emulator.scenario.Scenario;
 final class Fans {
   private final List<Fan> fans = new ArrayList<>();
 
-  Fans(RunContext context) {
+  Fans(RunContext context, Map<String, CameraFeed> cameras) {
     Scenario scenario = context.scenario;
     int[] streamIndexes = scenario.drawInitialStreams();
     for (PhoneState phone : context.phones) {
       int streamIndex = streamIndexes[phone.index];
       fans.add(
           new Fan(
-              context, phone, streamIndex < 0 ? null : scenario.streams().get(streamIndex).name()));
+              context,
+              cameras,
+              phone,
+              streamIndex < 0 ? null : scenario.streams().get(streamIndex).name()));
     }
     for (int clipIndex = 0; clipIndex < scenario.clips().size(); clipIndex++) {
       ClipSettings clip = scenario.clips().get(clipIndex);

@@ -6,40 +6,72 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.server.ingest.Transcoder;
 import org.gareplay.server.ingest.VideoFormat;
 
-/** A video file, transcoded to a stream's bitrate and repeated for as long as the feed lasts. */
+/** A video file, transcoded to a stream's format and repeated for as long as the feed lasts. */
 final class FileVideo {
   private static final int FREE_BOX_BYTES = 12;
 
-  private final List<List<LayerChunk>> segments;
-  private int nextSegment;
+  private final List<List<CaptureChunk>> segments;
 
-  FileVideo(int streamIndex, Path file, double mbps, int segmentCount) throws IOException {
+  /** Transcodes whole groups of pictures, so that a repetition starts with a key frame. */
+  FileVideo(int streamIndex, Path file, StreamFormat format, int segmentCount) throws IOException {
+    int groupLength = format.getSegmentsPerGop();
     try {
-      VideoFormat format =
-          new VideoFormat(VideoFormat.DEFAULT.width(), VideoFormat.DEFAULT.height(), mbps);
-      segments = Transcoder.transcodeFile(file, format, Math.max(1, segmentCount)).segments();
+      if (format.segmentMs() != 2000 || groupLength > 1 || format.getRenditionCount() > 1) {
+        throw new IOException("a file requires 2 s segments and one rendition");
+      }
+      List<List<CaptureChunk>> transcoded =
+          Transcoder.transcodeFile(
+                  file,
+                  new VideoFormat(
+                      VideoFormat.DEFAULT.width(),
+                      VideoFormat.DEFAULT.height(),
+                      format.renditionKbps().get(0) / 1e3),
+                  segmentCount + 1)
+              .segments()
+              .stream()
+              .map(chunks -> chunks.stream().map(CaptureChunk::new).toList())
+              .toList();
+      if (transcoded.size() < groupLength) {
+        throw new IOException("the video is shorter than gop_ms " + format.gopMs());
+      }
+      segments = transcoded.subList(0, transcoded.size() / groupLength * groupLength);
     } catch (IOException | IllegalArgumentException e) {
       throw new IOException("streams." + streamIndex + ".file: " + e.getMessage(), e);
     }
   }
 
-  /** Returns the next segment. A repetition ends in a numbered MP4 free box, so its hash is new. */
-  List<LayerChunk> readSegment() {
-    List<LayerChunk> chunks = new ArrayList<>(segments.get(nextSegment % segments.size()));
-    if (nextSegment >= segments.size()) {
+  /** Returns the successive segments from {@code firstSegment} on. */
+  Supplier<List<CaptureChunk>> openGroup(int firstSegment) {
+    return IntStream.iterate(firstSegment, number -> number + 1)
+            .mapToObj(this::getSegment)
+            .iterator()
+        ::next;
+  }
+
+  /** A repetition ends in a numbered MP4 free box, so that its hash is new. */
+  private List<CaptureChunk> getSegment(int number) {
+    List<CaptureChunk> chunks = new ArrayList<>(segments.get(number % segments.size()));
+    if (number >= segments.size()) {
       ByteBuffer box = ByteBuffer.allocate(FREE_BOX_BYTES).putInt(FREE_BOX_BYTES);
-      box.put("free".getBytes(StandardCharsets.US_ASCII)).putInt(nextSegment);
-      LayerChunk last = chunks.remove(chunks.size() - 1);
+      box.put("free".getBytes(StandardCharsets.US_ASCII)).putInt(number);
+      LayerChunk suffix = Layers.createChunk(box.array(), FREE_BOX_BYTES, 0, true);
+      CaptureChunk last = chunks.remove(chunks.size() - 1);
       chunks.add(
-          Layers.mergeChunks(
-              List.of(last, Layers.createChunk(box.array(), FREE_BOX_BYTES, 0, true))));
+          new CaptureChunk(
+              last.renditions().stream()
+                  .map(chunk -> Layers.mergeChunks(List.of(chunk, suffix)))
+                  .toList(),
+              last.keyFrame()));
     }
-    nextSegment++;
     return chunks;
   }
 }

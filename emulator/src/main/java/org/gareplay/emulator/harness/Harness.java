@@ -14,6 +14,7 @@ import org.gareplay.emulator.channel.Frame;
 import org.gareplay.emulator.channel.TransmitListener;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.ReorderBuffer;
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.report.Measurements;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.report.RunRecorder;
@@ -66,10 +67,10 @@ public final class Harness implements TransmitListener, Closeable {
   public Harness(Scenario scenario, Driver driver, Options options) throws IOException {
     plugin = ProtocolPlugins.getPlugin(scenario.protocol());
     context = new RunContext(scenario, driver, options, history);
-    fans = new Fans(context);
+    fans = new Fans(context, cameras);
     transmissions = new RecentTransmissions(context.phones.size());
     headMonitor = new HeadMonitor(context, transmissions, this::hasVideoToReceive);
-    NodeController controller = new NodeController(context, options, fans, headMonitor);
+    NodeController controller = new NodeController(context, options, fans, cameras, headMonitor);
     context.scheduler.scheduleTask(0, scenario.events().size(), controller::startNodes);
     for (int index = 0; index < scenario.streams().size(); index++) {
       cameras.put(scenario.streams().get(index).name(), new CameraFeed(context, index));

@@ -4,7 +4,11 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.Layers;
 
 /** The harness's own hashing, which shares no code with the protocol that it checks. */
 final class Hashes {
@@ -24,6 +28,18 @@ final class Hashes {
       RECENT_RESULTS.set(index, result);
     }
     return result.hex;
+  }
+
+  /** Returns the hashes and the size of each rendition of a whole segment. */
+  static List<HistoryEvent.Rendition> describeRenditions(CaptureChunk segment) {
+    return segment.renditions().stream()
+        .map(
+            layers -> {
+              byte[] bytes = Layers.joinLayers(layers.keyBytes(), layers.dependentBytes());
+              return new HistoryEvent.Rendition(
+                  hashToHex(bytes), hashToHex(layers.keyBytes()), bytes.length);
+            })
+        .toList();
   }
 
   static String hashToHex(byte[] bytes) {

@@ -2,7 +2,13 @@ package org.gareplay.emulator.harness;
 
 import java.util.EnumSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeSet;
 import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.OutageSettings;
 import org.gareplay.emulator.scenario.PhoneProfile;
@@ -19,7 +25,10 @@ import org.gareplay.server.replication.StartMode;
 
 /** Makes the driver, the channel and the tower agree with the actions in force on each node. */
 final class NodeController {
+  private static final long LEADER_POLL_INTERVAL_US = 100_000;
+
   private final RunContext context;
+  private final Map<String, CameraFeed> cameras;
   private final Fans fans;
   private final HeadMonitor headMonitor;
   private final String ticketSecretHex;
@@ -27,9 +36,17 @@ final class NodeController {
   private final String publicKeyHex;
   private final RecurringOutages scans;
   private final RecurringOutages stalls;
+  private final Map<NodeState, Set<Integer>> unreachableReplicas = new LinkedHashMap<>();
   private boolean isRunStarted;
+  private OptionalInt latestLeader = OptionalInt.empty();
 
-  NodeController(RunContext context, Harness.Options options, Fans fans, HeadMonitor headMonitor) {
+  NodeController(
+      RunContext context,
+      Harness.Options options,
+      Fans fans,
+      Map<String, CameraFeed> cameras,
+      HeadMonitor headMonitor) {
+    this.cameras = cameras;
     this.context = context;
     this.fans = fans;
     this.headMonitor = headMonitor;
@@ -45,6 +62,10 @@ final class NodeController {
     isRunStarted = true;
     context.replicas.forEach(this::reconcileNode);
     context.edges.forEach(this::reconcileNode);
+    context.cameras.forEach(this::reconcileNode);
+    context.scheduler.scheduleRepeatedTask(
+        LEADER_POLL_INTERVAL_US,
+        () -> List.copyOf(unreachableReplicas.keySet()).forEach(this::reconcileOriginLinks));
     context.phones.forEach(this::reconcileNode);
     reconcileStalls();
   }
@@ -89,7 +110,22 @@ final class NodeController {
     int index = node.id.index();
     if (node instanceof PhoneState phone) {
       reconcilePhone(phone);
+      return;
+    }
+    context.driver.setWallClockError(
+        node.id,
+        Math.round(
+            1000
+                * node.findActions(Action.ClockStep.class)
+                    .mapToDouble(Action.ClockStep::offsetMs)
+                    .sum()));
+    if (node.id.kind() == NodeId.Kind.CAMERA) {
+      reconcileOriginLinks(node);
+      reconcileProcess(node);
+      Objects.requireNonNull(cameras.get(context.scenario.streams().get(index).name()))
+          .setRunning(node.isRunning(), node.isStarted);
     } else if (node.id.kind() == NodeId.Kind.EDGE) {
+      reconcileOriginLinks(node);
       context.tower.setEdgeConnected(index, !node.isCut(Action.Link.TOWER));
       reconcileProcess(node);
     } else {
@@ -97,6 +133,25 @@ final class NodeController {
       context.driver.setFsyncUs(index, Math.round(1000 * fsyncMs));
       context.driver.setReplicaLinksCut(index, node.isCut(Action.Link.REPLICAS));
       reconcileProcess(node);
+    }
+  }
+
+  /** A cut with {@code leader_only} follows the leadership, and stays put during an election. */
+  private void reconcileOriginLinks(NodeState node) {
+    Set<Integer> replicaIds = new TreeSet<>();
+    if (node.isCutFromAllReplicas()) {
+      context.replicas.forEach(replica -> replicaIds.add(replica.id.index()));
+    } else if (node.isCut(Action.Link.ORIGIN)) {
+      OptionalInt leader = context.driver.getOriginLeader();
+      latestLeader = leader.isPresent() ? leader : latestLeader;
+      latestLeader.ifPresent(replicaIds::add);
+    }
+    Set<Integer> previous =
+        node.isCut(Action.Link.ORIGIN)
+            ? unreachableReplicas.put(node, replicaIds)
+            : unreachableReplicas.remove(node);
+    if (!replicaIds.equals(previous == null ? Set.of() : previous)) {
+      context.driver.setUnreachableReplicas(node.id, replicaIds);
     }
   }
 
@@ -170,7 +225,9 @@ final class NodeController {
     }
     if (node.isStarted && node.isPaused != node.hasAction(Action.Pause.class)) {
       node.isPaused = !node.isPaused;
-      context.driver.setPaused(node.id, node.isPaused);
+      if (node.id.kind() != NodeId.Kind.CAMERA) {
+        context.driver.setPaused(node.id, node.isPaused);
+      }
     }
   }
 
@@ -198,7 +255,13 @@ final class NodeController {
     } else if (node.id.kind() == NodeId.Kind.EDGE) {
       context.driver.startEdge(
           new EdgeConfig(index, map, ticketSecretHex, createCapacity(index), seed));
+    } else if (node.id.kind() == NodeId.Kind.CAMERA) {
+      context.driver.startPublisher(index, context.scenario.streams().get(index));
     } else {
+      if (node.pendingDiskCopy != null) {
+        context.driver.restoreDisk(index, node.pendingDiskCopy);
+        node.pendingDiskCopy = null;
+      }
       context.driver.startOrigin(
           new OriginConfig(
               index,

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.gareplay.emulator.scenario.Action;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The scenario actions that are in force on one node. Overlapping actions are undone separately.
@@ -19,6 +20,9 @@ class NodeState {
   boolean isPaused;
   boolean isWipePending;
   int startCount;
+
+  /** The copy of its disk on which a replica restarts; see {@link Driver#copyDisk}. */
+  @Nullable Integer pendingDiskCopy;
 
   NodeState(NodeId id) {
     this.id = id;
@@ -39,6 +43,12 @@ class NodeState {
   final boolean isCut(Action.Link link) {
     return !activeActions.isEmpty()
         && findActions(Action.Cut.class).anyMatch(cut -> cut.links().contains(link));
+  }
+
+  /** Returns whether no origin replica is reachable, not even a follower. */
+  final boolean isCutFromAllReplicas() {
+    return findActions(Action.Cut.class)
+        .anyMatch(cut -> cut.links().contains(Action.Link.ORIGIN) && !cut.leaderOnly());
   }
 
   final boolean isRunning() {

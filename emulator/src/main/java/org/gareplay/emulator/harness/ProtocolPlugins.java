@@ -1,6 +1,7 @@
 package org.gareplay.emulator.harness;
 
 import org.gareplay.emulator.baseline.BaselinePlugin;
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;

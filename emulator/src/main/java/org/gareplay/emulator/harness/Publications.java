@@ -1,17 +1,16 @@
 package org.gareplay.emulator.harness;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.scenario.ClipSettings;
-import org.gareplay.media.LayerChunk;
-import org.gareplay.media.Layers;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
@@ -42,7 +41,9 @@ final class Publications {
       directory.streams().forEach(entry -> streamNames.put(entry.streamId(), entry.name()));
     } else if (record.getBody() instanceof Manifest manifest) {
       String stream = streamNames.get(manifest.segment().streamId());
-      if (stream != null && publishedSegments.add(manifest.segment())) {
+      if (stream != null
+          && manifest.segment().rendition() == 0
+          && publishedSegments.add(manifest.segment())) {
         context.history.accept(
             new HistoryEvent.Published(
                 timeUs,
@@ -66,40 +67,56 @@ final class Publications {
     }
     ClipSettings.Source from = clip.from();
     if (from == null) {
-      context.driver.uploadClip(clip.name(), createUpload(clip));
+      context.driver.uploadClip(
+          clip.name(), clip.encoding().toFormat(ClipSettings.MBPS), createUpload(clip));
     } else {
-      context.driver.cutClip(clip.name(), from.stream(), from.first(), from.last());
+      List<Integer> segments = getCamera(from).selectClipSegments(clip);
+      if (segments.isEmpty()) {
+        return;
+      }
+      context.driver.cutClip(
+          clip.name(), from.stream(), segments.get(0), segments.get(segments.size() - 1));
     }
     context.scheduler.scheduleTask(
         context.getNowUs() + CLIP_RETRY_INTERVAL_US, () -> submitClip(clip));
   }
 
   private HistoryEvent describeClip(long timeUs, ClipSettings clip) {
-    List<String> hashes = new ArrayList<>();
-    List<Integer> byteCounts = new ArrayList<>();
+    List<Integer> durationsMs = new ArrayList<>();
+    List<List<HistoryEvent.Rendition>> segments = new ArrayList<>();
     ClipSettings.Source from = clip.from();
     if (from == null) {
-      for (LayerChunk segment : createUpload(clip)) {
-        byte[] bytes = Layers.joinLayers(segment.keyBytes(), segment.dependentBytes());
-        hashes.add(Hashes.hashToHex(bytes));
-        byteCounts.add(bytes.length);
+      for (CaptureChunk segment : createUpload(clip)) {
+        durationsMs.add(segment.getDurationMs());
+        segments.add(Hashes.describeRenditions(segment));
       }
     } else {
-      CameraFeed camera = Objects.requireNonNull(cameras.get(from.stream()));
-      for (HistoryEvent.Captured segment :
-          camera.getCapturedSegments().subList(from.first(), from.last() + 1)) {
-        hashes.add(segment.renditions().get(0).sha256());
-        byteCounts.add(segment.renditions().get(0).byteCount());
+      for (int number : getCamera(from).selectClipSegments(clip)) {
+        HistoryEvent.Captured segment = getCamera(from).getCapturedSegment(number);
+        durationsMs.add(segment.durationMs());
+        segments.add(segment.renditions());
       }
     }
     return new HistoryEvent.ClipPublished(
         timeUs,
         clip.name(),
-        Collections.nCopies(hashes.size(), 2000),
-        List.of(new HistoryEvent.ClipRendition(hashes, byteCounts)));
+        durationsMs,
+        IntStream.range(0, segments.get(0).size())
+            .mapToObj(
+                rendition ->
+                    new HistoryEvent.ClipRendition(
+                        segments.stream().map(segment -> segment.get(rendition).sha256()).toList(),
+                        segments.stream()
+                            .map(segment -> segment.get(rendition).byteCount())
+                            .toList()))
+            .toList());
   }
 
-  private List<LayerChunk> createUpload(ClipSettings clip) {
+  private CameraFeed getCamera(ClipSettings.Source from) {
+    return Objects.requireNonNull(cameras.get(from.stream()));
+  }
+
+  private List<CaptureChunk> createUpload(ClipSettings clip) {
     return SyntheticVideo.createClip(
         clip, context.scenario.createRandom("clip video", context.scenario.clips().indexOf(clip)));
   }

@@ -25,6 +25,7 @@ final class RunContext {
   final List<PhoneState> phones;
   final List<NodeState> edges;
   final List<NodeState> replicas;
+  final List<NodeState> cameras;
 
   /** Non-zero only while an external fault is being recorded after the fact. */
   long detectionDelayUs;
@@ -59,6 +60,7 @@ final class RunContext {
     phones.forEach(phone -> channel.setHeight(phone.index, phone.seat.zM()));
     edges = createServers(NodeId.Kind.EDGE, scenario.tower().getEdgeCount());
     replicas = createServers(NodeId.Kind.ORIGIN, scenario.origin().replicaCount());
+    cameras = createServers(NodeId.Kind.CAMERA, scenario.streams().size());
   }
 
   long getNowUs() {
@@ -75,6 +77,7 @@ final class RunContext {
       case PHONE -> phones.get(id.index());
       case EDGE -> edges.get(id.index());
       case ORIGIN -> replicas.get(id.index());
+      case CAMERA -> cameras.get(id.index());
     };
   }
 

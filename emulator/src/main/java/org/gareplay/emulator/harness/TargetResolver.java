@@ -64,6 +64,7 @@ final class TargetResolver {
                   .distinct()
                   .toList());
       case ORIGIN, ORIGIN_LEADER -> List.of(context.replicas);
+      case CAMERA -> List.of(context.cameras);
     };
   }
 

@@ -225,7 +225,7 @@ public final class HistoryReader {
             .map(node -> node.getInt(0, Integer.MAX_VALUE))
             .toList(),
         nodes.stream().filter(node -> node.node().isTextual()).map(JsonField::getString).toList(),
-        event.getMember("links", List.of()).getList(0, 4, JsonField::getString));
+        event.getMember("links", List.of()).getList(0, 5, JsonField::getString));
   }
 
   private static HistoryEvent.Source readSource(JsonField event) {

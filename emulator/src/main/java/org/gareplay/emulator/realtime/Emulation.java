@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +30,10 @@ import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioEvent;
-import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.emulator.scenario.Venue;
 import org.gareplay.emulator.tower.Tower;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.radio.RadioProfile;
-import org.gareplay.server.runtime.PublisherClient;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyDirectory;
@@ -214,14 +211,18 @@ public final class Emulation implements AutoCloseable {
         runResources.addResource(
             new EdgeConnections(
                 venue, network.keys(), data -> loop.execute(() -> router.onEdgeMessage(data))));
-    Map<String, PublisherClient> publishers = new HashMap<>();
+    Publishers publishers =
+        runResources.addResource(
+            new Publishers(venue, network.keys(), workDirectory, !options.interactive()));
     RealTimeDriver driver =
         new RealTimeDriver(registry, edges, publishers, router::getTimeUs, scenario.protocol());
     Harness harness =
         runResources.addResource(
             new Harness(runScenario, driver, createHarnessOptions(outputDirectory)));
     awaitEmpty("processes to start", () -> listProcesses(process -> !process.ready));
-    publishers.putAll(startPublishers(workDirectory, runResources));
+    for (int index = 0; index < scenario.streams().size(); index++) {
+      publishers.startPublisher(index, scenario.streams().get(index));
+    }
     edges.connectPhones(harness.getVenue());
     awaitEmpty(
         "an election",
@@ -261,7 +262,7 @@ public final class Emulation implements AutoCloseable {
       List<Placement> placements, Address mediumAddress, Path workDirectory) throws IOException {
     int port = network.address().port();
     Address serverAddress = new Address(mediumAddress.host(), port == 0 ? 0 : port + 1);
-    for (NodeId.Kind kind : NodeId.Kind.values()) {
+    for (NodeId.Kind kind : Host.ROLES) {
       if (network.getHostCount(kind) == 0) {
         resources.addResource(
             new Host(
@@ -336,25 +337,8 @@ public final class Emulation implements AutoCloseable {
         scenario.playoutDelayMs(),
         serverClockOffsetUs,
         process.wipe,
+        process.diskCopyId,
         options.warmUp() && router.medium == null && !process.wipe);
-  }
-
-  private Map<String, PublisherClient> startPublishers(
-      Path workDirectory, ResourceStack runResources) throws IOException {
-    Map<String, PublisherClient> publishers = new HashMap<>();
-    for (StreamSettings stream :
-        options.interactive() ? List.<StreamSettings>of() : scenario.streams()) {
-      publishers.put(
-          stream.name(),
-          runResources.addResource(
-              PublisherClient.start(
-                  venue,
-                  network.keys(),
-                  stream.name(),
-                  workDirectory.resolve("spool-" + publishers.size()),
-                  manifest -> {})));
-    }
-    return publishers;
   }
 
   private List<ProcessId> listProcesses(Predicate<RemoteProcess> filter) {

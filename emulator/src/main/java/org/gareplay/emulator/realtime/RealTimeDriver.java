@@ -14,11 +14,12 @@ import org.gareplay.emulator.harness.PhoneSample;
 import org.gareplay.emulator.harness.PhoneSetup;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.scenario.ProtocolKind;
-import org.gareplay.media.LayerChunk;
+import org.gareplay.emulator.scenario.StreamSettings;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.wire.Counters;
 import org.gareplay.server.origin.OriginConfig;
-import org.gareplay.server.runtime.PublisherClient;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the harness's commands on node processes, and answers from their latest reports. */
@@ -27,12 +28,17 @@ final class RealTimeDriver implements Driver {
 
   private final ProcessRegistry registry;
   private final EdgeConnections edgeConnections;
-  private final Map<String, PublisherClient> publishers;
+  private final Publishers publishers;
   private final LongSupplier clockUs;
   private final Map<Integer, PhoneSample> samples = new HashMap<>();
   private final Map<NodeId, Map<Integer, Map<String, Long>>> countersByIncarnation =
       new HashMap<>();
   private final Map<Integer, Message.SetOriginFaults> originFaults = new HashMap<>();
+  private final Map<Integer, Integer> pendingDiskCopies = new HashMap<>();
+
+  /** By server, the latest fault that only it has: an edge's cut, or a replica's clock error. */
+  private final Map<NodeId, Message> lastingFaults = new HashMap<>();
+
   private final Set<NodeId> startedNodes = new HashSet<>();
   private final Set<Integer> previouslyStartedPhones = new HashSet<>();
   private ProtocolKind protocol;
@@ -40,7 +46,7 @@ final class RealTimeDriver implements Driver {
   RealTimeDriver(
       ProcessRegistry registry,
       EdgeConnections edgeConnections,
-      Map<String, PublisherClient> publishers,
+      Publishers publishers,
       LongSupplier clockUs,
       ProtocolKind protocol) {
     this.registry = registry;
@@ -127,13 +133,22 @@ final class RealTimeDriver implements Driver {
 
   @Override
   public void startOrigin(OriginConfig config, boolean wipe) {
-    registry.sendMessage(
-        startNode(new NodeId(NodeId.Kind.ORIGIN, config.replicaId()), wipe),
-        originFaults.getOrDefault(config.replicaId(), NO_FAULTS));
+    RemoteProcess process = startNode(new NodeId(NodeId.Kind.ORIGIN, config.replicaId()), wipe);
+    process.diskCopyId = pendingDiskCopies.remove(config.replicaId());
+    registry.sendMessage(process, originFaults.getOrDefault(config.replicaId(), NO_FAULTS));
+  }
+
+  @Override
+  public void startPublisher(int streamIndex, StreamSettings stream) {
+    publishers.startPublisher(streamIndex, stream);
   }
 
   @Override
   public void crashNode(NodeId node) {
+    if (node.kind() == NodeId.Kind.CAMERA) {
+      publishers.stopPublisher(node.index());
+      return;
+    }
     startedNodes.remove(node);
     if (node.isPhone()) {
       samples.remove(node.index());
@@ -176,11 +191,35 @@ final class RealTimeDriver implements Driver {
   }
 
   @Override
-  public void addChunk(String stream, LayerChunk chunk, boolean endOfFeed) {
-    PublisherClient publisher = publishers.get(stream);
-    if (publisher != null) {
-      publisher.addChunk(chunk, endOfFeed);
+  public void setUnreachableReplicas(NodeId node, Set<Integer> replicaIds) {
+    if (node.kind() == NodeId.Kind.CAMERA) {
+      publishers.setUnreachableReplicas(node.index(), replicaIds);
+    } else {
+      setLastingFault(node, new Message.SetUnreachableReplicas(replicaIds));
     }
+  }
+
+  /** Only replicas act on their wall clock; an edge merely reports its skew. */
+  @Override
+  public void setWallClockError(NodeId node, long errorUs) {
+    if (node.kind() == NodeId.Kind.ORIGIN) {
+      setLastingFault(node, new Message.SetWallClockError(errorUs));
+    }
+  }
+
+  @Override
+  public void copyDisk(int replicaId, int copyId) {
+    sendMessage(new NodeId(NodeId.Kind.ORIGIN, replicaId), new Message.CopyDisk(copyId));
+  }
+
+  @Override
+  public void restoreDisk(int replicaId, int copyId) {
+    pendingDiskCopies.put(replicaId, copyId);
+  }
+
+  @Override
+  public void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed) {
+    publishers.addChunk(streamIndex, chunk, endOfFeed);
   }
 
   @Override
@@ -189,9 +228,10 @@ final class RealTimeDriver implements Driver {
   }
 
   @Override
-  public void uploadClip(String name, List<LayerChunk> segments) {
+  public void uploadClip(String name, StreamFormat format, List<CaptureChunk> segments) {
     for (int index = 0; index < segments.size(); index++) {
-      sendToLeader(new Message.UploadSegment(name, index, segments.size(), segments.get(index)));
+      sendToLeader(
+          new Message.UploadSegment(name, index, segments.size(), format, segments.get(index)));
     }
   }
 
@@ -220,7 +260,17 @@ final class RealTimeDriver implements Driver {
 
   private RemoteProcess startNode(NodeId node, boolean wipe) {
     startedNodes.add(node);
-    return registry.ensureLaunched(node, wipe, clockUs.getAsLong());
+    RemoteProcess process = registry.ensureLaunched(node, wipe, clockUs.getAsLong());
+    Message fault = lastingFaults.get(node);
+    if (fault != null) {
+      registry.sendMessage(process, fault);
+    }
+    return process;
+  }
+
+  private void setLastingFault(NodeId node, Message fault) {
+    lastingFaults.put(node, fault);
+    sendMessage(node, fault);
   }
 
   private void signalNode(NodeId node, Message.ProcessState state, Message sharedProcessCommand) {

@@ -20,6 +20,10 @@ final class RemoteProcess {
   @Nullable Connection connection;
   @Nullable RadioSession session;
   long pid;
+
+  /** The copy of its disk that a replica starts on. */
+  @Nullable Integer diskCopyId;
+
   boolean ready;
   boolean started;
   boolean finished;

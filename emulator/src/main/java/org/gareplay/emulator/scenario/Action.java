@@ -23,7 +23,8 @@ public sealed interface Action {
     RADIO_TX,
     RADIO_RX,
     TOWER,
-    REPLICAS
+    REPLICAS,
+    ORIGIN
   }
 
   /** A kind of message that {@link Forge} falsifies. */
@@ -34,14 +35,38 @@ public sealed interface Action {
     ADDRESS
   }
 
-  /** A silent stop that loses unsynced writes, or the whole disk if {@code wipe} is set. */
-  record Crash(boolean wipe, boolean recover) implements Action {}
+  /**
+   * A silent stop that loses unsynced writes, or the whole disk if {@code wipe} is set.
+   *
+   * @param diskAgeS if positive, a replica restarts on its disk from this long before the event
+   */
+  record Crash(boolean wipe, boolean recover, double diskAgeS) implements Action {
+    public Crash(boolean wipe, boolean recover) {
+      this(wipe, recover, 0);
+    }
+  }
 
   /** Suspends the node. */
   record Pause(boolean recover) implements Action {}
 
-  /** Silently drops all traffic on {@code links}. */
-  record Cut(Set<Link> links, boolean recover) implements Action {}
+  /**
+   * Silently drops all traffic on {@code links}.
+   *
+   * @param leaderOnly whether the cut of {@link Link#ORIGIN} spares the followers
+   */
+  record Cut(Set<Link> links, boolean recover, boolean leaderOnly) implements Action {
+    public Cut(Set<Link> links, boolean recover) {
+      this(links, recover, false);
+    }
+  }
+
+  /** Moves a server's wall clock. */
+  record ClockStep(double offsetMs) implements Action {
+    @Override
+    public String getJsonName() {
+      return "clock_step";
+    }
+  }
 
   /** Follows {@code path} and stops within {@code spreadM} of its last point. */
   record Walk(List<Point> path, Range speedMps, double spreadM) implements Action {}

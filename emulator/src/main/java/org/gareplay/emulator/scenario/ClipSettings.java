@@ -14,7 +14,8 @@ public record ClipSettings(
     double durationS,
     @Nullable Source from,
     double audience,
-    double medianDelayS) {
+    double medianDelayS,
+    Encoding encoding) {
   public static final double MBPS = 4;
 
   /** Segments {@code first} to {@code last} of a live stream, both inclusive. */
@@ -23,7 +24,8 @@ public record ClipSettings(
   /** A phone's request for the clip, at {@code atS} after the start of the run. */
   public record Request(int phone, double atS) {}
 
-  public int getSegmentCount() {
-    return (int) Math.ceil(durationS / Scenario.SEGMENT_S);
+  /** Returns the number of segments of an upload. */
+  public int getUploadSegmentCount() {
+    return (int) Math.ceil(Math.ceil(1000 * durationS) / encoding.segmentMs());
   }
 }

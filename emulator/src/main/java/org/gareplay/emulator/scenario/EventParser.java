@@ -25,16 +25,21 @@ import org.gareplay.protocol.venue.VenueMap;
 /** Reads the section {@code events}. */
 final class EventParser {
   private static final String COMMON_KEYS = "at_s action target duration_s label";
+
+  /** Ten years. */
+  private static final double MAX_CLOCK_STEP_MS = 3.2e11;
+
   private static final Pattern SETTABLE_PATH =
       Pattern.compile("(radio|tower|phones|streams\\.\\d+)\\..+|origin\\.fsync_ms");
   private static final Pattern FIXED_PATH =
       Pattern.compile(
-          "tower\\.(sectors|edges_per_sector)|streams\\.\\d+\\.(name|audience|offset_s|file)");
+          "tower\\.(sectors|edges_per_sector)|streams\\.\\d+\\.(name|audience|offset_s|file|segment_ms|gop_ms|renditions_mbps.*)");
 
   private enum Kind {
-    CRASH("wipe recover"),
+    CRASH("wipe recover disk_age_s"),
     PAUSE("recover"),
-    CUT("links recover"),
+    CUT("links recover leader_only"),
+    CLOCK_STEP("offset_ms"),
     WALK("path_m speed_mps spread_m"),
     SUBSCRIBE("stream"),
     INTERFERE("x_m y_m power_dbm on_ms period_ms carrier_sense"),
@@ -109,6 +114,13 @@ final class EventParser {
           .createError(
               "action " + event.getMember("action").getString() + " applies only to phones");
     }
+    if (target.role().isPhone() && kind == Kind.CLOCK_STEP) {
+      throw event
+          .getMember("target")
+          .getMember("role")
+          .createError(
+              "action clock_step applies only to servers; set phones.clock_offset_ms instead");
+    }
     String label = event.getMember("label").readOptional(JsonField::getString);
     if (label != null) {
       nodeKindByLabel.put(label, target.role().getNodeKind());
@@ -124,9 +136,12 @@ final class EventParser {
   private Action readAction(JsonField event, Kind kind, Role role) {
     boolean recover = event.getMember("recover", false).getBoolean();
     return switch (kind) {
-      case CRASH -> new Action.Crash(event.getMember("wipe", false).getBoolean(), recover);
+      case CRASH -> readCrash(event, role, recover);
       case PAUSE -> new Action.Pause(recover);
-      case CUT -> new Action.Cut(readLinks(event.getMember("links"), role), recover);
+      case CUT -> readCut(event, role, recover);
+      case CLOCK_STEP ->
+          new Action.ClockStep(
+              event.getMember("offset_ms").getDouble(-MAX_CLOCK_STEP_MS, MAX_CLOCK_STEP_MS));
       case WALK ->
           new Action.Walk(
               event.getMember("path_m").getList(1, Limits.MAX_PATH_POINT_COUNT, Fields::readPoint),
@@ -144,6 +159,28 @@ final class EventParser {
       case WITHHOLD -> new Action.Withhold();
       case SET -> new Action.SetValues(readValues(event.getMember("values"), role));
     };
+  }
+
+  private static Action.Crash readCrash(JsonField event, Role role, boolean recover) {
+    boolean wipe = event.getMember("wipe", false).getBoolean();
+    if (wipe && role == Role.CAMERA) {
+      throw event.getMember("wipe").createError("a camera keeps its spool");
+    }
+    JsonField diskAge = event.getMember("disk_age_s", 0);
+    double diskAgeS = Fields.readTimeS(diskAge);
+    if (diskAgeS > 0 && (wipe || role.getNodeKind() != Role.ORIGIN)) {
+      throw diskAge.createError("requires the role origin or origin_leader, and no wipe");
+    }
+    return new Action.Crash(wipe, recover, diskAgeS);
+  }
+
+  private static Action.Cut readCut(JsonField event, Role role, boolean recover) {
+    Set<Action.Link> links = readLinks(event.getMember("links"), role);
+    boolean leaderOnly = event.getMember("leader_only", false).getBoolean();
+    if (leaderOnly && !links.contains(Action.Link.ORIGIN)) {
+      throw event.getMember("leader_only").createError("requires the link origin");
+    }
+    return new Action.Cut(links, recover, leaderOnly);
   }
 
   private Target readTarget(JsonField target) {
@@ -190,9 +227,13 @@ final class EventParser {
   private static Set<Action.Link> readLinks(JsonField field, Role role) {
     Set<Action.Link> links = readEnumSet(field, Action.Link.class);
     Set<Action.Link> targetLinks =
-        role.isPhone()
-            ? EnumSet.complementOf(EnumSet.of(Action.Link.REPLICAS))
-            : EnumSet.of(role == Role.EDGE ? Action.Link.TOWER : Action.Link.REPLICAS);
+        switch (role) {
+          case PHONE, HEAD, MEMBER ->
+              EnumSet.of(Action.Link.RADIO_TX, Action.Link.RADIO_RX, Action.Link.TOWER);
+          case EDGE -> EnumSet.of(Action.Link.TOWER, Action.Link.ORIGIN);
+          case ORIGIN, ORIGIN_LEADER -> EnumSet.of(Action.Link.REPLICAS);
+          case CAMERA -> EnumSet.of(Action.Link.ORIGIN);
+        };
     if (Collections.disjoint(links, targetLinks)) {
       throw field.createTypeError(
           "a link that the target has, one of " + targetLinks.toString().toLowerCase(Locale.ROOT));

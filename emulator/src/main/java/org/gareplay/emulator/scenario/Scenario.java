@@ -39,7 +39,6 @@ public record Scenario(
     List<ScenarioEvent> events,
     String json,
     Path directory) {
-  public static final int SEGMENT_S = 2;
 
   /** Cameras stop this long before the end of the run. */
   public static final int FEED_STOP_MARGIN_S = 4;
@@ -55,10 +54,14 @@ public record Scenario(
     return layout.stream().mapToInt(Area::getTotalPhoneCount).sum();
   }
 
-  /** Returns how many segments of {@code stream} are captured before the feeds stop. */
+  /** Returns how many segments of {@code stream} fit before the feeds stop. */
   public int getSegmentCount(StreamSettings stream) {
     return (int)
-        Math.max(0, (durationS - FEED_STOP_MARGIN_S - stream.offsetS() + 1e-9) / SEGMENT_S);
+        Math.max(
+            0,
+            (durationS - FEED_STOP_MARGIN_S - stream.offsetS() + 1e-9)
+                * 1000
+                / stream.encoding().segmentMs());
   }
 
   /**

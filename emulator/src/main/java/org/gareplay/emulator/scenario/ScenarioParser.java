@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.json.JsonField;
+import org.gareplay.media.StreamFormat;
 
 /**
  * Reads and validates scenarios. Invalid input causes an {@link IllegalArgumentException} whose
@@ -59,7 +60,9 @@ public final class ScenarioParser {
         new Scenario(
             root.getMember("seed", 1).getLong(Long.MIN_VALUE, Long.MAX_VALUE),
             root.getMember("duration_s", 60)
-                .getDouble(Scenario.SEGMENT_S + Scenario.FEED_STOP_MARGIN_S, Limits.MAX_DURATION_S),
+                .getDouble(
+                    StreamFormat.MAX_SEGMENT_MS / 1e3 + Scenario.FEED_STOP_MARGIN_S,
+                    Limits.MAX_DURATION_S),
             Fields.readTimeS(root.getMember("warmup_s", 6)),
             root.getMember("protocol", "gareplay")
                 .getChoice(List.of(ProtocolKind.values()), ProtocolKind::getJsonName),

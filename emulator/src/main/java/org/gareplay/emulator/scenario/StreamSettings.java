@@ -1,13 +1,14 @@
 package org.gareplay.emulator.scenario;
 
 import java.nio.file.Path;
+import org.gareplay.media.StreamFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One live stream of a scenario.
  *
- * @param sizeFactor multiplies the nominal segment size; drawn per segment
- * @param keyShare the key layer's share of a segment; drawn per segment
+ * @param sizeFactor multiplies the nominal size; drawn per group of pictures
+ * @param keyShare the key frame's share of its group of pictures; drawn per group
  * @param audience the share of phones that start on this stream
  * @param file the absolute path of a video, or null for random bytes
  */
@@ -19,10 +20,15 @@ public record StreamSettings(
     Ingest ingest,
     double audience,
     double offsetS,
-    @Nullable Path file) {
+    @Nullable Path file,
+    Encoding encoding) {
+  public StreamFormat getFormat() {
+    return encoding.toFormat(mbps);
+  }
+
   /** How a segment reaches the publisher. */
   public enum Ingest {
-    /** Ten chunks, one per 200 ms. */
+    /** One chunk per 200 ms. */
     PROGRESSIVE,
     /** One chunk at the end of the capture. */
     WHOLE

@@ -24,15 +24,16 @@ public record Target(
     MEMBER,
     EDGE,
     ORIGIN,
-    ORIGIN_LEADER;
+    ORIGIN_LEADER,
+    CAMERA;
 
     public boolean isPhone() {
       return this == PHONE || this == HEAD || this == MEMBER;
     }
 
-    /** Returns the role that a node keeps for the whole run: PHONE, EDGE or ORIGIN. */
+    /** Returns the role that a node keeps for the whole run: PHONE, EDGE, ORIGIN or CAMERA. */
     public Role getNodeKind() {
-      return isPhone() ? PHONE : this == EDGE ? EDGE : ORIGIN;
+      return isPhone() ? PHONE : this == ORIGIN_LEADER ? ORIGIN : this;
     }
   }
 

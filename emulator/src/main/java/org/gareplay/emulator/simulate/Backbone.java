@@ -1,30 +1,25 @@
 package org.gareplay.emulator.simulate;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.harness.NodeId;
 import org.gareplay.emulator.scenario.Scenario;
-import org.gareplay.emulator.scenario.StreamSettings;
 
 /** The servers of a run. A server's index in {@link #servers} is its connection identifier. */
 final class Backbone implements AutoCloseable {
   final List<VirtualServer<?>> servers = new ArrayList<>();
   final List<VirtualOrigin> replicas = new ArrayList<>();
   final List<VirtualEdge> edges = new ArrayList<>();
-  final Map<String, VirtualPublisher> publishers = new LinkedHashMap<>();
+  final List<VirtualPublisher> publishers = new ArrayList<>();
 
   Backbone(SimulationContext context, Scenario scenario) {
     for (int replicaId = 0; replicaId < scenario.origin().replicaCount(); replicaId++) {
       replicas.add(addServer(new VirtualOrigin(context, this, servers.size(), replicaId)));
     }
-    for (StreamSettings stream : scenario.streams()) {
-      publishers.put(
-          stream.name(),
-          addServer(new VirtualPublisher(this, servers.size(), scenario, stream.name())));
+    for (int index = 0; index < scenario.streams().size(); index++) {
+      publishers.add(addServer(new VirtualPublisher(this, servers.size(), scenario)));
     }
     for (int edgeId = 0; edgeId < scenario.tower().getEdgeCount(); edgeId++) {
       edges.add(addServer(new VirtualEdge(context, this, servers.size(), edgeId)));
@@ -32,7 +27,12 @@ final class Backbone implements AutoCloseable {
   }
 
   VirtualServer<?> getServer(NodeId node) {
-    return node.kind() == NodeId.Kind.EDGE ? edges.get(node.index()) : replicas.get(node.index());
+    return switch (node.kind()) {
+      case EDGE -> edges.get(node.index());
+      case ORIGIN -> replicas.get(node.index());
+      case CAMERA -> publishers.get(node.index());
+      case PHONE -> throw new IllegalArgumentException(node + " is not a server");
+    };
   }
 
   /** Returns the leader. One that is cut off from its peers cannot commit, and does not count. */
@@ -48,7 +48,7 @@ final class Backbone implements AutoCloseable {
   @Override
   public void close() {
     replicas.forEach(VirtualOrigin::close);
-    publishers.values().forEach(VirtualPublisher::close);
+    publishers.forEach(VirtualPublisher::close);
   }
 
   private <S extends VirtualServer<?>> S addServer(S server) {

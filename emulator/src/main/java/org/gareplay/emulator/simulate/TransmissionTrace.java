@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.emulator.channel.Frame;
-import org.gareplay.emulator.harness.ProtocolPlugin;
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.scenario.Range;
 import org.jspecify.annotations.Nullable;
 

@@ -7,8 +7,8 @@ import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.content.SharedContent;
@@ -18,16 +18,20 @@ import org.gareplay.emulator.harness.NodeId;
 import org.gareplay.emulator.harness.PhoneCommand;
 import org.gareplay.emulator.harness.PhoneSample;
 import org.gareplay.emulator.harness.PhoneSetup;
-import org.gareplay.emulator.harness.ProtocolPlugin;
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.emulator.tower.TowerListener;
-import org.gareplay.media.LayerChunk;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.Origin;
 import org.gareplay.server.origin.OriginConfig;
+import org.gareplay.server.origin.Upload;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the harness's commands on virtual nodes, and routes tower messages to them. */
@@ -140,6 +144,11 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
   }
 
   @Override
+  public void startPublisher(int streamIndex, StreamSettings stream) {
+    backbone.publishers.get(streamIndex).startPublisher(getNowUs(), stream);
+  }
+
+  @Override
   public void crashNode(NodeId node) {
     if (node.isPhone()) {
       getPhone(node.index()).crashProcess(getNowUs());
@@ -182,8 +191,30 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
   }
 
   @Override
-  public void addChunk(String stream, LayerChunk chunk, boolean endOfFeed) {
-    Objects.requireNonNull(backbone.publishers.get(stream))
+  public void setUnreachableReplicas(NodeId node, Set<Integer> replicaIds) {
+    backbone.getServer(node).setUnreachableReplicas(replicaIds);
+  }
+
+  @Override
+  public void setWallClockError(NodeId node, long errorUs) {
+    backbone.getServer(node).setWallClockError(errorUs);
+  }
+
+  @Override
+  public void copyDisk(int replicaId, int copyId) {
+    backbone.replicas.get(replicaId).copyDisk(copyId);
+  }
+
+  @Override
+  public void restoreDisk(int replicaId, int copyId) {
+    backbone.replicas.get(replicaId).restoreDisk(copyId);
+  }
+
+  @Override
+  public void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed) {
+    backbone
+        .publishers
+        .get(streamIndex)
         .addInput(getNowUs(), (publisher, nowUs) -> publisher.addChunk(nowUs, chunk, endOfFeed));
   }
 
@@ -194,8 +225,9 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
   }
 
   @Override
-  public void uploadClip(String name, List<LayerChunk> segments) {
-    submitToLeader((origin, nowUs) -> origin.uploadClip(nowUs, name, name, segments, result -> {}));
+  public void uploadClip(String name, StreamFormat format, List<CaptureChunk> segments) {
+    Upload upload = new Upload(name, name, Clip.OPERATOR, Clip.State.PUBLISHED, format, segments);
+    submitToLeader((origin, nowUs) -> origin.uploadClip(nowUs, upload, result -> {}));
   }
 
   @Override

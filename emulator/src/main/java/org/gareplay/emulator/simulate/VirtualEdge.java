@@ -98,10 +98,10 @@ final class VirtualEdge extends VirtualServer<OriginFeed> implements EdgeHost {
 
   private Map<String, Long> getProcessCounters() {
     OriginFeed feed = getProcess();
-    return feed == null ? Map.of() : feed.getEdgeStatus(EPOCH_US + getNowUs()).counters();
+    return feed == null ? Map.of() : feed.getEdgeStatus(getServerTimeUs()).counters();
   }
 
-  private void sendToOrigin(int replicaId, byte[] message) {
+  private void sendToOrigin(int replicaId, byte[] message) { if (!canReachReplica(replicaId)) { return; }
     sendMessage(
         backbone.replicas.get(replicaId),
         (origin, nowUs) -> origin.onEdgeMessage(nowUs, serverId, message));

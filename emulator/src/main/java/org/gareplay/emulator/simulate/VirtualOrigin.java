@@ -1,5 +1,8 @@
 package org.gareplay.emulator.simulate;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.Origin;
 import org.gareplay.server.origin.OriginConfig;
@@ -13,7 +16,8 @@ final class VirtualOrigin extends VirtualServer<Origin> implements OriginHost, A
   private final SimulationContext context;
   private final Backbone backbone;
   private final int replicaId;
-  private SimulatedDisk disk = new SimulatedDisk();
+  private final SimulatedDisk disk = new SimulatedDisk();
+  private final Map<Integer, SimulatedDisk.Snapshot> diskCopies = new HashMap<>();
   long fsyncUs;
   boolean areReplicaLinksCut;
 
@@ -31,10 +35,17 @@ final class VirtualOrigin extends VirtualServer<Origin> implements OriginHost, A
 
   void startReplica(long timeUs, OriginConfig config, boolean wipe) {
     if (wipe) {
-      disk.close();
-      disk = new SimulatedDisk();
+      disk.restoreSnapshot(SimulatedDisk.Snapshot.EMPTY);
     }
     startProcess(timeUs, serverTimeUs -> new Origin(config, this, disk, serverTimeUs));
+  }
+
+  void copyDisk(int copyId) {
+    diskCopies.put(copyId, disk.takeSnapshot());
+  }
+
+  void restoreDisk(int copyId) {
+    disk.restoreSnapshot(Objects.requireNonNull(diskCopies.get(copyId)));
   }
 
   boolean isLeader() {
@@ -69,6 +80,9 @@ final class VirtualOrigin extends VirtualServer<Origin> implements OriginHost, A
   @Override
   public void sendToClient(int connectionId, byte[] message) {
     VirtualServer<?> client = backbone.servers.get(connectionId);
+    if (!client.canReachReplica(replicaId)) {
+      return;
+    }
     if (client instanceof VirtualPublisher publisher) {
       sendMessage(publisher, (process, nowUs) -> process.onMessage(nowUs, replicaId, message));
     } else if (client instanceof VirtualEdge edge) {
@@ -89,6 +103,11 @@ final class VirtualOrigin extends VirtualServer<Origin> implements OriginHost, A
           disk.completeSync();
           origin.onDiskSynced(nowUs);
         });
+  }
+
+  @Override
+  public long getWallClockOffsetUs() {
+    return getWallClockStepUs();
   }
 
   @Override

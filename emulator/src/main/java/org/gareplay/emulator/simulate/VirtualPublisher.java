@@ -1,6 +1,7 @@
 package org.gareplay.emulator.simulate;
 
 import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.publisher.PublisherHost;
 import org.gareplay.server.storage.SimulatedDisk;
@@ -11,17 +12,24 @@ final class VirtualPublisher extends VirtualServer<Publisher>
   private final Backbone backbone;
   private final int serverId;
   private final long fsyncUs;
+  private final long seed;
   private final SimulatedDisk disk = new SimulatedDisk();
 
-  VirtualPublisher(Backbone backbone, int serverId, Scenario scenario, String stream) {
+  VirtualPublisher(Backbone backbone, int serverId, Scenario scenario) {
     super(serverId);
     this.backbone = backbone;
     this.serverId = serverId;
     fsyncUs = Math.round(1000 * scenario.origin().fsyncMs());
-    long seed = scenario.createRandom("publisher", serverId).nextLong();
+    seed = scenario.createRandom("publisher", serverId).nextLong();
+  }
+
+  /** The spool keeps unsynced writes, as when only the process dies, so no capture is undone. */
+  void startPublisher(long timeUs, StreamSettings stream) {
     startProcess(
-        0,
-        serverTimeUs -> new Publisher(stream, scenario.origin().replicaCount(), seed, this, disk));
+        timeUs,
+        serverTimeUs ->
+            new Publisher(
+                stream.name(), stream.getFormat(), backbone.replicas.size(), seed, this, disk));
   }
 
   @Override
@@ -36,6 +44,9 @@ final class VirtualPublisher extends VirtualServer<Publisher>
 
   @Override
   public void sendToOrigin(int replicaId, byte[] message) {
+    if (!canReachReplica(replicaId)) {
+      return;
+    }
     sendMessage(
         backbone.replicas.get(replicaId),
         (origin, nowUs) -> origin.onPublisherMessage(nowUs, serverId, message));

@@ -2,6 +2,7 @@ package org.gareplay.emulator.simulate;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,14 @@ abstract class VirtualServer<P> extends WindowTask {
               .thenComparingLong(PendingInput::sequence));
   private @Nullable P process;
   private boolean isPaused;
+  private long wallClockErrorUs;
+
+  /**
+   * The monotonic clock at the start of the run. Like a real one, it starts from the wall clock.
+   */
+  private long epochUs = EPOCH_US;
+
+  private Set<Integer> unreachableReplicas = Set.of();
   private long nextSequence;
   private long nowUs;
   private long timerUs = Long.MAX_VALUE;
@@ -58,11 +67,33 @@ abstract class VirtualServer<P> extends WindowTask {
     return nowUs;
   }
 
+  final long getServerTimeUs() {
+    return epochUs + nowUs;
+  }
+
+  final void setWallClockError(long errorUs) {
+    wallClockErrorUs = errorUs;
+  }
+
+  /** Returns how far the wall clock has moved against the server time since the process started. */
+  final long getWallClockStepUs() {
+    return EPOCH_US + wallClockErrorUs - epochUs;
+  }
+
+  final void setUnreachableReplicas(Set<Integer> replicaIds) {
+    unreachableReplicas = replicaIds;
+  }
+
+  final boolean canReachReplica(int replicaId) {
+    return !unreachableReplicas.contains(replicaId);
+  }
+
   /** Creates the process; {@code factory} receives the server time. */
   final void startProcess(long timeUs, LongFunction<P> factory) {
     nowUs = timeUs;
     timerUs = timeUs;
-    process = factory.apply(EPOCH_US + timeUs);
+    epochUs = EPOCH_US + wallClockErrorUs;
+    process = factory.apply(epochUs + timeUs);
   }
 
   void crashProcess() {
@@ -108,12 +139,12 @@ abstract class VirtualServer<P> extends WindowTask {
       nowUs = Math.max(startUs, Math.min(inputUs, timerUs));
       long minTimerUs = nowUs;
       if (inputUs < timerUs) {
-        inputs.remove().input().applyTo(process, EPOCH_US + nowUs);
+        inputs.remove().input().applyTo(process, getServerTimeUs());
       } else {
-        onTimer(process, EPOCH_US + nowUs);
+        onTimer(process, getServerTimeUs());
         minTimerUs += MIN_TIMER_INTERVAL_US;
       }
-      timerUs = Math.max(EPOCH_US + minTimerUs, getNextTimerUs(process)) - EPOCH_US;
+      timerUs = Math.max(epochUs + minTimerUs, getNextTimerUs(process)) - epochUs;
     }
   }
 }

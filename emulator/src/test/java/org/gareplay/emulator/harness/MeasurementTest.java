@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Report;
@@ -62,6 +63,33 @@ class MeasurementTest extends HarnessFixture {
             event ->
                 event.renditions().get(0).byteCount() == 100_000
                     && event.timeUs() == (event.segment() + 1) * 2_000_000L);
+  }
+
+  @Test
+  void shortSegments_shareOneKeyFramePerGroupInEveryRendition() throws IOException {
+    startRun(
+        "",
+        "streams.0.size_factor=1",
+        "streams.0.segment_ms=200",
+        "streams.0.gop_ms=1000",
+        "streams.0.renditions_mbps=[0.1]");
+    finishRun();
+    List<HistoryEvent.Captured> captures = readEvents(HistoryEvent.Captured.class);
+    assertThat(captures)
+        .hasSize(80)
+        .allMatch(
+            event ->
+                event.keyFrame() == (event.segment() % 5 == 0)
+                    && event.timeUs() == (event.segment() + 1) * 200_000L);
+    assertThat(captures.get(5).renditions())
+        .extracting(HistoryEvent.Rendition::byteCount)
+        .containsExactly(7500 + 8500, 1875 + 2125);
+    assertThat(captures.get(6).renditions())
+        .extracting(HistoryEvent.Rendition::byteCount)
+        .containsExactly(8500, 2125);
+    assertThat(driver.chunks.subList(5, 7))
+        .extracting(chunk -> chunk.keyBytes().length - Layers.ENTRY_HEADER_BYTES)
+        .containsExactly(7500, 170);
   }
 
   @Test

@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import org.gareplay.emulator.scenario.StreamSettings;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.origin.OriginConfig;
@@ -24,6 +27,8 @@ final class RecordingDriver implements Driver {
   private final Map<Integer, Integer> clustersByPhone = new HashMap<>();
   EdgeConfig.Capacity capacity;
   int feedEndCount;
+  int leader = 1;
+  final Map<NodeId, Long> wallClockErrorsUs = new HashMap<>();
 
   @Override
   public void startPhone(PhoneSetup setup, boolean wipe) {
@@ -44,6 +49,11 @@ final class RecordingDriver implements Driver {
     recordCall(
         (wipe ? "wipe " : "start ") + config.startMode(),
         new NodeId(NodeId.Kind.ORIGIN, config.replicaId()));
+  }
+
+  @Override
+  public void startPublisher(int streamIndex, StreamSettings stream) {
+    recordCall("start", new NodeId(NodeId.Kind.CAMERA, streamIndex));
   }
 
   @Override
@@ -81,18 +91,38 @@ final class RecordingDriver implements Driver {
   }
 
   @Override
-  public void addChunk(String stream, LayerChunk chunk, boolean endOfFeed) {
-    chunks.add(chunk);
+  public void setUnreachableReplicas(NodeId node, Set<Integer> replicaIds) {
+    recordCall("unreachable " + replicaIds, node);
+  }
+
+  @Override
+  public void setWallClockError(NodeId node, long errorUs) {
+    wallClockErrorsUs.put(node, errorUs);
+  }
+
+  @Override
+  public void copyDisk(int replicaId, int copyId) {
+    recordCall("copy " + copyId, new NodeId(NodeId.Kind.ORIGIN, replicaId));
+  }
+
+  @Override
+  public void restoreDisk(int replicaId, int copyId) {
+    recordCall("restore " + copyId, new NodeId(NodeId.Kind.ORIGIN, replicaId));
+  }
+
+  @Override
+  public void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed) {
+    chunks.add(chunk.renditions().get(0));
     feedEndCount += endOfFeed ? 1 : 0;
   }
 
   @Override
   public void cutClip(String name, String stream, int first, int last) {
-    lifecycleCalls.add("cut clip " + name);
+    lifecycleCalls.add("cut clip " + name + " " + first + "-" + last);
   }
 
   @Override
-  public void uploadClip(String name, List<LayerChunk> segments) {
+  public void uploadClip(String name, StreamFormat format, List<CaptureChunk> segments) {
     lifecycleCalls.add("upload clip " + name);
   }
 
@@ -107,7 +137,7 @@ final class RecordingDriver implements Driver {
 
   @Override
   public OptionalInt getOriginLeader() {
-    return OptionalInt.of(1);
+    return OptionalInt.of(leader);
   }
 
   @Override

@@ -96,7 +96,8 @@ class ScenarioParserTest {
                 StreamSettings.Ingest.PROGRESSIVE,
                 1,
                 0,
-                null));
+                null,
+                Encoding.DEFAULT));
     assertThat(scenario.getSegmentCount(scenario.streams().get(0))).isEqualTo(28);
   }
 

@@ -2,8 +2,8 @@ package org.gareplay.emulator.simulate;
 
 import java.lang.reflect.Proxy;
 import java.util.List;
-import org.gareplay.emulator.harness.ProtocolPlugin;
 import org.gareplay.emulator.harness.ProtocolPlugins;
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;

@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -72,6 +73,7 @@ public final class EdgeServer implements AutoCloseable {
   private final LongSupplier clockUs;
   private final EventLoop loop;
   private final OriginFeed feed;
+  private volatile Set<Integer> unreachableReplicas = Set.of();
   private final NodeTimer nodeTimer;
   private final Map<Integer, MessageClient> origins = new ConcurrentHashMap<>();
   private final HttpService http;
@@ -134,6 +136,11 @@ public final class EdgeServer implements AutoCloseable {
           feed.setCapacity(clockUs.getAsLong(), capacity);
           nodeTimer.reschedule();
         });
+  }
+
+  /** Drops all messages to and from these replicas, as a network fault would. For emulators. */
+  public void setUnreachableReplicas(Set<Integer> replicaIds) {
+    unreachableReplicas = replicaIds;
   }
 
   /** Takes a snapshot on the event loop and waits for it. */
@@ -220,8 +227,10 @@ public final class EdgeServer implements AutoCloseable {
               options.keys(),
               Role.EDGE,
               message -> {
-                feed.onMessage(clockUs.getAsLong(), replicaId, message);
-                nodeTimer.reschedule();
+                if (!unreachableReplicas.contains(replicaId)) {
+                  feed.onMessage(clockUs.getAsLong(), replicaId, message);
+                  nodeTimer.reschedule();
+                }
               }));
     }
     loop.execute(nodeTimer::reschedule);
@@ -229,7 +238,7 @@ public final class EdgeServer implements AutoCloseable {
 
   private void sendToOrigin(int replicaId, byte[] message) {
     MessageClient origin = origins.get(replicaId);
-    if (origin != null) {
+    if (origin != null && !unreachableReplicas.contains(replicaId)) {
       origin.sendMessage(message);
     }
   }

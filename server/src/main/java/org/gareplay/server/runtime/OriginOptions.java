@@ -23,17 +23,24 @@ public record OriginOptions(
   /**
    * What an emulator may replace or observe. All are called on the replica's event loop.
    *
+   * @param wallClockOffsetUs the wall clock minus {@code clockUs}
    * @param publicationListener receives each committed record, again after a restart
    * @param peerLinksCut whether messages to and from the other replicas are dropped
    * @param minSyncUs the least time that a disk sync takes
    */
   public record Hooks(
       LongSupplier clockUs,
+      LongSupplier wallClockOffsetUs,
       Consumer<SignedRecord> publicationListener,
       BooleanSupplier peerLinksCut,
       LongSupplier minSyncUs) {
     public static final Hooks NONE =
-        new Hooks(ServerClock::getNowUs, record -> {}, () -> false, () -> 0);
+        new Hooks(
+            ServerClock::getNowUs,
+            ServerClock::getWallClockOffsetUs,
+            record -> {},
+            () -> false,
+            () -> 0);
   }
 
   public OriginOptions {

@@ -30,7 +30,6 @@ import org.gareplay.server.transport.Connection;
 import org.gareplay.server.transport.MessageClient;
 import org.gareplay.server.transport.MessageServer;
 import org.gareplay.server.transport.Role;
-import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.VenueFile;
 import org.jspecify.annotations.Nullable;
 
@@ -223,7 +222,7 @@ public final class OriginReplica implements AutoCloseable {
 
     @Override
     public long getWallClockOffsetUs() {
-      return ServerClock.getWallClockOffsetUs();
+      return options.hooks().wallClockOffsetUs().getAsLong();
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +38,7 @@ public final class PublisherClient implements AutoCloseable {
   private final Publisher publisher;
   private final List<MessageClient> replicas = new CopyOnWriteArrayList<>();
   private final List<CompletableFuture<Boolean>> drainWaiters = new ArrayList<>();
+  private volatile Set<Integer> unreachableReplicas = Set.of();
 
   private PublisherClient(
       String stream,
@@ -95,9 +97,7 @@ public final class PublisherClient implements AutoCloseable {
                 node.getMessageAddress(),
                 keys,
                 Role.PUBLISHER,
-                message ->
-                    runner.runEvent(
-                        nowUs -> client.publisher.onMessage(nowUs, replicaId, message))));
+                message -> runner.runEvent(nowUs -> client.onMessage(nowUs, replicaId, message))));
       }
       runner.startTimer(client.publisher::getNextTimerUs, client.publisher::onTimer);
       return client;
@@ -145,6 +145,17 @@ public final class PublisherClient implements AutoCloseable {
     return empty;
   }
 
+  /** Drops all messages to and from these replicas, as a network fault would. For emulators. */
+  public void setUnreachableReplicas(Set<Integer> replicaIds) {
+    unreachableReplicas = replicaIds;
+  }
+
+  private void onMessage(long nowUs, int replicaId, byte[] message) {
+    if (!unreachableReplicas.contains(replicaId)) {
+      publisher.onMessage(nowUs, replicaId, message);
+    }
+  }
+
   private void notifyIfDrained() {
     if (publisher.getSpooledSegmentCount() == 0) {
       drainWaiters.forEach(waiter -> waiter.complete(true));
@@ -172,7 +183,9 @@ public final class PublisherClient implements AutoCloseable {
   private final class Host implements PublisherHost {
     @Override
     public void sendToOrigin(int replicaId, byte[] message) {
-      replicas.get(replicaId).sendMessage(message);
+      if (!unreachableReplicas.contains(replicaId)) {
+        replicas.get(replicaId).sendMessage(message);
+      }
     }
 
     @Override

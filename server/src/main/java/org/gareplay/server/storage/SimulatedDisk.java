@@ -24,6 +24,17 @@ public final class SimulatedDisk implements Disk {
   /** One append. Extents are immutable, so a file's last extent is a snapshot of the file. */
   private record Extent(@Nullable Extent previous, long start, long end, long backingOffset) {}
 
+  /** The durable files at one moment. It is valid only for the disk that it was taken of. */
+  public static final class Snapshot {
+    public static final Snapshot EMPTY = new Snapshot(Map.of());
+
+    private final Map<String, Extent> files;
+
+    private Snapshot(Map<String, Extent> files) {
+      this.files = files;
+    }
+  }
+
   private final FileChannel backingFile;
   private final Map<String, Extent> files = new TreeMap<>();
   private final Map<String, Extent> durableFiles = new TreeMap<>();
@@ -69,6 +80,17 @@ public final class SimulatedDisk implements Disk {
       }
       durableFiles.compute(name, (key, previous) -> files.get(key));
     }
+    cutPower();
+  }
+
+  public Snapshot takeSnapshot() {
+    return new Snapshot(Map.copyOf(durableFiles));
+  }
+
+  /** Replaces all files, as a restore from a backup does. */
+  public void restoreSnapshot(Snapshot snapshot) {
+    durableFiles.clear();
+    durableFiles.putAll(snapshot.files);
     cutPower();
   }
 

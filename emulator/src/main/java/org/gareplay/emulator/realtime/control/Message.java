@@ -2,16 +2,19 @@ package org.gareplay.emulator.realtime.control;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.gareplay.emulator.harness.PhoneCommand;
 import org.gareplay.emulator.harness.PhoneSample;
 import org.gareplay.emulator.harness.PhoneSetup;
 import org.gareplay.emulator.realtime.radio.RadioSession;
 import org.gareplay.emulator.scenario.ProtocolKind;
-import org.gareplay.media.LayerChunk;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.VenueFile;
+import org.jspecify.annotations.Nullable;
 
 /** A message on the TCP connection between the medium and a host or a node process. */
 public sealed interface Message {
@@ -57,6 +60,7 @@ public sealed interface Message {
       int playoutDelayMs,
       long serverClockOffsetUs,
       boolean wipe,
+      @Nullable Integer diskCopyId,
       boolean warmUp)
       implements Message {}
 
@@ -112,6 +116,15 @@ public sealed interface Message {
   /** To an edge. */
   record SetCapacity(EdgeConfig.Capacity capacity) implements Message {}
 
+  /** To an edge. */
+  record SetUnreachableReplicas(Set<Integer> replicaIds) implements Message {}
+
+  /** To an origin replica. */
+  record SetWallClockError(long errorUs) implements Message {}
+
+  /** To an origin replica: save a copy of the data directory, for {@link Configure#diskCopyId}. */
+  record CopyDisk(int copyId) implements Message {}
+
   /** To an origin replica. A disk sync takes at least {@code fsyncUs}. */
   record SetOriginFaults(boolean replicaLinksCut, long fsyncUs) implements Message {}
 
@@ -119,5 +132,6 @@ public sealed interface Message {
   record CutClip(String name, String stream, int first, int last) implements Message {}
 
   /** To the origin's leader: one segment of a clip, which is submitted with the last. */
-  record UploadSegment(String name, int index, int count, LayerChunk segment) implements Message {}
+  record UploadSegment(String name, int index, int count, StreamFormat format, CaptureChunk segment)
+      implements Message {}
 }

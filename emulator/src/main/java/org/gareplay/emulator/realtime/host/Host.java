@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.gareplay.emulator.harness.NodeId;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.MessageCodec;
 import org.gareplay.emulator.realtime.control.ProcessId;
@@ -24,6 +26,10 @@ import org.gareplay.server.transport.Role;
  * kill processes of that role, and nothing else: the command line is fixed here.
  */
 public final class Host implements AutoCloseable {
+  /** The kinds of node that run on hosts. Cameras run in the medium. */
+  public static final List<NodeId.Kind> ROLES =
+      List.of(NodeId.Kind.PHONE, NodeId.Kind.EDGE, NodeId.Kind.ORIGIN);
+
   /**
    * The settings of a host.
    *

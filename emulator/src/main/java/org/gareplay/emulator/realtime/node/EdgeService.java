@@ -2,8 +2,8 @@ package org.gareplay.emulator.realtime.node;
 
 import java.io.IOException;
 import java.util.Map;
-import org.gareplay.emulator.harness.ProtocolPlugin;
 import org.gareplay.emulator.harness.ProtocolPlugins;
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.NodeEvent;
 import org.gareplay.protocol.content.RlncContentEngine;
@@ -35,6 +35,8 @@ final class EdgeService implements NodeService {
   public void onMessage(Message message) {
     if (message instanceof Message.SetCapacity update) {
       server.setCapacity(update.capacity());
+    } else if (message instanceof Message.SetUnreachableReplicas update) {
+      server.setUnreachableReplicas(update.replicaIds());
     }
   }
 

@@ -7,7 +7,7 @@ import org.gareplay.client.runtime.EventLoop;
 import org.gareplay.client.runtime.ListenerQueue;
 import org.gareplay.client.runtime.PhoneDriver;
 import org.gareplay.client.runtime.RunningClient;
-import org.gareplay.emulator.harness.ProtocolPlugin;
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;

@@ -208,6 +208,7 @@ public final class NodeProcess implements Closeable {
                 case PHONE -> new PhoneService(context, embeddedPhone);
                 case EDGE -> new EdgeService(context);
                 case ORIGIN -> new OriginService(context);
+                case CAMERA -> throw new IllegalArgumentException("cameras run in the medium");
               });
     } catch (IOException | RuntimeException e) {
       failureHandler.accept(e);

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.NodeEvent;
-import org.gareplay.media.LayerChunk;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.api.OriginServer;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
@@ -17,15 +17,23 @@ import org.gareplay.server.runtime.OriginOptions;
 final class OriginService implements NodeService {
   private final NodeContext context;
   private final OriginServer server;
-  private final List<LayerChunk> uploadSegments = new ArrayList<>();
+  private final List<CaptureChunk> uploadSegments = new ArrayList<>();
+  private final DiskCopies diskCopies;
+  private volatile long wallClockErrorUs;
   private volatile Message.SetOriginFaults faults = new Message.SetOriginFaults(false, 0);
 
   OriginService(NodeContext context) throws IOException {
     this.context = context;
     NodeProcess.Options options = context.options;
+    diskCopies = new DiskCopies(options.dataDirectory());
+    Integer diskCopyId = context.configuration.diskCopyId();
+    if (diskCopyId != null) {
+      diskCopies.restoreCopy(diskCopyId);
+    }
     OriginOptions.Hooks hooks =
         new OriginOptions.Hooks(
             context::getServerTimeUs,
+            () -> wallClockErrorUs,
             record ->
                 context.addEvent(
                     new NodeEvent.Published(context.getTrueTimeUs(), record.getBytes())),
@@ -45,9 +53,13 @@ final class OriginService implements NodeService {
 
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The harness retries until a clip is published.
-  public void onMessage(Message message) {
+  public void onMessage(Message message) throws IOException {
     if (message instanceof Message.SetOriginFaults update) {
       faults = update;
+    } else if (message instanceof Message.SetWallClockError update) {
+      wallClockErrorUs = update.errorUs();
+    } else if (message instanceof Message.CopyDisk copy) {
+      diskCopies.saveCopy(copy.copyId());
     } else if (message instanceof Message.CutClip clip) {
       server
           .getReplica()
@@ -68,6 +80,7 @@ final class OriginService implements NodeService {
                     upload.name(),
                     Clip.OPERATOR,
                     Clip.State.PUBLISHED,
+                    upload.format(),
                     List.copyOf(uploadSegments)));
       }
     }

@@ -3,7 +3,7 @@ package org.gareplay.emulator.realtime.radio;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.channel.Frame;
 import org.gareplay.emulator.channel.TransmitListener;
-import org.gareplay.emulator.harness.ProtocolPlugin;
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 
 /** Moves frames between a {@link RadioServer} and the channel model, one window at a time. */
 public final class ChannelRelay {

@@ -1,4 +1,4 @@
-package org.gareplay.emulator.harness;
+package org.gareplay.emulator.plugin;
 
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;

@@ -1,0 +1,2 @@
+/** The protocols that GaReplay is compared with. */
+package org.gareplay.emulator.baseline;

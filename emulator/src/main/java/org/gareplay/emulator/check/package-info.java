@@ -1,0 +1,2 @@
+/** Checks a history against the four promises. */
+package org.gareplay.emulator.check;

@@ -1,0 +1,2 @@
+/** Content engines that let the phones of one process share verified bytes. */
+package org.gareplay.emulator.content;

@@ -1,0 +1,2 @@
+/** Sweeps and searches over many runs. */
+package org.gareplay.emulator.experiment;

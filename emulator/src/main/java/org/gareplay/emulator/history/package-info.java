@@ -1,0 +1,2 @@
+/** The events of a run, and their file format. */
+package org.gareplay.emulator.history;

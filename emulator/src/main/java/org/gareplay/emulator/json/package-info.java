@@ -1,0 +1,2 @@
+/** Reads JSON with error messages that name the field. */
+package org.gareplay.emulator.json;

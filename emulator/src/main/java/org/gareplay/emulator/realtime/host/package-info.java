@@ -1,0 +1,2 @@
+/** Starts, signals and stops the node processes of one machine. */
+package org.gareplay.emulator.realtime.host;

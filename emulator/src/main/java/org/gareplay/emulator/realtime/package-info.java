@@ -1,0 +1,2 @@
+/** Runs a scenario in real time, with the nodes as processes. */
+package org.gareplay.emulator.realtime;

@@ -1,0 +1,2 @@
+/** Scores a history, and writes reports and comparisons. */
+package org.gareplay.emulator.report;

@@ -1,0 +1,2 @@
+/** Runs a scenario in virtual time, deterministically and in parallel. */
+package org.gareplay.emulator.simulate;

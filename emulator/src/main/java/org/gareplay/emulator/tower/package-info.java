@@ -1,0 +1,2 @@
+/** The cellular network between phones and edges. */
+package org.gareplay.emulator.tower;
