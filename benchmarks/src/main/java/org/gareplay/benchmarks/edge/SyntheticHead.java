@@ -71,7 +71,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
         SyntheticOrigin.STREAM_ID,
         100,
         true,
-        new UplinkMessage.RecordVersions(0, 1, 0, 0),
+        new UplinkMessage.RecordVersions(0, 1, 0, 0, 0),
         new UplinkMessage.RadioReport(0, 0, List.of(), Placement.EXPECTED),
         List.of(),
         null);

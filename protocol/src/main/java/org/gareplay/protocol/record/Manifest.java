@@ -75,6 +75,13 @@ public record Manifest(
         generations);
   }
 
+  /** Returns whether {@code other} has this segment's number, or an unused one just before it. */
+  public boolean covers(SegmentId other) {
+    return other.streamId() == segment.streamId()
+        && other.number() > previousNumber
+        && other.number() <= segment.number();
+  }
+
   static Manifest readFrom(WireReader reader) {
     SegmentId segment = SegmentId.readFrom(reader);
     List<GenerationInfo> generations = readGenerations(reader, segment);

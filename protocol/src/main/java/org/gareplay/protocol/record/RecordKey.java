@@ -13,7 +13,7 @@ public record RecordKey(Kind kind, long value) {
   public enum Kind {
     /** The announcement or manifest that describes generation {@code value}. */
     GENERATION,
-    /** The manifest of the segment whose encoding is {@code value}. */
+    /** The manifest of the segment whose encoding is {@code value}, or that covers it. */
     MANIFEST,
     /** The newest manifest of stream {@code value}. */
     LATEST_MANIFEST,
@@ -24,7 +24,11 @@ public record RecordKey(Kind kind, long value) {
     /** The current clip entry whose name hashes to {@code value}. */
     CLIP_NAME,
     /** The rotation signed by key {@code value}. */
-    ROTATION
+    ROTATION,
+    /** Like {@link #MANIFEST}, in the rendition that is relayed to the requester. */
+    RELAYED_MANIFEST,
+    /** A timeline after match time {@code value}. An edge subscribes the requester. */
+    TIMELINE
   }
 
   private static final List<Kind> KINDS = Arrays.asList(Kind.values());
@@ -33,12 +37,24 @@ public record RecordKey(Kind kind, long value) {
     return new RecordKey(Kind.MANIFEST, segment.toBits());
   }
 
+  public static RecordKey forRelayedManifest(SegmentId segment) {
+    return new RecordKey(Kind.RELAYED_MANIFEST, segment.withRendition(0).toBits());
+  }
+
+  public static RecordKey forTimelineAfter(long timeMs) {
+    return new RecordKey(Kind.TIMELINE, timeMs);
+  }
+
   public static RecordKey forClipName(String name) {
     return new RecordKey(
         Kind.CLIP_NAME, Sha256.hashBytes(name.getBytes(StandardCharsets.UTF_8)).word0());
   }
 
-  /** Returns the segment of a {@link Kind#MANIFEST} key. */
+  public boolean namesSegment() {
+    return kind == Kind.MANIFEST || kind == Kind.RELAYED_MANIFEST;
+  }
+
+  /** Returns the segment of a key that {@linkplain #namesSegment names one}. */
   public SegmentId getSegment() {
     return SegmentId.fromBits(value);
   }

@@ -9,7 +9,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param number ascends within the stream; a live stream leaves out the numbers of a pause
  * @param rendition index into the stream's format; 0 is the top rendition
  */
-public record SegmentId(int streamId, int number, int rendition) {
+public record SegmentId(int streamId, int number, int rendition) implements Comparable<SegmentId> {
   /** The rendition takes the remaining 3 bits of an int32. */
   private static final int NUMBER_BITS = 29;
 
@@ -32,6 +32,15 @@ public record SegmentId(int streamId, int number, int rendition) {
   /** Returns whether this is an earlier segment of the same stream, in any rendition. */
   public boolean precedes(SegmentId other) {
     return streamId == other.streamId && number < other.number;
+  }
+
+  /** Orders by stream, then number, then rendition. */
+  @Override
+  public int compareTo(SegmentId other) {
+    if (streamId != other.streamId) {
+      return Integer.compare(streamId, other.streamId);
+    }
+    return number != other.number ? number - other.number : rendition - other.rendition;
   }
 
   public static SegmentId readFrom(WireReader reader) {

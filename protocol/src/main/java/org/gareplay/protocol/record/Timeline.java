@@ -1,5 +1,6 @@
 package org.gareplay.protocol.record;
 
+import java.util.Collections;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.wire.WireReader;
@@ -19,6 +20,9 @@ public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams)
   public static final int INTERVAL_MS = 100;
   static final int TYPE_CODE = 6;
 
+  /** What a node assumes until it has received a timeline. */
+  public static final Timeline EMPTY = new Timeline(0, 0, Collections.emptyList());
+
   /**
    * The progress and the schedule of one live stream. Number {@code n} stands for the capture
    * interval that starts at {@code epochMs + n * segmentMs}. The schedule changes only with the
@@ -31,6 +35,11 @@ public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams)
     /** Returns the end of the capture interval of {@code number}. */
     public long getScheduledEndMs(int number) {
       return epochMs + (number + 1L) * segmentMs;
+    }
+
+    /** Returns the number whose capture interval contains {@code timeMs}, or 0 before the first. */
+    public int getNumberAt(long timeMs) {
+      return (int) Math.max(0, Math.min(SegmentId.MAX_NUMBER, (timeMs - epochMs) / segmentMs));
     }
   }
 

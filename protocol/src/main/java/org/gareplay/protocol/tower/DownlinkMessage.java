@@ -1,10 +1,10 @@
 package org.gareplay.protocol.tower;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.GenerationInfo;
-import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
@@ -21,14 +21,12 @@ public sealed interface DownlinkMessage {
     WireReader reader = new WireReader(bytes);
     int typeCode = reader.readUint8();
     return switch (typeCode) {
-      case TimeReply.TYPE_CODE -> new TimeReply(reader.readInt64(), reader.readInt64());
+      case TimeReply.TYPE_CODE -> TimeReply.readFrom(reader);
       case TicketRejected.TYPE_CODE -> new TicketRejected();
       case MemberAssignment.TYPE_CODE -> new MemberAssignment(reader.readBoolean());
       case HeadAssignment.TYPE_CODE -> HeadAssignment.readFrom(reader);
       case RecordDelivery.TYPE_CODE ->
           new RecordDelivery(SignedRecord.parseRecord(reader.readBlob()), reader.readUint8());
-      case NotPublished.TYPE_CODE ->
-          new NotPublished(SegmentId.readFrom(reader), reader.readInt64());
       case Stripe.TYPE_CODE -> Stripe.readFrom(reader);
       case RadioCheckRequest.TYPE_CODE -> new RadioCheckRequest();
       case StatusRequest.TYPE_CODE -> new StatusRequest(reader.readInt64());
@@ -48,15 +46,30 @@ public sealed interface DownlinkMessage {
   }
 
   /** Answers a ping, status or heartbeat that the phone sent at {@code requestSentAtUs}. */
-  record TimeReply(long requestSentAtUs, long edgeTimeUs) implements DownlinkMessage {
+  record TimeReply(long requestSentAtUs, long edgeTimeUs, FeedState feed)
+      implements DownlinkMessage {
     static final int TYPE_CODE = 1;
+    private static final List<FeedState> STATES = Arrays.asList(FeedState.values());
+
+    public TimeReply(long requestSentAtUs, long edgeTimeUs) {
+      this(requestSentAtUs, edgeTimeUs, FeedState.FRESH);
+    }
+
+    static TimeReply readFrom(WireReader reader) {
+      return new TimeReply(
+          reader.readInt64(),
+          reader.readInt64(),
+          STATES.get(
+              WireReader.checkRange("feed state", reader.readUint8(), 0, STATES.size() - 1)));
+    }
 
     @Override
     public byte[] toBytes() {
-      return new WireWriter(17)
+      return new WireWriter(18)
           .writeInt8(TYPE_CODE)
           .writeInt64(requestSentAtUs)
           .writeInt64(edgeTimeUs)
+          .writeInt8(STATES.indexOf(feed))
           .toByteArray();
     }
   }
@@ -129,19 +142,6 @@ public sealed interface DownlinkMessage {
       WireWriter writer = new WireWriter().writeInt8(TYPE_CODE);
       proof.writeTo(writer);
       return writer.toByteArray();
-    }
-  }
-
-  /** The edge had seen no manifest for {@code segment} at {@code edgeTimeUs}. */
-  record NotPublished(SegmentId segment, long edgeTimeUs) implements DownlinkMessage {
-    static final int TYPE_CODE = 6;
-
-    @Override
-    public byte[] toBytes() {
-      return segment
-          .writeTo(new WireWriter().writeInt8(TYPE_CODE))
-          .writeInt64(edgeTimeUs)
-          .toByteArray();
     }
   }
 

@@ -76,7 +76,11 @@ public sealed interface UplinkMessage {
 
   /** The newest signed state that a phone holds; the edge answers with what is newer. */
   record RecordVersions(
-      int rotationCount, long directoryVersion, int clipSequence, int latestSegment) {}
+      int rotationCount,
+      long directoryVersion,
+      int clipSequence,
+      int latestSegment,
+      long timelineMs) {}
 
   /**
    * What a phone has measured on the radio.
@@ -132,7 +136,11 @@ public sealed interface UplinkMessage {
       boolean headDutyAllowed = reader.readBoolean();
       RecordVersions versions =
           new RecordVersions(
-              reader.readUint8(), reader.readInt64(), reader.readInt32(), reader.readInt32());
+              reader.readUint8(),
+              reader.readInt64(),
+              reader.readInt32(),
+              reader.readInt32(),
+              reader.readInt48());
       double spreadDb = reader.readUint16() / 100.0;
       int excessLossDb = reader.readInt8();
       List<Integer> successPercents = reader.readList(8, WireReader::readUint8);
@@ -169,6 +177,7 @@ public sealed interface UplinkMessage {
           .writeBoolean(headDutyAllowed);
       writer.writeInt8(versions.rotationCount).writeInt64(versions.directoryVersion);
       writer.writeInt32(versions.clipSequence).writeInt32(versions.latestSegment);
+      writer.writeInt48(versions.timelineMs);
       writer.writeInt16((int) Math.round(100 * radio.spreadDb)).writeInt8(radio.excessLossDb);
       writer.writeList(radio.successPercents, WireWriter::writeInt8);
       writer.writeList(outcomeCounts, WireWriter::writeInt8).writeBoolean(claim != null);
@@ -298,6 +307,9 @@ public sealed interface UplinkMessage {
 
   /** Asks for a record that the radio did not deliver. */
   record RecordRequest(RecordKey key) implements UplinkMessage {
+    /** A request for a timeline subscribes to the live records; the phone renews it this often. */
+    public static final long RENEWAL_INTERVAL_US = 1_000_000;
+
     static final int TYPE_CODE = 4;
 
     @Override

@@ -119,6 +119,7 @@ class FeedbackTest {
   @Test
   void shouldNotRequestUnwatchedStream() {
     startIdleHead();
+    phone.receiveSegment(segment, 0);
     phone.receiveRecord(network.origin.captureSegment(GOAL_CAMERA_ID, 80_000, false).record());
     network.runFor(SEGMENT_US);
 
@@ -144,6 +145,7 @@ class FeedbackTest {
   private void startIdleHead() {
     network.repeatTask(
         20_000, () -> network.phones.forEach(member -> member.receiveFromHead(IDLE_BEACON)));
+    network.repeatTask(SECOND_US / 2, () -> network.phones.forEach(TestPhone::receiveTimeline));
   }
 
   private List<FrameBody.Feedback> listFeedback() {

@@ -53,6 +53,7 @@ class ForgedFrameTest {
           member.receiveFromHead(data);
           member.receiveFromHead(data);
         });
+    member.clearTraffic();
     network.streamSegments(5);
 
     assertThat(member.listUplink(UplinkMessage.RecordRequest.class)).isEmpty();

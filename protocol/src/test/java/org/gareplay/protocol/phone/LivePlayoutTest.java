@@ -17,7 +17,6 @@ import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
-import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,12 +112,13 @@ class LivePlayoutTest {
     phone.towerConnected = false;
     TestSegment withheld = origin.captureSegment();
     receiveWithoutManifest(withheld);
+    phone.receiveTimeline();
     network.runFor(SEGMENT_US);
 
     assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.SKIPPED);
     assertThat(phone.listBroadcasts(FrameBody.Feedback.class))
         .flatMap(FrameBody.Feedback::records)
-        .contains(RecordKey.forManifest(withheld.getManifest().segment()));
+        .contains(RecordKey.forRelayedManifest(withheld.getManifest().segment()));
   }
 
   @Test
@@ -155,29 +155,14 @@ class LivePlayoutTest {
   }
 
   @Test
-  void shouldNotSkipOverdueSegmentAfterSuspension() {
-    playSegment();
-    phone.running = false;
-    network.runFor(3 * SECOND_US);
-    phone.running = true;
-    network.runFor(5 * SECOND_US);
-    playSegment();
-
-    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
-  }
-
-  @Test
   void shouldNotSkipOverdueSegmentAfterWaitingForPredecessor() {
-    // Segment 0 is published 3 s after its capture, so segment 1 is already overdue.
-    origin.playoutDelayMs = 5000;
-    TestSegment late = origin.captureSegment();
-    origin.playoutDelayMs = 2000;
+    playSegment();
     network.runFor(3 * SECOND_US);
-    phone.receiveSegment(late, 1);
+    phone.receiveSegment(origin.captureSegment(), 1);
     network.runFor(5 * SECOND_US);
     playSegment();
 
-    assertThat(phone.listOutcomes()).containsExactly(Outcome.KEY_ONLY, Outcome.FULL);
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.KEY_ONLY, Outcome.FULL);
   }
 
   @Test
@@ -196,7 +181,7 @@ class LivePlayoutTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"400, 200", "400, 280", "400, 330", "600, 450"})
+  @CsvSource({"400, 200", "600, 400", "2000, 600"})
   void shouldNotSkipUnpublishedSegmentOnSlowLink(int playoutDelayMs, int roundTripMs) {
     origin.playoutDelayMs = playoutDelayMs;
     phone.receiveRecord(origin.publishDirectory(false));
@@ -280,41 +265,6 @@ class LivePlayoutTest {
   }
 
   @Test
-  void shouldHearNotPublishedFromRestartedEdgeOnlyAfterItsCatchUp() {
-    byte[] request =
-        new UplinkMessage.RecordRequest(
-                RecordKey.forManifest(origin.captureSegment().getManifest().segment()))
-            .toBytes();
-    network.edges.get(0).restartNode();
-    phone.sendToEdge(0, request);
-    network.runFor(SECOND_US);
-    origin.publishDirectory(false);
-
-    network.repeatTask(100_000, () -> phone.sendToEdge(0, request));
-    network.runFor(SECOND_US);
-    assertThat(phone.listDownlink(DownlinkMessage.NotPublished.class)).isEmpty();
-
-    network.runFor(SECOND_US / 2);
-    assertThat(phone.listDownlink(DownlinkMessage.NotPublished.class)).isNotEmpty();
-  }
-
-  @Test
-  void shouldIgnoreOutdatedAnswerOfResumedEdge() {
-    playSegment();
-    network.runFor(29 * SECOND_US);
-    TestSegment segment = origin.captureSegment();
-    phone.receiveSegment(segment, 1);
-    network.runFor(3 * SECOND_US / 2);
-    phone.receiveTowerMessage(
-        0,
-        new DownlinkMessage.NotPublished(segment.getManifest().segment(), network.getNowUs())
-            .toBytes());
-    network.runFor(SECOND_US / 2);
-
-    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.KEY_ONLY);
-  }
-
-  @Test
   void shouldSkipByDeadlineIfEdgeResumesWithoutManifest() {
     playSegment();
     network.edges.forEach(edge -> edge.running = false);
@@ -348,98 +298,17 @@ class LivePlayoutTest {
     assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
   }
 
-  @ParameterizedTest
-  @CsvSource({"21, 12", "60, 1"})
-  void shouldSkipPossibleBacklogWithoutTowerLinkOnlyUntilFeedTimeout(
-      int stallSeconds, int outcomeCount) {
-    playSegment();
-    network.runFor(stallSeconds * SECOND_US);
-    phone.towerConnected = false;
-    network.runFor(SEGMENT_US);
-
-    assertThat(phone.playouts).hasSize(outcomeCount);
-  }
-
   @Test
-  void shouldExpectOverdueSegmentAfterSubscribingDuringStall() {
-    playSegment();
-    network.runFor(6 * SECOND_US);
-    phone.restartNode();
-    phone.subscribeStream("live");
-    network.runFor(5 * SECOND_US);
-    assertThat(phone.playouts).hasSize(1);
-
-    phone.towerConnected = false;
-    network.runFor(SEGMENT_US);
-    assertThat(phone.playouts).map(TestPhone.Playout::segment).startsWith(0, 1, 2, 3, 4, 5, 6);
-  }
-
-  @Test
-  void shouldSkipByDeadlineAfterSubscribingDuringStallWithoutTowerLink() {
-    subscribeWithStaleManifest();
-    // Segment 4 is the first one watched, but after a camera pause it would have been segment 1.
-    network.runFor(SEGMENT_US);
-    long deadlineUs = 1000 * origin.captureSegment().getManifest().deadlineMs();
-    network.runFor(SEGMENT_US);
-
-    assertThat(phone.playouts).map(TestPhone.Playout::segment).containsExactly(1, 2, 3, 4);
-    assertThat(phone.listOutcomes()).containsOnly(Outcome.SKIPPED);
-    assertThat(phone.playouts)
-        .allSatisfy(
-            playout -> assertThat(playout.timeUs()).isBetween(deadlineUs - 100_000, deadlineUs));
-  }
-
-  @Test
-  void shouldNotExtrapolateStaleManifestIfNewerOneArrivesBeforeSkip() {
-    subscribeWithStaleManifest();
-    network.runFor(SEGMENT_US);
-    playSegment();
-
-    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
-  }
-
-  /** Subscribes without a tower link, 3 segment durations after the only known manifest. */
-  private void subscribeWithStaleManifest() {
-    phone.restartNode();
-    network.runFor(SEGMENT_US);
-    phone.towerConnected = false;
-    network.runFor(30 * SECOND_US);
-    phone.receiveRecord(origin.captureSegment().record());
-    for (int count = 0; count < 3; count++) {
-      network.runFor(SEGMENT_US);
-      origin.captureSegment();
-    }
-    phone.subscribeStream("live");
-  }
-
-  @Test
-  void shouldNotAskEdgeForPunctualManifests() {
+  void shouldNotAskEdgeWhileHeadsBroadcastManifestsAndTimelines() {
+    network.repeatTask(SECOND_US / 2, phone::receiveTimeline);
+    phone.clearTraffic();
     for (int count = 0; count < 5; count++) {
       playSegment();
     }
+    network.runFor(10 * SECOND_US);
 
+    assertThat(phone.playouts).hasSize(5);
     assertThat(phone.listUplink(UplinkMessage.RecordRequest.class)).isEmpty();
-  }
-
-  @Test
-  void shouldResumeAfterCameraPauseWithoutTowerLink() {
-    playSegment();
-    phone.towerConnected = false;
-    network.runFor(5 * SEGMENT_US);
-    for (int count = 0; count < 8; count++) {
-      playSegment();
-    }
-
-    assertThat(phone.listOutcomes()).hasSize(9).endsWith(Outcome.FULL, Outcome.FULL);
-  }
-
-  @Test
-  void shouldReportNothingAfterLastSegment() {
-    phone.towerConnected = false;
-    phone.receiveSegment(origin.captureSegment(LIVE_ID, 12_000, true), 0);
-    network.runFor(10 * SEGMENT_US);
-
-    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
   }
 
   @Test

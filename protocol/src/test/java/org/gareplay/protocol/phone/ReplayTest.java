@@ -7,6 +7,7 @@ import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SignedRecord;
@@ -116,11 +117,14 @@ class ReplayTest {
     assertThat(member.fetchedClipIndexes).containsExactly(0);
   }
 
-  /** Each overheard segment lacks two symbols. Only the newest eight keep the rest. */
+  /** Each overheard segment lacks two symbols. Only the newest 2 MB keep the rest. */
   @ParameterizedTest
-  @CsvSource({"8, false", "9, true"})
+  @CsvSource({"11, false", "12, true"})
   void shouldOnlyRepairSegmentThatWasMostlyOverheard(int segmentCount, boolean expectedRequest) {
-    List<TestSegment> segments = origin.uploadSegments(segmentCount);
+    List<TestSegment> segments =
+        Stream.generate(() -> origin.captureSegment(TestOrigin.UPLOAD_ID, 200_000, false))
+            .limit(segmentCount)
+            .toList();
     origin.publishClip("goal", segments.subList(0, 1));
     member.receiveFilter = frame -> !(frame.body() instanceof FrameBody.Data);
     network.listHeads().get(0).requestClip("goal");

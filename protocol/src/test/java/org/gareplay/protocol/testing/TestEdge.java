@@ -23,6 +23,9 @@ public final class TestEdge implements EdgeHost {
   /** While false, the edge gets no timers and no messages from phones. */
   public boolean running = true;
 
+  /** While false, the edge gets nothing from the origin. */
+  public boolean originConnected = true;
+
   /** The input lag that the host reports; it does not delay any message. */
   public long inputLagUs;
 
@@ -88,7 +91,7 @@ public final class TestEdge implements EdgeHost {
   @Override
   public void fetchSegment(SegmentId segmentId) {
     originFetches.add(segmentId);
-    TestSegment segment = network.origin.findSegment(segmentId);
+    TestSegment segment = originConnected ? network.origin.findSavedSegment(segmentId) : null;
     if (segment != null) {
       network.scheduleTask(
           1000,

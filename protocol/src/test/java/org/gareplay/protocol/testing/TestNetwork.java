@@ -18,6 +18,7 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.venue.VenueMap;
 
@@ -76,6 +77,7 @@ public final class TestNetwork {
               this, new EdgeConfig(id, venue, Hex.toHexString(TICKET_SECRET), capacity, id + 1)));
     }
     origin.publishDirectory(false);
+    repeatTask(1000L * Timeline.INTERVAL_MS, origin::publishTimeline);
   }
 
   public long getNowUs() {
@@ -156,8 +158,9 @@ public final class TestNetwork {
     List<TestSegment> segments = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       segments.add(origin.publishSegment(origin.captureSegment()));
-      runFor(SEGMENT_US);
+      runFor(1000L * origin.format.segmentMs());
     }
+    runFor(SEGMENT_US - 1000L * origin.format.segmentMs());
     return segments;
   }
 

@@ -5,11 +5,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
@@ -21,6 +24,7 @@ import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
 
 /** Creates and signs content. Only the {@code publish} methods pass it to the edges. */
 public final class TestOrigin {
@@ -37,10 +41,19 @@ public final class TestOrigin {
   /** Applies to the next directory and to later segments. */
   public int playoutDelayMs = 2000;
 
+  /** Applies to the next directory, and to later segments and clips. */
+  public StreamFormat format = StreamFormat.BASIC;
+
+  /** While false, the origin signs no timelines. */
+  public boolean running = true;
+
   private final TestNetwork network;
   private final Random random = new Random(2);
-  private final Map<SegmentId, TestSegment> segments = new HashMap<>();
-  private final Map<Integer, Integer> segmentCounts = new HashMap<>();
+  private final NavigableMap<SegmentId, TestSegment> segments = new TreeMap<>();
+  private final Map<Integer, Timeline.Stream> schedules = new TreeMap<>();
+  private final Map<Integer, Integer> publishedNumbers = new HashMap<>();
+  private boolean cameraRestarted;
+  private int gopStartNumber;
   private Directory directory = Directory.EMPTY;
   private long matchId = 1;
   private int clipSequence;
@@ -67,8 +80,34 @@ public final class TestOrigin {
 
   public SignedRecord publishRecord(RecordBody body) {
     SignedRecord record = signRecord(body);
-    network.edges.forEach(edge -> edge.node.onRecord(network.getNowUs(), record));
+    listConnectedEdges().forEach(edge -> edge.node.onRecord(network.getNowUs(), record));
     return record;
+  }
+
+  private List<TestEdge> listConnectedEdges() {
+    return network.edges.stream().filter(edge -> edge.originConnected).toList();
+  }
+
+  /** Returns a timeline in which each captured segment counts as published. */
+  public Timeline createTimeline() {
+    return new Timeline(
+        network.getNowUs() / 1000,
+        playoutDelayMs,
+        schedules.values().stream().filter(stream -> stream.streamId() != UPLOAD_ID).toList());
+  }
+
+  void publishTimeline() {
+    if (running) {
+      SignedRecord record = signRecord(createTimeline());
+      listConnectedEdges().stream()
+          .filter(edge -> edge.running)
+          .forEach(edge -> edge.node.onRecord(network.getNowUs(), record));
+    }
+  }
+
+  /** Numbers the next segment by its capture time. Otherwise a late segment is a backlog. */
+  public void restartCamera() {
+    cameraRestarted = true;
   }
 
   public SignedRecord publishDirectory(boolean liveStopped) {
@@ -78,7 +117,7 @@ public final class TestOrigin {
             matchId,
             playoutDelayMs,
             List.of(
-                new Directory.Entry(LIVE_ID, "live", liveStopped),
+                new Directory.Entry(LIVE_ID, "live", liveStopped, format),
                 new Directory.Entry(GOAL_CAMERA_ID, "goal-camera", false)));
     return publishRecord(directory);
   }
@@ -101,12 +140,35 @@ public final class TestOrigin {
     return captureSegment(LIVE_ID, SEGMENT_BYTES, false);
   }
 
-  /** Creates the next segment of {@code streamId}; an eighth of it is the key layer. */
+  /** Creates all renditions of the next segment of {@code streamId}, and returns the top one. */
   public TestSegment captureSegment(int streamId, int byteCount, boolean last) {
-    SegmentId id = new SegmentId(streamId, segmentCounts.merge(streamId, 1, Integer::sum) - 1);
+    Timeline.Stream previous = schedules.get(streamId);
+    int previousNumber = previous == null ? -1 : previous.latestNumber();
+    long startMs = network.getNowUs() / 1000 - format.segmentMs();
+    int number = Math.max(previousNumber + 1, cameraRestarted ? previous.getNumberAt(startMs) : 0);
+    gopStartNumber = cameraRestarted ? number : gopStartNumber;
+    cameraRestarted = false;
+    long epochMs = startMs - (long) number * format.segmentMs();
+    schedules.put(
+        streamId,
+        new Timeline.Stream(
+            streamId,
+            number,
+            last,
+            previous == null ? epochMs : Math.min(epochMs, previous.epochMs()),
+            format.segmentMs()));
+    for (int rendition = 0; rendition < format.getRenditionCount(); rendition++) {
+      SegmentId id = new SegmentId(streamId, number, rendition);
+      segments.put(id, createSegment(id, previousNumber, byteCount / (1 + rendition), last));
+    }
+    return segments.get(new SegmentId(streamId, number));
+  }
+
+  /** An eighth of the bytes is the key layer. */
+  private TestSegment createSegment(SegmentId id, int previousNumber, int byteCount, boolean last) {
     byte[] bytes = new byte[byteCount];
     random.nextBytes(bytes);
-    LayerChunk layers = Layers.createChunk(bytes, byteCount / 8, 2000, true);
+    LayerChunk layers = Layers.createChunk(bytes, byteCount / 8, format.segmentMs(), true);
     List<GenerationInfo> generations = new ArrayList<>();
     List<byte[]> contents = new ArrayList<>();
     for (GenerationCutter.Generation generation :
@@ -117,29 +179,46 @@ public final class TestOrigin {
       contents.add(generation.content());
     }
     long nowMs = network.getNowUs() / 1000;
+    Sha256 sha256 = Sha256.hashBytes(bytes);
+    Sha256 keySha256 = Sha256.hashBytes(layers.keyBytes());
     Manifest manifest =
         new Manifest(
             id,
-            2000,
+            previousNumber,
+            (id.number() - gopStartNumber) % format.getSegmentsPerGop() == 0,
+            format.segmentMs(),
             nowMs,
-            streamId == UPLOAD_ID ? 0 : nowMs + playoutDelayMs,
+            id.streamId() == UPLOAD_ID ? 0 : nowMs + playoutDelayMs,
             last,
-            Sha256.hashBytes(bytes),
-            Sha256.hashBytes(layers.keyBytes()),
+            sha256,
+            keySha256,
+            new Manifest.Relayed(0, sha256, keySha256),
             generations);
-    segments.put(id, new TestSegment(signRecord(manifest), layers, contents));
-    return segments.get(id);
+    return new TestSegment(signRecord(manifest), layers, contents);
   }
 
+  public TestSegment getRendition(TestSegment segment, int rendition) {
+    return segments.get(segment.getManifest().segment().withRendition(rendition));
+  }
+
+  /** Passes all renditions of {@code segment} to the edges. */
   public TestSegment publishSegment(TestSegment segment) {
-    for (GenerationInfo generation : segment.getManifest().generations()) {
-      SignedRecord announcement = signRecord(new GenerationAnnouncement(generation));
-      network.edges.forEach(
-          edge ->
-              edge.node.onGeneration(
-                  network.getNowUs(), announcement, segment.contents().get(generation.index())));
+    SegmentId id = segment.getManifest().segment();
+    publishedNumbers.merge(id.streamId(), id.number(), Math::max);
+    List<TestSegment> renditions = new ArrayList<>(List.of(segment));
+    renditions.addAll(segments.subMap(id, false, id.withRendition(8), false).values());
+    for (TestSegment rendition : renditions) {
+      for (GenerationInfo generation : rendition.getManifest().generations()) {
+        SignedRecord announcement = signRecord(new GenerationAnnouncement(generation));
+        byte[] content = rendition.contents().get(generation.index());
+        listConnectedEdges()
+            .forEach(edge -> edge.node.onGeneration(network.getNowUs(), announcement, content));
+      }
     }
-    network.edges.forEach(edge -> edge.node.onRecord(network.getNowUs(), segment.record()));
+    for (TestSegment rendition : renditions) {
+      listConnectedEdges()
+          .forEach(edge -> edge.node.onRecord(network.getNowUs(), rendition.record()));
+    }
     return segment;
   }
 
@@ -160,6 +239,7 @@ public final class TestOrigin {
 
   private SignedRecord publishClipEntry(
       String name, List<TestSegment> clipSegments, boolean withdrawn) {
+    SegmentId first = clipSegments.get(0).getManifest().segment();
     return publishRecord(
         new ClipEntry(
             matchId,
@@ -167,16 +247,28 @@ public final class TestOrigin {
             name,
             name,
             withdrawn,
-            2000 * clipSegments.size(),
-            clipSegments.get(0).getManifest().segment(),
-            clipSegments.size()));
+            format.segmentMs() * clipSegments.size(),
+            format,
+            first.streamId(),
+            List.of(new ClipEntry.Run(first.number(), clipSegments.size()))));
+  }
+
+  /** Answers an edge's fetch, unless the segment is a live one that no edge has been given. */
+  TestSegment findSavedSegment(SegmentId id) {
+    Map.Entry<SegmentId, TestSegment> next = segments.ceilingEntry(id.withRendition(0));
+    boolean saved =
+        next != null
+            && next.getKey().streamId() == id.streamId()
+            && (id.streamId() == UPLOAD_ID
+                || id.number() <= publishedNumbers.getOrDefault(id.streamId(), -1));
+    return saved ? segments.get(next.getKey().withRendition(id.rendition())) : null;
   }
 
   TestSegment findSegment(SegmentId id) {
     return segments.get(id);
   }
 
-  TestSegment findSegment(String stream, int number) {
-    return findSegment(new SegmentId(directory.findStream(stream).streamId(), number));
+  TestSegment findSegment(String stream, int number, int rendition) {
+    return findSegment(new SegmentId(directory.findStream(stream).streamId(), number, rendition));
   }
 }

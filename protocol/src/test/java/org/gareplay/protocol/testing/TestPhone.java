@@ -16,9 +16,10 @@ import org.gareplay.protocol.phone.MemoryContentStore;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
-import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.phone.PlayedSegment;
+import org.gareplay.protocol.phone.RenditionListener;
 import org.gareplay.protocol.phone.node.Phone;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
@@ -26,6 +27,7 @@ import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -34,14 +36,14 @@ import org.gareplay.protocol.tower.UplinkMessage;
  * Hosts a real {@link Phone} on a clock with its own epoch, and records its traffic and output. It
  * fails any test in which the phone delivers wrong bytes or plays segments out of order.
  */
-public final class TestPhone implements PhoneHost, PhoneListener {
+public final class TestPhone implements PhoneHost, RenditionListener {
   public static final DutyLimits NO_HEAD_DUTY = new DutyLimits(false, 0.15, Long.MAX_VALUE);
 
   /** The sender of frames that a test injects. */
   public static final int NEIGHBOUR_ID = 9000;
 
   /** One live outcome, at a time on the network's clock. */
-  public record Playout(String stream, int segment, Outcome outcome, long timeUs) {}
+  public record Playout(String stream, int segment, Outcome outcome, int rendition, long timeUs) {}
 
   /** One queued frame, at a time on the network's clock. */
   public record Transmission(Frame frame, long timeUs) {}
@@ -52,6 +54,8 @@ public final class TestPhone implements PhoneHost, PhoneListener {
   public final List<Playout> playouts = new ArrayList<>();
   public final List<Integer> fetchedSegments = new ArrayList<>();
   public final List<Integer> fetchedClipIndexes = new ArrayList<>();
+  public final List<Integer> fetchedClipRenditions = new ArrayList<>();
+  public final List<Integer> unusedSegments = new ArrayList<>();
   public final List<ClipEntry> catalogueChanges = new ArrayList<>();
   public final List<Directory> directories = new ArrayList<>();
   public final List<Failure> failures = new ArrayList<>();
@@ -107,6 +111,10 @@ public final class TestPhone implements PhoneHost, PhoneListener {
     node.requestClip(getLocalUs(), name);
   }
 
+  public void cancelClip(String name) {
+    node.cancelClip(getLocalUs(), name);
+  }
+
   public void setDutyLimits(DutyLimits limits) {
     node.setDutyLimits(getLocalUs(), limits);
   }
@@ -135,6 +143,10 @@ public final class TestPhone implements PhoneHost, PhoneListener {
 
   public void receiveRecord(SignedRecord record) {
     receiveFromHead(new FrameBody.RecordCopy(record));
+  }
+
+  public void receiveTimeline() {
+    receiveRecord(network.origin.signRecord(network.origin.createTimeline()));
   }
 
   /**
@@ -239,31 +251,44 @@ public final class TestPhone implements PhoneHost, PhoneListener {
   }
 
   @Override
-  public void onSegmentPlayed(
-      String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
-    assertThat(segment).isGreaterThan(lastSegments.getOrDefault(stream, -1));
-    lastSegments.put(stream, segment);
+  public void onSegmentPlayed(PlayedSegment played) {
+    assertThat(played.number()).isGreaterThan(lastSegments.getOrDefault(played.stream(), -1));
+    lastSegments.put(played.stream(), played.number());
+    TestSegment source =
+        network.origin.findSegment(played.stream(), played.number(), played.rendition());
     byte[] expected =
-        switch (outcome) {
-          case FULL, REDUCED -> network.origin.findSegment(stream, segment).getSourceBytes();
-          case KEY_ONLY -> network.origin.findSegment(stream, segment).layers().keyBytes();
+        switch (played.outcome()) {
+          case FULL, REDUCED -> source.getSourceBytes();
+          case KEY_ONLY -> source.layers().keyBytes();
           case SKIPPED -> new byte[0];
         };
-    assertThat(bytes).isEqualTo(expected);
-    playouts.add(new Playout(stream, segment, outcome, network.getNowUs()));
+    assertThat(played.bytes()).isEqualTo(expected);
+    playouts.add(
+        new Playout(
+            played.stream(),
+            played.number(),
+            played.outcome(),
+            played.rendition(),
+            network.getNowUs()));
   }
 
   @Override
   public void onSegmentFetched(String stream, int segment, byte[] bytes) {
-    assertThat(bytes).isEqualTo(network.origin.findSegment(stream, segment).getSourceBytes());
+    assertThat(bytes).isEqualTo(network.origin.findSegment(stream, segment, 0).getSourceBytes());
     fetchedSegments.add(segment);
   }
 
   @Override
-  public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
-    assertThat(bytes)
-        .isEqualTo(network.origin.findSegment(clip.getSegment(index)).getSourceBytes());
+  public void onSegmentUnused(String stream, int segment) {
+    unusedSegments.add(segment);
+  }
+
+  @Override
+  public void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
+    SegmentId id = clip.getSegment(index).withRendition(rendition);
+    assertThat(bytes).isEqualTo(network.origin.findSegment(id).getSourceBytes());
     fetchedClipIndexes.add(index);
+    fetchedClipRenditions.add(rendition);
   }
 
   @Override

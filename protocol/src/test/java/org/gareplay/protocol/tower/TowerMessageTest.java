@@ -29,7 +29,7 @@ class TowerMessageTest {
   private static final SegmentId SEGMENT = new SegmentId(77, 5);
   private static final String STATUS_HEX =
       "02 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
-          + "06 0000000000000007 00000008 ffffffff 1c52 fd 0002 6463 0003 090100";
+          + "06 0000000000000007 00000008 ffffffff 00000000000a 1c52 fd 0002 6463 0003 090100";
 
   static Stream<Arguments> listUplinkMessages() {
     return Stream.of(
@@ -63,7 +63,9 @@ class TowerMessageTest {
   static Stream<Arguments> listDownlinkMessages() {
     SignedRecord record = SignedRecord.signRecord(Directory.EMPTY, 1, 0, new byte[32]);
     return Stream.of(
-        arguments(new DownlinkMessage.TimeReply(1, 2), "01 0000000000000001 0000000000000002"),
+        arguments(
+            new DownlinkMessage.TimeReply(1, 2, FeedState.STALE),
+            "01 0000000000000001 0000000000000002 02"),
         arguments(new DownlinkMessage.TicketRejected(), "02"),
         arguments(new DownlinkMessage.MemberAssignment(true), "03 01"),
         arguments(
@@ -74,8 +76,6 @@ class TowerMessageTest {
         arguments(
             new DownlinkMessage.RecordDelivery(record, 3),
             "05 0000005e" + Hex.toHexString(record.getBytes()) + "03"),
-        arguments(
-            new DownlinkMessage.NotPublished(SEGMENT, 9), "06 0000004d 00000005 0000000000000009"),
         arguments(
             new DownlinkMessage.Stripe(1, 2, true, 3, List.of(new byte[] {4, 5})),
             "07 0000000000000001 0000000000000002 01 0003 0001 0002 0405"),
@@ -180,7 +180,7 @@ class TowerMessageTest {
         77,
         80,
         true,
-        new UplinkMessage.RecordVersions(6, 7, 8, -1),
+        new UplinkMessage.RecordVersions(6, 7, 8, -1, 10),
         new UplinkMessage.RadioReport(72.5, -3, List.of(100, 99), Placement.EXPECTED),
         List.of(9, 1, 0),
         claim);

@@ -24,6 +24,7 @@ import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class ContentCatalogue {
   private static final long MAX_CONTENT_BYTES = 96 << 20;
   private static final long CONTENT_IDLE_TIMEOUT_US = 6_000_000;
-  private static final int MAX_MANIFEST_COUNT = 1024;
+
+  /** Bounds the load that phones can put on the origin. */
   private static final int MAX_PENDING_FETCH_COUNT = 16;
+
   private static final long FETCH_RETRY_US = 300_000;
 
   /** A generation with its content, and the record that authenticates it. */
@@ -74,9 +77,12 @@ public final class ContentCatalogue {
   private final EdgeHost host;
   private final ContentEngine engine;
   private final Map<Long, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
-  private final Map<SegmentId, SignedRecord> manifests = new LinkedHashMap<>(16, 0.75f, true);
-  private final Map<Integer, SignedRecord> latestManifests = new HashMap<>();
-  private final Map<Integer, StreamLoad> loads = new HashMap<>();
+  private final ManifestIndex manifests = new ManifestIndex();
+  private final Map<Integer, Integer> latestNumbers = new HashMap<>();
+
+  /** By stream and rendition, with number 0. */
+  private final Map<SegmentId, StreamLoad> loads = new HashMap<>();
+
   private final Map<SegmentId, Long> fetchTimesUs = new HashMap<>();
   private final NavigableMap<Integer, SignedRecord> clipsBySequence = new TreeMap<>();
   private final Map<RecordKey, SignedRecord> clipsByName = new HashMap<>();
@@ -89,6 +95,7 @@ public final class ContentCatalogue {
   private final Entry[] sourceSymbolOwners = new Entry[GenerationInfo.MAX_SYMBOL_COUNT];
   private @Nullable SignedRecord directoryRecord;
   private Directory directory = Directory.EMPTY;
+  private final TimelineMonitor timelines = new TimelineMonitor();
   private long contentBytes;
 
   public ContentCatalogue(EdgeHost host, ContentEngine engine) {
@@ -100,8 +107,17 @@ public final class ContentCatalogue {
     return directory;
   }
 
+  public TimelineMonitor getTimelines() {
+    return timelines;
+  }
+
+  /** Returns the load of the top rendition. */
   public StreamLoad getLoad(int streamId) {
-    return loads.getOrDefault(streamId, StreamLoad.UNKNOWN);
+    return getLoad(streamId, 0);
+  }
+
+  public StreamLoad getLoad(int streamId, int rendition) {
+    return loads.getOrDefault(new SegmentId(streamId, 0, rendition), StreamLoad.UNKNOWN);
   }
 
   /** Returns false for a stopped live stream and for a withdrawn upload. */
@@ -144,31 +160,42 @@ public final class ContentCatalogue {
 
   /** Returns a cached manifest. On a miss it fetches the segment and returns null. */
   public @Nullable SignedRecord loadManifest(long nowUs, SegmentId segment) {
-    SignedRecord record = manifests.get(segment);
+    SignedRecord record = manifests.findRecord(segment);
     if (record == null) {
       fetchSegment(nowUs, segment);
     }
     return record;
   }
 
-  /** Returns whether {@code segment} lies beyond the newest published segment of a live stream. */
-  public boolean isUnpublished(SegmentId segment) {
-    return directory.getRank(segment.streamId()) >= 0
-        && segment.number() > getLatestNumber(segment.streamId());
+  /**
+   * Returns any rendition's cached manifest that {@linkplain Manifest#covers covers} the number.
+   */
+  public @Nullable Manifest findManifestFor(SegmentId segment) {
+    return manifests.findManifestFor(segment);
   }
 
-  private int getLatestNumber(int streamId) {
-    SignedRecord latest = latestManifests.get(streamId);
-    return latest == null ? -1 : ((Manifest) latest.getBody()).segment().number();
+  /** Returns the newest published number of a live stream, or -1. */
+  public int getLatestNumber(int streamId) {
+    return Math.max(latestNumbers.getOrDefault(streamId, -1), timelines.getLatestNumber(streamId));
   }
 
-  private void fetchSegment(long nowUs, SegmentId segment) {
+  /** Asks the origin for a segment, and returns false if it is a live one that is still to come. */
+  public boolean fetchSegment(long nowUs, SegmentId segment) {
+    if (directory.getRank(segment.streamId()) >= 0
+        && segment.number() > getLatestNumber(segment.streamId())) {
+      return false;
+    }
     fetchTimesUs.values().removeIf(fetchedAtUs -> nowUs - fetchedAtUs > FETCH_RETRY_US);
-    if (!isUnpublished(segment)
-        && fetchTimesUs.size() < MAX_PENDING_FETCH_COUNT
+    if (fetchTimesUs.size() < MAX_PENDING_FETCH_COUNT
         && fetchTimesUs.putIfAbsent(segment, nowUs) == null) {
       host.fetchSegment(segment);
     }
+    return true;
+  }
+
+  /** Notes that the origin has answered a fetch. */
+  public void onSegmentFetched(SegmentId segment) {
+    fetchTimesUs.remove(segment);
   }
 
   /** Stores a record and returns whether it is new. */
@@ -176,6 +203,9 @@ public final class ContentCatalogue {
     RecordBody body = record.getBody();
     if (body instanceof Manifest manifest) {
       return addManifest(manifest, record);
+    }
+    if (body instanceof Timeline) {
+      return record.getMatchId() == directory.matchId() && timelines.addTimeline(record);
     }
     if (body instanceof Directory update && update.version() > directory.version()) {
       if (update.matchId() != directory.matchId()) {
@@ -203,29 +233,31 @@ public final class ContentCatalogue {
   }
 
   private boolean addManifest(Manifest manifest, SignedRecord record) {
-    if (manifests.putIfAbsent(manifest.segment(), record) != null) {
+    if (!manifests.addManifest(manifest, record)) {
       return false;
     }
-    if (manifests.size() > MAX_MANIFEST_COUNT) {
-      manifests.remove(manifests.keySet().iterator().next());
-    }
-    int streamId = manifest.segment().streamId();
-    if (manifest.deadlineMs() != 0 && manifest.segment().number() > getLatestNumber(streamId)) {
-      latestManifests.put(streamId, record);
-      loads.put(streamId, getLoad(streamId).addSegment(manifest));
+    SegmentId segment = manifest.segment();
+    if (manifest.deadlineMs() != 0
+        && segment.number() >= latestNumbers.getOrDefault(segment.streamId(), -1)) {
+      latestNumbers.put(segment.streamId(), segment.number());
+      loads.put(
+          segment.withNumber(0),
+          getLoad(segment.streamId(), segment.rendition()).addSegment(manifest));
     }
     return true;
   }
 
-  public @Nullable SignedRecord findRecord(long nowUs, RecordKey key) {
+  /** Returns a cached record. */
+  public @Nullable SignedRecord findRecord(RecordKey key) {
     long value = key.value();
     return switch (key.kind()) {
       case GENERATION -> {
         Entry entry = entries.get(value);
         yield entry == null ? null : entry.record;
       }
-      case MANIFEST -> key.getSegment().number() < 0 ? null : loadManifest(nowUs, key.getSegment());
-      case LATEST_MANIFEST -> latestManifests.get((int) value);
+      case MANIFEST -> manifests.findRecord(key.getSegment());
+      case RELAYED_MANIFEST, LATEST_MANIFEST -> null; // These depend on the requester's block.
+      case TIMELINE -> timelines.findTimelineAfter(value);
       case DIRECTORY -> directory.version() > value ? directoryRecord : null;
       case CLIP -> clipsBySequence.get((int) value);
       case CLIP_NAME -> clipsByName.get(key);
@@ -233,22 +265,14 @@ public final class ContentCatalogue {
     };
   }
 
-  /** Returns the records that a phone with {@code status} lacks, in the order to verify them. */
-  public List<SignedRecord> listUpdates(UplinkMessage.Status status) {
-    UplinkMessage.RecordVersions versions = status.versions();
+  /** Returns the rotations, directory and clip entries above {@code versions}, in that order. */
+  public List<SignedRecord> listUpdates(UplinkMessage.RecordVersions versions) {
     List<SignedRecord> updates =
         new ArrayList<>(
             rotations.subList(
                 Math.min(versions.rotationCount(), rotations.size()), rotations.size()));
     if (directoryRecord != null && directory.version() > versions.directoryVersion()) {
       updates.add(directoryRecord);
-    }
-    int latestNumber = getLatestNumber(status.streamId());
-    for (int number = latestNumber - 1; number <= latestNumber; number++) {
-      SignedRecord manifest = manifests.get(new SegmentId(status.streamId(), number));
-      if (manifest != null && number > versions.latestSegment()) {
-        updates.add(manifest);
-      }
     }
     if (!clipsBySequence.isEmpty()) {
       int oldestExcluded =

@@ -14,7 +14,7 @@ import org.gareplay.protocol.tower.UplinkMessage;
 public final class Cluster {
   final HeadLeases leases;
   final ClusterScheduler scheduler;
-  private final int block;
+  final int block;
   private final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
 
   public Cluster(int block, HeadLeases leases, ClusterScheduler scheduler) {

@@ -87,7 +87,7 @@ public final class Edge implements EdgeNode {
     SplittableRandom random = new SplittableRandom(config.randomSeed());
     directDownloads = new DirectDownloads(catalogue, downlink, downloaders, random, counters);
     checksums = new ChecksumService(catalogue, downlink, capacity, counters, ticketSecret);
-    records = new RecordService(catalogue, downlink);
+    records = new RecordService(catalogue, (block, streamId, number) -> 0, downlink);
     sector =
         new Sector(
             config,
@@ -117,7 +117,7 @@ public final class Edge implements EdgeNode {
     if (session != null && !takeAllowance(nowUs, session, 1)) {
       counters.increment("messages_over_rate");
     } else if (message instanceof UplinkMessage.Ping ping) {
-      downlink.sendMessage(connectionId, new DownlinkMessage.TimeReply(ping.sentAtUs(), nowUs));
+      downlink.sendMessage(connectionId, createTimeReply(nowUs, ping.sentAtUs()));
       resumeDownload(nowUs, session);
     } else if (message instanceof UplinkMessage.Status status) {
       onStatus(nowUs, connectionId, session, status);
@@ -126,6 +126,10 @@ public final class Edge implements EdgeNode {
     } else if (!(message instanceof UplinkMessage.Leave)) {
       downlink.sendMessage(connectionId, new DownlinkMessage.StatusRequest(nowUs));
     }
+  }
+
+  private DownlinkMessage.TimeReply createTimeReply(long nowUs, long sentAtUs) {
+    return new DownlinkMessage.TimeReply(sentAtUs, nowUs, catalogue.getTimelines().getState(nowUs));
   }
 
   /** A removed head that still pings or sends heartbeats may have video queued in the tower. */
@@ -169,8 +173,8 @@ public final class Edge implements EdgeNode {
     session.recordConfirmation(nowUs, status.requestedAtUs());
     session.status = status;
     session.heardAtUs = nowUs;
-    downlink.sendMessage(connectionId, new DownlinkMessage.TimeReply(status.sentAtUs(), nowUs));
-    List<SignedRecord> updates = catalogue.listUpdates(status);
+    downlink.sendMessage(connectionId, createTimeReply(nowUs, status.sentAtUs()));
+    List<SignedRecord> updates = records.listUpdates(nowUs, status);
     if (takeAllowance(nowUs, session, updates.size())) {
       for (SignedRecord record : updates) {
         downlink.sendRecord(session, record, 0);
@@ -183,8 +187,7 @@ public final class Edge implements EdgeNode {
     Cluster cluster = sector.getCluster(session);
     if (message instanceof UplinkMessage.Heartbeat heartbeat) {
       session.heardAtUs = cluster.leases.isHead(session) ? nowUs : session.heardAtUs;
-      downlink.sendMessage(
-          session.connectionId, new DownlinkMessage.TimeReply(heartbeat.sentAtUs(), nowUs));
+      downlink.sendMessage(session.connectionId, createTimeReply(nowUs, heartbeat.sentAtUs()));
       resumeDownload(nowUs, session);
       downloaders.recordRoundTrip(nowUs, heartbeat.receivedUpToUs());
       session.recordConfirmation(nowUs, heartbeat.receivedUpToUs());
@@ -256,7 +259,7 @@ public final class Edge implements EdgeNode {
   }
 
   private void addLiveGeneration(long nowUs, ContentCatalogue.@Nullable Entry entry) {
-    if (entry != null) {
+    if (entry != null && !catalogue.getTimelines().isSkipped(entry.info.segment())) {
       liveWindow.addLast(new LiveGeneration(liveSequence++, nowUs, entry));
       sector
           .getClusters()
@@ -266,9 +269,6 @@ public final class Edge implements EdgeNode {
 
   @Override
   public void onRecord(long nowUs, SignedRecord record) {
-    if (record.getBody() instanceof Directory && catalogue.getDirectory().equals(Directory.EMPTY)) {
-      records.onFirstDirectory(nowUs);
-    }
     ledger.addRecord(record);
     if (!catalogue.addRecord(record)) {
       return;
@@ -277,7 +277,8 @@ public final class Edge implements EdgeNode {
         && catalogue.getDirectory().getRank(clip.firstSegment().streamId()) < 0) {
       popularity.addUpload(clip);
     } else if (record.getBody() instanceof Manifest manifest) {
-      if (1000 * manifest.deadlineMs() < nowUs) {
+      if (1000 * manifest.deadlineMs() < nowUs
+          || catalogue.getTimelines().isSkipped(manifest.segment())) {
         return;
       }
       manifest
@@ -285,9 +286,14 @@ public final class Edge implements EdgeNode {
           .forEach(
               generation -> catalogue.loadGeneration(nowUs, manifest.segment(), generation.id()));
     }
+    boolean forwarded =
+        nowUs - 1000 * record.getSignedAtMs() < 5 * LIVE_WINDOW_US
+            && records.forwardRecord(nowUs, record);
     for (Cluster cluster : sector.getClusters()) {
-      cluster.scheduler.invalidateDemand();
-      if (nowUs - 1000 * record.getSignedAtMs() < 5 * LIVE_WINDOW_US) {
+      if (record.getBody() instanceof Directory) {
+        cluster.scheduler.invalidateDemand();
+      }
+      if (forwarded && records.isRelayed(cluster.block, record)) {
         cluster.scheduler.broadcastRecord(record);
       }
     }
@@ -304,7 +310,8 @@ public final class Edge implements EdgeNode {
       }
     }
     onRecord(nowUs, record);
-    records.onManifestLoaded(manifest.segment(), record);
+    catalogue.onSegmentFetched(manifest.segment());
+    records.onSegmentLoaded();
   }
 
   @Override
@@ -313,7 +320,6 @@ public final class Edge implements EdgeNode {
       return;
     }
     if (nowUs - nextTickUs > EDGE_TIMEOUT_US) {
-      records.onResumed(nowUs);
       sector.getClusters().forEach(cluster -> cluster.leases.onEdgeChanged(nowUs));
     } else if (nowUs - nextTickUs > STALL_US) {
       sector.getClusters().forEach(cluster -> cluster.leases.resetEvidence(nowUs));

@@ -1,75 +1,188 @@
 package org.gareplay.protocol.edge.session;
 
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.edge.catalogue.RenditionSelector;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.protocol.time.Times;
-import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.jspecify.annotations.Nullable;
 
-/** Answers phones' requests for records, including manifests that the origin must supply first. */
+/** Answers phones' requests for records, also those that the origin must supply or sign first. */
 public final class RecordService {
-  /** For this long after a pause, the edge may lack manifests that the origin has published. */
-  private static final long ORIGIN_CATCH_UP_US = 200_000;
-
-  /** After a start, whole segments follow the first directory, and the JVM is cold. */
-  private static final long INITIAL_CATCH_UP_US = 1_000_000;
+  /** Phones get this many timelines per playout delay, so that two can be lost without a skip. */
+  private static final int TIMELINES_PER_DELAY = 4;
 
   /** Beyond this the oldest request is dropped; its phone repeats it. */
   private static final int MAX_PENDING_COUNT = 1024;
 
-  private record PendingRequest(SegmentId segment, Session session) {}
+  /** A subscription survives one lost renewal, or a stall of the link as long as the interval. */
+  private static final long SUBSCRIPTION_US = 2 * UplinkMessage.RecordRequest.RENEWAL_INTERVAL_US;
+
+  private record Subscription(Session session, long endUs) {}
+
+  private record PendingRequest(RecordKey key, Session session) {}
 
   private final ContentCatalogue catalogue;
+  private final RenditionSelector renditions;
   private final Downlink downlink;
   private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
-  private long caughtUpAtUs = Times.NEVER_US;
 
-  public RecordService(ContentCatalogue catalogue, Downlink downlink) {
+  /** By phone, the sessions that get each forwarded timeline and their stream's manifests. */
+  private final Map<Integer, Subscription> subscriptions = new LinkedHashMap<>();
+
+  private long forwardedTimelineMs;
+
+  public RecordService(
+      ContentCatalogue catalogue, RenditionSelector renditions, Downlink downlink) {
     this.catalogue = catalogue;
+    this.renditions = renditions;
     this.downlink = downlink;
   }
 
-  /** Notes the end of a pause of this edge. */
-  public void onResumed(long nowUs) {
-    caughtUpAtUs = Math.max(caughtUpAtUs, nowUs + ORIGIN_CATCH_UP_US);
-  }
-
-  public void onFirstDirectory(long nowUs) {
-    caughtUpAtUs = nowUs + INITIAL_CATCH_UP_US;
+  /** Returns the records that a phone with {@code status} lacks, in the order to verify them. */
+  public List<SignedRecord> listUpdates(long nowUs, UplinkMessage.Status status) {
+    List<SignedRecord> updates = catalogue.listUpdates(status.versions());
+    updates.addAll(listLiveManifests(status, status.versions().latestSegment(), nowUs / 1000));
+    long heldUntilMs = status.versions().timelineMs() + getPlayoutDelayMs() / 2;
+    SignedRecord timeline = catalogue.findRecord(RecordKey.forTimelineAfter(heldUntilMs));
+    if (timeline != null) {
+      updates.add(timeline);
+    }
+    return updates;
   }
 
   public void serveRequest(long nowUs, Session session, RecordKey key) {
-    SignedRecord record = catalogue.findRecord(nowUs, key);
-    if (record != null) {
+    SignedRecord record = findRecord(session, key);
+    if (key.kind() == RecordKey.Kind.TIMELINE) {
+      subscribeSession(nowUs, session, key.value());
+    } else if (record != null) {
       downlink.sendRecord(session, record, 0);
-    } else if (key.kind() == RecordKey.Kind.MANIFEST) {
-      onManifestMissing(nowUs, session, key.getSegment());
-    }
-  }
-
-  private void onManifestMissing(long nowUs, Session session, SegmentId segment) {
-    if (!catalogue.isUnpublished(segment)) {
-      pendingRequests.add(new PendingRequest(segment, session));
+    } else if (key.namesSegment() && catalogue.fetchSegment(nowUs, resolveSegment(session, key))) {
+      pendingRequests.add(new PendingRequest(key, session));
       if (pendingRequests.size() > MAX_PENDING_COUNT) {
         pendingRequests.remove(pendingRequests.iterator().next());
       }
-    } else if (nowUs > caughtUpAtUs) {
-      downlink.sendMessage(session.connectionId, new DownlinkMessage.NotPublished(segment, nowUs));
     }
   }
 
-  /** Answers the requests that have waited for the manifest {@code record} of {@code segment}. */
-  public void onManifestLoaded(SegmentId segment, SignedRecord record) {
-    for (Iterator<PendingRequest> iterator = pendingRequests.iterator(); iterator.hasNext(); ) {
-      PendingRequest request = iterator.next();
-      if (request.segment.equals(segment)) {
-        iterator.remove();
-        downlink.sendRecord(request.session, record, 0);
+  /** Starts or renews a subscription. A new one gets what was signed after {@code knownAtMs}. */
+  private void subscribeSession(long nowUs, Session session, long knownAtMs) {
+    Subscription previous =
+        subscriptions.put(session.phoneId, new Subscription(session, nowUs + SUBSCRIPTION_US));
+    if (previous != null && previous.session == session && previous.endUs > nowUs) {
+      return;
+    }
+    long deadlineMs = Math.max(nowUs / 1000, knownAtMs + getPlayoutDelayMs());
+    listLiveManifests(session.status, -1, deadlineMs)
+        .forEach(record -> downlink.sendRecord(session, record, 0));
+    SignedRecord timeline = catalogue.findRecord(RecordKey.forTimelineAfter(knownAtMs));
+    if (timeline != null) {
+      downlink.sendRecord(session, timeline, 0);
+    }
+  }
+
+  /** Returns the relayed manifests above {@code number} with a deadline after {@code timeMs}. */
+  private List<SignedRecord> listLiveManifests(
+      UplinkMessage.Status status, int number, long timeMs) {
+    List<SignedRecord> found = new ArrayList<>();
+    for (int next = catalogue.getLatestNumber(status.streamId()); next > number; ) {
+      SignedRecord record = findRelayed(status.block(), status.streamId(), next);
+      if (record == null || ((Manifest) record.getBody()).deadlineMs() <= timeMs) {
+        break;
+      }
+      found.add(record);
+      next = ((Manifest) record.getBody()).previousNumber();
+    }
+    Collections.reverse(found);
+    return found;
+  }
+
+  private @Nullable SignedRecord findRecord(Session session, RecordKey key) {
+    if (key.kind() == RecordKey.Kind.LATEST_MANIFEST) {
+      int streamId = (int) key.value();
+      return findRelayed(session.status.block(), streamId, catalogue.getLatestNumber(streamId));
+    }
+    return catalogue.findRecord(
+        key.namesSegment() ? RecordKey.forManifest(resolveSegment(session, key)) : key);
+  }
+
+  private @Nullable SignedRecord findRelayed(int block, int streamId, int number) {
+    return number < 0
+        ? null
+        : catalogue.findRecord(RecordKey.forManifest(getRelayed(block, streamId, number)));
+  }
+
+  private SegmentId getRelayed(int block, int streamId, int number) {
+    return new SegmentId(streamId, number, renditions.getRendition(block, streamId, number));
+  }
+
+  /** An unused number is answered with the manifest after the gap, which proves the gap. */
+  private SegmentId resolveSegment(Session session, RecordKey key) {
+    SegmentId requested = key.getSegment();
+    Manifest covering = catalogue.findManifestFor(requested);
+    int number = covering == null ? requested.number() : covering.segment().number();
+    if (key.kind() == RecordKey.Kind.RELAYED_MANIFEST) {
+      return getRelayed(session.status.block(), requested.streamId(), number);
+    }
+    return covering == null || number == requested.number() ? requested : covering.segment();
+  }
+
+  /** Answers the requests that have waited for a saved segment. */
+  public void onSegmentLoaded() {
+    pendingRequests.removeIf(
+        request -> {
+          SignedRecord record = findRecord(request.session, request.key);
+          if (record != null) {
+            downlink.sendRecord(request.session, record, 0);
+          }
+          return record != null;
+        });
+  }
+
+  /** Returns whether the phones of {@code block} get a new record. */
+  public boolean isRelayed(int block, SignedRecord record) {
+    return !(record.getBody() instanceof Manifest manifest)
+        || manifest
+            .segment()
+            .equals(getRelayed(block, manifest.segment().streamId(), manifest.segment().number()));
+  }
+
+  /** Passes a new record to the subscribed sessions, and returns whether heads get it too. */
+  public boolean forwardRecord(long nowUs, SignedRecord record) {
+    if (record.getBody() instanceof Timeline timeline) {
+      if (timeline.timeMs() < forwardedTimelineMs + getTimelineIntervalMs()) {
+        return false;
+      }
+      forwardedTimelineMs = timeline.timeMs();
+    }
+    subscriptions.values().removeIf(subscription -> subscription.endUs <= nowUs);
+    for (Subscription subscription : subscriptions.values()) {
+      UplinkMessage.Status status = subscription.session.status;
+      if (record.getBody() instanceof Manifest manifest
+          ? manifest.segment().streamId() == status.streamId() && isRelayed(status.block(), record)
+          : record.getBody() instanceof Timeline) {
+        downlink.sendRecord(subscription.session, record, 0);
       }
     }
+    return true;
+  }
+
+  /** Half an origin interval less, so that jitter does not select every other timeline late. */
+  private int getTimelineIntervalMs() {
+    return getPlayoutDelayMs() / TIMELINES_PER_DELAY - Timeline.INTERVAL_MS / 2;
+  }
+
+  private int getPlayoutDelayMs() {
+    return catalogue.getDirectory().playoutDelayMs();
   }
 }

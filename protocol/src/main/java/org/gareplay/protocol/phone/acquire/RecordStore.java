@@ -25,6 +25,7 @@ import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
@@ -55,6 +56,7 @@ public final class RecordStore {
   private final Map<Integer, SignedRecord> latestManifests = new HashMap<>();
   private @Nullable SignedRecord directoryRecord;
   private Directory directory = Directory.EMPTY;
+  private @Nullable SignedRecord timelineRecord;
   private long lookupDueUs = Times.NEVER_US;
   private long failureSecond;
   private int failureCount;
@@ -86,6 +88,19 @@ public final class RecordStore {
     return directory;
   }
 
+  public Timeline getTimeline() {
+    return timelineRecord == null ? Timeline.EMPTY : (Timeline) timelineRecord.getBody();
+  }
+
+  /** Returns false if the newest records show that the live {@code segment} is still to come. */
+  public boolean mayBePublished(SegmentId segment) {
+    Timeline.Stream stream = getTimeline().findStream(segment.streamId());
+    Manifest latest = findLatestManifest(segment.streamId());
+    return timelineRecord == null
+        || (stream != null && segment.number() <= stream.latestNumber())
+        || (latest != null && segment.number() <= latest.segment().number());
+  }
+
   public ClipCatalogue getCatalogue() {
     return catalogue;
   }
@@ -101,7 +116,8 @@ public final class RecordStore {
         keys.getRotations().size(),
         directory.version(),
         catalogue.getSequence(),
-        latest == null ? -1 : latest.segment().number());
+        latest == null ? -1 : latest.segment().number(),
+        getTimeline().timeMs());
   }
 
   public FrameBody.Beacon createBeacon(boolean idle) {
@@ -164,8 +180,11 @@ public final class RecordStore {
         latestManifests.put(manifest.segment().streamId(), record);
       }
       cache.addManifest(manifest, record).generations.forEach(receiver::onGenerationAuthenticated);
+    } else if (body instanceof Timeline) {
+      timelineRecord = record;
     } else if (body instanceof Directory update) {
       if (update.matchId() != directory.matchId()) {
+        timelineRecord = null;
         catalogue.clear();
       }
       directory = update;
@@ -187,11 +206,8 @@ public final class RecordStore {
   }
 
   private void removeWithdrawnUpload(ClipEntry clip) {
-    for (int index = 0; clip.withdrawn() && index < clip.getSegmentCount(); index++) {
-      SegmentState segment = cache.findSegment(clip.getSegment(index));
-      if (segment != null && directory.getRank(segment.id.streamId()) < 0) {
-        cache.removeSegment(segment);
-      }
+    if (clip.withdrawn() && directory.getRank(clip.streamId()) < 0) {
+      new ArrayList<>(cache.listSegmentsFrom(clip.firstSegment())).forEach(cache::removeSegment);
     }
   }
 
@@ -203,6 +219,10 @@ public final class RecordStore {
     }
     if (body instanceof Manifest manifest) {
       return findManifest(manifest.segment()) == null;
+    }
+    if (body instanceof Timeline timeline) {
+      return record.getMatchId() == directory.matchId()
+          && timeline.timeMs() > getTimeline().timeMs();
     }
     if (body instanceof Directory update) {
       return update.version() > directory.version();
@@ -246,6 +266,21 @@ public final class RecordStore {
     return segment == null ? null : segment.manifestRecord;
   }
 
+  /** An unused number is answered with the manifest after the gap, which proves the gap. */
+  private @Nullable SignedRecord findCoveringManifest(RecordKey key) {
+    Manifest covering = cache.findManifestFor(key.getSegment());
+    if (covering == null) {
+      return null;
+    }
+    if (key.kind() == RecordKey.Kind.MANIFEST && !key.getSegment().precedes(covering.segment())) {
+      return findManifest(key.getSegment());
+    }
+    SegmentState best = cache.findBestRendition(covering.segment());
+    return best == null || best.manifestRecord == null
+        ? findManifest(covering.segment())
+        : best.manifestRecord;
+  }
+
   /** Returns those of the requested records that this phone holds. */
   public List<SignedRecord> findRecords(List<RecordKey> requestedKeys) {
     List<SignedRecord> found = new ArrayList<>();
@@ -265,7 +300,8 @@ public final class RecordStore {
         GenerationState generation = cache.findGeneration(value);
         yield generation == null ? null : generation.record;
       }
-      case MANIFEST -> findManifest(key.getSegment());
+      case MANIFEST, RELAYED_MANIFEST -> findCoveringManifest(key);
+      case TIMELINE -> getTimeline().timeMs() > value ? timelineRecord : null;
       case LATEST_MANIFEST -> latestManifests.get((int) value);
       case DIRECTORY -> directory.version() > value ? directoryRecord : null;
       case CLIP -> catalogue.findRecord((int) value);

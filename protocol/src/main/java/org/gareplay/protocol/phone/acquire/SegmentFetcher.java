@@ -97,6 +97,12 @@ public final class SegmentFetcher {
     return segments.indexOf(segment) == 0 && (isStalled() || !heads.isCovering());
   }
 
+  /** Returns whether this phone or a neighbour is asking for {@code segment}. */
+  public boolean isRequested(SegmentId segment) {
+    OverheardRequest request = overheard.get(segment);
+    return request != null && timer.getNowUs() - request.heardAtUs < 2 * STALL_TIMEOUT_US;
+  }
+
   public long getRequestDueUs() {
     return Math.min(requestDueUs, copyDueUs);
   }

@@ -156,6 +156,11 @@ public final class ProtocolClock {
     return nowUs + getTowerOffsetUs();
   }
 
+  /** Returns a lower bound on the match time at {@code localUs}. */
+  public long getEarliestTimeUs(long localUs) {
+    return localUs + (long) lowerOffsetUs;
+  }
+
   /** Returns the time on which turns are scheduled. */
   public long getTimeUs(long nowUs) {
 

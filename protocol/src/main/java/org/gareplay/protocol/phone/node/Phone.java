@@ -12,6 +12,7 @@ import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.phone.acquire.FeedbackBackoff;
 import org.gareplay.protocol.phone.acquire.FeedbackSender;
 import org.gareplay.protocol.phone.acquire.HeadActivity;
+import org.gareplay.protocol.phone.acquire.LiveRequests;
 import org.gareplay.protocol.phone.acquire.RecordRequests;
 import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.acquire.SegmentFetcher;
@@ -117,9 +118,9 @@ public final class Phone implements PhoneNode {
         new MemberRelay(
             engine, timer, clock, random, counters, locality, sender, duty, backoff, cache, records,
             receiver);
-    live =
-        new LivePlayout(
-            listener, timer, clock, random, locality, duty, cache, records, requests, edge);
+    LiveRequests liveRequests =
+        new LiveRequests(timer, random, locality, duty, cache, records, requests, edge, heads);
+    live = new LivePlayout(listener, timer, clock, cache, records, liveRequests);
     fetcher =
         new SegmentFetcher(
             timer,
@@ -316,8 +317,6 @@ public final class Phone implements PhoneNode {
     } else if (message instanceof DownlinkMessage.MemberAssignment assignment) {
       reporter.setStandby(assignment.standby());
       head.onDismissed();
-    } else if (message instanceof DownlinkMessage.NotPublished notPublished) {
-      live.onNotPublished(notPublished);
     } else if (message instanceof DownlinkMessage.TimeProofDelivery delivery) {
       timeRelay.broadcastProof(delivery.proof());
     } else if (message instanceof DownlinkMessage.StatusRequest request) {
@@ -337,7 +336,6 @@ public final class Phone implements PhoneNode {
   @Override
   public void onTimer(long nowUs) {
     timer.setNowUs(nowUs);
-    long latenessUs = nowUs - timer.getNextTimerUs();
     timer.resetTimer(nowUs + MAX_TIMER_INTERVAL_US);
     head.onTimer();
     int block = survey.selectBlock();
@@ -347,7 +345,7 @@ public final class Phone implements PhoneNode {
       edge.selectPreferredEdge();
     }
     edge.onTimer();
-    live.onTimer(latenessUs);
+    live.onTimer();
     replays.onTimer();
     radioCheck.onTimer();
     timeRelay.sendDueRequest();

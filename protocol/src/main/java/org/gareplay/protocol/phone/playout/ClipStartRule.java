@@ -1,9 +1,9 @@
 package org.gareplay.protocol.phone.playout;
 
 import java.util.List;
+import java.util.Objects;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentState;
-import org.gareplay.protocol.record.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /** Predicts whether a clip can play without a stall. See journal/replay-start.md. */
@@ -30,17 +30,23 @@ final class ClipStartRule {
    *
    * @param segments the clip's segments in order; null where the manifest is unknown
    */
-  static boolean canStart(long nowUs, List<@Nullable SegmentState> segments) {
+  static boolean canStart(long nowUs, List<@Nullable SegmentState> segments, int segmentMs) {
     SegmentState first = segments.get(0);
     if (first == null || !first.isComplete(false)) {
       return false;
     }
     double symbolsPerUs = estimateSymbolsPerUs(nowUs, segments) / SAFETY_FACTOR;
-    double missingCount = -REPAIRED_SHARE * first.getSymbolCount();
+    double meanSymbolCount =
+        segments.stream()
+            .filter(Objects::nonNull)
+            .mapToInt(SegmentState::getSymbolCount)
+            .average()
+            .orElse(0);
+    double missingCount = -REPAIRED_SHARE * meanSymbolCount;
     for (int index = 1; index < segments.size(); index++) {
       SegmentState segment = segments.get(index);
-      missingCount += segment == null ? first.getSymbolCount() : segment.getDeficit();
-      long availableUs = 1000L * Manifest.NOMINAL_DURATION_MS * index - REPAIR_ALLOWANCE_US;
+      missingCount += segment == null ? meanSymbolCount : segment.getDeficit();
+      long availableUs = Math.max(0, 1000L * segmentMs * index - REPAIR_ALLOWANCE_US);
       if (missingCount > symbolsPerUs * availableUs) {
         return false;
       }

@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.acquire.SegmentFetcher;
@@ -15,32 +18,22 @@ import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.time.Times;
-import org.jspecify.annotations.Nullable;
 
 /** Tracks the application's requests for clips and missed segments, and delivers them verified. */
 public final class ReplayPlayout {
-  private static final long POLL_INTERVAL_US = 100_000;
-  private static final int MAX_CLIP_FETCH_COUNT = 4;
-  private static final int MAX_CATCH_UP_FETCH_COUNT = 3;
+  private static final long POLL_INTERVAL_US = StreamFormat.MIN_SEGMENT_MS * 1000L;
 
-  /** Missed segments beyond the fetch window that are kept and repaired if others fetch them. */
-  private static final int MAX_RETAINED_SEGMENT_COUNT = 40;
+  /** The video that is fetched at once: enough to fill the channel during a request's retries. */
+  private static final int FETCH_WINDOW_MS = 8000;
 
-  private static final int MAX_PENDING_SEGMENT_COUNT = 10_000;
+  /** A 60 s absence and its margin: kept and repaired beyond the window if others fetch it. */
+  private static final int RETAINED_WINDOW_MS = 80_000;
 
-  /** A missed segment whose manifest does not arrive within this time moves behind the others. */
-  private static final long MANIFEST_TIMEOUT_US = 3_000_000;
-
-  private static final class ClipRequest {
-    final String name;
-    int deliveredCount;
-
-    ClipRequest(String name) {
-      this.name = name;
-    }
-  }
+  /** A three-hour match in the shortest segments. */
+  private static final int MAX_PENDING_COUNT = 3 * 3_600_000 / StreamFormat.MIN_SEGMENT_MS;
 
   private record MissedSegment(String stream, int number) {}
 
@@ -49,12 +42,12 @@ public final class ReplayPlayout {
   private final SegmentCache cache;
   private final RecordStore records;
   private final SegmentFetcher fetcher;
-  private final List<ClipRequest> clipRequests = new ArrayList<>();
-
-  /** Each missed segment, and when work on it began. */
-  private final Map<MissedSegment, Long> missedSegments = new LinkedHashMap<>();
-
+  private final Map<String, ClipRequest> clipRequests = new LinkedHashMap<>();
+  private final Set<MissedSegment> missedSegments = new LinkedHashSet<>();
   private final Set<SegmentId> neededSegments = new HashSet<>();
+  private final List<SegmentId> fetches = new ArrayList<>();
+  private int fetchedMs;
+  private int replayKbps = Integer.MAX_VALUE;
   private long pollDueUs = Times.FOREVER_US;
 
   public ReplayPlayout(
@@ -74,31 +67,35 @@ public final class ReplayPlayout {
     return neededSegments.contains(segment);
   }
 
+  /** Sets the bitrate that the heads in range have left for replays. */
+  public void setReplayKbps(int replayKbps) {
+    this.replayKbps = replayKbps;
+  }
+
   public void requestClip(String name) {
     cancelClip(name);
-    clipRequests.add(new ClipRequest(name));
+    clipRequests.put(name, new ClipRequest(cache, fetcher::isRequested));
   }
 
   public void cancelClip(String name) {
-    clipRequests.removeIf(request -> request.name.equals(name));
+    clipRequests.remove(name);
     pollDueUs = timer.getNowUs();
   }
 
   public void requestSegments(String stream, int first, int last) {
     if (first < 0
         || last > SegmentId.MAX_NUMBER
-        || last - first + missedSegments.size() >= MAX_PENDING_SEGMENT_COUNT) {
+        || last - first + missedSegments.size() >= MAX_PENDING_COUNT) {
       throw new IllegalArgumentException(
-          "segments "
-              + first
-              + " to "
-              + last
-              + ": expected non-negative numbers and at most "
-              + MAX_PENDING_SEGMENT_COUNT
-              + " pending segments");
+          String.format(
+              Locale.ROOT,
+              "segments %d to %d: expected non-negative numbers and at most %d pending segments",
+              first,
+              last,
+              MAX_PENDING_COUNT));
     }
     for (int number = first; number <= last; number++) {
-      missedSegments.putIfAbsent(new MissedSegment(stream, number), Times.FOREVER_US);
+      missedSegments.add(new MissedSegment(stream, number));
     }
     pollDueUs = timer.getNowUs();
   }
@@ -113,10 +110,13 @@ public final class ReplayPlayout {
       return;
     }
     neededSegments.clear();
-    List<SegmentId> fetches = new ArrayList<>();
-    clipRequests.removeIf(request -> serveClip(request, fetches));
-    serveMissedSegments(fetches);
-    fetcher.fetchSegments(fetches);
+    fetches.clear();
+    fetchedMs = 0;
+    clipRequests.entrySet().removeIf(entry -> serveClip(entry.getKey(), entry.getValue()));
+    // Recovery keeps a quarter of the window while clips are loading.
+    fetchedMs = fetches.isEmpty() ? FETCH_WINDOW_MS / 4 : 3 * FETCH_WINDOW_MS / 4;
+    serveMissedSegments();
+    fetcher.fetchSegments(new ArrayList<>(fetches));
     pollDueUs =
         clipRequests.isEmpty() && missedSegments.isEmpty()
             ? Times.FOREVER_US
@@ -124,53 +124,27 @@ public final class ReplayPlayout {
     timer.scheduleTimer(pollDueUs);
   }
 
-  /**
-   * Delivers what is ready, adds what is missing to {@code fetches}, and returns whether it is
-   * over.
-   */
-  private boolean serveClip(ClipRequest request, List<SegmentId> fetches) {
-    ClipEntry clip = records.getCatalogue().findClip(request.name);
+  /** Delivers what is ready, declares what is missing, and returns whether the request is over. */
+  private boolean serveClip(String name, ClipRequest request) {
+    ClipEntry clip = records.getCatalogue().findClip(name);
     if (clip == null) {
-      records.lookUpClip(request.name);
+      records.lookUpClip(name);
       return false;
     }
-    if (clip.withdrawn() || records.getDirectory().isStopped(clip.firstSegment().streamId())) {
+    if (clip.withdrawn() || records.getDirectory().isStopped(clip.streamId())) {
       return true;
     }
-    int segmentCount = clip.getSegmentCount();
-    List<@Nullable SegmentState> remaining = new ArrayList<>();
-    for (int index = request.deliveredCount; index < segmentCount; index++) {
-      SegmentId id = clip.getSegment(index);
-      SegmentState segment = cache.findSegment(id);
-      neededSegments.add(id);
-      remaining.add(segment == null || segment.getManifest() == null ? null : segment);
-      if ((segment == null || !segment.isComplete(false))
-          && fetches.size() < MAX_CLIP_FETCH_COUNT) {
-        fetches.add(id);
-      }
-    }
-    if (request.deliveredCount == 0 && !ClipStartRule.canStart(timer.getNowUs(), remaining)) {
-      return false;
-    }
-    while (request.deliveredCount < segmentCount) {
-      SegmentState segment = cache.findSegment(clip.getSegment(request.deliveredCount));
-      byte[] bytes = segment != null ? cache.assembleSegment(segment, false) : null;
-      if (bytes == null) {
-        return false;
-      }
-      listener.onClipSegmentFetched(clip, request.deliveredCount++, bytes);
-    }
-    return request.deliveredCount == segmentCount;
+    List<SegmentId> remaining =
+        request.deliverSegments(timer.getNowUs(), clip, replayKbps, listener);
+    remaining.forEach(id -> needSegment(id, clip.format()));
+    return remaining.isEmpty();
   }
 
-  private void serveMissedSegments(List<SegmentId> fetches) {
-    // Catch-up keeps one fetch while clips are loading.
-    int remainingCount = fetches.isEmpty() ? MAX_CATCH_UP_FETCH_COUNT : 1;
-    List<MissedSegment> postponed = new ArrayList<>();
-    for (Iterator<Map.Entry<MissedSegment, Long>> iterator = missedSegments.entrySet().iterator();
-        neededSegments.size() < MAX_RETAINED_SEGMENT_COUNT && iterator.hasNext(); ) {
-      Map.Entry<MissedSegment, Long> entry = iterator.next();
-      MissedSegment missed = entry.getKey();
+  private void serveMissedSegments() {
+    int retainedMs = 0;
+    for (Iterator<MissedSegment> iterator = missedSegments.iterator();
+        retainedMs < RETAINED_WINDOW_MS && iterator.hasNext(); ) {
+      MissedSegment missed = iterator.next();
       Directory.Entry stream = records.getDirectory().findStream(missed.stream);
       if (stream == null || stream.stopped()) {
         continue;
@@ -178,22 +152,27 @@ public final class ReplayPlayout {
       SegmentId id = new SegmentId(stream.streamId(), missed.number);
       SegmentState segment = cache.findSegment(id);
       byte[] bytes = segment == null ? null : cache.assembleSegment(segment, false);
-      entry.setValue(
-          remainingCount > 0 ? Math.min(entry.getValue(), timer.getNowUs()) : Times.FOREVER_US);
+      Manifest manifest = cache.findManifestFor(id);
       if (bytes != null) {
         iterator.remove();
         listener.onSegmentFetched(missed.stream, missed.number, bytes);
-      } else if ((segment == null || segment.getManifest() == null)
-          && timer.getNowUs() - entry.getValue() > MANIFEST_TIMEOUT_US) {
+      } else if (manifest != null && manifest.segment().number() > missed.number) {
         iterator.remove();
-        postponed.add(missed);
-      } else {
-        neededSegments.add(id);
-        if (remainingCount-- > 0) {
-          fetches.add(id);
-        }
+        listener.onSegmentUnused(missed.stream, missed.number);
+      } else if (records.mayBePublished(id)) {
+        retainedMs += stream.format().segmentMs();
+        needSegment(id, stream.format());
       }
     }
-    postponed.forEach(missed -> missedSegments.put(missed, Times.FOREVER_US));
+  }
+
+  private void needSegment(SegmentId id, StreamFormat format) {
+    SegmentState segment = cache.findSegment(id);
+    if (neededSegments.add(id)
+        && fetchedMs < FETCH_WINDOW_MS
+        && (segment == null || !segment.isComplete(false))) {
+      fetches.add(id);
+      fetchedMs += format.segmentMs();
+    }
   }
 }

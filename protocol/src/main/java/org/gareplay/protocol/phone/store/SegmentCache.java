@@ -3,14 +3,17 @@ package org.gareplay.protocol.phone.store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.PhoneConfig;
@@ -27,11 +30,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Indexes every authenticated segment and generation, and bounds the content kept for them. */
 public final class SegmentCache {
-  private static final int MAX_SEGMENT_COUNT = 256;
+  /** The video whose records are kept; the default 200 MB of content hold 400 s at 4 Mbit/s. */
+  private static final long MAX_INDEXED_MS = 512_000;
+
   private static final int RECENT_LOOKUP_COUNT = 4;
 
-  /** Inactive generations that keep their symbols, so that a later request needs only repair. */
-  private static final int MAX_RETAINED_COUNT = 8;
+  /** Inactive generations keep this much, 4 s at 4 Mbit/s, so that a request needs only repair. */
+  private static final int MAX_RETAINED_BYTES = 2_000_000;
 
   /** A generation that is not needed becomes inactive this long after its last progress. */
   private static final long ACTIVE_TIMEOUT_US = 6_000_000;
@@ -45,6 +50,7 @@ public final class SegmentCache {
   private final ContentStore store;
   private final Predicate<SegmentId> isNeeded;
   private final Map<SegmentId, SegmentState> segments = new LinkedHashMap<>();
+  private final NavigableMap<SegmentId, SegmentState> sortedSegments = new TreeMap<>();
   private final Map<Long, GenerationState> generations = new HashMap<>();
   private final List<GenerationState> activeGenerations = new ArrayList<>();
   private final Deque<GenerationState> retainedGenerations = new ArrayDeque<>();
@@ -54,6 +60,7 @@ public final class SegmentCache {
       new GenerationState[RECENT_LOOKUP_COUNT];
   private int recentIndex;
   private long contentBytes;
+  private long indexedMs;
 
   /** Creates a cache that never evicts a segment for which {@code isNeeded} holds. */
   public SegmentCache(
@@ -79,6 +86,40 @@ public final class SegmentCache {
 
   public @Nullable SegmentState findSegment(SegmentId id) {
     return segments.get(id);
+  }
+
+  /** Returns the known segments of the stream from the number of {@code id} on, in order. */
+  public Collection<SegmentState> listSegmentsFrom(SegmentId id) {
+    return sortedSegments.subMap(id.withRendition(0), id.withNumber(Integer.MAX_VALUE)).values();
+  }
+
+  /** Returns the known renditions of the number of {@code id}, best first. */
+  public Collection<SegmentState> listRenditions(SegmentId id) {
+    return sortedSegments
+        .subMap(id.withRendition(0), id.withRendition(StreamFormat.MAX_RENDITION_COUNT))
+        .values();
+  }
+
+  /** Returns the best rendition that is mostly held, or else the one with the largest share. */
+  public @Nullable SegmentState findBestRendition(SegmentId id) {
+    SegmentState best = null;
+    for (SegmentState segment : listRenditions(id)) {
+      if (best == null || (!best.isMostlyHeld() && segment.getHeldShare() >= best.getHeldShare())) {
+        best = segment;
+      }
+    }
+    return best;
+  }
+
+  /** Returns any rendition's manifest that {@linkplain Manifest#covers covers} the number. */
+  public @Nullable Manifest findManifestFor(SegmentId id) {
+    for (SegmentState segment : listSegmentsFrom(id)) {
+      Manifest manifest = segment.getManifest();
+      if (manifest != null) {
+        return manifest.covers(id) ? manifest : null;
+      }
+    }
+    return null;
   }
 
   public @Nullable GenerationState findGeneration(long generationId) {
@@ -125,6 +166,7 @@ public final class SegmentCache {
     segment.generations.forEach(this::removeGeneration);
     segment.generations.clear();
     segment.generations.addAll(listed);
+    indexedMs += manifest.durationMs() - segment.getDurationMs();
     segment.manifestRecord = record;
     segment.liveUntilUs =
         manifest.deadlineMs() == 0
@@ -134,24 +176,36 @@ public final class SegmentCache {
   }
 
   private SegmentState getOrAddSegment(SegmentId id) {
-    if (segments.size() >= MAX_SEGMENT_COUNT && !segments.containsKey(id)) {
+    SegmentState segment = segments.get(id);
+    if (segment == null) {
+      segment = new SegmentState(id);
+      indexedMs += segment.getDurationMs();
       // Segments without content go first, so that replayed old records cannot displace video.
-      segments.values().stream()
-          .filter(segment -> !isNeeded.test(segment.id))
-          .min(
-              Comparator.comparing(
-                  segment ->
-                      segment.generations.stream()
-                          .anyMatch(
-                              generation -> generation.complete || generation.buffer != null)))
-          .ifPresent(this::removeSegment);
+      evictSegments(old -> old.getHeldShare() == 0);
+      evictSegments(old -> true);
+      segments.put(id, segment);
+      sortedSegments.put(id, segment);
     }
-    return segments.computeIfAbsent(id, SegmentState::new);
+    return segment;
+  }
+
+  /** Evicts the oldest unneeded segments that meet {@code condition} until the index fits. */
+  private void evictSegments(Predicate<SegmentState> condition) {
+    for (Iterator<SegmentState> iterator = segments.values().iterator();
+        indexedMs > MAX_INDEXED_MS && iterator.hasNext(); ) {
+      SegmentState segment = iterator.next();
+      if (condition.test(segment) && !isNeeded.test(segment.id)) {
+        iterator.remove();
+        removeSegment(segment);
+      }
+    }
   }
 
   public void removeSegment(SegmentState segment) {
     segment.generations.forEach(this::removeGeneration);
     segments.remove(segment.id);
+    sortedSegments.remove(segment.id);
+    indexedMs -= segment.getDurationMs();
   }
 
   private void removeGeneration(GenerationState generation) {
@@ -195,7 +249,8 @@ public final class SegmentCache {
       return;
     }
     retainedGenerations.addLast(generation);
-    if (retainedGenerations.size() > MAX_RETAINED_COUNT) {
+    while (retainedGenerations.stream().mapToInt(retained -> retained.info.length()).sum()
+        > MAX_RETAINED_BYTES) {
       retainedGenerations.removeFirst().buffer = null;
     }
   }

@@ -2,6 +2,7 @@ package org.gareplay.protocol.phone.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
@@ -21,6 +22,8 @@ public final class SegmentState {
   /** The local time of the playout deadline. */
   long liveUntilUs = Times.FOREVER_US;
 
+  public long directRequestDueUs = Times.NEVER_US;
+
   public SegmentState(SegmentId id) {
     this.id = id;
   }
@@ -37,6 +40,22 @@ public final class SegmentState {
       }
     }
     return manifestRecord != null;
+  }
+
+  /** Returns the share of the known generations' symbols that is held. */
+  double getHeldShare() {
+    return 1 - (double) getDeficit() / Math.max(1, getSymbolCount());
+  }
+
+  /** Returns whether repair costs less than any other rendition of at least half the bitrate. */
+  public boolean isMostlyHeld() {
+    return 2 * getHeldShare() >= 1;
+  }
+
+  /** Returns the duration; the longest possible one until the manifest is known. */
+  int getDurationMs() {
+    Manifest manifest = getManifest();
+    return manifest == null ? StreamFormat.MAX_SEGMENT_MS : manifest.durationMs();
   }
 
   public int getSymbolCount() {

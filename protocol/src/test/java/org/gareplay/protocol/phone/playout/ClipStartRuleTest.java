@@ -40,7 +40,7 @@ class ClipStartRuleTest {
       segments.set(index, createSegment(elapsedMs, 0));
     }
 
-    assertThat(ClipStartRule.canStart(NOW_US, segments)).isEqualTo(expected);
+    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000)).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -49,7 +49,7 @@ class ClipStartRuleTest {
     List<SegmentState> segments =
         List.of(createSegment(60_000, 0), createSegment(60_000, omittedCount));
 
-    assertThat(ClipStartRule.canStart(NOW_US, segments)).isEqualTo(expected);
+    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000)).isEqualTo(expected);
   }
 
   /** Creates a segment of about 120 symbols whose first symbol arrived {@code elapsedMs} ago. */

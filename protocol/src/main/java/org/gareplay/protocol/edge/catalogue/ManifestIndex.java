@@ -1,0 +1,49 @@
+package org.gareplay.protocol.edge.catalogue;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The recently used manifests, by segment. */
+final class ManifestIndex {
+  /** The longest clip of every stream, in four renditions. */
+  private static final long CAPACITY_MS =
+      4L * Directory.MAX_STREAM_COUNT * ClipEntry.MAX_DURATION_MS;
+
+  private final Map<SegmentId, SignedRecord> records = new LinkedHashMap<>(16, 0.75f, true);
+  private final NavigableMap<SegmentId, Manifest> manifests = new TreeMap<>();
+  private long durationMs;
+
+  /** Adds a manifest, and returns whether it is new. */
+  boolean addManifest(Manifest manifest, SignedRecord record) {
+    if (records.putIfAbsent(manifest.segment(), record) != null) {
+      return false;
+    }
+    manifests.put(manifest.segment(), manifest);
+    durationMs += manifest.durationMs();
+    while (durationMs > CAPACITY_MS) {
+      Manifest oldest = (Manifest) records.values().iterator().next().getBody();
+      records.remove(oldest.segment());
+      manifests.remove(oldest.segment());
+      durationMs -= oldest.durationMs();
+    }
+    return true;
+  }
+
+  @Nullable SignedRecord findRecord(SegmentId segment) {
+    return records.get(segment);
+  }
+
+  /** Returns any rendition's manifest that {@linkplain Manifest#covers covers} the number. */
+  @Nullable Manifest findManifestFor(SegmentId segment) {
+    Map.Entry<SegmentId, Manifest> next = manifests.ceilingEntry(segment.withRendition(0));
+    return next != null && next.getValue().covers(segment) ? next.getValue() : null;
+  }
+}

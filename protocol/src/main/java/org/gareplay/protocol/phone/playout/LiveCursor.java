@@ -1,0 +1,237 @@
+package org.gareplay.protocol.phone.playout;
+
+import java.util.function.Consumer;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.phone.PlayedSegment;
+import org.gareplay.protocol.phone.acquire.LiveRequests;
+import org.gareplay.protocol.phone.acquire.RecordStore;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.clock.ProtocolClock;
+import org.gareplay.protocol.phone.store.SegmentCache;
+import org.gareplay.protocol.phone.store.SegmentState;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.Timeline;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each segment of one live stream exactly one outcome, in order and by its deadline. A number
+ * without a manifest is skipped at the earliest deadline that it can have.
+ */
+final class LiveCursor {
+  /** A degraded outcome is handed over this long before the deadline, to absorb timer delay. */
+  private static final long DEADLINE_MARGIN_US = 10_000;
+
+  /** Within the promise's 100 ms tolerance; a phone that was suspended for longer skips. */
+  private static final long MAX_LATENESS_US = 80_000;
+
+  private static final int NO_RENDITION = -1;
+
+  private Directory.Entry stream;
+  private final long watchedSinceUs;
+  private final LocalTimer timer;
+  private final ProtocolClock clock;
+  private final SegmentCache cache;
+  private final RecordStore records;
+  private final StreamSchedule schedule;
+
+  /** No number below this gets an outcome, because it or a later one has had one. */
+  private int minNumber;
+
+  private int nextNumber;
+
+  /** Whether the first number is final, because an outcome was decided on a confirmed clock. */
+  private boolean started;
+
+  /** The rendition in which the previous segment played whole. */
+  private int referenceRendition = NO_RENDITION;
+
+  LiveCursor(
+      Directory.Entry stream,
+      int minNumber,
+      long watchedSinceUs,
+      LocalTimer timer,
+      ProtocolClock clock,
+      SegmentCache cache,
+      RecordStore records) {
+    this.stream = stream;
+    this.minNumber = minNumber;
+    nextNumber = minNumber;
+    this.watchedSinceUs = watchedSinceUs;
+    this.timer = timer;
+    this.clock = clock;
+    this.cache = cache;
+    this.records = records;
+    schedule = new StreamSchedule(stream.streamId());
+    schedule.addTimeline(records.getTimeline());
+    Manifest latest = records.findLatestManifest(stream.streamId());
+    if (latest != null) {
+      onManifest(latest);
+    }
+  }
+
+  Directory.Entry getStream() {
+    return stream;
+  }
+
+  /** Takes over the stream's format from a new directory. */
+  void setStream(Directory.Entry update) {
+    stream = update;
+  }
+
+  void onTimeline(Timeline timeline) {
+    schedule.addTimeline(timeline);
+  }
+
+  void onManifest(Manifest manifest) {
+    if (manifest.segment().streamId() == stream.streamId()) {
+      schedule.addManifest(manifest, stream.format().segmentMs(), getPlayoutDelayMs());
+    }
+  }
+
+  boolean isNeeded(SegmentId segment) {
+    return segment.streamId() == stream.streamId()
+        && segment.number() >= nextNumber
+        && segment.rendition() == selectRendition(segment.number());
+  }
+
+  /** Reports every outcome that is decided, and sets a timer for the next one. */
+  void advance(Consumer<PlayedSegment> listener) {
+    nextNumber = started ? nextNumber : findFirstNumber();
+    for (PlayedSegment played = decideOutcome(); played != null; played = decideOutcome()) {
+      referenceRendition = played.outcome().isWhole() ? played.rendition() : NO_RENDITION;
+      nextNumber = played.number() + 1;
+      minNumber = nextNumber;
+      started |= clock.isConfirmed();
+      listener.accept(played);
+    }
+    schedule.discardBefore(nextNumber);
+  }
+
+  /** Returns the first key-frame segment that the phone has watched or mostly holds, or may. */
+  private int findFirstNumber() {
+    long watchedSinceMs = clock.getEarliestTimeUs(watchedSinceUs) / 1000;
+    int first = Math.max(minNumber, schedule.getNumberAt(watchedSinceMs));
+    int from = Math.min(nextNumber, first - schedule.countNumbersIn(getPlayoutDelayMs()));
+    for (SegmentState segment : cache.listSegmentsFrom(getId(Math.max(minNumber, from)))) {
+      Manifest manifest = segment.getManifest();
+      if (manifest == null) {
+        continue;
+      }
+      if (manifest.previousNumber() >= first) {
+        break;
+      }
+      if (manifest.keyFrame()
+          && (manifest.capturedAtMs() - manifest.durationMs() / 2 > watchedSinceMs
+              || (segment.isMostlyHeld() && getDeadlineUs(manifest) > timer.getNowUs()))) {
+        return segment.id.number();
+      }
+      first = Math.max(first, segment.id.number() + 1);
+    }
+    return first;
+  }
+
+  private @Nullable PlayedSegment decideOutcome() {
+    Manifest manifest = cache.findManifestFor(getId(nextNumber));
+    if (manifest == null) {
+      return schedule.hasGrid() && timer.pollDeadline(getEarliestDeadlineUs(nextNumber))
+          ? PlayedSegment.createSkipped(stream.name(), nextNumber, timer.getNowUs())
+          : null;
+    }
+    nextNumber = manifest.segment().number();
+    long deadlineUs = getDeadlineUs(manifest);
+    boolean due = timer.pollDeadline(deadlineUs);
+    PlayedSegment played = null;
+    if (clock.isConfirmed() && timer.getNowUs() < deadlineUs + MAX_LATENESS_US) {
+      boolean decodable = manifest.keyFrame() || referenceRendition != NO_RENDITION;
+      // Until the deadline, only the selected rendition ends the wait.
+      int rendition = due && manifest.keyFrame() ? NO_RENDITION : selectRendition(nextNumber);
+      played = decodable ? assembleBest(manifest, rendition, false) : null;
+      if (played == null && (due || !decodable)) {
+        played = assembleBest(manifest, NO_RENDITION, true);
+      }
+    }
+    return played == null && due
+        ? PlayedSegment.createSkipped(stream.name(), nextNumber, timer.getNowUs())
+        : played;
+  }
+
+  /** Returns the segment or its key layer in {@code rendition}, or in the best that verifies. */
+  private @Nullable PlayedSegment assembleBest(
+      Manifest manifest, int rendition, boolean keyLayerOnly) {
+    for (SegmentState segment : cache.listRenditions(manifest.segment())) {
+      int held = segment.id.rendition();
+      byte[] bytes =
+          rendition == NO_RENDITION || rendition == held
+              ? cache.assembleSegment(segment, keyLayerOnly)
+              : null;
+      if (bytes != null) {
+        Outcome wholeOutcome = held == 0 ? Outcome.FULL : Outcome.REDUCED;
+        return new PlayedSegment(
+            stream.name(),
+            segment.id.number(),
+            keyLayerOnly ? Outcome.KEY_ONLY : wholeOutcome,
+            held,
+            manifest.keyFrame(),
+            bytes,
+            timer.getNowUs());
+      }
+    }
+    return null;
+  }
+
+  /** Returns the rendition of {@code number} to work on. */
+  private int selectRendition(int number) {
+    if (number == nextNumber && referenceRendition != NO_RENDITION) {
+      Manifest manifest = cache.findManifestFor(getId(number));
+      if (manifest != null && !manifest.keyFrame()) {
+        return referenceRendition;
+      }
+    }
+    SegmentState best = cache.findBestRendition(getId(number));
+    return best == null ? 0 : best.id.rendition();
+  }
+
+  /** Declares what the segments of one playout delay lack, and when the next timeline is due. */
+  void declareNeeds(LiveRequests requests) {
+    int number = nextNumber;
+    for (int count = schedule.countNumbersIn(getPlayoutDelayMs());
+        count > 0 && number <= schedule.getLatestNumber();
+        count--) {
+      Manifest manifest = cache.findManifestFor(getId(number));
+      if (manifest == null) {
+        requests.needManifest(
+            RecordKey.forRelayedManifest(getId(number)), getEarliestDeadlineUs(number));
+      } else {
+        number = manifest.segment().number();
+        SegmentId id = manifest.segment().withRendition(selectRendition(number));
+        requests.needSegment(id, getDeadlineUs(manifest));
+      }
+      number++;
+    }
+    int unpublished = Math.max(nextNumber, schedule.getLatestNumber() + 1);
+    long delayUs = 1000L * getPlayoutDelayMs();
+    long deadlineUs = Math.max(getEarliestDeadlineUs(unpublished), watchedSinceUs + delayUs);
+    requests.needTimeline(
+        stream.streamId(), schedule.getKnownAtMs(), deadlineUs - delayUs, deadlineUs);
+  }
+
+  private SegmentId getId(int number) {
+    return new SegmentId(stream.streamId(), number);
+  }
+
+  private long getDeadlineUs(Manifest manifest) {
+    return clock.getEarliestLocalUs(manifest.deadlineMs()) - DEADLINE_MARGIN_US;
+  }
+
+  private long getEarliestDeadlineUs(int number) {
+    return clock.getEarliestLocalUs(schedule.getEarliestPublicationMs(number) + getPlayoutDelayMs())
+        - DEADLINE_MARGIN_US;
+  }
+
+  private int getPlayoutDelayMs() {
+    return records.getDirectory().playoutDelayMs();
+  }
+}
