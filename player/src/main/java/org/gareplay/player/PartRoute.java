@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands the fan page one part per long poll, ready for Media Source Extensions. The query has the
  * part's {@code number} and the {@code period} of the page's init segment; the response header
- * {@code GaReplay-Part} describes the part.
+ * {@code GaReplay-Part} describes the part. Status 204 is a timeout, or with that header the end.
  */
 final class PartRoute implements Router.Handler {
+  private static final String HEADER = "GaReplay-Part";
+
   private final Function<Exchange, Playlist> playlists;
   private final boolean live;
 
@@ -34,7 +36,10 @@ final class PartRoute implements Router.Handler {
         playlists
             .apply(exchange)
             .awaitSnapshot(current -> selectPart(current.keepStream(stream), number) != null);
-    if (snapshot == null) {
+    if (snapshot == null || (snapshot.hasCompleteSegment() && number == snapshot.nextNumber())) {
+      if (snapshot != null) {
+        exchange.getResponse().setHeader(HEADER, "{\"ended\":true}");
+      }
       exchange.setStatus(HttpStatus.SC_NO_CONTENT);
       return;
     }
@@ -53,7 +58,7 @@ final class PartRoute implements Router.Handler {
             .put("resumed", delivery.resumed() || part.number() != number)
             .put("age_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - delivery.arrivalNs()))
             .toString();
-    exchange.getResponse().setHeader("GaReplay-Part", description);
+    exchange.getResponse().setHeader(HEADER, description);
     byte[] init = part.period() == period ? new byte[0] : media.getInitBytes();
     exchange.sendBytes(
         HlsRoutes.MP4_TYPE, HlsRoutes.concatenateBytes(Arrays.asList(init, media.getMediaBytes())));

@@ -1,6 +1,8 @@
 /** iPhones have only the managed variant, from iOS 17.1. */
 const MediaSourceClass = window.MediaSource ?? window.ManagedMediaSource;
 const QUOTA_RETRY_MS = 1000;
+/** Each empty poll lasts 6 s. */
+const MAX_EMPTY_POLL_COUNT = 10;
 
 export const canLoadParts = MediaSourceClass !== undefined;
 
@@ -27,17 +29,21 @@ export class PartLoader {
     signal.addEventListener('abort', () => URL.revokeObjectURL(url));
   }
 
-  /** Appends each part under directory, and awaits onPart with its description. */
+  /**
+   * Appends each part under directory, and awaits onPart with its description. Rejects if
+   * playback fails or no part arrives for a minute.
+   */
   async loadParts(directory, query = {}, onPart = () => {}) {
     let position = {};
-    for (;;) {
+    for (let emptyCount = 0; ; ) {
       const url = `${directory}/next?${new URLSearchParams({ ...query, ...position })}`;
       const response = await fetch(url, { signal: this.#signal });
-      if (response.status === 204) continue;
-      // A replay has ended.
-      if (response.status === 404 && this.#buffer) break;
       if (!response.ok) throw new Error(`HTTP status ${response.status} for ${url}`);
       const part = JSON.parse(response.headers.get('GaReplay-Part'));
+      if (part?.ended) break;
+      emptyCount = part ? 0 : emptyCount + 1;
+      if (emptyCount === MAX_EMPTY_POLL_COUNT) throw new Error(`no part arrived at ${url}`);
+      if (!part) continue;
       await this.#appendPart(part, await response.arrayBuffer());
       await onPart(part);
       position = { number: part.number + 1, period: part.period };

@@ -117,7 +117,11 @@ export class Player {
   #followEdge(expectedEndS) {
     const video = this.#video;
     const { buffered, currentTime } = video;
-    if (buffered.length === 0 || document.hidden) return;
+    if (buffered.length === 0) return;
+    if (document.hidden) {
+      video.playbackRate = 1; // A hidden page's timers are too slow to end a hold.
+      return;
+    }
     const startS = buffered.start(buffered.length - 1);
     const endS = buffered.end(buffered.length - 1);
     const targetS = expectedEndS - MIN_BUFFER_S - MARGIN_S;
