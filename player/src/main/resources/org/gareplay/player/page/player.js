@@ -4,9 +4,9 @@ import { PartLoader, canLoadParts } from './part-loader.js';
 const CONTROL_INTERVAL_MS = 20;
 const RETRY_DELAY_MS = 500;
 /** With less buffered, the audio output underflows, and recovery takes longer than a hold. */
-const MIN_BUFFER_S = 0.14;
+const MIN_BUFFER_S = 0.08;
 /** Absorbs the controller's own error, so that a part that arrives as expected causes no hold. */
-const MARGIN_S = 0.04;
+const MARGIN_S = 0.07;
 /** Rate correction starts above this error, and stops when the error changes sign. */
 const DEAD_BAND_S = 0.025;
 const MIN_RATE_CORRECTION = 0.05;
