@@ -42,6 +42,11 @@ public final class Connection {
     }
   }
 
+  /** Queues a message for a pipeline with a {@link FrameEncoder}. */
+  void sendMessage(OutboundMessage message) {
+    channel.writeAndFlush(message, channel.voidPromise());
+  }
+
   public void close() {
     if (channel.isOpen()) {
       channel.close();

@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
@@ -23,7 +24,7 @@ import java.util.function.ToIntFunction;
 
 /**
  * Accepts the connections of phones, which are untrusted. Sockets and TLS run on worker threads;
- * the event loop runs the state machine, and helps only with bursts of writes.
+ * the event loop runs the state machine.
  *
  * <p>A connection is enrolled once it sends an authentic ticket. Each ticket keeps only its newest
  * connection, and the oldest unenrolled connection gives way to a new one, so the number of
@@ -31,6 +32,9 @@ import java.util.function.ToIntFunction;
  */
 public final class PhoneServer implements AutoCloseable {
   public static final int NOT_ENROLLED = -1;
+
+  /** Queued messages of one connection share a TLS record and a system call, up to this many. */
+  private static final int MAX_MESSAGES_PER_FLUSH = 16;
 
   /**
    * Resource limits; all but {@code unenrolledCount} apply to each connection.
@@ -66,8 +70,7 @@ public final class PhoneServer implements AutoCloseable {
   private final InputLagMonitor lagMonitor;
   private final Channel listener;
   private final AtomicInteger lastConnectionId = new AtomicInteger();
-  private final Map<Integer, SocketWriter> writersById = new ConcurrentHashMap<>();
-  private final WriteScheduler writeScheduler;
+  private final Map<Integer, Connection> connectionsById = new ConcurrentHashMap<>();
   private final Map<Integer, Connection> connectionsByPhone = new ConcurrentHashMap<>();
   private final Set<Connection> unenrolled = Collections.synchronizedSet(new LinkedHashSet<>());
 
@@ -88,7 +91,6 @@ public final class PhoneServer implements AutoCloseable {
     workers =
         EventLoops.createGroup(
             "phone-io", Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1)));
-    writeScheduler = new WriteScheduler(loop);
     lagMonitor = new InputLagMonitor(loop, workers);
     try {
       listener =
@@ -118,9 +120,9 @@ public final class PhoneServer implements AutoCloseable {
    * Sends a message like {@link #sendMessage(int, byte[])}, and serialises it when it is written.
    */
   public void sendMessage(int connectionId, OutboundMessage message) {
-    SocketWriter writer = writersById.get(connectionId);
-    if (writer != null) {
-      writeScheduler.addMessage(writer, message);
+    Connection connection = connectionsById.get(connectionId);
+    if (connection != null) {
+      connection.sendMessage(message);
     }
   }
 
@@ -132,7 +134,7 @@ public final class PhoneServer implements AutoCloseable {
   private void acceptChannel(Channel channel) {
     Limits limits = options.limits();
     Connection connection = new Connection(lastConnectionId.incrementAndGet(), channel, null);
-    writersById.put(connection.getId(), new SocketWriter(channel));
+    connectionsById.put(connection.getId(), connection);
     channel
         .config()
         .setWriteBufferWaterMark(
@@ -141,6 +143,8 @@ public final class PhoneServer implements AutoCloseable {
         .pipeline()
         .addLast(
             new IdleStateHandler(limits.idleTimeout().toMillis(), 0, 0, TimeUnit.MILLISECONDS),
+            new FlushConsolidationHandler(MAX_MESSAGES_PER_FLUSH, true),
+            new FrameEncoder(),
             new FrameDecoder(limits.messageBytes()),
             new PhoneHandler(connection));
     Connection oldest;
@@ -234,7 +238,7 @@ public final class PhoneServer implements AutoCloseable {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      writersById.remove(connection.getId());
+      connectionsById.remove(connection.getId());
       connectionsByPhone.remove(phoneId, connection);
       unenrolled.remove(connection);
       loop.execute(() -> handler.onClosed(connection));
