@@ -1,0 +1,2 @@
+/** An edge's subscription to the origin replicas. */
+package org.gareplay.server.feed;

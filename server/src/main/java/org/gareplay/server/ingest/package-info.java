@@ -1,0 +1,2 @@
+/** Turns cameras and uploaded files into chunks, with ffmpeg. */
+package org.gareplay.server.ingest;
