@@ -72,4 +72,28 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- The tests need the emulator's disk, but the emulator depends on this module. -->
+            <id>default-testCompile</id>
+            <configuration>
+              <compileSourceRoots>
+                <root>${project.build.testSourceDirectory}</root>
+                <root>${project.basedir}/../emulator/src/main/java</root>
+              </compileSourceRoots>
+              <testIncludes>
+                <include>org/gareplay/server/**/*.java</include>
+                <include>org/gareplay/emulator/disk/SimulatedDisk.java</include>
+              </testIncludes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

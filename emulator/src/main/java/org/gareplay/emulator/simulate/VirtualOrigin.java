@@ -3,12 +3,12 @@ package org.gareplay.emulator.simulate;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.Origin;
 import org.gareplay.server.origin.OriginConfig;
 import org.gareplay.server.origin.OriginHost;
 import org.gareplay.server.origin.OriginMessage;
-import org.gareplay.server.storage.SimulatedDisk;
 import org.jspecify.annotations.Nullable;
 
 /** An origin replica with a disk that loses its unsynced writes in a crash. */

@@ -1,10 +1,10 @@
 package org.gareplay.emulator.simulate;
 
+import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.publisher.PublisherHost;
-import org.gareplay.server.storage.SimulatedDisk;
 
 /** The publisher of one stream. Its spool disk syncs as fast as the origin's does initially. */
 final class VirtualPublisher extends VirtualServer<Publisher>

@@ -173,7 +173,8 @@ public final class FileDisk implements Disk {
     }
   }
 
-  static void readFully(FileChannel channel, long offset, ByteBuffer buffer) throws IOException {
+  private static void readFully(FileChannel channel, long offset, ByteBuffer buffer)
+      throws IOException {
     int start = buffer.position();
     while (buffer.hasRemaining()) {
       if (channel.read(buffer, offset + buffer.position() - start) < 0) {
@@ -182,7 +183,7 @@ public final class FileDisk implements Disk {
     }
   }
 
-  static void writeFully(FileChannel channel, ByteBuffer buffer) throws IOException {
+  private static void writeFully(FileChannel channel, ByteBuffer buffer) throws IOException {
     while (buffer.hasRemaining()) {
       channel.write(buffer);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +16,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gareplay.server.ingest.BuiltInCamera;
-import org.gareplay.server.transport.Address;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -154,7 +154,7 @@ class ApiLimitsTest {
 
   /** Sends the header of a POST request to replica 0, but not its body. */
   private Socket startRequest(int phoneId, String path) throws IOException {
-    Socket socket = new Socket(Address.LOOPBACK_HOST, origins.servers[0].getHttpPort());
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), origins.servers[0].getHttpPort());
     sockets.add(socket);
     socket.setSoTimeout(60_000);
     String header =

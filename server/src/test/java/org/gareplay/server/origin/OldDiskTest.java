@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.replication.ReplicaStatus.Role;
 import org.gareplay.server.replication.StartMode;
-import org.gareplay.server.storage.SimulatedDisk;
 import org.gareplay.server.storage.StorageFormatException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

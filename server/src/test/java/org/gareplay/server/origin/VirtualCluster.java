@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
@@ -32,7 +33,6 @@ import org.gareplay.server.publisher.Publisher;
 import org.gareplay.server.publisher.PublisherHost;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.replication.StartMode;
-import org.gareplay.server.storage.SimulatedDisk;
 
 /**
  * Origin replicas, a camera with its publisher, and an edge in virtual time, 1 ms apart. It asserts

@@ -1,11 +1,10 @@
-package org.gareplay.server.storage;
+package org.gareplay.emulator.disk;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.gareplay.server.storage.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,21 +35,19 @@ public final class SimulatedDisk implements Disk {
     }
   }
 
-  private final FileChannel backingFile;
+  private final RandomAccessFile backingFile;
   private final Map<String, Extent> files = new TreeMap<>();
   private final Map<String, Extent> durableFiles = new TreeMap<>();
   private final Set<String> modifiedNames = new TreeSet<>();
   private final Map<String, Optional<Extent>> syncingFiles = new TreeMap<>();
+  private long backingBytes;
   private long freeBytes = Long.MAX_VALUE / 2;
 
   public SimulatedDisk() {
     try {
-      backingFile =
-          FileChannel.open(
-              Files.createTempFile("gareplay-disk", null),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
+      Path path = Files.createTempFile("gareplay-disk", null);
+      backingFile = new RandomAccessFile(path.toFile(), "rw");
+      Files.delete(path);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -120,10 +118,8 @@ public final class SimulatedDisk implements Disk {
         long start = Math.max(extent.start, offset);
         long end = Math.min(extent.end, offset + length);
         if (start < end) {
-          FileDisk.readFully(
-              backingFile,
-              extent.backingOffset + start - extent.start,
-              ByteBuffer.wrap(bytes, (int) (start - offset), (int) (end - start)));
+          backingFile.seek(extent.backingOffset + start - extent.start);
+          backingFile.readFully(bytes, (int) (start - offset), (int) (end - start));
         }
       }
     } catch (IOException e) {
@@ -139,9 +135,10 @@ public final class SimulatedDisk implements Disk {
         throw new IOException("No space left on device");
       }
       long size = getSize(name);
-      files.put(
-          name, new Extent(files.get(name), size, size + bytes.length, backingFile.position()));
-      FileDisk.writeFully(backingFile, ByteBuffer.wrap(bytes));
+      files.put(name, new Extent(files.get(name), size, size + bytes.length, backingBytes));
+      backingFile.seek(backingBytes);
+      backingFile.write(bytes);
+      backingBytes += bytes.length;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
