@@ -31,13 +31,12 @@ import org.gareplay.server.transport.Role;
 import org.gareplay.server.transport.VenueFile;
 
 /**
- * Loads one {@code gareplay edge} process with 2,000 heads over loopback TCP. The delay of a stripe
- * runs from the origin's write to the head's read. {@code benchmarks/run edge} starts it.
+ * Loads one {@code gareplay edge} process with synthetic heads over loopback TCP. The delay of a
+ * stripe runs from the origin's write to the head's read. {@code benchmarks/run edge} starts it.
  *
- * <p>The 400 blocks are out of each other's radio range, so each needs a whole copy of the stream.
+ * <p>The blocks are out of each other's radio range, so each needs a whole copy of the stream.
  */
 public final class EdgeBenchmark {
-  private static final int BLOCK_COUNT = 400;
   private static final int HEADS_PER_BLOCK = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
   private static final int INTERVAL_S = 10;
   private static final int INTERVAL_COUNT = 3;
@@ -47,16 +46,19 @@ public final class EdgeBenchmark {
 
   private final Path directory;
   private final KeyDirectory keys;
+  private final int blockCount;
   private final double streamMbps;
   private final VenueFile.Node edgeNode;
   private final SyntheticOrigin origin;
   private final DeliveryStatistics statistics = new DeliveryStatistics();
 
-  private EdgeBenchmark(Path directory, boolean tls, double totalGbps) throws IOException {
+  private EdgeBenchmark(Path directory, boolean tls, double totalGbps, int blockCount)
+      throws IOException {
+    this.blockCount = blockCount;
     this.directory = directory;
     keys = new KeyDirectory(directory.resolve("keys"));
     KeyGenerator.generateKeys(keys.path(), List.of("localhost"));
-    streamMbps = 1000 * totalGbps / BLOCK_COUNT;
+    streamMbps = 1000 * totalGbps / blockCount;
     origin = new SyntheticOrigin(keys.readSigningKey());
     try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       edgeNode =
@@ -65,12 +67,18 @@ public final class EdgeBenchmark {
     }
   }
 
-  /** Arguments: work directory, tls or plain, Gbit/s, generation bytes, and the edge's command. */
+  /**
+   * Arguments: work directory, tls or plain, Gbit/s, generation bytes, blocks, and the edge's
+   * command.
+   */
   public static void main(String[] arguments) throws IOException {
     new EdgeBenchmark(
-            Path.of(arguments[0]), arguments[1].equals("tls"), Double.parseDouble(arguments[2]))
+            Path.of(arguments[0]),
+            arguments[1].equals("tls"),
+            Double.parseDouble(arguments[2]),
+            Integer.parseInt(arguments[4]))
         .runBenchmark(
-            Integer.parseInt(arguments[3]), List.of(arguments).subList(4, arguments.length));
+            Integer.parseInt(arguments[3]), List.of(arguments).subList(5, arguments.length));
   }
 
   private void runBenchmark(int generationBytes, List<String> edgeCommand) throws IOException {
@@ -111,7 +119,7 @@ public final class EdgeBenchmark {
 
   private Path writeVenue(int originPort) throws IOException {
     List<VenueFile.Block> blocks =
-        IntStream.range(0, BLOCK_COUNT)
+        IntStream.range(0, blockCount)
             .mapToObj(
                 block -> new VenueFile.Block(1000.0 * (block % 20), 50.0 * (block - block % 20), 0))
             .toList();
@@ -133,7 +141,7 @@ public final class EdgeBenchmark {
     SslContext tlsContext =
         SslContextBuilder.forClient().trustManager(keys.path().resolve("ca.crt").toFile()).build();
     Address address = edgeNode.getMessageAddress();
-    for (int phoneId = 0; phoneId < BLOCK_COUNT * HEADS_PER_BLOCK; phoneId++) {
+    for (int phoneId = 0; phoneId < blockCount * HEADS_PER_BLOCK; phoneId++) {
       Ticket ticket = Ticket.issueTicket(ticketSecret, phoneId, phoneId / HEADS_PER_BLOCK);
       new Bootstrap()
           .group(loops)
