@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.server.replication.ReplicaStatus.Role;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,9 @@ class OriginCampaignTest {
   }
 
   private static byte[] runCampaign(int seed) {
-    try (VirtualCluster cluster = new VirtualCluster(3, seed)) {
+    StreamFormat format = seed % 2 == 0 ? StreamFormat.BASIC : VirtualCluster.SHORT_FORMAT;
+    try (VirtualCluster cluster = new VirtualCluster(3, seed, format)) {
+      cluster.nodes.forEach(node -> node.clockDriftPpm = cluster.random.nextInt(-50, 51));
       List<String> clipNames = new ArrayList<>();
       Set<Integer> rebuildingIds = new HashSet<>();
       SimulatedDisk[] backups = new SimulatedDisk[3];
@@ -56,6 +59,7 @@ class OriginCampaignTest {
       }
       Arrays.stream(backups).filter(Objects::nonNull).forEach(SimulatedDisk::close);
       cluster.lossShare = 0;
+      cluster.capturing = true;
       for (VirtualCluster.Node node : cluster.nodes) {
         repairNode(cluster, node);
       }
@@ -75,7 +79,7 @@ class OriginCampaignTest {
     SplittableRandom random = cluster.random;
     int id = random.nextInt(4) == 0 ? Math.max(0, cluster.getLeaderId()) : random.nextInt(EDGE + 1);
     VirtualCluster.Node node = cluster.nodes.get(id);
-    switch (random.nextInt(39)) {
+    switch (random.nextInt(45)) {
       case 0, 1 -> cluster.crashNode(id);
       case 2 ->
           IntStream.range(0, 3)
@@ -112,6 +116,13 @@ class OriginCampaignTest {
           restoreBackup(cluster, id % 3, backups[id % 3]);
           backups[id % 3] = null;
         }
+      }
+      case 13 -> node.wallClockOffsetUs = random.nextLong(600_000_000);
+      case 14 -> cluster.capturing = random.nextInt(3) > 0;
+      case 15 -> {
+        cluster.crashNode(id);
+        node.clockOffsetUs = random.nextLong(600_000_000);
+        cluster.startNode(id);
       }
       default -> repairNode(cluster, node);
     }
@@ -152,7 +163,7 @@ class OriginCampaignTest {
         cluster.nowUs,
         () ->
             node.origin.submitCommand(
-                cluster.nowUs,
+                node.getLocalUs(),
                 new Command.CutRecentClip("", "", "live", 4000),
                 result -> {
                   if (result.isOk()) {

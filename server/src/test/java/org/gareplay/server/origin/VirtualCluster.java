@@ -9,11 +9,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -42,6 +40,7 @@ import org.gareplay.server.replication.StartMode;
 final class VirtualCluster implements AutoCloseable {
   static final byte[] SIGNING_KEY = new byte[32];
   static final int PLAYOUT_DELAY_MS = 2000;
+  static final StreamFormat SHORT_FORMAT = new StreamFormat(200, 1000, List.of(4000, 2000));
   static final int PUBLISHER = 3;
   static final int EDGE = 4;
 
@@ -95,7 +94,10 @@ final class VirtualCluster implements AutoCloseable {
     /** Each message takes the capacity that the link has when its transmission starts. */
     private void transmitQueue(int replicaId, ArrayDeque<byte[]> queue) {
       scheduleEvent(
-          nowUs + 1_000_000L * queue.element().length / replicaLinkBytesPerSecond,
+          nowUs
+              + (replicaLinkBytesPerSecond == 0
+                  ? 0
+                  : 1_000_000L * queue.element().length / replicaLinkBytesPerSecond),
           () -> {
             sendMessage(this, nodes.get(replicaId), queue.remove());
             if (!queue.isEmpty()) {
@@ -117,6 +119,7 @@ final class VirtualCluster implements AutoCloseable {
     @Override
     public void sendToClient(int connectionId, byte[] message) {
       if (connectionId == EDGE
+          && origin.isLeader()
           && OriginMessage.parseMessage(message) instanceof OriginMessage.Records records) {
         for (SignedRecord record : records.records()) {
           if (record.getBody() instanceof Timeline timeline) {
@@ -215,8 +218,8 @@ final class VirtualCluster implements AutoCloseable {
   final Map<SegmentId, Manifest> published = new LinkedHashMap<>();
   final List<Manifest> acknowledged = new ArrayList<>();
 
-  /** Every timeline that a replica has sent towards the edge, also over a cut link. */
-  final Set<Timeline> timelines = new LinkedHashSet<>();
+  /** Every timeline that a leader has sent directly to the edge, also over a cut link. */
+  final List<Timeline> timelines = new ArrayList<>();
 
   final List<String> refusals = new ArrayList<>();
 

@@ -1,0 +1,166 @@
+package org.gareplay.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.server.origin.VirtualCluster.EDGE;
+import static org.gareplay.server.origin.VirtualCluster.PLAYOUT_DELAY_MS;
+import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
+
+import java.util.stream.IntStream;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.emulator.disk.SimulatedDisk;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first leader's clock shows true time, so match time must stay equal to true time. */
+class MatchTimeTest {
+  private static final long STEP_US = 600_000_000;
+
+  private final VirtualCluster cluster = new VirtualCluster(3, 1, VirtualCluster.SHORT_FORMAT);
+
+  @BeforeEach
+  void publishSegments() {
+    cluster.advanceMs(3050);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {STEP_US, -3_000_000})
+  void shouldReportAStepOfTheLeadersWallClockAndIgnoreIt(long stepUs) {
+    int leaderId = cluster.getLeaderId();
+    cluster.nodes.get(leaderId).wallClockOffsetUs = stepUs;
+    cluster.advanceMs(4000);
+    for (int id = 0; id < 3; id++) {
+      assertThat(cluster.getOrigin(id).getStatus().clockSkewMs())
+          .isEqualTo(id == leaderId ? stepUs / 1000 : 0);
+    }
+    assertThat(cluster.feed.getWallClockSkewMs(cluster.nowUs, cluster.nowUs)).isZero();
+    assertThat(cluster.feed.getWallClockSkewMs(cluster.nowUs, cluster.nowUs + stepUs))
+        .isEqualTo(stepUs / 1000);
+    assertTrueTimeAndConsecutiveNumbers();
+  }
+
+  @Test
+  void shouldKeepTheTimeWhenReplicasWithWrongClocksTakeOver() {
+    for (int round = 1; round <= 6; round++) {
+      int leaderId = cluster.getLeaderId();
+      cluster.crashNode(leaderId);
+      cluster.advanceMs(1500);
+      cluster.nodes.get(leaderId).clockOffsetUs = round * STEP_US;
+      cluster.startNode(leaderId);
+      cluster.advanceMs(1500);
+    }
+    assertTrueTimeAndConsecutiveNumbers();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {PUBLISHER, EDGE})
+  void shouldResumeFromAWitnessAfterAllReplicasRestart(int witnessId) {
+    int otherId = PUBLISHER + EDGE - witnessId;
+    cluster.crashNode(otherId);
+    restartReplicas(30_000);
+    cluster.advanceMs(1500);
+    cluster.startNode(otherId);
+    cluster.advanceMs(3000);
+
+    assertThat(cluster.nowUs / 1000 - cluster.getMatchTimeMs()).isBetween(0L, 2L);
+    cluster.assertConverged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 900_000})
+  void shouldResumeAheadOfTrueTimeWithoutAWitness(int idleMs) {
+    cluster.crashNode(PUBLISHER);
+    cluster.advanceMs(idleMs);
+    cluster.crashNode(EDGE);
+    restartReplicas(60_000);
+    cluster.startNode(PUBLISHER);
+    cluster.startNode(EDGE);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.getMatchTimeMs() - cluster.nowUs / 1000)
+        .isBetween(400_000L, MatchTimeService.HORIZON_MS);
+    assertThat(cluster.getOrigin(0).getStatus().clockSkewMs()).isZero();
+    assertThat(
+            cluster.edge.manifests.values().stream()
+                    .mapToLong(Manifest::deadlineMs)
+                    .max()
+                    .orElseThrow()
+                - cluster.getMatchTimeMs())
+        .isBetween(PLAYOUT_DELAY_MS - 200L, (long) PLAYOUT_DELAY_MS);
+    cluster.assertConverged();
+  }
+
+  @Test
+  void shouldKeepAnEdgeWithinOneMillisecondDespiteDriftAndDelayedReplies() {
+    VirtualCluster.Node edge = cluster.nodes.get(EDGE);
+    edge.clockOffsetUs = STEP_US;
+    edge.clockDriftPpm = 100;
+    cluster.startNode(EDGE);
+    cluster.advanceMs(100);
+    long previousUs = 0;
+    for (int step = 0; step < 6000; step++) {
+      edge.sendDelayUs =
+          cluster.random.nextInt(10) == 0 ? 1000 : cluster.random.nextInt(1000, 40_000);
+      cluster.advanceMs(10);
+      long matchUs = cluster.feed.getMatchTimeUs(edge.getLocalUs());
+      assertThat(matchUs - cluster.nowUs).isBetween(-500L, 500L);
+      assertThat(matchUs).isGreaterThan(previousUs);
+      previousUs = matchUs;
+    }
+  }
+
+  @Test
+  void shouldReplaceTheEdgeIfANewMatchStartsAtAnEarlierTime() {
+    cluster.crashNode(EDGE);
+    cluster.crashNode(PUBLISHER);
+    restartReplicas(0);
+    cluster.startNode(EDGE);
+    cluster.advanceMs(3000);
+    RecordingEdge oldEdge = cluster.edge;
+    long oldTimeMs = cluster.getMatchTimeMs();
+    cluster.setIsolated(EDGE, true);
+    for (int id = 0; id < 3; id++) {
+      cluster.replaceDisk(id, new SimulatedDisk());
+      cluster.nodes.get(id).clockOffsetUs = 0;
+      cluster.startNode(id);
+    }
+    cluster.advanceMs(10_000);
+    cluster.setIsolated(EDGE, false);
+    cluster.advanceMs(300);
+
+    assertThat(cluster.getMatchTimeMs()).isEqualTo(cluster.nowUs / 1000).isLessThan(oldTimeMs);
+    assertThat(cluster.edge).isNotSameAs(oldEdge);
+    assertThat(cluster.edge.directory.matchId()).isNotEqualTo(oldEdge.directory.matchId());
+  }
+
+  /** The replicas return with clocks that are hours ahead. */
+  private void restartReplicas(int downtimeMs) {
+    IntStream.range(0, 3).forEach(cluster::crashNode);
+    cluster.advanceMs(downtimeMs);
+    for (int id = 0; id < 3; id++) {
+      cluster.nodes.get(id).clockOffsetUs = 20 * STEP_US;
+      cluster.startNode(id);
+    }
+  }
+
+  private void assertTrueTimeAndConsecutiveNumbers() {
+    cluster.assertConverged();
+    assertThat(cluster.getMatchTimeMs()).isEqualTo(cluster.nowUs / 1000);
+    assertThat(cluster.acknowledged).hasSameSizeAs(cluster.capturedHashes);
+    for (int number = 0; number < cluster.acknowledged.size(); number++) {
+      Manifest manifest = cluster.acknowledged.get(number);
+      assertThat(manifest.segment().number()).isEqualTo(number);
+      assertThat(manifest.capturedAtMs()).isEqualTo(200L * (number + 1));
+      assertThat(
+              manifest.deadlineMs() - cluster.edge.manifestTimesUs.get(manifest.segment()) / 1000)
+          .isBetween(PLAYOUT_DELAY_MS - 10L, PLAYOUT_DELAY_MS + 10L);
+    }
+  }
+}
