@@ -28,7 +28,7 @@ final class MatchTimeService {
   /** Covers the longest reconnection delay of a client, and one heartbeat. */
   private static final long WITNESS_TIMEOUT_US = 1_000_000;
 
-  /** For this long after the clock has started, a witness that is ahead moves it forward. */
+  /** For this long after a leader starts, a witness that is ahead moves its clock forward. */
   private static final long CORRECTION_WINDOW_US = 5_000_000;
 
   /** Shorter than the silence after which the followers elect another leader. */
@@ -53,6 +53,9 @@ final class MatchTimeService {
 
   private long correctionEndUs = Long.MAX_VALUE;
   private long nextPingUs;
+
+  /** Earlier pings belong to another term or carry a time that has been corrected since. */
+  private long firstPingUs;
 
   /** The local time of the latest ping that a majority answered in this term. */
   private long confirmedAtUs = NEVER_US;
@@ -107,26 +110,45 @@ final class MatchTimeService {
         context.getConfig().replicaId(), echoedUs, getNowUs(), referenceWallOffsetMs);
   }
 
+  /**
+   * A client's reading counts only until this replica has followed a leader, and early in a term.
+   */
   void onWitness(long witnessUs) {
-    if (witnessUs == MatchClock.UNKNOWN || context.getNowUs() >= correctionEndUs) {
-      return;
+    if (context.getNowUs() < correctionEndUs) {
+      advanceClock(witnessUs);
     }
-    if (!clock.isRunning() || witnessUs > getNowUs() + MatchClock.MAX_WITNESS_ERROR_US) {
-      setTime(witnessUs);
+  }
+
+  private void advanceClock(long matchUs) {
+    if (matchUs >= 0
+        && (!clock.isRunning() || matchUs > getNowUs() + MatchClock.MAX_WITNESS_ERROR_US)) {
+      setTime(matchUs);
     }
   }
 
   private void setTime(long matchUs) {
-    clock.setTime(context.getNowUs(), matchUs, MatchClock.MAX_WITNESS_ERROR_US);
-    correctionEndUs = Math.min(correctionEndUs, context.getNowUs() + CORRECTION_WINDOW_US);
+    long nowUs = context.getNowUs();
+    clock.setTime(nowUs, matchUs, MatchClock.MAX_WITNESS_ERROR_US);
+    if (log.isLeader()) {
+      correctionEndUs = Math.min(correctionEndUs, nowUs + CORRECTION_WINDOW_US);
+    }
     wallOffsetsMs.clear();
     referenceWallOffsetMs = getWallClockMs() - getNowMs();
+    restartConfirmation();
+  }
+
+  private void restartConfirmation() {
+    confirmedAtUs = NEVER_US;
+    firstPingUs = context.getNowUs();
+    nextPingUs = firstPingUs;
   }
 
   void onLeadershipChanged() {
-    nextPingUs = context.getNowUs();
-    confirmedAtUs = NEVER_US;
+    restartConfirmation();
     wallOffsetsMs.clear();
+    if (log.isLeader() && clock.isRunning()) {
+      correctionEndUs = context.getNowUs() + CORRECTION_WINDOW_US;
+    }
   }
 
   void runDueTasks() {
@@ -176,9 +198,11 @@ final class MatchTimeService {
   void onPing(int replicaId, WireReader in) {
     int term = in.readInt32();
     long sentUs = in.readInt64();
-    long timeMs = in.readInt64();
+    long timeMs = OriginMessage.readTime(in);
     long nowUs = context.getNowUs();
     if (term == log.getTerm()) {
+      // The next leader's majority includes a replica that has seen each signed time.
+      advanceClock(1000 * timeMs);
       log.sendControlMessage(
           replicaId,
           out -> {
@@ -231,7 +255,7 @@ final class MatchTimeService {
 
   /** The leader and one follower are a majority, because there are at most three replicas. */
   private void confirmLeadership(long pingSentUs, long pingTimeMs) {
-    if (pingTimeMs != MatchClock.UNKNOWN && pingSentUs > confirmedAtUs) {
+    if (pingTimeMs != MatchClock.UNKNOWN && pingSentUs >= Math.max(firstPingUs, confirmedAtUs)) {
       confirmedAtUs = pingSentUs;
       confirmedTimeMs = pingTimeMs;
     }

@@ -6,8 +6,8 @@ import static org.gareplay.server.origin.VirtualCluster.PLAYOUT_DELAY_MS;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 
 import java.util.stream.IntStream;
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.emulator.disk.SimulatedDisk;
+import org.gareplay.protocol.record.Manifest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
