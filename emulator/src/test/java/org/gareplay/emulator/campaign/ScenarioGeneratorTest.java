@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.scenario.Action;
+import org.gareplay.emulator.scenario.Encoding;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioEvent;
 import org.gareplay.emulator.scenario.Target;
@@ -68,6 +69,21 @@ class ScenarioGeneratorTest {
     assertSpan(scenario -> scenario.phones().downlinkMbps().min(), 1, 8);
     assertSpan(scenario -> scenario.tower().delayMs().max(), 16, 300);
     assertSpan(scenario -> scenario.declared().downloaderLimitFactor(), 0.7, 1.3);
+  }
+
+  @Test
+  void optionsChangeOnlyTheEncoding() {
+    assertThat(SCENARIOS)
+        .extracting(scenario -> scenario.streams().get(0).encoding().segmentMs())
+        .containsOnly(200, 2000);
+    for (Scenario scenario : SCENARIOS.subList(0, 20)) {
+      Scenario narrowed =
+          ScenarioGenerator.generateScenario(
+              scenario.seed(), new ScenarioGenerator.Options(true, 2000));
+      assertThat(scenario.streams().get(0).encoding().lowerMbps()).endsWith(0.4);
+      assertThat(narrowed.streams().get(0).encoding()).isEqualTo(Encoding.DEFAULT);
+      assertThat(narrowed.events()).isEqualTo(scenario.events());
+    }
   }
 
   private static void assertSpan(ToDoubleFunction<Scenario> property, double min, double max) {

@@ -18,6 +18,7 @@ import org.gareplay.emulator.realtime.radio.LagCounter;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
@@ -59,6 +60,40 @@ class EmulationTest {
   }
 
   @Test
+  void serverFaultsAndRenditionsWorkOnRealProcesses() throws IOException {
+    Scenario scenario =
+        parseScenario(
+            "duration_s=16",
+            "origin.replicas=3",
+            "radio.rssi=false",
+            "streams.0.segment_ms=500",
+            "streams.0.renditions_mbps=[0.1]",
+            """
+   clips=[{"name": "goal", "at_s": 1, "duration_s": 1, "segment_ms": 500, "renditions_mbps": [0.1], "audience": 0.5}]""",
+            """
+   events=[{"at_s": 1, "duration_s": 1, "action": "cut", "links": ["origin"], "leader_only": true, "target": {"role": "edge"}},
+           {"at_s": 1, "duration_s": 1, "action": "clock_step", "offset_ms": 600000, "target": {"role": "origin_leader"}},
+           {"at_s": 3.3, "duration_s": 1, "action": "crash", "target": {"role": "camera"}},
+           {"at_s": 8, "duration_s": 1, "action": "crash", "disk_age_s": 5, "target": {"role": "origin", "count": 1}}]""");
+    try (Emulation emulation =
+        Emulation.start(scenario, new EmulationOptions(directory, 8, false, false, null))) {
+      Report report = emulation.awaitReport(timeS -> {});
+      assertThat(report.json().path("warnings").toString()).doesNotContain("ended unexpectedly");
+    }
+
+    assertThat(Histories.readEvents(directory, HistoryEvent.Captured.class))
+        .extracting(HistoryEvent.Captured::segment)
+        .contains(6, 12)
+        .doesNotContain(7, 11);
+    assertThat(Histories.readEvents(directory, HistoryEvent.Published.class))
+        .extracting(HistoryEvent.Published::segment)
+        .contains(0, 6);
+    assertThat(Histories.readEvents(directory, HistoryEvent.ClipPublished.class))
+        .singleElement()
+        .matches(clip -> clip.renditions().size() == 2);
+  }
+
+  @Test
   void warmUpLeavesNoSegmentsInTheRun() throws IOException {
     try (Emulation emulation =
         Emulation.start(
@@ -88,7 +123,7 @@ class EmulationTest {
                 "live",
                 directory.resolve("spool"),
                 saved::complete)) {
-      publisher.addChunk(Layers.createChunk(source, 5000, 2000, true), true);
+      publisher.addChunk(new CaptureChunk(Layers.createChunk(source, 5000, 2000, true)), true);
       saved.get();
       List<ProcessHandle> servers = listProcesses("ORIGIN|EDGE");
       for (String target : List.of("{\"role\": \"origin\"}", "{\"role\": \"edge\"}", "{}")) {
