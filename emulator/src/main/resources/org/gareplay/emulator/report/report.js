@@ -31,7 +31,7 @@ function drawFigures() {
   const tiles = {
     "Full quality": formatPercent(report.full_share, 3),
     "Moving video": formatPercent(report.motion_share, 3),
-    "Played bitrate": report.played_mbps === null ? "n/a" : `${report.played_mbps.toFixed(2)} Mbit/s`,
+    "Played Mbit/s": report.played_mbps?.toFixed(2) ?? "n/a",
     "Worst cluster": formatPercent(report.worst_cluster_full_share, 3),
     "Wait, p99": report.wait_p99_ms === null ? "∞" : `${Math.round(report.wait_p99_ms)} ms`,
     "Tower copies": report.tower_copies?.toFixed(2) ?? "n/a",
