@@ -85,7 +85,7 @@ public final class OriginBenchmark {
   }
 
   private void fillMatch(int segmentCount, int clipCount) throws Exception {
-    List<LayerChunk> segments = recording.getWholeSegments();
+    List<LayerChunk> segments = recording.getWholeSegments(0);
     try (PublisherClient publisher = startPublisher("live")) {
       measureAction(
           "publish lag, whole segment, 4 Mbit/s",
@@ -106,7 +106,7 @@ public final class OriginBenchmark {
 
   private void measurePublishLag() throws Exception {
     LayerChunk segment =
-        BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 12, 1).getWholeSegments().get(0);
+        BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 12, 1).getWholeSegments(0).get(0);
     try (PublisherClient publisher = startPublisher("fast")) {
       measureAction(
           "publish lag, whole segment, 12 Mbit/s", 100, index -> publishChunk(publisher, segment));
@@ -135,7 +135,7 @@ public final class OriginBenchmark {
       measureAction(route, 20, index -> sendRequest(index, route.formatted(index), new byte[0]));
     }
     for (int segmentCount : List.of(3, 30)) {
-      byte[] file = new Recording(recording.segments().subList(0, segmentCount)).toMp4();
+      byte[] file = new Recording(recording.format(), recording.segments().subList(0, segmentCount)).toMp4();
       measureAction(
           "POST uploads, " + 2 * segmentCount + " s",
           3,
@@ -162,7 +162,7 @@ public final class OriginBenchmark {
 
   private void measureRecovery() throws Exception {
     try (PublisherClient publisher = startPublisher("failover")) {
-      LayerChunk segment = recording.getWholeSegments().get(0);
+      LayerChunk segment = recording.getWholeSegments(0).get(0);
       publishChunk(publisher, segment);
       for (int run = 0; run < 3; run++) {
         int leaderId =

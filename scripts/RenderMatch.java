@@ -28,6 +28,11 @@ public final class RenderMatch {
   /** A multiple of 8 s, which is a whole number of both segments and AAC frames. */
   private static final int PERIOD_S = 16;
 
+  /** A murmur that rises with the attack and peaks after the goal at 9 s. */
+  private static final String CROWD_NOISE =
+      "anoisesrc=r=48000:c=pink:seed=1,highpass=200,lowpass=1400,"
+          + "volume=eval=frame:volume='0.15+0.2*exp(-pow(t-8,2)/4)+0.7*exp(-pow(t-10.3,2)/2)'";
+
   /** Each waypoint is a time, x, y and the height of the arc to the next waypoint. */
   private static final double[][] BALL_PATH = {
     {0, 0, 0, 0}, {1.3, -7, -9, 0}, {2.8, 9, -21, 7}, {5.2, 27, 15, 0}, {6.6, 41, 21, 4},
@@ -74,12 +79,11 @@ public final class RenderMatch {
     System.setProperty("java.awt.headless", "true");
     for (String view : List.of("main", "goal")) {
       String command =
-          ("ffmpeg -v error -y -f rawvideo -pix_fmt bgr24 -s %dx%d -r 30 -i pipe:0 -f lavfi -i"
-                  + " anullsrc=r=48000:cl=stereo -af atrim=start_sample=1024 -t %d -pix_fmt yuv420p"
-                  + " -c:v libx264 -preset veryslow -refs 4 -crf 32 -g 60 -sc_threshold 0 -bf 0"
-                  + " -x264-params repeat-headers=1 -c:a aac -video_track_timescale 90000 -movflags"
-                  + " empty_moov+default_base_moof+frag_keyframe+skip_trailer %s%s.mp4")
-              .formatted(WIDTH, HEIGHT, PERIOD_S, OUTPUT_PREFIX, view);
+          "ffmpeg -v error -y -f rawvideo -pix_fmt bgr24 -s %dx%d -r 30 -i pipe:0 -f lavfi -i %s"
+                  .formatted(WIDTH, HEIGHT, CROWD_NOISE)
+              + buildOutput(view + "-high", WIDTH, 33, "anull")
+              + buildOutput(view + "-medium", 640, 33, "volume=0")
+              + buildOutput(view + "-low", 416, 32, "volume=0");
       Process ffmpeg =
           new ProcessBuilder(command.split(" ")).redirectError(ProcessBuilder.Redirect.INHERIT).start();
       BufferedImage image = new BufferedImage(WIDTH, HEIGHT, BufferedImage.TYPE_3BYTE_BGR);
@@ -93,6 +97,16 @@ public final class RenderMatch {
         throw new IllegalStateException("ffmpeg exited with code " + ffmpeg.exitValue());
       }
     }
+  }
+
+  /** Every rendition plays the sound of the largest file. */
+  private static String buildOutput(String name, int width, int rateFactor, String audioFilter) {
+    return (" -vf scale=%d:-2:out_color_matrix=bt709,format=yuv420p -colorspace bt709"
+            + " -color_primaries bt709 -color_trc bt709 -af %s,atrim=start_sample=1024 -t %d"
+            + " -c:v libx264 -preset veryslow -refs 4 -crf %d -g 30 -sc_threshold 0 -bf 0"
+            + " -x264-params repeat-headers=1 -c:a aac -ac 2 -b:a 24k -video_track_timescale 90000"
+            + " -movflags empty_moov+default_base_moof+frag_keyframe+skip_trailer %s%s.mp4")
+        .formatted(width, audioFilter, PERIOD_S, rateFactor, OUTPUT_PREFIX, name);
   }
 
   private static Point getBallPosition(double timeS) {

@@ -9,7 +9,8 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.gareplay.media.LayerChunk;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.api.SegmentView;
 import org.gareplay.server.ingest.BuiltInCamera;
@@ -164,19 +165,21 @@ final class PublishCommand implements Callable<Integer> {
   }
 
   private @Nullable Camera openCamera() throws IOException {
+    StreamFormat format = new StreamFormat(2000, 2000, List.of((int) Math.round(mbps * 1000)));
     if (input != null) {
       return FfmpegCamera.open(
-          new CameraInput(input, ffmpegFormat, loop), new VideoFormat(width, height, mbps));
+          new CameraInput(input, ffmpegFormat, loop), new VideoFormat(width, height, format, 60));
     }
-    return builtInView == null ? null : new BuiltInCamera(builtInView, mbps);
+    return builtInView == null ? null : new BuiltInCamera(builtInView, format);
   }
 
   private void captureSegments(Camera camera, PublisherClient publisher) throws IOException {
     int segmentCount = 0;
-    LayerChunk chunk;
+    CaptureChunk chunk;
     while (segmentCount < maxSegmentCount && (chunk = camera.readChunk()) != null) {
-      segmentCount += chunk.endOfSegment() ? 1 : 0;
-      publisher.addChunk(chunk, segmentCount == maxSegmentCount || chunk.keyBytes().length == 0);
+      segmentCount += chunk.isEndOfSegment() ? 1 : 0;
+      publisher.addChunk(
+          chunk.renditions().get(0), segmentCount == maxSegmentCount || chunk.getDurationMs() == 0);
     }
   }
 

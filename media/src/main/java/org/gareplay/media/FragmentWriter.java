@@ -80,7 +80,7 @@ final class FragmentWriter {
             + TRUN_ENTRY_BYTES * samples.size();
   }
 
-  private static int countPayloadBytes(List<Sample> samples) {
+  static int countPayloadBytes(List<Sample> samples) {
     int byteCount = 0;
     for (Sample sample : samples) {
       byteCount += sample.range().length();

@@ -36,9 +36,4 @@ record Sample(
   Sample withTiming(long newDecodeTime, int newDuration) {
     return new Sample(buffer, range, newDecodeTime, newDuration, flags, compositionOffset);
   }
-
-  Sample withPayload(byte[] payload) {
-    return new Sample(
-        payload, new ByteRange(0, payload.length), decodeTime, duration, flags, compositionOffset);
-  }
 }

@@ -1,115 +1,81 @@
 package org.gareplay.media;
 
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Enumeration;
+import java.util.Iterator;
 import java.util.List;
 
 /**
- * Repeats a fragmented H.264 file as an endless stream with continuous timestamps, without
- * transcoding. Frames are padded to a bitrate with filler data, as a constant-bitrate encoder does.
+ * Repeats the frames of a fragmented MP4 file without end and without transcoding. The file starts
+ * at time 0 and lasts a whole number of video frames, audio frames and groups of pictures.
  */
 public final class VideoLoop {
-  private static final int FRAGMENT_MS = 200;
-  private static final int FILLER_NAL_TYPE = 12;
-
   /** Length prefix, NAL unit header and trailing bits. */
   private static final int MIN_FILLER_BYTES = 6;
 
   private final InitSegment init;
   private final Samples samples;
-  private final long videoPeriod;
-  private final long audioPeriod;
-  private final int fillerBytes;
-  private long videoIndex;
-  private long audioIndex;
-  private int fragmentCount;
 
-  private VideoLoop(byte[] file, double mbps) {
+  public VideoLoop(byte[] file) {
     init = InitSegment.parse(file);
     samples = FragmentParser.parseSamples(init, file);
-    videoPeriod = samples.getVideoDuration();
-    audioPeriod = videoPeriod * init.audio.timescale() / init.video.timescale();
+    long audioPeriod = init.convertToAudioTicks(samples.getVideoDuration());
     samples.audio().removeIf(sample -> sample.decodeTime() >= audioPeriod);
-    double targetBytes = mbps * 1e6 / 8 * videoPeriod / init.video.timescale();
-    fillerBytes = (int) ((targetBytes - file.length) / samples.video().size());
   }
 
   /**
-   * Returns the stream, in fragments of 200 ms.
+   * Pads frames with filler data, as a constant-bitrate encoder does.
    *
-   * @param file starts at time 0 and lasts a whole number of video and audio frames
-   * @param mbps the stream's bitrate; has no effect below the bitrate of {@code file}
+   * @param kbps the video's bitrate; has no effect below that of the file
    */
-  @SuppressWarnings("JdkObsolete") // SequenceInputStream requires an Enumeration.
-  public static InputStream openStream(byte[] file, double mbps) {
-    VideoLoop loop = new VideoLoop(file, mbps);
-    Enumeration<InputStream> fragments =
-        new Enumeration<>() {
-          @Override
-          public boolean hasMoreElements() {
-            return true;
-          }
-
-          @Override
-          public InputStream nextElement() {
-            return new ByteArrayInputStream(loop.createFragment());
-          }
-        };
-    return new SequenceInputStream(
-        new ByteArrayInputStream(loop.init.bytes), new SequenceInputStream(fragments)) {
-      @Override
-      public void close() {
-        // The inherited method would iterate over the endless enumeration.
-      }
-    };
+  public VideoSource openVideo(int kbps) {
+    long targetBytes = kbps * init.video.convertToMs(samples.getVideoDuration()) / 8;
+    long missingBytes = targetBytes - FragmentWriter.countPayloadBytes(samples.video());
+    int fillerBytes = (int) (missingBytes / samples.video().size());
+    Repetition frames = new Repetition(samples.video());
+    return new VideoSource(init.decoderConfig, () -> appendFiller(frames.readFrame(), fillerBytes));
   }
 
-  private byte[] createFragment() {
-    fragmentCount++;
-    Samples fragment = new Samples(new ArrayList<>(), new ArrayList<>());
-    long videoEndTime = fragmentCount * init.video.convertToTicks(FRAGMENT_MS);
-    for (Sample sample : repeatSamples(samples.video(), videoPeriod, videoIndex, videoEndTime)) {
-      fragment.video().add(appendFiller(sample));
-    }
-    long audioEndTime = fragmentCount * init.audio.convertToTicks(FRAGMENT_MS);
-    fragment.audio().addAll(repeatSamples(samples.audio(), audioPeriod, audioIndex, audioEndTime));
-    videoIndex += fragment.video().size();
-    audioIndex += fragment.audio().size();
-    return FragmentWriter.writeFragment(init, fragment);
+  public FrameSource openAudio() {
+    return new Repetition(samples.audio());
   }
 
-  /**
-   * Returns the endless track's samples from {@code startIndex} that start before {@code endTime}.
-   */
-  private static List<Sample> repeatSamples(
-      List<Sample> track, long period, long startIndex, long endTime) {
-    List<Sample> result = new ArrayList<>();
-    for (long index = startIndex; ; index++) {
-      Sample sample = track.get((int) (index % track.size()));
-      long decodeTime = sample.decodeTime() + index / track.size() * period;
-      if (decodeTime >= endTime) {
-        return result;
-      }
-      result.add(sample.withTiming(decodeTime, sample.duration()));
-    }
+  /** Returns the bitrate of the file's audio. */
+  public int getAudioKbps() {
+    long durationMs = init.video.convertToMs(samples.getVideoDuration());
+    return (int) (8L * FragmentWriter.countPayloadBytes(samples.audio()) / durationMs);
   }
 
-  private Sample appendFiller(Sample frame) {
+  private static byte[] appendFiller(byte[] frame, int fillerBytes) {
     if (fillerBytes < MIN_FILLER_BYTES) {
       return frame;
     }
-    byte[] payload = new byte[frame.range().length() + fillerBytes];
-    Arrays.fill(payload, (byte) 0xff);
-    ByteBuffer.wrap(payload)
-        .put(frame.buffer(), frame.range().offset(), frame.range().length())
-        .putInt(fillerBytes - 4)
-        .put((byte) FILLER_NAL_TYPE)
-        .put(payload.length - 1, (byte) 0x80);
-    return frame.withPayload(payload);
+    byte[] padded = new byte[frame.length + fillerBytes];
+    Arrays.fill(padded, (byte) 0xff);
+    ByteBuffer.wrap(padded)
+        .put(frame)
+        .putInt(fillerBytes - NalUnits.LENGTH_BYTES)
+        .put((byte) NalUnits.FILLER)
+        .put(padded.length - 1, (byte) 0x80);
+    return padded;
+  }
+
+  private static final class Repetition implements FrameSource {
+    private final List<Sample> track;
+    private Iterator<Sample> remaining;
+
+    Repetition(List<Sample> track) {
+      this.track = track;
+      remaining = track.iterator();
+    }
+
+    @Override
+    public byte[] readFrame() {
+      if (!remaining.hasNext()) {
+        remaining = track.iterator();
+      }
+      Sample frame = remaining.next();
+      return Arrays.copyOfRange(frame.buffer(), frame.range().offset(), frame.range().getEnd());
+    }
   }
 }

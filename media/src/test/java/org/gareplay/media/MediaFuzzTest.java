@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.code_intelligence.jazzer.mutation.annotation.NotNull;
 import com.code_intelligence.jazzer.mutation.annotation.WithLength;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -14,6 +13,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Parsers may reject input only with {@link MalformedMediaException}. JAZZER_FUZZ=1 fuzzes. */
 class MediaFuzzTest {
   private static final int MAX_INPUT_BYTES = 16_384;
+
+  private final Segment predecessor;
+
+  MediaFuzzTest() throws IOException {
+    predecessor = Segment.parse(TestStream.joinChunk(TestStream.readSegments().get(0)));
+  }
 
   static Stream<byte[]> createSegmentSeeds() throws IOException {
     return createVariants(TestStream.joinChunk(TestStream.readSegments().get(1)));
@@ -55,14 +60,11 @@ class MediaFuzzTest {
 
   @MethodSource("createSegmentSeeds")
   @FuzzTest(maxDuration = "1m")
-  void splitStream(byte @NotNull @WithLength(max = MAX_INPUT_BYTES) [] bytes) throws IOException {
+  void parseSuccessor(byte @NotNull @WithLength(max = MAX_INPUT_BYTES) [] bytes) {
     try {
-      for (LayerChunk segment : TestStream.splitSegments(new ByteArrayInputStream(bytes), 1)) {
-        byte[] joined = TestStream.joinChunk(segment);
-        var frames = FragmentParser.parseSamples(InitSegment.parse(joined), joined).video();
-        assertThat(segment.dependentBytes())
-            .hasSize(frames.stream().skip(1).mapToInt(frame -> frame.range().length()).sum());
-      }
+      Segment moved = Segment.parse(bytes, predecessor).moveAfter(null);
+      assertThat(moved.getStartMs()).isZero();
+      assertThat(moved.createFreeze(200).isContinuationOf(moved)).isTrue();
     } catch (MalformedMediaException expected) {
       // Rejection is a valid result.
     }

@@ -3,6 +3,7 @@ package org.gareplay.media;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
+import static org.gareplay.media.TestStream.getPayloads;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -67,6 +68,20 @@ class SegmentTest {
   }
 
   @Test
+  void keyOnlySegmentWithoutKeyFrameKeepsSourceAudioAndTiming() throws IOException {
+    List<LayerChunk> shortChunks = TestStream.readSegments(TestStream.createPackager(200, 0), 2);
+    Segment first = Segment.parse(TestStream.joinChunk(shortChunks.get(0)));
+    Segment source = Segment.parse(TestStream.joinChunk(shortChunks.get(1)), first);
+    Segment keyOnly = Segment.fromKeyLayer(shortChunks.get(1).keyBytes(), first);
+    assertThat(keyOnly.isContinuationOf(first)).isTrue();
+    assertThat(keyOnly.getDurationMs()).isEqualTo(200);
+    assertThat(getPayloads(keyOnly.getSamples().audio()))
+        .isEqualTo(getPayloads(source.getSamples().audio()));
+    assertThatThrownBy(() -> Segment.fromKeyLayer(shortChunks.get(1).keyBytes()))
+        .isInstanceOf(MalformedMediaException.class);
+  }
+
+  @Test
   void readsCodecsAndCroppedSize() {
     Segment segment = parseSource(0);
     assertThat(segment.getCodecs()).isEqualTo("avc1.64000a,mp4a.40.2");
@@ -101,13 +116,5 @@ class SegmentTest {
 
   private static List<Long> getAudioTimes(Segment segment) {
     return segment.getSamples().audio().stream().map(Sample::decodeTime).toList();
-  }
-
-  private static List<ByteBuffer> getPayloads(List<Sample> samples) {
-    return samples.stream()
-        .map(
-            sample ->
-                ByteBuffer.wrap(sample.buffer(), sample.range().offset(), sample.range().length()))
-        .toList();
   }
 }

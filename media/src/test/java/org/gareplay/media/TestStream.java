@@ -2,9 +2,9 @@ package org.gareplay.media;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,8 +18,6 @@ import java.util.List;
  * </pre>
  */
 final class TestStream {
-  static final int FRAMES_PER_SEGMENT = 60;
-
   private TestStream() {}
 
   static byte[] readBytes() throws IOException {
@@ -28,23 +26,41 @@ final class TestStream {
     }
   }
 
+  /** Returns the file's four segments of 2 s. */
   static List<LayerChunk> readSegments() throws IOException {
-    return splitSegments(new ByteArrayInputStream(readBytes()), Integer.MAX_VALUE);
+    return readSegments(createPackager(2000, 0), 4);
   }
 
-  static List<LayerChunk> splitSegments(InputStream input, int maxCount) throws IOException {
-    SegmentSplitter splitter = new SegmentSplitter(input, FRAMES_PER_SEGMENT);
+  /** Repeats the file as one rendition, whose video is padded to {@code videoKbps}. */
+  static Packager createPackager(int segmentMs, int videoKbps) throws IOException {
+    VideoLoop loop = new VideoLoop(readBytes());
+    return new Packager(
+        new StreamFormat(segmentMs, 2000, List.of(1000)),
+        30,
+        List.of(loop.openVideo(videoKbps)),
+        loop.openAudio());
+  }
+
+  static List<LayerChunk> readSegments(Packager packager, int maxCount) throws IOException {
     List<LayerChunk> segments = new ArrayList<>();
     List<LayerChunk> chunks = new ArrayList<>();
-    LayerChunk chunk;
-    while (segments.size() < maxCount && (chunk = splitter.readChunk()) != null) {
-      chunks.add(chunk);
-      if (chunk.endOfSegment()) {
+    CaptureChunk chunk;
+    while (segments.size() < maxCount && (chunk = packager.readChunk()) != null) {
+      chunks.add(chunk.renditions().get(0));
+      if (chunk.isEndOfSegment()) {
         segments.add(Layers.mergeChunks(chunks));
         chunks.clear();
       }
     }
     return segments;
+  }
+
+  static List<ByteBuffer> getPayloads(List<Sample> samples) {
+    return samples.stream()
+        .map(
+            sample ->
+                ByteBuffer.wrap(sample.buffer(), sample.range().offset(), sample.range().length()))
+        .toList();
   }
 
   static byte[] joinChunk(LayerChunk chunk) {

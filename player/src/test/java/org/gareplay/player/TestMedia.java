@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.media.LayerChunk;
-import org.gareplay.server.ingest.Recording;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.server.ingest.Transcoder;
 import org.gareplay.server.ingest.VideoFormat;
 
@@ -26,13 +26,13 @@ final class TestMedia {
     String name = "source-" + width + ".mp4";
     runFfmpeg(
         directory,
-        "-y -f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine -t " + 2 * gopCount + " " + name);
-    Recording recording =
-        Transcoder.transcodeFile(
-            directory.resolve(name), new VideoFormat(width, width * 9 / 16, 0.3), gopCount);
-    return segmentMs == 2000
-        ? recording.getWholeSegments()
-        : recording.segments().stream().flatMap(List::stream).toList();
+        "-y -f lavfi -i testsrc2=s=320x180:r=30 -f lavfi -i sine -t " + 2 * gopCount + " " + name);
+    StreamFormat stream = new StreamFormat(segmentMs, 2000, List.of(300));
+    return Transcoder.transcodeFile(
+            directory.resolve(name),
+            new VideoFormat(width, width * 9 / 16, stream),
+            gopCount * stream.getSegmentsPerGop())
+        .getWholeSegments(0);
   }
 
   /** Returns the lines of standard output, and asserts that ffmpeg reported no error. */

@@ -3,12 +3,14 @@ package org.gareplay.cli.demo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.scenario.StreamSettings;
-import org.gareplay.media.LayerChunk;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.runtime.PublisherClient;
 
@@ -26,7 +28,9 @@ final class DemoCamera implements AutoCloseable {
       Emulation emulation, StreamSettings stream, BuiltInCamera.View view, Path spoolDirectory)
       throws IOException {
     streamName = stream.name();
-    camera = new BuiltInCamera(view, stream.mbps());
+    camera =
+        new BuiltInCamera(
+            view, new StreamFormat(2000, 2000, List.of((int) Math.round(stream.mbps() * 1000))));
     publisher =
         PublisherClient.start(
             emulation.getVenue(),
@@ -50,8 +54,8 @@ final class DemoCamera implements AutoCloseable {
 
   private void publishChunks() {
     try {
-      for (LayerChunk chunk = camera.readChunk(); chunk != null; chunk = camera.readChunk()) {
-        publisher.addChunk(chunk, /* endOfFeed= */ false);
+      for (CaptureChunk chunk = camera.readChunk(); chunk != null; chunk = camera.readChunk()) {
+        publisher.addChunk(chunk.renditions().get(0), /* endOfFeed= */ false);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

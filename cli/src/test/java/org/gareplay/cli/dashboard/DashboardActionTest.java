@@ -53,7 +53,7 @@ class DashboardActionTest extends DashboardFixture {
     for (String stream : List.of("main", "goal")) {
       try (PublisherClient publisher =
           PublisherClient.start(venue, keys, stream, directory.resolve(stream), manifest -> {})) {
-        publisher.addChunk(RECORDING.getWholeSegments().get(0), true);
+        publisher.addChunk(RECORDING.getWholeSegments(0).get(0), true);
         assertThat(publisher.awaitDrained(Duration.ofSeconds(30))).isTrue();
       }
     }
@@ -194,7 +194,7 @@ class DashboardActionTest extends DashboardFixture {
   }
 
   private void uploadClip(String name, String title, Clip.State state) {
-    Upload upload = new Upload(name, title, 7, state, RECORDING.getWholeSegments());
+    Upload upload = new Upload(name, title, 7, state, RECORDING.getWholeSegments(0));
     assertThat(origin.getReplica().uploadClip(upload).join().isOk()).isTrue();
   }
 

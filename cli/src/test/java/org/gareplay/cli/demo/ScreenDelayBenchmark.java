@@ -15,6 +15,7 @@ import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.realtime.EmulationOptions;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.player.FanServer;
@@ -129,7 +130,8 @@ class ScreenDelayBenchmark {
   }
 
   private static Void publishChunks(Camera camera, PublisherClient publisher) throws IOException {
-    for (LayerChunk chunk = camera.readChunk(); chunk != null; chunk = camera.readChunk()) {
+    for (CaptureChunk capture = camera.readChunk(); capture != null; capture = camera.readChunk()) {
+      LayerChunk chunk = capture.renditions().get(0);
       publisher.addChunk(chunk, /* endOfFeed= */ false);
     }
     return null;
@@ -138,7 +140,8 @@ class ScreenDelayBenchmark {
   private static int relaySegments(Camera camera, ScriptedClient client) throws IOException {
     List<LayerChunk> chunks = new ArrayList<>();
     int segmentCount = 0;
-    for (LayerChunk chunk = camera.readChunk(); chunk != null; chunk = camera.readChunk()) {
+    for (CaptureChunk capture = camera.readChunk(); capture != null; capture = camera.readChunk()) {
+      LayerChunk chunk = capture.renditions().get(0);
       chunks.add(chunk);
       if (chunk.endOfSegment()) {
         int number = segmentCount++;

@@ -25,21 +25,10 @@ final class FileVideo {
   FileVideo(int streamIndex, Path file, StreamFormat format, int segmentCount) throws IOException {
     int groupLength = format.getSegmentsPerGop();
     try {
-      if (format.segmentMs() != 2000 || groupLength > 1 || format.getRenditionCount() > 1) {
-        throw new IOException("a file requires 2 s segments and one rendition");
-      }
+      VideoFormat limits =
+          new VideoFormat(VideoFormat.DEFAULT.width(), VideoFormat.DEFAULT.height(), format);
       List<List<CaptureChunk>> transcoded =
-          Transcoder.transcodeFile(
-                  file,
-                  new VideoFormat(
-                      VideoFormat.DEFAULT.width(),
-                      VideoFormat.DEFAULT.height(),
-                      format.renditionKbps().get(0) / 1e3),
-                  segmentCount + 1)
-              .segments()
-              .stream()
-              .map(chunks -> chunks.stream().map(CaptureChunk::new).toList())
-              .toList();
+          Transcoder.transcodeFile(file, limits, segmentCount + groupLength).segments();
       if (transcoded.size() < groupLength) {
         throw new IOException("the video is shorter than gop_ms " + format.gopMs());
       }

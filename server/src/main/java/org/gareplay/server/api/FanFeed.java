@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.protocol.record.Manifest;
@@ -166,7 +167,8 @@ final class FanFeed {
    */
   private boolean readSegment(Consumer<LayerChunk> sink) throws IOException {
     ByteArrayOutputStream segment = new ByteArrayOutputStream();
-    for (LayerChunk chunk = camera.readChunk(); chunk != null; chunk = camera.readChunk()) {
+    for (CaptureChunk capture = camera.readChunk(); capture != null; capture = camera.readChunk()) {
+      LayerChunk chunk = capture.renditions().get(0);
       lastInputNs = System.nanoTime();
       sink.accept(chunk);
       segment.writeBytes(Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes()));

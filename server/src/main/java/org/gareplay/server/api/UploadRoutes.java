@@ -71,7 +71,7 @@ final class UploadRoutes {
               title,
               phoneId,
               operator ? Clip.State.PUBLISHED : Clip.State.PENDING,
-              recording.getWholeSegments());
+              recording.getWholeSegments(0));
       ClipRoutes.sendClip(
           replica,
           context.status(HttpStatus.CREATED),

@@ -3,10 +3,17 @@ package org.gareplay.server.ingest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import org.gareplay.media.LayerChunk;
+import java.util.function.BooleanSupplier;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.Packager;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.media.VideoLoop;
+import org.gareplay.media.VideoSource;
 import org.jspecify.annotations.Nullable;
 
 /** An endless generated match that needs no ffmpeg. {@code scripts/RenderMatch.java} renders it. */
@@ -17,47 +24,86 @@ public final class BuiltInCamera implements Camera {
     GOAL
   }
 
-  private final PacedSplitter splitter;
-  private boolean withinSegment;
+  /** The files' key-frame interval. */
+  private static final int FILE_GOP_MS = 1000;
+
+  private final StreamFormat format;
+  private final Packager packager;
+  private @Nullable Pacer pacer;
   private volatile boolean closed;
 
-  /** Pads the video to {@code mbps}, so that it loads the network as a real camera does. */
-  public BuiltInCamera(View view, double mbps) {
-    splitter = new PacedSplitter(openStream(view, mbps));
+  /** Pads each rendition to its bitrate, so that it loads the network as a real camera does. */
+  public BuiltInCamera(View view, StreamFormat format) {
+    this.format = format;
+    packager = createPackager(view, format, () -> closed);
   }
 
   /** Returns the first {@code segmentCount} segments without waiting. */
-  public static Recording createRecording(View view, double mbps, int segmentCount) {
+  public static Recording createRecording(View view, StreamFormat format, int segmentCount) {
     try {
-      return Transcoder.readRecording(openStream(view, mbps), segmentCount);
+      Packager packager = createPackager(view, format, () -> false);
+      return Recording.readSegments(format, packager::readChunk, segmentCount);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static InputStream openStream(View view, double mbps) {
-    String name = "match-" + view.name().toLowerCase(Locale.ROOT) + ".mp4";
-    try (InputStream file =
-        Objects.requireNonNull(BuiltInCamera.class.getResourceAsStream(name), name)) {
-      return VideoLoop.openStream(file.readAllBytes(), mbps);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** Returns one rendition in segments of 2 s. */
+  public static Recording createRecording(View view, double mbps, int segmentCount) {
+    List<Integer> kbps = List.of((int) Math.round(mbps * 1000));
+    return createRecording(view, new StreamFormat(2000, 2000, kbps), segmentCount);
   }
 
   @Override
-  public @Nullable LayerChunk readChunk() throws IOException {
-    if (closed && !withinSegment) {
-      return null;
+  public StreamFormat getFormat() {
+    return format;
+  }
+
+  @Override
+  public @Nullable CaptureChunk readChunk() throws IOException {
+    if (pacer == null) {
+      pacer = new Pacer();
     }
-    LayerChunk chunk =
-        closed ? new LayerChunk(new byte[0], new byte[0], 0, true) : splitter.readChunk();
-    withinSegment = chunk != null && !chunk.endOfSegment();
-    return chunk;
+    return pacer.awaitCapture(packager.readChunk(), Duration.ZERO);
   }
 
   @Override
   public void close() {
     closed = true;
+  }
+
+  private static Packager createPackager(View view, StreamFormat format, BooleanSupplier ended) {
+    if (format.gopMs() % FILE_GOP_MS != 0) {
+      throw new IllegalArgumentException(
+          "the built-in video's key-frame interval must be a multiple of "
+              + FILE_GOP_MS
+              + " ms, got "
+              + format.gopMs());
+    }
+    VideoLoop soundtrack = readLoop(view, "high");
+    List<VideoSource> renditions = new ArrayList<>();
+    for (int index = 0; index < format.getRenditionCount(); index++) {
+      int kbps = format.renditionKbps().get(index);
+      double scale = VideoFormat.getScale(format, index);
+      String size = scale > 0.75 ? "high" : scale > 0.5 ? "medium" : "low";
+      VideoSource source =
+          readLoop(view, size).openVideo(VideoFormat.getVideoKbps(kbps, soundtrack.getAudioKbps()));
+      renditions.add(
+          new VideoSource(
+              source.decoderConfig(),
+              () -> ended.getAsBoolean() ? null : source.frames().readFrame()));
+    }
+    return new Packager(
+        format, VideoFormat.BASE_FRAMES_PER_SECOND, renditions, soundtrack.openAudio());
+  }
+
+  private static VideoLoop readLoop(View view, String size) {
+    String name = "match-" + view.name().toLowerCase(Locale.ROOT) + "-" + size + ".mp4";
+    try (InputStream file =
+        Objects.requireNonNull(BuiltInCamera.class.getResourceAsStream(name), name)) {
+      return new VideoLoop(file.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -2,19 +2,23 @@ package org.gareplay.server.ingest;
 
 import java.io.Closeable;
 import java.io.IOException;
-import org.gareplay.media.LayerChunk;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
 import org.jspecify.annotations.Nullable;
 
-/** A live source of layer chunks. One thread reads; any thread may close it. */
+/** A live source of chunks. One thread reads; any thread may close it. */
 public interface Camera extends Closeable {
+  StreamFormat getFormat();
+
   /**
-   * Blocks until the next chunk has been captured. The last chunk always closes its segment, and is
-   * empty if the source ended within a segment.
+   * Blocks until the next chunk has been captured. If the source ends or is interrupted within a
+   * segment, an empty chunk closes that segment. After an interruption, the next segment starts
+   * with a key frame.
    *
    * @return null after the end of the source or {@link #close}
-   * @throws InvalidVideoException if the source cannot be opened or fails
+   * @throws InvalidVideoException if the source fails for good
    */
-  @Nullable LayerChunk readChunk() throws IOException;
+  @Nullable CaptureChunk readChunk() throws IOException;
 
   @Override
   void close();

@@ -1,67 +1,119 @@
 package org.gareplay.server.ingest;
 
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import org.gareplay.media.LayerChunk;
-import org.gareplay.media.MalformedMediaException;
+import java.time.Duration;
+import java.util.regex.Pattern;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Encodes a file, a capture device or a URL in real time. */
+/**
+ * Encodes a file, a capture device or a URL in real time. A file ends. A device or a stream is
+ * opened again whenever it ends, fails or stalls, until the camera is closed.
+ */
 public final class FfmpegCamera implements Camera {
-  private final FfmpegProcess process;
-  private final PacedSplitter splitter;
-  private final String inputName;
+  private static final Logger LOGGER = LoggerFactory.getLogger(FfmpegCamera.class);
+  private static final Duration MIN_RETRY_INTERVAL = Duration.ofMillis(500);
 
-  FfmpegCamera(FfmpegProcess process, String inputName) {
-    this.process = process;
-    this.inputName = inputName;
-    splitter = new PacedSplitter(process.getStandardOutput());
+  /** A live source may start with a backlog, such as a server's cached group of pictures. */
+  private static final Duration MAX_LIVE_LEAD = Duration.ofSeconds(10);
+
+  /** Errors in the command line, or features that this build of ffmpeg lacks. */
+  private static final Pattern PERMANENT_ERROR =
+      Pattern.compile("Protocol not found|Unknown input format|Option .*not found");
+
+  private final Input input;
+  private final boolean http;
+  private final VideoFormat format;
+  private Pipeline pipeline;
+  private Pacer pacer = new Pacer();
+  private long openedNs = System.nanoTime();
+  private @Nullable String reportedProblem;
+  private boolean closed;
+
+  private FfmpegCamera(Input input, boolean http, VideoFormat format) throws IOException {
+    this.input = input;
+    this.http = http;
+    this.format = format;
+    pipeline = new Pipeline(input, format);
   }
 
   /**
-   * Starts ffmpeg. Errors of a device or a URL are reported by {@link #readChunk}.
+   * Starts ffmpeg.
    *
-   * @throws InvalidVideoException if the input is a file without video
-   * @throws FfmpegMissingException if ffmpeg is not installed
+   * @throws InvalidVideoException if the input is a missing file or one without video
+   * @throws FfmpegMissingException if no suitable ffmpeg is installed
    */
   public static FfmpegCamera open(CameraInput input, VideoFormat format) throws IOException {
-    List<String> arguments = new ArrayList<>();
-    if (input.ffmpegFormat() != null) {
-      arguments.addAll(List.of("-f", input.ffmpegFormat()));
-    }
-    TransferFunction transfer = TransferFunction.SDR;
-    if (new File(input.location()).isFile()) {
-      arguments = FfmpegArguments.buildFileInput(arguments, Path.of(input.location()));
-      transfer = VideoProbe.probeInput(arguments, input.location()).transfer();
-    } else {
-      arguments.addAll(List.of("-i", input.location()));
-    }
-    if (input.loop()) {
-      arguments.addAll(0, List.of("-stream_loop", "-1"));
-    }
-    List<String> command = FfmpegArguments.buildLiveCommand(arguments, format, transfer);
-    return new FfmpegCamera(new FfmpegProcess("ffmpeg", command), input.location());
+    return new FfmpegCamera(input.resolveInput(), input.isHttp(), format);
   }
 
   @Override
-  public @Nullable LayerChunk readChunk() throws IOException {
-    try {
-      LayerChunk chunk = splitter.readChunk();
-      if (chunk == null) {
-        process.checkExit(inputName);
+  public StreamFormat getFormat() {
+    return format.stream();
+  }
+
+  @Override
+  public @Nullable CaptureChunk readChunk() throws IOException {
+    while (true) {
+      String problem;
+      try {
+        CaptureChunk chunk = pipeline.readChunk();
+        if (chunk != null) {
+          reportRecovery();
+          return pacer.awaitCapture(chunk, isFinite() ? Duration.ZERO : MAX_LIVE_LEAD);
+        }
+        if (isFinite()) {
+          return null;
+        }
+        problem = input.name() + " has ended";
+      } catch (InvalidVideoException e) {
+        problem = String.valueOf(e.getMessage());
+        if (input.stallTimeout() == null || PERMANENT_ERROR.matcher(problem).find()) {
+          throw e;
+        }
       }
-      return chunk;
-    } catch (MalformedMediaException e) {
-      throw new IOException(
-          "unsupported ffmpeg output for " + inputName + ": " + e.getMessage(), e);
+      if (!reopenInput(problem)) {
+        return null;
+      }
     }
   }
 
   @Override
-  public void close() {
-    process.close();
+  public synchronized void close() {
+    closed = true;
+    pipeline.close();
+  }
+
+  private boolean isFinite() {
+    return input.stallTimeout() == null || (http && pipeline.getDecoder().isFinite());
+  }
+
+  /** Returns false if the camera has been closed. */
+  private boolean reopenInput(String problem) throws IOException {
+    pipeline.close();
+    Pacer.sleepUntil(openedNs + MIN_RETRY_INTERVAL.toNanos());
+    synchronized (this) {
+      if (closed) {
+        return false;
+      }
+      pipeline = new Pipeline(input, format);
+    }
+    openedNs = System.nanoTime();
+    pacer = new Pacer();
+    if (!problem.equals(reportedProblem)) {
+      reportedProblem = problem;
+      LOGGER.atWarn().addKeyValue("reason", problem).log("no video; opening the input again");
+    }
+    return true;
+  }
+
+  private void reportRecovery() {
+    if (reportedProblem != null) {
+      reportedProblem = null;
+      LOGGER.atInfo().addKeyValue("input", input.name()).log("video resumed");
+    }
   }
 }

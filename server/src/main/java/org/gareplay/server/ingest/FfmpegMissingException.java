@@ -2,11 +2,11 @@ package org.gareplay.server.ingest;
 
 import java.io.IOException;
 
-/** Signals that {@code ffmpeg} or {@code ffprobe} cannot be started. */
+/** Signals that {@code ffmpeg} or {@code ffprobe} is absent, too old or unable to encode. */
 public final class FfmpegMissingException extends IOException {
   private static final long serialVersionUID = 1L;
 
-  FfmpegMissingException(String program, IOException cause) {
-    super("cannot run " + program + ": install ffmpeg 5.1 or newer and add it to PATH", cause);
+  FfmpegMissingException(String problem) {
+    super(problem + "; install ffmpeg 5.1 or newer, with libx264, and add it to PATH");
   }
 }

@@ -8,30 +8,56 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A running {@code ffmpeg} or {@code ffprobe} whose result is on standard output. */
 final class FfmpegProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FfmpegProcess.class);
+  private static final Pattern ERROR_LINE = Pattern.compile("\\[(?:error|fatal)] (.*)");
+
+  /** Builds from Git have no release number, so the library's version identifies 5.1. */
+  private static final Pattern LIBRARY_VERSION = Pattern.compile("libavformat +(\\d+)\\. *(\\d+)");
+
+  private static final int MIN_LIBRARY_VERSION = 59_027;
+  private static final Set<String> SUPPORTED_PROGRAMS = ConcurrentHashMap.newKeySet();
 
   private final Process process;
-  private final CompletableFuture<String> errorMessage = new CompletableFuture<>();
+  private final CompletableFuture<String> lastError = new CompletableFuture<>();
+  private volatile @Nullable Duration expiredTimeout;
   private volatile boolean closed;
 
-  FfmpegProcess(String program, List<String> arguments) throws FfmpegMissingException {
-    List<String> command = new ArrayList<>(List.of(program, "-loglevel", "repeat+error"));
+  FfmpegProcess(String program, List<String> arguments) throws IOException {
+    this(program, arguments, line -> {}, () -> {});
+  }
+
+  /** Calls {@code logListener} with each line of the log and then {@code endListener}. */
+  FfmpegProcess(
+      String program, List<String> arguments, Consumer<String> logListener, Runnable endListener)
+      throws IOException {
+    checkVersion(program);
+    List<String> command =
+        new ArrayList<>(List.of(program, "-hide_banner", "-loglevel", "repeat+level+info"));
     command.addAll(arguments);
-    try {
-      process = new ProcessBuilder(command).start();
-    } catch (IOException e) {
-      throw new FfmpegMissingException(program, e);
-    }
-    Thread reader = new Thread(this::readErrors, program + "-stderr");
+    process = startProcess(command);
+    Thread reader = new Thread(() -> readLog(logListener, endListener), program + "-log");
     reader.setDaemon(true);
     reader.start();
+  }
+
+  /** Formats {@code template} and splits it at spaces, so {@code values} must not be user text. */
+  @SuppressWarnings("AnnotateFormatMethod") // Error Prone's annotations are not a dependency.
+  static List<String> formatArguments(String template, Object... values) {
+    return List.of(String.format(Locale.ROOT, template, values).split(" "));
   }
 
   /** Kills the process after {@code timeout}, which makes {@link #checkExit} fail. */
@@ -42,8 +68,7 @@ final class FfmpegProcess implements AutoCloseable {
             .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
             .exceptionally(
                 timedOut -> {
-                  errorMessage.complete(
-                      "processing exceeded the timeout of " + timeout.toSeconds() + " s");
+                  expiredTimeout = timeout;
                   killProcess();
                   return process;
                 });
@@ -58,12 +83,24 @@ final class FfmpegProcess implements AutoCloseable {
     return process.getInputStream();
   }
 
-  /** Waits for the exit, and throws if it was a failure that {@link #close} did not cause. */
-  void checkExit(String inputName) throws InvalidVideoException {
-    if (process.onExit().join().exitValue() != 0 && !closed) {
-      throw new InvalidVideoException(
-          "cannot read " + inputName + " as a video: " + errorMessage.join());
+  /** Waits for the exit, and returns the error of a failure that {@link #close} did not cause. */
+  @Nullable String awaitFailure() {
+    return process.onExit().join().exitValue() != 0 && !closed ? lastError.join() : null;
+  }
+
+  /** Waits for the exit, and blames a failure on {@code input}. */
+  void checkExit(Input input) throws InvalidVideoException {
+    String error = awaitFailure();
+    if (error == null) {
+      return;
     }
+    Duration timeout = expiredTimeout;
+    if (timeout != null) {
+      throw new InvalidVideoException(
+          "processing " + input.name() + " exceeded the timeout of " + timeout.toSeconds() + " s");
+    }
+    throw new InvalidVideoException(
+        "cannot read " + input.name() + " as a video" + (input.trusted() ? ": " + error : ""));
   }
 
   @Override
@@ -73,22 +110,60 @@ final class FfmpegProcess implements AutoCloseable {
     process.onExit().join();
   }
 
+  private static void checkVersion(String program) throws IOException {
+    if (SUPPORTED_PROGRAMS.contains(program)) {
+      return;
+    }
+    String output;
+    try (InputStream stream = startProcess(List.of(program, "-version")).getInputStream()) {
+      output = new String(stream.readAllBytes(), StandardCharsets.UTF_8);
+    }
+    Matcher version = LIBRARY_VERSION.matcher(output);
+    if (!version.find()) {
+      throw new FfmpegMissingException(program + " -version reports no version");
+    }
+    if (Integer.parseInt(version.group(1)) * 1000 + Integer.parseInt(version.group(2))
+        < MIN_LIBRARY_VERSION) {
+      throw new FfmpegMissingException(output.split(" Copyright|\\R", 2)[0] + " is too old");
+    }
+    SUPPORTED_PROGRAMS.add(program);
+  }
+
+  private static Process startProcess(List<String> command) throws FfmpegMissingException {
+    try {
+      ProcessBuilder builder = new ProcessBuilder(command);
+      builder.environment().put("AV_LOG_FORCE_NOCOLOR", "1");
+      return builder.start();
+    } catch (IOException e) {
+      FfmpegMissingException missing = new FfmpegMissingException("cannot run " + command.get(0));
+      missing.initCause(e);
+      throw missing;
+    }
+  }
+
   /** Unlike {@link Process#destroyForcibly}, this lets a reader reach the end of the output. */
   private void killProcess() {
     process.toHandle().destroyForcibly();
   }
 
-  private void readErrors() {
-    String cause = "ffmpeg was terminated";
+  private void readLog(Consumer<String> logListener, Runnable endListener) {
+    String error = "ffmpeg was terminated";
     try (BufferedReader reader = process.errorReader(StandardCharsets.UTF_8)) {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        LOGGER.debug("ffmpeg: {}", line);
-        // The text before the last colon repeats the input's path, which a fan must not see.
-        cause = line.substring(line.lastIndexOf(": ") + 1).strip();
+        Matcher errorLine = ERROR_LINE.matcher(line);
+        if (errorLine.find()) {
+          // The text before the last colon repeats the input's path or URL, which may be secret.
+          String message = errorLine.group(1);
+          error = message.substring(message.lastIndexOf(": ") + 1).strip();
+          LOGGER.debug("ffmpeg: {}", error);
+        }
+        logListener.accept(line);
       }
     } catch (IOException e) {
-      cause = e.toString();
+      error = e.toString();
+    } finally {
+      lastError.complete(error);
+      endListener.run();
     }
-    errorMessage.complete(cause);
   }
 }

@@ -16,15 +16,15 @@ public final class Thumbnails {
   public static byte[] createJpeg(byte[] segmentOrMp4, Path temporaryDirectory) throws IOException {
     Path file = Files.createTempFile(temporaryDirectory, "thumbnail", ".mp4");
     try {
-      List<String> arguments =
-          FfmpegArguments.buildFileInput(
-              List.of("-nostdin", "-threads", "1", "-f", "mov"), Files.write(file, segmentOrMp4));
+      List<String> options = List.of("-nostdin", "-threads", "1", "-f", "mov");
+      Input input = Input.ofFile("the segment", false, options, Files.write(file, segmentOrMp4));
+      List<String> arguments = input.toArguments();
       arguments.addAll(
-          FfmpegArguments.formatArguments(
+          FfmpegProcess.formatArguments(
               "-frames:v 1 -vf scale=480:480:force_original_aspect_ratio=decrease -threads 1 -q:v 4 -f mjpeg pipe:1"));
       try (FfmpegProcess process = new FfmpegProcess("ffmpeg", arguments).setTimeout(TIMEOUT)) {
         byte[] jpeg = process.getStandardOutput().readAllBytes();
-        process.checkExit("the segment");
+        process.checkExit(input);
         return jpeg;
       }
     } finally {

@@ -1,9 +1,11 @@
 package org.gareplay.server.ingest;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.io.OutputStream;
+import java.time.Duration;
 import java.util.List;
-import org.gareplay.media.LayerChunk;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,32 +13,34 @@ import org.jspecify.annotations.Nullable;
  * input is as restricted as that of {@link UploadNormaliser}.
  */
 public final class UploadCamera implements Camera {
-  private static final VideoFormat FORMAT = new VideoFormat(960, 540, 1);
+  private static final VideoFormat FORMAT =
+      new VideoFormat(960, 540, new StreamFormat(2000, 2000, List.of(1000, 400)));
   private static final String INPUT_NAME = "the camera feed";
 
-  private final FfmpegProcess process;
-  private final FfmpegCamera camera;
+  /** Lets a feed catch up on the pieces that arrived while ffmpeg started. */
+  private static final Duration MAX_LEAD = Duration.ofSeconds(2);
 
-  private UploadCamera(FfmpegProcess process) {
-    this.process = process;
-    camera = new FfmpegCamera(process, INPUT_NAME);
+  private final Pipeline pipeline;
+  private final OutputStream inputStream;
+  private final Pacer pacer = new Pacer();
+
+  private UploadCamera(Pipeline pipeline) {
+    this.pipeline = pipeline;
+    inputStream = pipeline.getDecoder().getStandardInput();
   }
 
   public static UploadCamera open() throws IOException {
-    List<String> input = new ArrayList<>(UploadNormaliser.INPUT_RESTRICTIONS);
-    input.addAll(
-        FfmpegArguments.formatArguments(
-            "-max_pixels %d -analyzeduration 200000 -i pipe:0", UploadNormaliser.MAX_PIXEL_COUNT));
-    return new UploadCamera(
-        new FfmpegProcess(
-            "ffmpeg", FfmpegArguments.buildLiveCommand(input, FORMAT, TransferFunction.SDR)));
+    List<String> options = UploadNormaliser.restrictInput(UploadNormaliser.MAX_PIXEL_COUNT);
+    Input input =
+        new Input(INPUT_NAME, false, options, "pipe:0", Input.ANY_AUDIO, true, null, false);
+    return new UploadCamera(new Pipeline(input.withOptions(Input.LOW_DELAY_OPTIONS), FORMAT));
   }
 
-  /** Appends to the input. Blocks while the input is ahead of {@link #readChunk}. */
+  /** Appends to the input. Blocks while the input is far ahead of {@link #readChunk}. */
   public void writeInput(byte[] bytes) throws IOException {
     try {
-      process.getStandardInput().write(bytes);
-      process.getStandardInput().flush();
+      inputStream.write(bytes);
+      inputStream.flush();
     } catch (IOException brokenPipe) {
       throw new InvalidVideoException(INPUT_NAME + " has ended or is not a WebM or MP4 stream");
     }
@@ -44,16 +48,21 @@ public final class UploadCamera implements Camera {
 
   /** Ends the input; {@link #readChunk} still returns the remaining chunks. */
   public void endInput() throws IOException {
-    process.getStandardInput().close();
+    inputStream.close();
   }
 
   @Override
-  public @Nullable LayerChunk readChunk() throws IOException {
-    return camera.readChunk();
+  public StreamFormat getFormat() {
+    return FORMAT.stream();
+  }
+
+  @Override
+  public @Nullable CaptureChunk readChunk() throws IOException {
+    return pacer.awaitCapture(pipeline.readChunk(), MAX_LEAD);
   }
 
   @Override
   public void close() {
-    camera.close();
+    pipeline.close();
   }
 }

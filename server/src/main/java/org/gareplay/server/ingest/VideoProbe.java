@@ -4,37 +4,93 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a file's headers say about its first video stream.
+ * What a file's headers say about its first video stream and its sound.
  *
- * @param durationSeconds 0 if the headers have none, as in a browser's WebM recording
+ * @param width the stored width; 0 if the first picture is too far into the file
+ * @param pixelAspect a pixel's width over its height
+ * @param transposed whether the picture is shown turned by a quarter
+ * @param minDurationSeconds a lower bound that timestamp jumps do not affect; 0 if unknown
+ * @param audioStream the argument of {@code -map} for the best decodable audio track, if any
  */
-record VideoProbe(int width, int height, double durationSeconds, TransferFunction transfer) {
+record VideoProbe(
+    int width,
+    int height,
+    double pixelAspect,
+    boolean transposed,
+    double minDurationSeconds,
+    @Nullable String audioStream) {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  static VideoProbe probeInput(List<String> inputArguments, String inputName) throws IOException {
-    List<String> arguments = new ArrayList<>(inputArguments);
+  static VideoProbe probeInput(Input input) throws IOException {
+    List<String> arguments = input.toArguments();
     arguments.addAll(
-        FfmpegArguments.formatArguments(
-            "-select_streams V:0 -of json -show_entries stream=width,height,duration,color_transfer:format=format_name"));
+        FfmpegProcess.formatArguments(
+            "-of json -show_entries stream=index,codec_type,width,height,sample_aspect_ratio"
+                + ",duration,nb_frames,r_frame_rate,sample_fmt:stream_side_data=rotation"
+                + ":stream_disposition=default,attached_pic:format=format_name"));
     try (FfmpegProcess process = new FfmpegProcess("ffprobe", arguments).setTimeout(TIMEOUT)) {
       byte[] output = process.getStandardOutput().readAllBytes();
-      process.checkExit(inputName);
+      process.checkExit(input);
       JsonNode result = JSON.readTree(output);
-      JsonNode stream = result.path("streams").path(0);
       // The tty demuxer renders any text file as a video.
-      if (stream.isMissingNode() || result.at("/format/format_name").asText().equals("tty")) {
-        throw new InvalidVideoException(inputName + " has no video stream");
+      if (!result.at("/format/format_name").asText().equals("tty")) {
+        for (JsonNode stream : result.path("streams")) {
+          if (stream.path("codec_type").asText().equals("video")
+              && stream.at("/disposition/attached_pic").asInt() == 0) {
+            return describeVideo(stream, chooseAudio(result.path("streams")));
+          }
+        }
       }
-      return new VideoProbe(
-          stream.path("width").asInt(),
-          stream.path("height").asInt(),
-          stream.path("duration").asDouble(),
-          TransferFunction.fromFfprobeName(stream.path("color_transfer").asText()));
+      throw new InvalidVideoException(input.name() + " has no video stream");
     }
+  }
+
+  /** Returns {@code limits} with the size that fits this video. */
+  VideoFormat fitFormat(VideoFormat limits) {
+    if (width == 0 || height == 0) {
+      return limits;
+    }
+    double shownWidth = width * pixelAspect;
+    return transposed ? limits.fitSource(height, shownWidth) : limits.fitSource(shownWidth, height);
+  }
+
+  private static VideoProbe describeVideo(JsonNode stream, @Nullable String audioStream) {
+    double framesPerSecond = parseRatio(stream.path("r_frame_rate"), Double.POSITIVE_INFINITY);
+    return new VideoProbe(
+        stream.path("width").asInt(),
+        stream.path("height").asInt(),
+        parseRatio(stream.path("sample_aspect_ratio"), 1),
+        Math.abs(stream.findPath("rotation").asInt() % 180) == 90,
+        Math.min(
+            stream.path("duration").asDouble(),
+            stream.path("nb_frames").asDouble() / framesPerSecond),
+        audioStream);
+  }
+
+  /** Prefers the default track. Only a track that ffmpeg can decode has a sample format. */
+  private static @Nullable String chooseAudio(JsonNode streams) {
+    String choice = null;
+    for (JsonNode stream : streams) {
+      if (stream.has("sample_fmt")) {
+        String name = "0:" + stream.path("index").asInt();
+        if (stream.at("/disposition/default").asInt() == 1) {
+          return name;
+        }
+        choice = choice == null ? name : choice;
+      }
+    }
+    return choice;
+  }
+
+  private static double parseRatio(JsonNode text, double defaultValue) {
+    String[] parts = text.asText().split("[:/]", -1);
+    return text.asText().matches("[1-9]\\d*[:/][1-9]\\d*")
+        ? Double.parseDouble(parts[0]) / Double.parseDouble(parts[1])
+        : defaultValue;
   }
 }

@@ -113,7 +113,7 @@ final class LoopbackOrigins implements AutoCloseable {
         PublisherClient.start(venue, keys, stream, spool, manifests::add)) {
       recording.segments().stream()
           .flatMap(List::stream)
-          .forEach(chunk -> publisher.addChunk(chunk, false));
+          .forEach(chunk -> publisher.addChunk(chunk.renditions().get(0), false));
       assertThat(publisher.awaitDrained(Duration.ofSeconds(60))).isTrue();
     }
     return manifests;

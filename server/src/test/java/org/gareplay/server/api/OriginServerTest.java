@@ -72,7 +72,7 @@ class OriginServerTest {
               origins.requestAsOperator(id, "GET streams/live/segments").findValuesAsText("sha256"))
           .isEqualTo(liveManifests.stream().map(manifest -> manifest.sha256().toString()).toList())
           .hasSize(6);
-      LayerChunk source = RECORDING.getWholeSegments().get(id);
+      LayerChunk source = RECORDING.getWholeSegments(0).get(id);
       assertThat(
               origins.sendRequest(id, origins.adminToken, "GET streams/live/segments/" + id).body())
           .isEqualTo(Layers.joinLayers(source.keyBytes(), source.dependentBytes()));
@@ -111,7 +111,7 @@ class OriginServerTest {
   @Test
   void shouldHideAFansUploadUntilItIsApproved() throws Exception {
     String title = "<b>Tor!</b> & \"ünï\" ⚽ 100%+";
-    byte[] file = new Recording(RECORDING.segments().subList(0, 2)).toMp4();
+    byte[] file = new Recording(RECORDING.format(), RECORDING.segments().subList(0, 2)).toMp4();
     JsonNode clip =
         parseSuccess(
             origins.sendRequest(
@@ -192,7 +192,8 @@ class OriginServerTest {
 
   @Test
   void shouldRankStopAndRemoveStreams() throws Exception {
-    origins.publishRecording("goal", new Recording(RECORDING.segments().subList(0, 1)));
+    origins.publishRecording(
+        "goal", new Recording(RECORDING.format(), RECORDING.segments().subList(0, 1)));
     assertThat(
             origins
                 .requestJson(0, origins.adminToken, "PUT streams/order", "{'names':['goal']}")

@@ -2,25 +2,31 @@ package org.gareplay.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.Segment;
+import org.gareplay.media.StreamFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CameraTest {
-  private static final VideoFormat FORMAT = new VideoFormat(160, 90, 0.3);
+  private static final VideoFormat FORMAT = TestVideos.SMALL_FORMAT;
 
   @TempDir Path directory;
 
@@ -48,12 +54,12 @@ class CameraTest {
   @Test
   void closeEndsStreamWithoutError() throws IOException {
     Camera camera = FfmpegCamera.open(new CameraInput("testsrc2,realtime", "lavfi", false), FORMAT);
-    LayerChunk last = camera.readChunk();
+    CaptureChunk last = camera.readChunk();
     camera.close();
-    for (LayerChunk chunk = camera.readChunk(); chunk != null; chunk = camera.readChunk()) {
+    for (CaptureChunk chunk = camera.readChunk(); chunk != null; chunk = camera.readChunk()) {
       last = chunk;
     }
-    assertThat(last.endOfSegment()).isTrue();
+    assertThat(last.isEndOfSegment()).isTrue();
   }
 
   @Test
@@ -72,13 +78,71 @@ class CameraTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void builtInVideoDecodesAcrossLoopBoundary(BuiltInCamera.View view) throws IOException {
+  @CsvSource({"25,200,25", "30000/1001,200,30", "50,100,50", "60,200,60", "25,100,50", "24,200,30"})
+  void keepsStandardFrameRateInShortSegments(String sourceRate, int segmentMs, int expectedRate)
+      throws IOException {
+    StreamFormat stream = new StreamFormat(segmentMs, 1000, List.of(300));
+    CameraInput input = new CameraInput("testsrc2=s=64x36:r=" + sourceRate, "lavfi", false);
+    try (Camera camera = FfmpegCamera.open(input, new VideoFormat(64, 36, stream, 60))) {
+      Recording recording = Recording.readSegments(stream, camera::readChunk, 1000 / segmentMs + 1);
+      assertThat(recording.getWholeSegments().stream().filter(CaptureChunk::keyFrame)).hasSize(2);
+      assertThat(readBrightnesses(recording.toMp4()))
+          .hasSize(expectedRate * (1000 + segmentMs) / 1000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,#.", "2,.#", "0,.."})
+  void selectsAudioTrack(int track, String expectedSound) throws IOException {
     Path file =
-        Files.write(
-            directory.resolve("match.mp4"), BuiltInCamera.createRecording(view, 1, 9).toMp4());
-    byte[] pixels = TestVideos.convertVideo(file, "-an -s 1x1 -pix_fmt gray -f rawvideo");
-    assertThat(pixels).hasSize(9 * VideoFormat.FRAMES_PER_SEGMENT);
+        TestVideos.createVideo(
+            directory.resolve("tracks.mp4"),
+            "-f lavfi -i color=s=64x36:d=1 -f lavfi -i sine=d=0.5 -f lavfi -i sine=d=0.5,adelay=500"
+                + " -map 0 -map 1 -map 2");
+    CameraInput input = new CameraInput(file.toString(), null, false, false, track, Duration.ZERO);
+    try (Camera camera = FfmpegCamera.open(input, FORMAT)) {
+      Recording recording = Recording.readSegments(FORMAT.stream(), camera::readChunk, 1);
+      assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording)))
+          .isEqualTo(expectedSound);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void builtInLadderHasItsBitratesAndDecodesAcrossLoopBoundary(BuiltInCamera.View view)
+      throws IOException {
+    StreamFormat format = new StreamFormat(200, 2000, List.of(4000, 1600, 400));
+    Recording recording = BuiltInCamera.createRecording(view, format, 90);
+    for (int rendition = 0; rendition < 3; rendition++) {
+      byte[] file = recording.toMp4(rendition);
+      assertThat(8.0 * file.length / 18_000)
+          .isCloseTo(format.renditionKbps().get(rendition), withinPercentage(5));
+      assertThat(readBrightnesses(file)).hasSize(18 * 30);
+    }
+    assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording)))
+        .contains("####");
+  }
+
+  @Test
+  void freezeRepeatsLastPictureUntilNextKeyFrame() throws IOException {
+    Path source =
+        TestVideos.createVideo(
+            directory.resolve("fade.mp4"), "-f lavfi -i color=white:s=160x90:r=30:d=2,fade=d=2");
+    VideoFormat format = new VideoFormat(160, 90, new StreamFormat(500, 1000, List.of(300)));
+    List<LayerChunk> chunks = Transcoder.transcodeFile(source, format, 3).getWholeSegments(0);
+    Segment first = parseSegment(chunks.get(0));
+    // More skip frames than the 16 values of frame_num.
+    Segment freeze = first.createFreeze(400);
+    Segment secondFreeze = freeze.createFreeze(400);
+    Segment next = parseSegment(chunks.get(2)).moveAfter(secondFreeze);
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    file.writeBytes(first.getInitBytes());
+    List.of(first, freeze, secondFreeze, next)
+        .forEach(part -> file.writeBytes(part.getMediaBytes()));
+    byte[] brightnesses = readBrightnesses(file.toByteArray());
+    assertThat(brightnesses).hasSize(15 + 20 + 15);
+    assertThat(Arrays.copyOfRange(brightnesses, 15, 35)).containsOnly(brightnesses[14]);
+    assertThat(brightnesses[14]).isNotIn(brightnesses[0], brightnesses[35]);
   }
 
   @Test
@@ -91,13 +155,24 @@ class CameraTest {
   }
 
   @Test
-  void reportsMissingFile() throws IOException {
-    try (Camera camera =
-        FfmpegCamera.open(new CameraInput(directory + "/absent.mp4", null, false), FORMAT)) {
-      assertThatThrownBy(camera::readChunk)
-          .isInstanceOf(InvalidVideoException.class)
-          .hasMessageContainingAll("absent.mp4", "No such file");
-    }
+  void reportsMissingFile() {
+    assertThatThrownBy(
+            () ->
+                FfmpegCamera.open(new CameraInput(directory + "/absent.mp4", null, false), FORMAT))
+        .isInstanceOf(InvalidVideoException.class)
+        .hasMessageContainingAll("absent.mp4", "No such file");
+  }
+
+  @Test
+  void blamesOldFfmpegAndNotTheInput() throws IOException {
+    Path program =
+        Files.writeString(
+            directory.resolve("ffmpeg"),
+            "#!/bin/sh\necho 'ffmpeg version 5.0.1 Copyright'; echo 'libavformat    59. 16.100'\n");
+    assertThat(program.toFile().setExecutable(true)).isTrue();
+    assertThatThrownBy(() -> new FfmpegProcess(program.toString(), List.of()))
+        .isInstanceOf(FfmpegMissingException.class)
+        .hasMessageStartingWith("ffmpeg version 5.0.1 is too old; install ffmpeg 5.1");
   }
 
   @Test
@@ -111,7 +186,8 @@ class CameraTest {
   void killsProcessAtTimeout() throws IOException {
     try (FfmpegProcess process =
         new FfmpegProcess("ffprobe", List.of("pipe:0")).setTimeout(Duration.ofMillis(100))) {
-      assertThatThrownBy(() -> process.checkExit("the input"))
+      assertThatThrownBy(
+              () -> process.checkExit(Input.ofFile("the input", true, List.of(), directory)))
           .hasMessageContaining("exceeded the timeout");
     }
   }
@@ -119,9 +195,19 @@ class CameraTest {
   private static Segment readSegment(Camera camera) throws IOException {
     List<LayerChunk> chunks = new ArrayList<>();
     do {
-      chunks.add(camera.readChunk());
+      chunks.add(camera.readChunk().renditions().get(0));
     } while (!chunks.get(chunks.size() - 1).endOfSegment());
-    LayerChunk segment = Layers.mergeChunks(chunks);
+    return parseSegment(Layers.mergeChunks(chunks));
+  }
+
+  /** Returns one value per decoded frame. */
+  private byte[] readBrightnesses(byte[] mp4) throws IOException {
+    return TestVideos.convertVideo(
+        Files.write(directory.resolve("output.mp4"), mp4),
+        "-an -fps_mode passthrough -enc_time_base 1:90000 -s 1x1 -pix_fmt gray -f rawvideo");
+  }
+
+  private static Segment parseSegment(LayerChunk segment) {
     return Segment.parse(Layers.joinLayers(segment.keyBytes(), segment.dependentBytes()));
   }
 }

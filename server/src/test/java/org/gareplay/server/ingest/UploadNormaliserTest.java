@@ -13,7 +13,12 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import javax.imageio.ImageIO;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.Layers;
+import org.gareplay.media.Segment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,28 +68,50 @@ class UploadNormaliserTest {
     assertThat(picture.getRGB(70, 380) & 0xff).isLessThan(25);
   }
 
-  /** The signals are the 18 % grey card of ITU-R BT.2408, which is about 118 in sRGB. */
   @ParameterizedTest
-  @CsvSource({"arib-std-b67,0x616161", "smpte2084,0x616161"})
-  void toneMapsHighDynamicRange(String transfer, String colour) throws IOException {
+  @CsvSource({"alac,aac", "aac,alac"})
+  void ignoresUndecodableAudioTrack(String firstCodec, String secondCodec) throws IOException {
     Path upload =
         createUpload(
-            "-f lavfi -i color="
-                + colour
-                + ":s=160x90:d=0.1 -vf format=yuv420p10le,setparams=color_trc="
-                + transfer
-                + " -f mp4");
-    Path output = saveRecording(UploadNormaliser.normaliseUpload(upload));
-    assertThat(TestVideos.convertVideo(output, "-an -s 2x2 -pix_fmt rgb24 -f rawvideo")[0] & 0xff)
-        .isBetween(115, 150);
+            "-f lavfi -i color=s=64x36:d=1 -f lavfi -i sine=d=1 -map 0 -map 1 -map 1 -c:a:0 "
+                + firstCodec
+                + " -c:a:1 "
+                + secondCodec
+                + " -f mov");
+    String text = Files.readString(upload, StandardCharsets.ISO_8859_1);
+    Files.writeString(upload, text.replace("alac", "apac"), StandardCharsets.ISO_8859_1);
+    assertThat(TestVideos.describeSound(saveRecording(UploadNormaliser.normaliseUpload(upload))))
+        .isEqualTo("##");
+  }
+
+  @Test
+  void encodesLadderWithinBitratesAndWithCommonKeyFrames() throws IOException {
+    Recording recording =
+        UploadNormaliser.normaliseUpload(
+            createUpload(
+                "-f lavfi -i color=s=320x180:d=4,noise=alls=40:allf=t -f lavfi -i anoisesrc=d=4"
+                    + TestVideos.H264
+                    + "-f mp4"));
+    assertThat(recording.format().renditionKbps())
+        .containsExactly(4000, 3200, 2400, 1600, 800, 400);
+    List<Integer> widths = new ArrayList<>();
+    for (int rendition = 0; rendition < 6; rendition++) {
+      LayerChunk chunk = recording.getWholeSegments(rendition).get(1);
+      Segment segment = Segment.parse(Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes()));
+      widths.add(segment.getWidth());
+      assertThat(segment.getStartMs()).isEqualTo(2000);
+      int kbps = recording.format().renditionKbps().get(rendition);
+      assertThat(8.0 * recording.toMp4(rendition).length / 4000).isBetween(0.8 * kbps, 1.05 * kbps);
+    }
+    assertThat(widths).containsExactly(320, 320, 240, 240, 160, 120);
   }
 
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {
-        "color=s=64x2:r=1:d=66 -f mp4|longer than the limit of 64 s",
-        "color=s=64x2:r=1:d=600 -live 1 -f matroska|longer than the limit of 64 s",
+        "color=s=64x16:r=1:d=66 -f mp4|longer than the limit of 64 s",
+        "color=s=64x16:r=1:d=600 -live 1 -f matroska|longer than the limit of 64 s",
         "color=s=4400x2400 -frames:v 1 -preset ultrafast -f mp4|resolution is 4400x2400",
         "sine=d=1 -f mp4|has no video stream",
         "color -frames:v 1 -f image2 -c:v png|cannot read the upload"
@@ -107,7 +134,7 @@ class UploadNormaliserTest {
     TestVideos.createVideo(directory.resolve("other.ts"), "-f lavfi -i testsrc2=d=0.2");
     Path playlist =
         Files.writeString(directory.resolve("upload"), "ffconcat version 1.0\nfile other.ts\n");
-    assertThat(Transcoder.transcodeFile(playlist, new VideoFormat(64, 36, 1), 1).segments())
+    assertThat(Transcoder.transcodeFile(playlist, TestVideos.SMALL_FORMAT, 1).segments())
         .as("result without restrictions")
         .hasSize(1);
     assertRejected(playlist, "cannot read the upload");
@@ -133,7 +160,7 @@ class UploadNormaliserTest {
     assertThatThrownBy(() -> UploadNormaliser.normaliseUpload(upload))
         .isInstanceOf(InvalidVideoException.class)
         .hasMessageContaining(expectedMessage)
-        .hasMessageNotContaining(directory.toString());
+        .hasMessageNotContainingAny(directory.toString(), "Invalid");
   }
 
   private Path createUpload(String options) throws IOException {
@@ -141,6 +168,6 @@ class UploadNormaliserTest {
   }
 
   private Path saveRecording(Recording recording) throws IOException {
-    return Files.write(directory.resolve("output.mp4"), recording.toMp4());
+    return TestVideos.saveRecording(directory, recording);
   }
 }

@@ -1,0 +1,230 @@
+package org.gareplay.server.ingest;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Iterator;
+import org.gareplay.media.Packager;
+import org.gareplay.server.ingest.VideoTimeline.Span;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes gapless PCM in step with a {@link VideoTimeline}. Each block goes where its timestamp
+ * belongs among the pictures, and silence fills the rest. All waits are measured in video time.
+ */
+final class AudioAligner {
+  /** The most that audio may lead or trail its pictures in a source's multiplex. */
+  static final long MAX_SKEW_US = 3_000_000;
+
+  /** Audio is written or dropped in blocks of at most 10 ms. */
+  private static final int MAX_BLOCK_BYTES = Packager.SAMPLE_RATE / 100 * Decoder.BYTES_PER_SAMPLE;
+
+  /** Timestamp error with which audio starts or resumes. */
+  private static final long MAX_START_ERROR_US = 5000;
+
+  /** The AAC encoder needs up to three frames (64 ms) of input beyond the video's end. */
+  private static final long LOOKAHEAD_US = 100_000;
+
+  /** Timestamp error within which consecutive blocks stay consecutive. */
+  private static final long MAX_JITTER_US = 80_000;
+
+  /** More than the sound of a still picture that fills an upload. */
+  private static final int MAX_PENDING_COUNT = 12_000;
+
+  private static final byte[] SILENCE = new byte[MAX_BLOCK_BYTES];
+
+  @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
+  private record Block(long timestampUs, long arrivalUs, byte[] samples) {}
+
+  private final long timeoutUs;
+  private final Deque<Block> pending = new ArrayDeque<>();
+  private long nextTimestampUs;
+  private long latestActivityUs;
+  private long writtenBytes;
+  private boolean started;
+
+  /** Output time at which the source's last written block ended. */
+  private long soundEndUs;
+
+  /** Output time minus timestamp of the last written block; null after silence. */
+  private @Nullable Long currentOffsetUs;
+
+  /** The offset of audio whose timestamps have jumped apart from the video's. */
+  private @Nullable Long detachedOffsetUs;
+
+  /** {@code timeoutUs} is how long video waits for absent audio before silence replaces it. */
+  AudioAligner(long timeoutUs) {
+    this.timeoutUs = timeoutUs;
+  }
+
+  void addAudio(long timestampUs, byte[] samples, long videoEndUs) {
+    if (timestampUs != DecoderLog.NO_TIMESTAMP) {
+      nextTimestampUs = timestampUs;
+    }
+    for (int start = 0; start < samples.length; start += MAX_BLOCK_BYTES) {
+      int end = Math.min(samples.length, start + MAX_BLOCK_BYTES);
+      pending.add(new Block(nextTimestampUs, videoEndUs, Arrays.copyOfRange(samples, start, end)));
+      nextTimestampUs += convertToUs(end - start);
+      if (pending.size() > MAX_PENDING_COUNT) {
+        pending.remove();
+      }
+    }
+    latestActivityUs = Math.max(latestActivityUs, videoEndUs);
+    started = true;
+  }
+
+  /** Returns whether audio waits for the video to advance. */
+  boolean hasPendingAudio() {
+    return !pending.isEmpty();
+  }
+
+  boolean hasStarted() {
+    return started;
+  }
+
+  /** Returns the timestamp of the oldest unwritten block, or {@code defaultUs}. */
+  long getPendingStartUs(long defaultUs) {
+    return pending.isEmpty() ? defaultUs : pending.element().timestampUs();
+  }
+
+  /** Returns the duration of the unwritten audio between two source timestamps. */
+  long getPendingDurationUs(long fromUs, long toUs) {
+    return convertToUs(
+        pending.stream()
+            .filter(block -> block.timestampUs() >= fromUs && block.timestampUs() < toUs)
+            .mapToLong(block -> block.samples().length)
+            .sum());
+  }
+
+  /** Afterwards, the output trails the video by at most the timeout plus {@link #MAX_SKEW_US}. */
+  void writeAudio(VideoTimeline video, OutputStream output) throws IOException {
+    writePendingBlocks(video, output);
+    long endUs = video.getEndUs();
+    while (!pending.isEmpty() && endUs - pending.element().arrivalUs() > timeoutUs) {
+      Block block = pending.element();
+      long blockUs = block.timestampUs() + getNearestOffsetUs(block, video);
+      if (Math.abs(blockUs - endUs) > timeoutUs + MAX_SKEW_US) {
+        detachedOffsetUs = Math.max(soundEndUs, endUs - 2 * timeoutUs) - block.timestampUs();
+        writePendingBlocks(video, output);
+      } else if (blockUs < getWrittenUs()) {
+        pending.remove();
+      } else {
+        break;
+      }
+    }
+    long waitStartUs = pending.isEmpty() ? latestActivityUs : pending.element().arrivalUs();
+    writeSilence(
+        endUs - waitStartUs > timeoutUs ? endUs + LOOKAHEAD_US : endUs - timeoutUs - MAX_SKEW_US,
+        output);
+  }
+
+  /** Completes the audio of a video that has ended. */
+  void finishAudio(VideoTimeline video, OutputStream output) throws IOException {
+    writePendingBlocks(video, output);
+    writeSilence(video.getEndUs() + LOOKAHEAD_US, output);
+  }
+
+  /** Writes each block that belongs to the video so far, and drops the blocks before it. */
+  private void writePendingBlocks(VideoTimeline video, OutputStream output) throws IOException {
+    int skippedCount = 0;
+    for (Block block : pending.toArray(Block[]::new)) {
+      skippedCount++;
+      Long offsetUs = findOffsetUs(block, video);
+      if (offsetUs == null) {
+        if (isNextInLatestSpan(block, video)) {
+          return;
+        }
+        continue;
+      }
+      for (; skippedCount > 0; skippedCount--) {
+        pending.remove();
+      }
+      long blockUs = block.timestampUs() + offsetUs;
+      if (blockUs - getWrittenUs() > getToleranceUs(offsetUs)) {
+        writeSilence(blockUs, output);
+      }
+      output.write(block.samples());
+      writtenBytes += block.samples().length;
+      currentOffsetUs = offsetUs;
+      soundEndUs = getWrittenUs();
+      latestActivityUs = Math.max(latestActivityUs, soundEndUs);
+    }
+  }
+
+  /**
+   * Returns the offset that puts {@code block} into its span and after the audio written so far. If
+   * timestamps have restarted, several spans may fit: the one that continues the audio wins, and
+   * otherwise the one nearest to the block's arrival.
+   */
+  private @Nullable Long findOffsetUs(Block block, VideoTimeline video) {
+    long limitUs = video.getEndUs() + LOOKAHEAD_US;
+    Long bestOffsetUs = null;
+    long bestDistanceUs = Long.MAX_VALUE;
+    long spanEndUs = limitUs;
+    for (Iterator<Span> spans = video.iterateSpansBackwards(); spans.hasNext(); ) {
+      Span span = spans.next();
+      long blockUs = block.timestampUs() + span.offsetUs();
+      boolean consecutive = Math.abs(blockUs - getWrittenUs()) <= MAX_JITTER_US;
+      long distanceUs = consecutive ? 0 : Math.abs(blockUs - block.arrivalUs());
+      if (isWritable(block, span.offsetUs(), span.startUs(), spanEndUs)
+          && distanceUs < bestDistanceUs) {
+        bestOffsetUs = span.offsetUs();
+        bestDistanceUs = distanceUs;
+      }
+      spanEndUs = span.startUs();
+    }
+    Long detachedUs = detachedOffsetUs;
+    return bestOffsetUs == null && detachedUs != null && isWritable(block, detachedUs, 0, limitUs)
+        ? detachedUs
+        : bestOffsetUs;
+  }
+
+  /** Such a block only waits for its pictures, even if later blocks have restarted. */
+  private boolean isNextInLatestSpan(Block block, VideoTimeline video) {
+    return isCurrentOffset(video.getOffsetUs())
+        && Math.abs(block.timestampUs() + video.getOffsetUs() - getWrittenUs()) <= MAX_JITTER_US;
+  }
+
+  private boolean isCurrentOffset(long offsetUs) {
+    return currentOffsetUs != null && currentOffsetUs == offsetUs;
+  }
+
+  private boolean isWritable(Block block, long offsetUs, long startUs, long endUs) {
+    long blockUs = block.timestampUs() + offsetUs;
+    return blockUs >= Math.max(startUs, getWrittenUs()) - getToleranceUs(offsetUs)
+        && blockUs < endUs;
+  }
+
+  private long getNearestOffsetUs(Block block, VideoTimeline video) {
+    long idealUs = video.getEndUs() - block.timestampUs();
+    Long detachedUs = detachedOffsetUs;
+    return detachedUs != null
+            && Math.abs(detachedUs - idealUs) < Math.abs(video.getOffsetUs() - idealUs)
+        ? detachedUs
+        : video.getOffsetUs();
+  }
+
+  private long getToleranceUs(long offsetUs) {
+    return isCurrentOffset(offsetUs) ? MAX_JITTER_US : MAX_START_ERROR_US;
+  }
+
+  private void writeSilence(long untilUs, OutputStream output) throws IOException {
+    long endBytes = untilUs * Packager.SAMPLE_RATE / 1_000_000 * Decoder.BYTES_PER_SAMPLE;
+    while (writtenBytes < endBytes) {
+      int count = (int) Math.min(SILENCE.length, endBytes - writtenBytes);
+      output.write(SILENCE, 0, count);
+      writtenBytes += count;
+      currentOffsetUs = null;
+    }
+  }
+
+  private long getWrittenUs() {
+    return convertToUs(writtenBytes);
+  }
+
+  private static long convertToUs(long byteCount) {
+    return byteCount / Decoder.BYTES_PER_SAMPLE * 1_000_000 / Packager.SAMPLE_RATE;
+  }
+}

@@ -1,0 +1,102 @@
+package org.gareplay.server.ingest;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.MalformedMediaException;
+import org.gareplay.media.Packager;
+import org.gareplay.media.VideoSource;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes raw pictures once per rendition and raw audio once. One thread writes, one reads. */
+final class EncoderLadder implements AutoCloseable {
+  private final VideoFormat format;
+  private final int framesPerSecond;
+
+  /** The audio encoder, then one encoder per rendition. */
+  private final List<Encoder> encoders = new ArrayList<>();
+
+  private @Nullable Packager packager;
+
+  EncoderLadder(VideoFormat format, int framesPerSecond, boolean live) throws IOException {
+    this.format = format;
+    this.framesPerSecond = framesPerSecond;
+    try {
+      encoders.add(Encoder.startAudio());
+      for (int index = 0; index < format.stream().getRenditionCount(); index++) {
+        encoders.add(Encoder.startVideo(format, index, framesPerSecond, live));
+      }
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  OutputStream getAudioInput() {
+    return encoders.get(0).getInput();
+  }
+
+  void writePicture(byte[] picture) throws IOException {
+    for (Encoder encoder : getVideoEncoders()) {
+      encoder.getInput().write(picture);
+      encoder.getInput().flush();
+    }
+  }
+
+  /** Makes the encoders return their remaining frames. */
+  void endInput() {
+    for (Encoder encoder : encoders) {
+      try {
+        encoder.getInput().close();
+      } catch (IOException brokenPipe) {
+        // The encoder has exited, which readChunk reports.
+      }
+    }
+  }
+
+  /** Returns null after the last chunk, which closes its segment. */
+  @Nullable CaptureChunk readChunk() throws IOException {
+    CaptureChunk chunk;
+    try {
+      if (packager == null) {
+        packager = createPackager();
+      }
+      chunk = packager == null ? null : packager.readChunk();
+    } catch (MalformedMediaException e) {
+      throw new FfmpegMissingException("ffmpeg's output is unsupported (" + e.getMessage() + ")");
+    }
+    if (chunk == null) {
+      for (Encoder encoder : encoders) {
+        encoder.checkFailure();
+      }
+    }
+    return chunk;
+  }
+
+  @Override
+  public void close() {
+    encoders.forEach(Encoder::close);
+  }
+
+  private @Nullable Packager createPackager() throws IOException {
+    List<VideoSource> renditions = new ArrayList<>();
+    for (Encoder encoder : getVideoEncoders()) {
+      byte[] decoderConfig = encoder.readFrame();
+      if (decoderConfig == null) {
+        return null;
+      }
+      renditions.add(new VideoSource(decoderConfig, encoder));
+    }
+    Encoder audio = encoders.get(0);
+    // The audio's configuration is fixed, and its first frame is the encoder's priming.
+    return audio.readFrame() == null || audio.readFrame() == null
+        ? null
+        : new Packager(format.stream(), framesPerSecond, renditions, audio);
+  }
+
+  private List<Encoder> getVideoEncoders() {
+    return encoders.subList(1, encoders.size());
+  }
+}

@@ -1,0 +1,58 @@
+package org.gareplay.server.ingest;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ffmpeg input.
+ *
+ * @param name how error messages refer to it
+ * @param trusted whether error messages may quote ffmpeg; false for a fan's input
+ * @param options the options that precede {@code -i}
+ * @param audioStream the argument of {@code -map} that selects the sound; null for silence
+ * @param live whether frames arrive as they are captured, so that a wait for audio adds delay
+ * @param stallTimeout the longest wait between two pictures; unlimited if null
+ * @param listening whether the source connects to ffmpeg, at any time
+ */
+record Input(
+    String name,
+    boolean trusted,
+    List<String> options,
+    String url,
+    @Nullable String audioStream,
+    boolean live,
+    @Nullable Duration stallTimeout,
+    boolean listening) {
+  /** Selects the first audio track, if there is one. */
+  static final String ANY_AUDIO = "0:a:0?";
+
+  /** A short probe, and no frame threads, each of which would delay the decoder by a frame. */
+  static final List<String> LOW_DELAY_OPTIONS =
+      List.of("-analyzeduration", "200000", "-thread_type", "slice");
+
+  /** Names a file so that ffmpeg cannot read it as an option or a URL. */
+  static Input ofFile(String name, boolean trusted, List<String> options, Path file) {
+    String url = "file:" + file.toAbsolutePath();
+    return new Input(name, trusted, options, url, ANY_AUDIO, false, null, false);
+  }
+
+  Input withAudioStream(@Nullable String stream) {
+    return new Input(name, trusted, options, url, stream, live, stallTimeout, listening);
+  }
+
+  Input withOptions(List<String> additionalOptions) {
+    List<String> all = new ArrayList<>(options);
+    all.addAll(additionalOptions);
+    return new Input(name, trusted, all, url, audioStream, live, stallTimeout, listening);
+  }
+
+  /** Returns the options and the URL in a new mutable list. */
+  List<String> toArguments() {
+    List<String> arguments = new ArrayList<>(options);
+    arguments.addAll(List.of("-i", url));
+    return arguments;
+  }
+}

@@ -1,0 +1,116 @@
+package org.gareplay.server.ingest;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.gareplay.media.CaptureChunk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Normalises and encodes one input, live or recorded, as fast as it arrives: {@link Decoder},
+ * {@link ColourConverter}, {@link Synchroniser}, {@link EncoderLadder}. One thread reads; any
+ * thread may close it.
+ */
+final class Pipeline implements AutoCloseable {
+  private final Input input;
+  private final VideoFormat format;
+  private final Decoder decoder;
+  private final Synchroniser synchroniser;
+  private final Map<ColourSpace, ColourConverter> converters = new HashMap<>();
+
+  /** Starts with the first picture, which gives the frame rate; null if there was none. */
+  private final CompletableFuture<@Nullable EncoderLadder> ladder = new CompletableFuture<>();
+
+  private final CompletableFuture<@Nullable IOException> failure = new CompletableFuture<>();
+  private volatile boolean closed;
+
+  Pipeline(Input input, VideoFormat format) throws IOException {
+    this.input = input;
+    this.format = format;
+    synchroniser = new Synchroniser(input.live());
+    decoder = new Decoder(input, format);
+    Thread thread = new Thread(this::runPipeline, "pipeline");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  Decoder getDecoder() {
+    return decoder;
+  }
+
+  /**
+   * Returns null at the end of the input or after {@link #close}. The last chunk closes its
+   * segment, also before a failure.
+   *
+   * @throws InvalidVideoException if the input has failed or has no picture
+   */
+  @Nullable CaptureChunk readChunk() throws IOException {
+    EncoderLadder encoders = ladder.join();
+    CaptureChunk chunk = encoders == null ? null : encoders.readChunk();
+    if (chunk == null) {
+      IOException cause = failure.join();
+      if (cause != null && !closed) {
+        throw cause;
+      }
+    }
+    return chunk;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    decoder.close();
+    EncoderLadder encoders = ladder.join();
+    if (encoders != null) {
+      encoders.close();
+    }
+  }
+
+  private void runPipeline() {
+    try {
+      try {
+        copyFrames();
+      } finally {
+        synchroniser.finishOutput();
+      }
+      failure.complete(
+          ladder.isDone()
+              ? null
+              : new InvalidVideoException(input.name() + " has no decodable video frame"));
+    } catch (IOException e) {
+      failure.complete(e);
+    } catch (RuntimeException | AssertionError e) {
+      failure.completeExceptionally(e);
+    } finally {
+      ladder.complete(null);
+      EncoderLadder encoders = ladder.join();
+      if (encoders != null) {
+        encoders.endInput();
+      }
+    }
+  }
+
+  private void copyFrames() throws IOException {
+    for (Decoder.Frame frame = decoder.readFrame(); frame != null; frame = decoder.readFrame()) {
+      if (frame.event() instanceof DecoderLog.Picture picture) {
+        addPicture(picture, frame.bytes());
+      } else if (frame.event() instanceof DecoderLog.Sound sound) {
+        synchroniser.addAudio(sound.timestampUs(), frame.bytes());
+      }
+    }
+  }
+
+  private void addPicture(DecoderLog.Picture picture, byte[] bytes) throws IOException {
+    if (!ladder.isDone()) {
+      int framesPerSecond = format.chooseFramesPerSecond(picture.framesPerSecond());
+      EncoderLadder encoders = new EncoderLadder(format, framesPerSecond, input.live());
+      ladder.complete(encoders);
+      synchroniser.startOutput(framesPerSecond, encoders::writePicture, encoders.getAudioInput());
+    }
+    converters
+        .computeIfAbsent(picture.colours(), ColourConverter::new)
+        .convertPicture(bytes, format.width(), format.height());
+    synchroniser.addPicture(picture.timestampUs(), bytes);
+  }
+}

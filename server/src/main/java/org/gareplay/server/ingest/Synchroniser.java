@@ -1,0 +1,106 @@
+package org.gareplay.server.ingest;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns decoded frames with any timestamps into pictures at a constant rate and gapless audio.
+ *
+ * <p>The video leads. Where its timestamps restart or jump, it continues at once, and the audio
+ * follows. A recording keeps a long gap between two pictures if its sound plays through the gap.
+ */
+final class Synchroniser {
+  /** Longer than the 350 ms of audio that an MPEG-TS muxer may collect in one packet. */
+  private static final long LIVE_AUDIO_TIMEOUT_US = 500_000;
+
+  /** Files interleave their tracks in pieces of about a second, and a wait costs nothing. */
+  private static final long RECORDED_AUDIO_TIMEOUT_US = 3_000_000;
+
+  /** The most that the audio output trails the pictures. */
+  static final long MAX_AUDIO_LAG_US = RECORDED_AUDIO_TIMEOUT_US + AudioAligner.MAX_SKEW_US;
+
+  /** Admits sources down to one frame per second. */
+  private static final long MAX_GAP_US = 1_500_000;
+
+  /** Without sound, a still picture in a screen recording cannot be told from a jump. */
+  private static final long MAX_SILENT_RECORDING_GAP_US = 10_000_000;
+
+  /** Audio that starts less than this before the video is only an encoder's priming. */
+  private static final long MIN_AUDIO_LEAD_US = 100_000;
+
+  /** Receives raw pictures. */
+  interface PictureSink {
+    void writePicture(byte[] picture) throws IOException;
+  }
+
+  private record Output(VideoTimeline timeline, PictureSink pictures, OutputStream audio) {}
+
+  private final boolean live;
+  private final AudioAligner audio;
+  private @Nullable Output output;
+  private byte @Nullable [] previousPicture;
+
+  Synchroniser(boolean live) {
+    this.live = live;
+    audio = new AudioAligner(live ? LIVE_AUDIO_TIMEOUT_US : RECORDED_AUDIO_TIMEOUT_US);
+  }
+
+  /** Must precede the first picture; audio may come earlier. */
+  void startOutput(int framesPerSecond, PictureSink pictures, OutputStream audioOutput) {
+    output = new Output(new VideoTimeline(framesPerSecond), pictures, audioOutput);
+  }
+
+  void addAudio(long timestampUs, byte[] samples) throws IOException {
+    Output started = previousPicture == null ? null : output;
+    boolean waiting = audio.hasPendingAudio();
+    audio.addAudio(timestampUs, samples, started == null ? 0 : started.timeline().getEndUs());
+    if (started != null && !waiting) {
+      audio.writeAudio(started.timeline(), started.audio());
+      started.audio().flush();
+    }
+  }
+
+  void addPicture(long timestampUs, byte[] picture) throws IOException {
+    Output started = Objects.requireNonNull(output);
+    VideoTimeline timeline = started.timeline();
+    long audioStartUs = audio.getPendingStartUs(timestampUs);
+    if (previousPicture == null && !live && timestampUs - audioStartUs > MIN_AUDIO_LEAD_US) {
+      timeline.startSpan(audioStartUs);
+    }
+    VideoTimeline.Placement placement =
+        timeline.addPicture(timestampUs, getMaxGapUs(timeline.getLatestTimestampUs(), timestampUs));
+    // Audio comes first, because the consumer takes no further pictures while it waits for audio.
+    audio.writeAudio(timeline, started.audio());
+    started.audio().flush();
+    for (int count = 0; count < placement.repeatCount(); count++) {
+      started.pictures().writePicture(previousPicture == null ? picture : previousPicture);
+    }
+    if (placement.included()) {
+      started.pictures().writePicture(picture);
+    }
+    previousPicture = picture;
+  }
+
+  void finishOutput() throws IOException {
+    if (output == null || previousPicture == null) {
+      return;
+    }
+    int repeatCount = output.timeline().finishPictures();
+    audio.finishAudio(output.timeline(), output.audio());
+    output.audio().flush();
+    for (int count = 0; count < repeatCount; count++) {
+      output.pictures().writePicture(previousPicture);
+    }
+  }
+
+  private long getMaxGapUs(long fromUs, long toUs) {
+    if (live) {
+      return MAX_GAP_US;
+    }
+    return audio.hasStarted()
+        ? MAX_GAP_US + audio.getPendingDurationUs(fromUs, toUs)
+        : MAX_SILENT_RECORDING_GAP_US;
+  }
+}

@@ -1,0 +1,145 @@
+package org.gareplay.server.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Plays 30 s of a live source whose pictures and audio blocks hold their true capture times. */
+class SynchroniserTest {
+  private static final long SECOND_US = 1_000_000;
+  private static final int FRAME_COUNT = 900;
+  private static final int SAMPLE_RATE = 48_000;
+  private static final int SAMPLES_PER_BLOCK = 1024;
+
+  private final List<Integer> pictureIndices = new ArrayList<>();
+
+  /** How far the audio output trails the pictures, after each picture. */
+  private final List<Long> audioLagsMs = new ArrayList<>();
+
+  private LongUnaryOperator videoClock = timeUs -> timeUs;
+  private LongUnaryOperator audioClock = timeUs -> timeUs;
+  private LongPredicate audioPresent = timeUs -> true;
+  private long audioDelayUs;
+  private ByteBuffer audioOutput = ByteBuffer.allocate(0);
+
+  @ParameterizedTest
+  @CsvSource({"0,12", "8,9", "8,20", "8,30"})
+  void absentAudioHoldsVideoOnceAndBrieflyAndReturnsInSync(int fromSecond, int toSecond)
+      throws IOException {
+    audioPresent = timeUs -> timeUs < fromSecond * SECOND_US || timeUs >= toSecond * SECOND_US;
+    playSource();
+    assertEveryPictureOnce();
+    assertThat(audioLagsMs).allMatch(lagMs -> lagMs < 600);
+    assertThat(audioLagsMs.subList(30 * fromSecond + 20, FRAME_COUNT))
+        .allMatch(lagMs -> lagMs < 50);
+    for (long timeMs = 250; timeMs < 29_800; timeMs += 500) {
+      if (audioPresent.test(timeMs * 1000)) {
+        assertSoundInSync(timeMs, 15);
+      } else {
+        assertThat(getCaptureMs(timeMs)).as("silence at %d ms", timeMs).isZero();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-12000,0",
+    "-12000,400",
+    "-12000,-800",
+    "-300,0", "-300,-800",
+    "2000,300",
+    "3600000,400",
+    "3600000,-800",
+    "-3600000,2000"
+  })
+  void bothTracksContinueAcrossTimestampJump(long jumpMs, long audioDelayMs) throws IOException {
+    videoClock = timeUs -> timeUs + (timeUs >= 12 * SECOND_US ? jumpMs * 1000 : 0);
+    audioClock = videoClock;
+    audioDelayUs = audioDelayMs * 1000;
+    playSource();
+    assertEveryPictureOnce();
+    for (long timeMs = Math.max(0, audioDelayMs) + 250; timeMs < 27_000; timeMs += 500) {
+      assertSoundInSync(timeMs, 15);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-10_000, 60_000})
+  void soundSurvivesJumpOfOneTrack(long jumpMs) throws IOException {
+    audioClock = timeUs -> timeUs + (timeUs >= 12 * SECOND_US ? jumpMs * 1000 : 0);
+    videoClock = timeUs -> timeUs + (timeUs >= 20 * SECOND_US ? jumpMs * 3000 : 0);
+    playSource();
+    assertEveryPictureOnce();
+    assertThat(audioLagsMs).allMatch(lagMs -> lagMs < 600);
+    for (long timeMs = 250; timeMs < 29_800; timeMs += 500) {
+      assertSoundInSync(timeMs, 25);
+    }
+  }
+
+  @Test
+  void jitterNeitherRepeatsPicturesNorBreaksSound() throws IOException {
+    Random random = new Random(1);
+    videoClock = timeUs -> timeUs + random.nextInt(15_000);
+    audioClock = timeUs -> timeUs + random.nextInt(30_000);
+    playSource();
+    assertEveryPictureOnce();
+    for (long timeMs = 100; timeMs < 29_800; timeMs += 5) {
+      assertSoundInSync(timeMs, 45);
+    }
+  }
+
+  private void playSource() throws IOException {
+    ByteArrayOutputStream audio = new ByteArrayOutputStream();
+    Synchroniser synchroniser = new Synchroniser(/* live= */ true);
+    synchroniser.startOutput(
+        30, picture -> pictureIndices.add(ByteBuffer.wrap(picture).getInt()), audio);
+    long sampleCount = 0;
+    for (int index = 0; index < FRAME_COUNT; index++) {
+      long nowUs = index * SECOND_US / 30;
+      long blockUs;
+      while ((blockUs = sampleCount * SECOND_US / SAMPLE_RATE) + audioDelayUs <= nowUs) {
+        if (audioPresent.test(blockUs)) {
+          synchroniser.addAudio(audioClock.applyAsLong(blockUs), createBlock(blockUs));
+        }
+        sampleCount += SAMPLES_PER_BLOCK;
+      }
+      byte[] picture = ByteBuffer.allocate(4).putInt(index).array();
+      synchroniser.addPicture(videoClock.applyAsLong(nowUs), picture);
+      audioLagsMs.add(nowUs / 1000 - audio.size() / Decoder.BYTES_PER_SAMPLE / 48);
+    }
+    synchroniser.finishOutput();
+    audioOutput = ByteBuffer.wrap(audio.toByteArray());
+  }
+
+  private static byte[] createBlock(long captureUs) {
+    ByteBuffer block = ByteBuffer.allocate(SAMPLES_PER_BLOCK * Decoder.BYTES_PER_SAMPLE);
+    for (int index = 0; block.hasRemaining(); index++) {
+      block.putInt((int) (captureUs / 1000) + index / 48);
+    }
+    return block.array();
+  }
+
+  private long getCaptureMs(long outputMs) {
+    return audioOutput.getInt((int) outputMs * 48 * Decoder.BYTES_PER_SAMPLE);
+  }
+
+  private void assertSoundInSync(long timeMs, long toleranceMs) {
+    assertThat(getCaptureMs(timeMs)).isBetween(timeMs - toleranceMs, timeMs + toleranceMs);
+  }
+
+  private void assertEveryPictureOnce() {
+    assertThat(pictureIndices).isEqualTo(IntStream.range(0, FRAME_COUNT).boxed().toList());
+  }
+}
