@@ -14,7 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
-import org.gareplay.media.LayerChunk;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.transport.Json;
@@ -85,7 +85,7 @@ public final class OriginBenchmark {
   }
 
   private void fillMatch(int segmentCount, int clipCount) throws Exception {
-    List<LayerChunk> segments = recording.getWholeSegments(0);
+    List<CaptureChunk> segments = recording.getWholeSegments();
     try (PublisherClient publisher = startPublisher("live")) {
       measureAction(
           "publish lag, whole segment, 4 Mbit/s",
@@ -105,8 +105,8 @@ public final class OriginBenchmark {
   }
 
   private void measurePublishLag() throws Exception {
-    LayerChunk segment =
-        BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 12, 1).getWholeSegments(0).get(0);
+    CaptureChunk segment =
+        BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 12, 1).getWholeSegments().get(0);
     try (PublisherClient publisher = startPublisher("fast")) {
       measureAction(
           "publish lag, whole segment, 12 Mbit/s", 100, index -> publishChunk(publisher, segment));
@@ -162,7 +162,7 @@ public final class OriginBenchmark {
 
   private void measureRecovery() throws Exception {
     try (PublisherClient publisher = startPublisher("failover")) {
-      LayerChunk segment = recording.getWholeSegments(0).get(0);
+      CaptureChunk segment = recording.getWholeSegments().get(0);
       publishChunk(publisher, segment);
       for (int run = 0; run < 3; run++) {
         int leaderId =
@@ -186,10 +186,10 @@ public final class OriginBenchmark {
 
   private PublisherClient startPublisher(String stream) throws IOException {
     return PublisherClient.start(
-        venue, keys, stream, directory.resolve("spool-" + stream), manifest -> {});
+        venue, keys, stream, recording.format(), directory.resolve("spool-" + stream), manifest -> {});
   }
 
-  private static void publishChunk(PublisherClient publisher, LayerChunk chunk) throws IOException {
+  private static void publishChunk(PublisherClient publisher, CaptureChunk chunk) throws IOException {
     publisher.addChunk(chunk, false);
     if (!publisher.awaitDrained(Duration.ofMinutes(1))) {
       throw new IOException("the segment was not acknowledged");

@@ -101,6 +101,11 @@ class OriginCommandsTest {
   @CsvSource({
     "publish, exactly one of",
     "publish --built-in --mbps 99, --mbps",
+    "publish --built-in --segment-ms 300, --segment-ms",
+    "publish --built-in --gop-ms 500, --gop-ms",
+    "publish --built-in --renditions-mbps 5, --renditions-mbps",
+    "publish tcp://127.0.0.1:1 --backup absent.png, absent.png",
+    "publish --listen rtsp://127.0.0.1:1, cannot listen",
     "publish --built-in --stream ../a, stream name",
     "origin --id 3 --data unused, replica id is 3",
     "clip list, no origin replica is usable"

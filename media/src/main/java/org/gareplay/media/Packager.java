@@ -19,7 +19,8 @@ public final class Packager {
   /** Sample rate of the audio, which is stereo AAC-LC. */
   public static final int SAMPLE_RATE = 48_000;
 
-  private static final int MAX_CHUNK_MS = 200;
+  /** Duration of a chunk, unless its segment or its source ends sooner. */
+  public static final int MAX_CHUNK_MS = 200;
 
   private final List<VideoSource> renditions;
   private final List<InitSegment> inits = new ArrayList<>();
@@ -30,9 +31,10 @@ public final class Packager {
   private final int framesPerGop;
   private long frameCount;
   private long audioFrameCount;
-  private boolean withinSegment;
-  private boolean keySegment;
   private boolean ended;
+
+  /** The last returned chunk, unless it closed its segment. */
+  private @Nullable CaptureChunk openChunk;
 
   /** Each rendition must have an IDR frame at every multiple of the format's {@code gopMs}. */
   public Packager(
@@ -73,17 +75,23 @@ public final class Packager {
     if (chunkFrameCount == 0) {
       return closeSegment();
     }
-    if (!withinSegment) {
-      keySegment = frameCount % framesPerGop == 0;
-    }
+    boolean keySegment = frameCount % framesPerGop < framesPerSegment;
     frameCount += chunkFrameCount;
-    withinSegment = frameCount % framesPerSegment != 0;
     List<Sample> audioSamples = readAudio();
     List<LayerChunk> chunks = new ArrayList<>();
     for (int index = 0; index < inits.size(); index++) {
       chunks.add(writeChunk(inits.get(index), new Samples(video.get(index), audioSamples)));
     }
-    return new CaptureChunk(chunks, keySegment);
+    CaptureChunk chunk = new CaptureChunk(chunks, keySegment);
+    openChunk = chunk.isEndOfSegment() ? null : chunk;
+    return chunk;
+  }
+
+  /** Returns the empty chunk that ends the segment of {@code chunk} early. */
+  public static CaptureChunk createClosingChunk(CaptureChunk chunk) {
+    LayerChunk empty = new LayerChunk(new byte[0], new byte[0], 0, true);
+    return new CaptureChunk(
+        Collections.nCopies(chunk.renditions().size(), empty), chunk.keyFrame());
   }
 
   /** Returns equally many frames of each rendition. */
@@ -151,15 +159,12 @@ public final class Packager {
         bytes,
         Collections.singletonList(new ByteRange(dependentEnd - dependentLength, dependentLength)),
         (int) init.video.convertToMs(samples.getVideoDuration()),
-        !withinSegment);
+        frameCount % framesPerSegment == 0);
   }
 
   private @Nullable CaptureChunk closeSegment() {
-    if (!withinSegment) {
-      return null;
-    }
-    withinSegment = false;
-    LayerChunk empty = new LayerChunk(new byte[0], new byte[0], 0, true);
-    return new CaptureChunk(Collections.nCopies(inits.size(), empty), keySegment);
+    CaptureChunk closingChunk = openChunk == null ? null : createClosingChunk(openChunk);
+    openChunk = null;
+    return closingChunk;
   }
 }

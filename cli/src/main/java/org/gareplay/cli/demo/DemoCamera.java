@@ -3,7 +3,6 @@ package org.gareplay.cli.demo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +11,7 @@ import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.ingest.VideoFormat;
 import org.gareplay.server.runtime.PublisherClient;
 
 /** Publishes one view of the built-in video to an emulated venue until it is closed. */
@@ -30,12 +30,15 @@ final class DemoCamera implements AutoCloseable {
     streamName = stream.name();
     camera =
         new BuiltInCamera(
-            view, new StreamFormat(2000, 2000, List.of((int) Math.round(stream.mbps() * 1000))));
+            view,
+            new StreamFormat(
+                2000, 2000, VideoFormat.createLadder((int) Math.round(stream.mbps() * 1000))));
     publisher =
         PublisherClient.start(
             emulation.getVenue(),
             emulation.getKeys(),
             streamName,
+            camera.getFormat(),
             spoolDirectory,
             manifest -> firstSegmentSaved.countDown());
     new Thread(this::publishChunks, "camera-" + streamName).start();
@@ -55,7 +58,7 @@ final class DemoCamera implements AutoCloseable {
   private void publishChunks() {
     try {
       for (CaptureChunk chunk = camera.readChunk(); chunk != null; chunk = camera.readChunk()) {
-        publisher.addChunk(chunk.renditions().get(0), /* endOfFeed= */ false);
+        publisher.addChunk(chunk, /* endOfFeed= */ false);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

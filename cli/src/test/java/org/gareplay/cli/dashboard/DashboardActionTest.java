@@ -52,8 +52,9 @@ class DashboardActionTest extends DashboardFixture {
     openHealthyDashboard();
     for (String stream : List.of("main", "goal")) {
       try (PublisherClient publisher =
-          PublisherClient.start(venue, keys, stream, directory.resolve(stream), manifest -> {})) {
-        publisher.addChunk(RECORDING.getWholeSegments(0).get(0), true);
+          PublisherClient.start(
+              venue, keys, stream, RECORDING.format(), directory.resolve(stream), manifest -> {})) {
+        publisher.addChunk(RECORDING.getWholeSegments().get(0), true);
         assertThat(publisher.awaitDrained(Duration.ofSeconds(30))).isTrue();
       }
     }
@@ -194,7 +195,8 @@ class DashboardActionTest extends DashboardFixture {
   }
 
   private void uploadClip(String name, String title, Clip.State state) {
-    Upload upload = new Upload(name, title, 7, state, RECORDING.getWholeSegments(0));
+    Upload upload =
+        new Upload(name, title, 7, state, RECORDING.format(), RECORDING.getWholeSegments());
     assertThat(origin.getReplica().uploadClip(upload).join().isOk()).isTrue();
   }
 

@@ -115,6 +115,7 @@ class ScreenDelayBenchmark {
                 emulation.getVenue(),
                 emulation.getKeys(),
                 "live",
+                VideoFormat.DEFAULT.stream(),
                 directory.resolve("spool"),
                 manifest -> {});
         FanServer server =
@@ -131,8 +132,7 @@ class ScreenDelayBenchmark {
 
   private static Void publishChunks(Camera camera, PublisherClient publisher) throws IOException {
     for (CaptureChunk capture = camera.readChunk(); capture != null; capture = camera.readChunk()) {
-      LayerChunk chunk = capture.renditions().get(0);
-      publisher.addChunk(chunk, /* endOfFeed= */ false);
+      publisher.addChunk(capture, /* endOfFeed= */ false);
     }
     return null;
   }

@@ -148,10 +148,11 @@ final class FanFeed {
     OriginOptions options = replica.getOptions();
     Path spool = Files.createTempDirectory(options.getTemporaryDirectory(), "feed");
     try (PublisherClient publisher =
-        PublisherClient.start(options.venue(), options.keys(), name, spool, manifest -> {})) {
+        PublisherClient.start(
+            options.venue(), options.keys(), name, camera.getFormat(), spool, manifest -> {})) {
       boolean open = true;
       while (open && readState() == Clip.State.PUBLISHED) {
-        open = readSegment(chunk -> publisher.addChunk(chunk, chunk.keyBytes().length == 0));
+        open = readSegment(chunk -> publisher.addChunk(chunk, chunk.getDurationMs() == 0));
       }
       if (!open && !aborted && publisher.awaitDrained(DRAIN_TIMEOUT)) {
         // The withdrawal stops the stream at once, so the last segment must have played by then.
@@ -165,12 +166,12 @@ final class FanFeed {
   /**
    * Passes the chunks of the next segment to {@code sink}; returns false at the end of the input.
    */
-  private boolean readSegment(Consumer<LayerChunk> sink) throws IOException {
+  private boolean readSegment(Consumer<CaptureChunk> sink) throws IOException {
     ByteArrayOutputStream segment = new ByteArrayOutputStream();
     for (CaptureChunk capture = camera.readChunk(); capture != null; capture = camera.readChunk()) {
       LayerChunk chunk = capture.renditions().get(0);
       lastInputNs = System.nanoTime();
-      sink.accept(chunk);
+      sink.accept(capture);
       segment.writeBytes(Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes()));
       if (chunk.endOfSegment()) {
         latestSegment = segment.toByteArray();

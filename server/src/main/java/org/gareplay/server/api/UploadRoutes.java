@@ -71,7 +71,8 @@ final class UploadRoutes {
               title,
               phoneId,
               operator ? Clip.State.PUBLISHED : Clip.State.PENDING,
-              recording.getWholeSegments(0));
+              recording.format(),
+              recording.getWholeSegments());
       ClipRoutes.sendClip(
           replica,
           context.status(HttpStatus.CREATED),

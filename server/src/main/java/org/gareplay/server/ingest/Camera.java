@@ -8,7 +8,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A live source of chunks. One thread reads; any thread may close it. */
 public interface Camera extends Closeable {
+  /** Starts a camera. */
+  interface Opener {
+    Camera openCamera() throws IOException;
+  }
+
   StreamFormat getFormat();
+
+  /** Returns whether more chunks may follow the empty chunk that has just closed a segment. */
+  default boolean canResume() {
+    return false;
+  }
 
   /**
    * Blocks until the next chunk has been captured. If the source ends or is interrupted within a

@@ -27,7 +27,7 @@ public final class FfmpegCamera implements Camera {
   private final Input input;
   private final boolean http;
   private final VideoFormat format;
-  private Pipeline pipeline;
+  private volatile Pipeline pipeline;
   private Pacer pacer = new Pacer();
   private long openedNs = System.nanoTime();
   private @Nullable String reportedProblem;
@@ -41,13 +41,27 @@ public final class FfmpegCamera implements Camera {
   }
 
   /**
-   * Starts ffmpeg.
+   * Checks {@code input} without starting it.
    *
    * @throws InvalidVideoException if the input is a missing file or one without video
+   */
+  public static Opener prepareInput(CameraInput input, VideoFormat format) throws IOException {
+    Input resolved = input.resolveInput();
+    return () -> new FfmpegCamera(resolved, input.isHttp(), format);
+  }
+
+  /**
+   * Starts ffmpeg.
+   *
    * @throws FfmpegMissingException if no suitable ffmpeg is installed
    */
-  public static FfmpegCamera open(CameraInput input, VideoFormat format) throws IOException {
-    return new FfmpegCamera(input.resolveInput(), input.isHttp(), format);
+  public static Camera open(CameraInput input, VideoFormat format) throws IOException {
+    return prepareInput(input, format).openCamera();
+  }
+
+  @Override
+  public boolean canResume() {
+    return !isFinite();
   }
 
   @Override

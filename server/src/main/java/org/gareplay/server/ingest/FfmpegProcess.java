@@ -23,7 +23,10 @@ import org.slf4j.LoggerFactory;
 /** A running {@code ffmpeg} or {@code ffprobe} whose result is on standard output. */
 final class FfmpegProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FfmpegProcess.class);
-  private static final Pattern ERROR_LINE = Pattern.compile("\\[(?:error|fatal)] (.*)");
+  private static final Pattern ERROR_LINE = Pattern.compile("\\[(error|fatal)] (.*)");
+
+  /** A URL may hold a password or a stream key. */
+  private static final Pattern LOCATION = Pattern.compile("\\S*(://|file:)\\S* ?");
 
   /** Builds from Git have no release number, so the library's version identifies 5.1. */
   private static final Pattern LIBRARY_VERSION = Pattern.compile("libavformat +(\\d+)\\. *(\\d+)");
@@ -148,13 +151,14 @@ final class FfmpegProcess implements AutoCloseable {
 
   private void readLog(Consumer<String> logListener, Runnable endListener) {
     String error = "ffmpeg was terminated";
+    boolean fatal = false;
     try (BufferedReader reader = process.errorReader(StandardCharsets.UTF_8)) {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         Matcher errorLine = ERROR_LINE.matcher(line);
-        if (errorLine.find()) {
-          // The text before the last colon repeats the input's path or URL, which may be secret.
-          String message = errorLine.group(1);
-          error = message.substring(message.lastIndexOf(": ") + 1).strip();
+        // The first fatal error is the cause, and the later ones only name the step that failed.
+        if (!fatal && errorLine.find()) {
+          fatal = errorLine.group(1).equals("fatal");
+          error = LOCATION.matcher(errorLine.group(2)).replaceAll("").strip();
           LOGGER.debug("ffmpeg: {}", error);
         }
         logListener.accept(line);

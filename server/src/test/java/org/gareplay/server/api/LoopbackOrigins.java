@@ -110,10 +110,10 @@ final class LoopbackOrigins implements AutoCloseable {
       throws IOException {
     List<Manifest> manifests = new CopyOnWriteArrayList<>();
     try (PublisherClient publisher =
-        PublisherClient.start(venue, keys, stream, spool, manifests::add)) {
+        PublisherClient.start(venue, keys, stream, recording.format(), spool, manifests::add)) {
       recording.segments().stream()
           .flatMap(List::stream)
-          .forEach(chunk -> publisher.addChunk(chunk.renditions().get(0), false));
+          .forEach(chunk -> publisher.addChunk(chunk, false));
       assertThat(publisher.awaitDrained(Duration.ofSeconds(60))).isTrue();
     }
     return manifests;

@@ -1,7 +1,7 @@
 package org.gareplay.server.ingest;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.gareplay.server.ingest.TestVideos.H264;
@@ -87,7 +87,8 @@ class LiveSourceTest {
     CameraInput input = new CameraInput("unknown://user:secret@127.0.0.1/secret", null, false);
     try (Camera camera = FfmpegCamera.open(input, TestVideos.SMALL_FORMAT)) {
       assertThatThrownBy(camera::readChunk)
-          .hasMessage("cannot read unknown://127.0.0.1 as a video: Protocol not found");
+          .hasMessageContainingAll("unknown://127.0.0.1", "Protocol not found")
+          .hasMessageNotContaining("secret");
     }
   }
 
