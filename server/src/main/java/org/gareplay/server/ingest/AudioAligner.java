@@ -133,7 +133,8 @@ final class AudioAligner {
       skippedCount++;
       Long offsetUs = findOffsetUs(block, video);
       if (offsetUs == null) {
-        if (isNextInLatestSpan(block, video)) {
+        if (isCurrentOffset(video.getOffsetUs())) {
+          // The audio is ahead: the video has yet to reach this block, or to jump likewise.
           return;
         }
         continue;
@@ -179,12 +180,6 @@ final class AudioAligner {
     return bestOffsetUs == null && detachedUs != null && isWritable(block, detachedUs, 0, limitUs)
         ? detachedUs
         : bestOffsetUs;
-  }
-
-  /** Such a block only waits for its pictures, even if later blocks have restarted. */
-  private boolean isNextInLatestSpan(Block block, VideoTimeline video) {
-    return isCurrentOffset(video.getOffsetUs())
-        && Math.abs(block.timestampUs() + video.getOffsetUs() - getWrittenUs()) <= MAX_JITTER_US;
   }
 
   private boolean isCurrentOffset(long offsetUs) {

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /** A running {@code ffmpeg} or {@code ffprobe} whose result is on standard output. */
 final class FfmpegProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FfmpegProcess.class);
-  private static final Pattern ERROR_LINE = Pattern.compile("\\[(error|fatal)] (.*)");
+  private static final Pattern ERROR_LINE =
+      Pattern.compile("\\[(error|fatal)] (?!Did you mean)(.*)");
 
   /** A URL may hold a password or a stream key. */
   private static final Pattern LOCATION = Pattern.compile("\\S*(://|file:)\\S* ?");
