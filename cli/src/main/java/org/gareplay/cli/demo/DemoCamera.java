@@ -9,9 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.CaptureChunk;
-import org.gareplay.media.StreamFormat;
 import org.gareplay.server.ingest.BuiltInCamera;
-import org.gareplay.server.ingest.VideoFormat;
 import org.gareplay.server.runtime.PublisherClient;
 
 /** Publishes one view of the built-in video to an emulated venue until it is closed. */
@@ -28,11 +26,7 @@ final class DemoCamera implements AutoCloseable {
       Emulation emulation, StreamSettings stream, BuiltInCamera.View view, Path spoolDirectory)
       throws IOException {
     streamName = stream.name();
-    camera =
-        new BuiltInCamera(
-            view,
-            new StreamFormat(
-                2000, 2000, VideoFormat.createLadder((int) Math.round(stream.mbps() * 1000))));
+    camera = new BuiltInCamera(view, stream.getFormat());
     publisher =
         PublisherClient.start(
             emulation.getVenue(),

@@ -101,7 +101,10 @@ final class VirtualEdge extends VirtualServer<OriginFeed> implements EdgeHost {
     return feed == null ? Map.of() : feed.getEdgeStatus(getServerTimeUs()).counters();
   }
 
-  private void sendToOrigin(int replicaId, byte[] message) { if (!canReachReplica(replicaId)) { return; }
+  private void sendToOrigin(int replicaId, byte[] message) {
+    if (!canReachReplica(replicaId)) {
+      return;
+    }
     sendMessage(
         backbone.replicas.get(replicaId),
         (origin, nowUs) -> origin.onEdgeMessage(nowUs, serverId, message));

@@ -41,7 +41,7 @@ final class AudioAligner {
   private final long timeoutUs;
   private final Deque<Block> pending = new ArrayDeque<>();
   private long nextTimestampUs;
-  private long latestActivityUs;
+  private long latestArrivalUs;
   private long writtenBytes;
   private boolean started;
 
@@ -71,7 +71,7 @@ final class AudioAligner {
         pending.remove();
       }
     }
-    latestActivityUs = Math.max(latestActivityUs, videoEndUs);
+    latestArrivalUs = videoEndUs;
     started = true;
   }
 
@@ -102,7 +102,7 @@ final class AudioAligner {
   void writeAudio(VideoTimeline video, OutputStream output) throws IOException {
     writePendingBlocks(video, output);
     long endUs = video.getEndUs();
-    while (!pending.isEmpty() && endUs - pending.element().arrivalUs() > timeoutUs) {
+    while (!pending.isEmpty() && endUs - getWaitStartUs() > timeoutUs) {
       Block block = pending.element();
       long blockUs = block.timestampUs() + getNearestOffsetUs(block, video);
       if (Math.abs(blockUs - endUs) > timeoutUs + MAX_SKEW_US) {
@@ -114,9 +114,10 @@ final class AudioAligner {
         break;
       }
     }
-    long waitStartUs = pending.isEmpty() ? latestActivityUs : pending.element().arrivalUs();
     writeSilence(
-        endUs - waitStartUs > timeoutUs ? endUs + LOOKAHEAD_US : endUs - timeoutUs - MAX_SKEW_US,
+        endUs - getWaitStartUs() > timeoutUs
+            ? endUs + LOOKAHEAD_US
+            : endUs - timeoutUs - MAX_SKEW_US,
         output);
   }
 
@@ -150,7 +151,6 @@ final class AudioAligner {
       writtenBytes += block.samples().length;
       currentOffsetUs = offsetUs;
       soundEndUs = getWrittenUs();
-      latestActivityUs = Math.max(latestActivityUs, soundEndUs);
     }
   }
 
@@ -180,6 +180,12 @@ final class AudioAligner {
     return bestOffsetUs == null && detachedUs != null && isWritable(block, detachedUs, 0, limitUs)
         ? detachedUs
         : bestOffsetUs;
+  }
+
+  /** Returns the video time since which no audio has been written, nor could any be expected. */
+  private long getWaitStartUs() {
+    return Math.max(
+        soundEndUs, pending.isEmpty() ? latestArrivalUs : pending.element().arrivalUs());
   }
 
   private boolean isCurrentOffset(long offsetUs) {
