@@ -1,5 +1,7 @@
 # Camera-to-screen delay and the HLS hand-off
 
+The page described here was replaced; see `live-edge-player.md`.
+
 ## Problem
 
 A segment can be played only once it is complete and verified. With 2 s segments and a 600 ms playout delay, no player that survives a segment arriving at its deadline can be under 2.6 s plus encoding. The target is 3.5 s. HLS players poll the playlist and aim for three segments of buffer.

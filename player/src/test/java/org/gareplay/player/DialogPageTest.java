@@ -9,8 +9,11 @@ import com.microsoft.playwright.options.FilePayload;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.server.ingest.UploadNormaliser;
 import org.junit.jupiter.api.Test;
@@ -106,6 +109,30 @@ class DialogPageTest extends PageFixture {
 
     page.click("#stop-feed");
     page.waitForCondition(() -> originRequests.contains("DELETE /api/v1/feeds/fan-1"));
+  }
+
+  @Test
+  void repeatsFailedSliceAndMovesCameraWhenItsReplicaIsLost() {
+    AtomicInteger feedCount = new AtomicInteger();
+    List<String> offsets = new CopyOnWriteArrayList<>();
+    originRoutes.post(
+        "/api/v1/feeds",
+        context -> context.json(Map.of("name", "fan-" + feedCount.incrementAndGet())));
+    originRoutes.post(
+        "/api/v1/feeds/fan-1/data",
+        context -> {
+          offsets.add(context.queryParam("offset"));
+          context.status(offsets.size() == 2 ? 200 : 503).json(Map.of("state", "pending"));
+        });
+    originRoutes.post(
+        "/api/v1/feeds/fan-2/data",
+        context -> context.status(410).json(Map.of("error", "an operator ended it")));
+    page.click("#open-share");
+    page.click("#start-feed");
+    assertThat(page.locator("#notices p")).hasText("Your live video ended: an operator ended it");
+    assertThat(page.locator("#feed")).isHidden();
+    assertThatList(offsets).startsWith("0", "0").filteredOn("0"::equals).hasSize(2);
+    assertThatList(offsets).hasSizeGreaterThan(3);
   }
 
   @Test

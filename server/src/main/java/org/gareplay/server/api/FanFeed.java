@@ -71,8 +71,12 @@ final class FanFeed {
     return latestSegment;
   }
 
-  /** Blocks while the input is ahead of real time. */
-  void appendInput(Callable<byte[]> pieceReader) throws Exception {
+  /**
+   * Blocks while the input is ahead of real time.
+   *
+   * @param offset the piece's position in the input, or -1 for its end; a repeated piece is ignored
+   */
+  void appendInput(int offset, Callable<byte[]> pieceReader) throws Exception {
     if (!writePermit.tryAcquire()) {
       throw new CommandException(
           CommandResult.Status.CONFLICT,
@@ -80,6 +84,12 @@ final class FanFeed {
     }
     try {
       byte[] piece = pieceReader.call();
+      if (offset >= 0 && offset != inputBytes) {
+        if ((long) offset + piece.length <= inputBytes) {
+          return;
+        }
+        throw new IllegalArgumentException("offset is " + offset + ", expected " + inputBytes);
+      }
       inputBytes += piece.length;
       Requests.checkBodySize(inputBytes, MAX_INPUT_BYTES);
       lastInputNs = System.nanoTime();

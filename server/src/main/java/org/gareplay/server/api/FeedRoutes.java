@@ -62,7 +62,9 @@ final class FeedRoutes implements AutoCloseable {
         "POST feeds/{name}/data",
         routeToHost(
             context -> {
-              getOwnFeed(context).appendInput(() -> Requests.readBody(context, MAX_PIECE_BYTES));
+              int offset = Requests.readQueryInteger(context, "offset", 0, Integer.MAX_VALUE, -1);
+              getOwnFeed(context)
+                  .appendInput(offset, () -> Requests.readBody(context, MAX_PIECE_BYTES));
               ClipRoutes.sendClip(replica, context, context.pathParam("name"));
             }));
     router.addFanRoute(
@@ -191,9 +193,12 @@ final class FeedRoutes implements AutoCloseable {
 
   private void forwardRequest(Context context, int hostId)
       throws IOException, InterruptedException {
+    String query = context.queryString() == null ? "" : "?" + context.queryString();
     URI uri =
         URI.create(
-            options.venue().origins().get(hostId).getHttpAddress().toHttpUri() + context.path());
+            options.venue().origins().get(hostId).getHttpAddress().toHttpUri()
+                + context.path()
+                + query);
     HttpRequest request =
         HttpRequest.newBuilder(uri)
             .timeout(FORWARD_TIMEOUT)

@@ -222,6 +222,11 @@ paths:
       operationId: appendFeedData
       summary: Append the next piece of a WebM or fragmented MP4 stream. Send one at a time.
       security: [adminToken: [], ticketToken: []]
+      parameters:
+        - name: offset
+          in: query
+          description: The piece's position in the stream. With it, a repeated piece is ignored.
+          schema: {type: integer, minimum: 0}
       requestBody:
         required: true
         description: At most 4 MiB.

@@ -153,9 +153,14 @@ class OriginServerTest {
                 .sendRequest(0, origins.issueTicket(41), "POST feeds/" + name + "/data")
                 .statusCode())
         .isEqualTo(404);
-    parseSuccess(
-        origins.sendRequest(
-            1, fan, "POST feeds/" + name + "/data", Arrays.copyOf(file, splitOffset)));
+    String request = "POST feeds/" + name + "/data?offset=";
+    byte[] firstPiece = Arrays.copyOf(file, splitOffset);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      parseSuccess(origins.sendRequest(1, fan, request + 0, firstPiece));
+    }
+    assertThat(origins.sendRequest(1, fan, request + 2 * splitOffset, firstPiece).statusCode())
+        .as("the repeated piece was ignored")
+        .isEqualTo(400);
     waitUntil(
         () ->
             origins

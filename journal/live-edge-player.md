@@ -1,0 +1,46 @@
+# Playing at the live edge
+
+## Problem
+
+The page played every frame at a fixed time: one segment, plus the whole playout delay, plus 300 ms after capture (`hls-hand-off.md`). At the defaults that was 4.4 s, although most segments are verified within 0.3 s. Shorter segments alone would have left 2.5 s. The page also depended on hls.js 1.4.12, which does not run on iPhones.
+
+## Getting segments into the browser
+
+| Option | Result |
+|---|---|
+| A newer hls.js with the page's own rate control | Its current release was not available as a Maven artifact, so the build would have needed Node.js or a 500 kB file in the repository. Each part costs a playlist reload and a second request. |
+| A WebSocket or one endless response | Needs framing and reconnection; HttpCore has no WebSocket. Not built. |
+| **One long poll per segment, into Media Source Extensions** | The next request is waiting long before its segment exists, so it adds no delay. The same 80 lines play live video, clips and instant replays, also through `ManagedMediaSource`. |
+
+HLS with low-latency parts remains for other players and for browsers without Media Source Extensions. hls.js is now only a test player.
+
+The server keeps one continuous timeline, and rewrites timestamps after a pause, restart or switch. ffmpeg 5.1 ignores `EXT-X-DISCONTINUITY` and used to drop a fragment there; it now decodes every frame.
+
+## Sizing the buffer
+
+Variants of the page played the same 200 ms segments side by side in headless Chromium. Waits were 50 ms plus a lognormal (median 120 ms, sigma 0.4); "spikes" adds 500 ms to one segment every 40 s. The delay is read from a time code in the pixels, and a stall is one picture shown for 150 ms. Each run lasted 80 s, on a shared 32-core machine at a load average of 25 to 39.
+
+| Variant | Median / p99 (ms) | Stalls | With spikes | Stalls |
+|---|---|---|---|---|
+| No allowance for waits | 575 / 739 | 10 | 584 / 952 | 13 |
+| Longest wait of the last minute | 791 / 890 | 0 | 1,068 / 1,151 | 1 |
+| **Second-longest wait** | 725 / 840 | 1 | 801 / 1,100 | 2 |
+| The same, catching up at 5 % only | 772 / 925 | 0 | 801 / 1,083 | 2 |
+| The same, without the 40 ms margin | 724 / 823 | 1 | 751 / 1,084 | 2 |
+| The same, without holds | 742 / 790 | 0 | 801 / 1,100 | 2 |
+
+The longest wait lets one spike cost a minute of delay. A late segment also delays those behind it, so these do not count as waits; nor do skips, which no buffer would have saved.
+
+## Holding
+
+The last row above suggested that holds are useless. A 170 s run with spikes showed otherwise: five underflows froze the picture for up to 950 ms, against 368 ms with holds. Our wrong guess was the threshold. We started at 140 ms of buffer, but Chromium did not underflow at 70 ms, and an early hold turns a slightly late segment into a stall.
+
+| Hold below + margin (ms) | Seed 2, median | Seed 3, median and longest picture | Spikes, 170 s: stalls, longest picture |
+|---|---|---|---|
+| No hold, 180 | 808 | 840, 51 | 3, 950 |
+| 140 + 40 | 825 | 840, 133 | 4, 368 |
+| 100 + 80 | 808 | 840, 101 | 3, 333 |
+| 70 + 110 | 808 | 856, 51 | 2, 317 |
+| 100 + 50 | 775 | 823, 167 | 4, 366 |
+
+We chose 80 + 70. Phones with larger audio buffers may need more; none was measured.
