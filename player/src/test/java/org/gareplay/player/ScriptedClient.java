@@ -19,7 +19,7 @@ import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 
 /** A client whose outcomes the test chooses, and which records the commands that it receives. */
-public final class ScriptedClient implements GaReplayClient {
+final class ScriptedClient implements GaReplayClient {
   static final String TICKET_TOKEN = "test-ticket";
   static final String MAIN_STREAM = "main";
   static final String GOAL_STREAM = "goal <b>\"2\"";
@@ -33,7 +33,7 @@ public final class ScriptedClient implements GaReplayClient {
   volatile DutyLimits limits = DutyLimits.DEFAULT;
   private volatile PhoneListener listener;
 
-  public FanServer startServer(int port, URI... originApis) throws IOException {
+  FanServer startServer(int port, URI... originApis) throws IOException {
     return FanServer.start(
         this,
         new FanServer.Options(
@@ -44,7 +44,7 @@ public final class ScriptedClient implements GaReplayClient {
     return Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes());
   }
 
-  public void playSegment(int number, Outcome outcome, LayerChunk chunk) {
+  void playSegment(int number, Outcome outcome, LayerChunk chunk) {
     byte[] bytes =
         switch (outcome) {
           case KEY_ONLY -> chunk.keyBytes();
@@ -62,7 +62,7 @@ public final class ScriptedClient implements GaReplayClient {
   }
 
   /** Lists the main and the goal camera. */
-  public void publishDirectory(int playoutDelayMs, boolean stopped) {
+  void publishDirectory(int playoutDelayMs, boolean stopped) {
     publishStreams(
         playoutDelayMs,
         createEntry(MAIN_STREAM_ID, MAIN_STREAM, stopped),

@@ -18,8 +18,6 @@ final class TestMedia {
   /**
    * Encodes a moving test pattern with a tone, with a key frame every 2 s. Two widths are
    * renditions of each other.
-   *
-   * @param segmentMs 200 or 2000
    */
   static List<LayerChunk> encodeSegments(Path directory, int width, int gopCount, int segmentMs)
       throws IOException, InterruptedException {

@@ -5,48 +5,42 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.Page;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.realtime.EmulationOptions;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.media.CaptureChunk;
-import org.gareplay.media.LayerChunk;
-import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.player.FanServer;
-import org.gareplay.player.ScriptedClient;
 import org.gareplay.player.TestBrowser;
 import org.gareplay.protocol.phone.DutyLimits;
-import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.server.ingest.Camera;
 import org.gareplay.server.ingest.CameraInput;
 import org.gareplay.server.ingest.FfmpegCamera;
 import org.gareplay.server.ingest.VideoFormat;
 import org.gareplay.server.runtime.PublisherClient;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Measures camera-to-screen delay by reading the capture time from the pixels of every third
- * full-quality frame that Chromium presents. Not part of the test suite; docs/fan-page.md has the
- * command.
+ * Measures camera-to-screen delay through the publisher, three origin replicas, two edges and 100
+ * phones on the emulated channel. It reads the capture time from the pixels of each frame that
+ * Chromium presents for a member. Not part of the test suite; docs/fan-page.md has the command.
  */
 class ScreenDelayBenchmark {
-  private static final int PLAYOUT_DELAY_MS = 600;
-  private static final int FULL_SEGMENT_WAIT_MS = 150;
-  private static final int WARM_UP_MS = 10_000;
-  private static final int DURATION_MS = 30_000;
+  private static final int WARM_UP_MS = 20_000;
+  private static final int DURATION_MS = 60_000;
 
   private static final String SCENARIO =
       """
       {"duration_s": 300, "layout": [{"shape": "disc", "radius_m": 12.5, "phones": 100}]}
       """;
 
+  /** A stall is one picture on screen for at least 150 ms. */
   private static final String MEASURE_DELAY =
       """
       (durationMs) => new Promise((resolve) => {
@@ -55,15 +49,22 @@ class ScreenDelayBenchmark {
         canvas.imageSmoothingEnabled = false;
         const delays = [];
         let stallCount = 0;
-        video.addEventListener('waiting', () => stallCount++);
-        const onFrame = (nowMs, frame) => {
+        let previous = null;
+        const onFrame = (nowMs, { expectedDisplayTime, presentedFrames }) => {
           video.requestVideoFrameCallback(onFrame);
-          if (frame.presentedFrames % 3 !== 0 || !document.getElementById('quality').hidden) return;
-          const displayMs = Math.round(Date.now() + frame.expectedDisplayTime - performance.now());
+          const displayMs = Math.round(Date.now() + expectedDisplayTime - performance.now());
           canvas.drawImage(video, 0, 0, 16, 4);
           const pixels = canvas.getImageData(0, 0, 16, 1).data;
           let captureMs = 0;
           for (let bit = 0; bit < 16; bit++) captureMs |= (pixels[4 * bit] >> 7) << bit;
+          // Frames that were presented without a callback are not part of a stall.
+          const missedMs = previous ? (presentedFrames - previous.presentedFrames - 1) * 1000 / 30 : 0;
+          if (captureMs === previous?.captureMs) {
+            previous.presentedFrames = presentedFrames;
+            return;
+          }
+          if (previous && displayMs - previous.displayMs - missedMs >= 150) stallCount++;
+          previous = { captureMs, displayMs, presentedFrames };
           delays.push((displayMs - captureMs) & 0xffff);
         };
         video.requestVideoFrameCallback(onFrame);
@@ -75,33 +76,20 @@ class ScreenDelayBenchmark {
             p99_ms: getPercentile(0.99),
             stall_count: stallCount,
             frame_count: delays.length,
+            width: video.videoWidth,
           });
         }, durationMs);
       })
       """;
 
-  /** Replaces the network with its worst case: every third segment is key-only at its deadline. */
-  @Test
-  void measureHandOff() throws Exception {
-    ScriptedClient client = new ScriptedClient();
-    try (ClockCamera source = new ClockCamera();
-        FanServer server = client.startServer(0);
-        Camera camera =
-            FfmpegCamera.open(new CameraInput(source.getUrl(), null, false), VideoFormat.DEFAULT)) {
-      client.publishDirectory(PLAYOUT_DELAY_MS, false);
-      new Thread(new FutureTask<>(() -> relaySegments(camera, client))).start();
-      printDelay("hand-off", "http://127.0.0.1:" + server.getPort());
-    }
-  }
-
-  /**
-   * Runs the publisher, three origin replicas, two edges and 100 phones on the emulated channel.
-   */
-  @Test
-  void measureWholeSystem(@TempDir Path directory) throws Exception {
-    Scenario scenario =
-        ScenarioParser.parseJson(
-            SCENARIO, directory, List.of("playout_delay_ms=" + PLAYOUT_DELAY_MS));
+  @ParameterizedTest
+  @ValueSource(ints = {200, 2000})
+  void measureDelay(int segmentMs, @TempDir Path directory) throws Exception {
+    Scenario scenario = ScenarioParser.parseJson(SCENARIO, directory, List.of());
+    VideoFormat defaults = VideoFormat.DEFAULT;
+    StreamFormat stream =
+        new StreamFormat(segmentMs, defaults.stream().gopMs(), defaults.stream().renditionKbps());
+    VideoFormat format = new VideoFormat(defaults.width(), defaults.height(), stream);
     EmulationOptions options =
         new EmulationOptions(
             directory,
@@ -115,7 +103,7 @@ class ScreenDelayBenchmark {
                 emulation.getVenue(),
                 emulation.getKeys(),
                 "live",
-                VideoFormat.DEFAULT.stream(),
+                stream,
                 directory.resolve("spool"),
                 manifest -> {});
         FanServer server =
@@ -123,10 +111,10 @@ class ScreenDelayBenchmark {
                 emulation.getLocalClient(),
                 new FanServer.Options("127.0.0.1", 0, List.of(), "", "live", DutyLimits.DEFAULT));
         ClockCamera source = new ClockCamera();
-        Camera camera =
-            FfmpegCamera.open(new CameraInput(source.getUrl(), null, false), VideoFormat.DEFAULT)) {
+        Camera camera = FfmpegCamera.open(new CameraInput(source.getUrl(), null, false), format)) {
+      emulation.getLocalClient().setDutyLimits(new DutyLimits(false, 0, Long.MAX_VALUE));
       new Thread(new FutureTask<>(() -> publishChunks(camera, publisher))).start();
-      printDelay("whole system", "http://127.0.0.1:" + server.getPort());
+      printDelay(segmentMs + " ms segments", "http://127.0.0.1:" + server.getPort());
     }
   }
 
@@ -135,26 +123,6 @@ class ScreenDelayBenchmark {
       publisher.addChunk(capture, /* endOfFeed= */ false);
     }
     return null;
-  }
-
-  private static int relaySegments(Camera camera, ScriptedClient client) throws IOException {
-    List<LayerChunk> chunks = new ArrayList<>();
-    int segmentCount = 0;
-    for (CaptureChunk capture = camera.readChunk(); capture != null; capture = camera.readChunk()) {
-      LayerChunk chunk = capture.renditions().get(0);
-      chunks.add(chunk);
-      if (chunk.endOfSegment()) {
-        int number = segmentCount++;
-        LayerChunk segment = Layers.mergeChunks(chunks);
-        boolean full = number % 3 != 2;
-        CompletableFuture.delayedExecutor(
-                full ? FULL_SEGMENT_WAIT_MS : PLAYOUT_DELAY_MS, TimeUnit.MILLISECONDS)
-            .execute(
-                () -> client.playSegment(number, full ? Outcome.FULL : Outcome.KEY_ONLY, segment));
-        chunks.clear();
-      }
-    }
-    return segmentCount;
   }
 
   private static void printDelay(String label, String fanPageUrl) {
