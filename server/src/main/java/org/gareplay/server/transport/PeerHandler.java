@@ -2,6 +2,7 @@ package org.gareplay.server.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.timeout.IdleState;
@@ -30,6 +31,13 @@ abstract class PeerHandler extends SimpleChannelInboundHandler<byte[]> {
 
   private static final int MAX_HANDSHAKE_BYTES = 256;
   private static final int MAX_QUEUED_BYTES = 64 << 20;
+
+  /**
+   * Reads of up to 64 KiB from one connection before the others get a turn. With Netty's 16, busy
+   * publishers kept an overloaded leader from reading its followers' answers in time.
+   */
+  private static final int MAX_READS_PER_TURN = 2;
+
   private static final int HEARTBEAT_INTERVAL_S = 1;
   private static final int READ_TIMEOUT_S = 10;
 
@@ -50,6 +58,10 @@ abstract class PeerHandler extends SimpleChannelInboundHandler<byte[]> {
     channel
         .config()
         .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
+    channel
+        .config()
+        .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+        .maxMessagesPerRead(MAX_READS_PER_TURN);
     channel
         .pipeline()
         .addLast(new IdleStateHandler(READ_TIMEOUT_S, HEARTBEAT_INTERVAL_S, 0), decoder, this);
