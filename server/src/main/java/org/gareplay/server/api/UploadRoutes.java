@@ -36,6 +36,11 @@ final class UploadRoutes {
   private final OriginReplica replica;
   private final Path temporaryDirectory;
   private final RateLimiter limiter = new RateLimiter("uploads", 3, Duration.ofMinutes(2));
+
+  /** A failed upload does not count in {@link #limiter}, but still costs a transfer and ffmpeg. */
+  private final RateLimiter attemptLimiter =
+      new RateLimiter("upload attempts", 8, Duration.ofMinutes(1));
+
   private final Set<Integer> uploadingPhoneIds = new HashSet<>();
 
   /** Separate queues keep the operator's replay from waiting behind fans' files. */
@@ -77,6 +82,9 @@ final class UploadRoutes {
           replica,
           context.status(HttpStatus.CREATED),
           replica.uploadClip(upload).join().requireOk());
+    } catch (IOException | RuntimeException e) {
+      limiter.refundToken(context);
+      throw e;
     } finally {
       releaseFan(phoneId);
     }
@@ -125,6 +133,7 @@ final class UploadRoutes {
               + MAX_CONCURRENT_FAN_UPLOAD_COUNT
               + " in all may run at a time");
     }
+    attemptLimiter.acquireToken(context);
     limiter.acquireToken(context);
     uploadingPhoneIds.add(phoneId);
   }

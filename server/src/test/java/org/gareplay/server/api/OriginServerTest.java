@@ -96,16 +96,23 @@ class OriginServerTest {
   }
 
   @Test
-  void shouldLimitTheRateOfEachTicket() throws Exception {
-    List<HttpResponse<byte[]>> responses = new ArrayList<>();
-    for (int phoneId : List.of(20, 20, 20, 20, 21)) {
-      responses.add(
-          origins.sendRequest(0, origins.issueTicket(phoneId), "POST uploads", new byte[100]));
+  void shouldLimitTheRateOfEachTicketAndCountRefusedFilesSeparately() throws Exception {
+    byte[] video = new Recording(RECORDING.format(), RECORDING.segments().subList(0, 1)).toMp4();
+    assertThat(sendUploads(20, new byte[100], 3)).containsExactly(422, 422, 422);
+    assertThat(sendUploads(20, video, 4)).containsExactly(201, 201, 201, 429);
+    assertThat(sendUploads(21, new byte[100], 9)).endsWith(422, 429).containsOnlyOnce(429);
+  }
+
+  private static List<Integer> sendUploads(int phoneId, byte[] file, int count) throws Exception {
+    List<Integer> statusCodes = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      HttpResponse<byte[]> response =
+          origins.sendRequest(0, origins.issueTicket(phoneId), "POST uploads", file);
+      assertThat(response.headers().firstValue("Retry-After").isPresent())
+          .isEqualTo(response.statusCode() == 429);
+      statusCodes.add(response.statusCode());
     }
-    assertThat(responses)
-        .extracting(HttpResponse::statusCode)
-        .containsExactly(422, 422, 422, 429, 422);
-    assertThat(responses.get(3).headers().firstValue("Retry-After")).isPresent();
+    return statusCodes;
   }
 
   @Test
