@@ -180,3 +180,24 @@ The two extreme values come from runs at the same time, in which both edges slow
 eight threads stalled. That is not confirmed.
 
 What is left on the edge's side is the 5 ms of striping, worth about 1 ms on four cores, and the wait for the tick.
+
+## Back to Netty's public API
+
+`SocketWriter` took the socket out of Netty's `unsafe()` and drove the TLS engine beside `SslHandler`. That served a
+load that no edge has: a real sector carries about 100 Mbit/s. Now each message is one `writeAndFlush`, serialised on
+the connection's I/O thread, with Netty's flush consolidation. `ba20818` is the last commit with the shared queue.
+
+`benchmarks/run edge tls 0.1 60000 25` (125 heads, 100 Mbit/s), alternating runs of three intervals, on four cores
+of a machine with a load average of 17 to 60 from other work. p99 in ms, range of each run:
+
+| Edge | Run 1 | Run 2 | Run 3 | Cores |
+|---|---|---|---|---|
+| `SocketWriter` | 6.3 to 8.3 | 6.2 to 8.0 | 6.9 to 14.1 | 0.39 to 0.52 |
+| Public API, **kept** | 5.6 to 8.4 | **27 to 38** | 7.5 to 13.7 | 0.52 to 0.61 |
+
+In the slow run the load average rose to 60, the edge got only 0.27 cores, and 13 to 16 ms passed before it began to
+stripe. Otherwise the delay is the same, for 0.1 cores more and 250 lines less.
+
+With the same 100 Mbit/s spread over 2,000 heads, so in bursts of 24 MB, the public API is probably slower: 51 to
+166 ms in one run, against 17 to 24 and 29 to 73 in two. The 2 Gbit/s case was not rerun; going by the tables above,
+its p99 returns to about 23 ms on idle cores, which misses the old target of 20.

@@ -22,6 +22,8 @@ public final class ReplicatedLog {
   /** Leaves room in {@link RaftDriver#LOG_CAPACITY} for the entry that starts each further term. */
   private static final int MAX_ENTRY_COUNT = 2_000_000;
 
+  private static final long WAIT_WARNING_INTERVAL_US = 10_000_000;
+
   /** The application. It may call the log from these methods. */
   public interface Listener {
     /** Called once for each committed entry, in order, from the first again after a restart. */
@@ -40,6 +42,7 @@ public final class ReplicatedLog {
   private @Nullable RaftDriver raft;
   private int appliedIndex;
   private boolean caughtUp;
+  private long nextWaitWarningUs;
 
   /** The term in which this replica leads and has applied all earlier entries, or 0. */
   private int leaderTerm;
@@ -49,6 +52,7 @@ public final class ReplicatedLog {
     store = new LogStore(context);
     peers = new PeerMonitor(context, store);
     blobs = new BlobStore(context, peers);
+    nextWaitWarningUs = context.getNowUs() + WAIT_WARNING_INTERVAL_US;
   }
 
   public void onMessage(int replicaId, byte[] message, Listener listener) {
@@ -74,6 +78,10 @@ public final class ReplicatedLog {
     }
     RaftDriver driver = raft;
     if (driver == null) {
+      if (context.getNowUs() >= nextWaitWarningUs) {
+        nextWaitWarningUs = context.getNowUs() + WAIT_WARNING_INTERVAL_US;
+        logger.warn("Replica {} is {}", context.getConfig().replicaId(), findProblem());
+      }
       return;
     }
     do {
