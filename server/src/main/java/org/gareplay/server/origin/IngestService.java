@@ -1,6 +1,9 @@
 package org.gareplay.server.origin;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.gareplay.media.CaptureChunk;
@@ -313,11 +316,16 @@ final class IngestService {
 
   /** Under overload, the streams at the top of the directory are saved first. */
   private void startReplication() {
-    for (Directory.Entry stream : state.getDirectory().streams()) {
-      Session session = sessionsByStream.get(stream.name());
-      while (session != null
-          && !session.waiting.isEmpty()
-          && replicatingBytes < MAX_REPLICATING_BYTES) {
+    List<Session> sessions = new ArrayList<>(sessionsByStream.values());
+    sessions.removeIf(session -> session.waiting.isEmpty());
+    sessions.sort(
+        Comparator.comparingInt(
+            session ->
+                state
+                    .getDirectory()
+                    .getRank(session.waiting.element().result.segment().streamId())));
+    for (Session session : sessions) {
+      while (!session.waiting.isEmpty() && replicatingBytes < MAX_REPLICATING_BYTES) {
         CompleteSegment segment = session.waiting.remove();
         session.replicating.add(segment);
         replicatingBytes += segment.result.byteCount();

@@ -95,6 +95,7 @@ final class MatchTimeService {
   /** Returns whether this replica may sign the current time and answer clients as the leader. */
   boolean isServing() {
     return canPropose()
+        && state.getDirectoryRecord() != null
         && context.getNowUs() - confirmedAtUs < CONFIRMATION_TIMEOUT_US
         && getNowMs() < state.getLastEntryTimeMs() + HORIZON_MS;
   }

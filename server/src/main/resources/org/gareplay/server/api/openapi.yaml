@@ -122,7 +122,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: cutClip
-      summary: Publish up to 32 saved segments of a live stream as a replay.
+      summary: Publish up to 64 s of a live stream as a replay, from a key frame on.
       description: >-
         Give either last_seconds, or first and last. Without a name, equal ranges yield the same
         clip. A fan may send only stream and a last_seconds of 10.
@@ -353,6 +353,7 @@ components:
         key_index: {type: integer}
         edge_count: {type: integer}
         malformed_message_count: {type: integer, format: int64}
+        clock_skew_ms: {type: integer, format: int64}
         replica:
           type: object
           properties:
