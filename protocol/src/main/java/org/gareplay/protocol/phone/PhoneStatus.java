@@ -6,7 +6,7 @@ import java.util.Map;
  * A snapshot for dashboards and tests.
  *
  * @param block the cluster that the phone belongs to now
- * @param protocolTimeUs the phone's estimate of the origin's clock
+ * @param protocolTimeUs the clock of the phone's turns: match time less about one downlink delay
  * @param counters event counts by name, such as dropped frames by cause
  */
 public record PhoneStatus(

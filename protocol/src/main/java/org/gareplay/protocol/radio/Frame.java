@@ -12,7 +12,7 @@ import org.gareplay.protocol.wire.WireWriter;
  *
  * @param fromHead whether the sender claims to be a head
  * @param powerDbm the transmit power, from which receivers derive the path loss
- * @param clockUs low 32 bits of the sender's tower-derived clock at the expected end of the frame
+ * @param clockUs low 32 bits of the sender's turn clock when it queued the frame
  */
 public record Frame(
     int senderId, int block, boolean fromHead, int powerDbm, int clockUs, FrameBody body) {

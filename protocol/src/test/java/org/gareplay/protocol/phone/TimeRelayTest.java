@@ -61,7 +61,7 @@ class TimeRelayTest {
     TestPhone phone = startUncoveredPhone();
     network.runFor(10 * SECOND_US);
 
-    assertThat(getClockErrorUs(phone)).isCloseTo(0, within(5000L));
+    assertThat(getClockErrorUs(phone)).isCloseTo(-TestNetwork.TOWER_DELAY_US, within(5000L));
     assertThat(network.listBroadcasts(FrameBody.TimeRequest.class)).hasSize(1);
     assertThat(network.listBroadcasts(FrameBody.TimeProof.class)).hasSize(1);
   }
@@ -72,12 +72,12 @@ class TimeRelayTest {
     TestPhone phone = startUncoveredPhone();
     network.runFor(25 * SECOND_US);
 
-    assertThat(getClockErrorUs(phone)).isCloseTo(0, within(5000L));
+    assertThat(getClockErrorUs(phone)).isCloseTo(-TestNetwork.TOWER_DELAY_US, within(5000L));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "changed time", "other ticket", "other nonce", "late"})
-  void shouldAcceptOnlyAuthenticAndTimelyProof(String defect) {
+  @ValueSource(strings = {"none", "changed time", "other ticket", "other nonce"})
+  void shouldAcceptOnlyAuthenticProof(String defect) {
     Ticket ownTicket = network.createConfig(0, 1).ticket();
     TestPhone phone = startUncoveredPhone();
     Ticket ticket = defect.equals("other ticket") ? network.createConfig(0, 1).ticket() : ownTicket;
@@ -87,13 +87,25 @@ class TimeRelayTest {
     long timeUs = network.getNowUs();
     long mac = ticket.computeTimeMac(nonce, timeUs);
     phone.running = false;
-    network.runFor(defect.equals("late") ? SECOND_US : 1000);
+    network.runFor(1000);
     phone.running = true;
     phone.receiveFromMember(
         new FrameBody.TimeProof(nonce, timeUs + (defect.equals("changed time") ? 1 : 0), mac));
 
     assertThat(getClockErrorUs(phone))
         .isCloseTo(defect.equals("none") ? 0 : -RECORD_AGE_US, within(5000L));
+  }
+
+  @Test
+  void shouldSetClockThroughHeadOnSlowTower() {
+    network.enrolViewers(5).forEach(head -> head.downlinkDelayUs = 400_000);
+    network.runFor(10 * SECOND_US);
+    startUncoveredPhone();
+    network.runFor(5 * SECOND_US);
+    network.phones.forEach(TestPhone::clearTraffic);
+    network.runFor(20 * SECOND_US);
+
+    assertThat(network.listBroadcasts(FrameBody.TimeRequest.class)).isEmpty();
   }
 
   @Test

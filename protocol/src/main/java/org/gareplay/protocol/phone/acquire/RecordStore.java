@@ -170,7 +170,14 @@ public final class RecordStore {
     if (!isNew(record, fromEdge) || !verifyRecord(record, fromEdge)) {
       return false;
     }
-    clock.addSignedTime(timer.getNowUs(), record.getSignedAtMs());
+    if (body instanceof Directory
+        && directoryRecord != null
+        && record.getMatchId() != directory.matchId()) {
+      clock.reset();
+    }
+    if (body instanceof Directory || record.getMatchId() == directory.matchId()) {
+      clock.addSignedTime(timer.getNowUs(), record.getSignedAtMs());
+    }
     if (body instanceof GenerationAnnouncement announcement) {
       receiver.onGenerationAuthenticated(cache.addGeneration(announcement.generation(), record));
     } else if (body instanceof Manifest manifest) {

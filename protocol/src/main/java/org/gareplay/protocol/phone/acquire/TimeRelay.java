@@ -9,6 +9,7 @@ import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
@@ -20,8 +21,8 @@ import org.gareplay.protocol.wire.Counters;
  * withhold the answer but cannot change or replay it.
  */
 public final class TimeRelay {
-  /** A later answer would not bound the clock as tightly as deadlines assume. */
-  private static final long TIMEOUT_US = ProtocolClock.MAX_RECORD_AGE_US;
+  /** The wait for an answer grows by this with each attempt, so a slow tower is waited for. */
+  private static final long TIMEOUT_STEP_US = RoundTripEstimator.INITIAL_TIMEOUT_US / 4;
 
   /** The jitter of a retry grows with the square of the attempt count. */
   private static final long BASE_JITTER_US = 10_000;
@@ -74,7 +75,7 @@ public final class TimeRelay {
   public void onFrame(Frame frame, long receivedAtUs) {
     if (frame.body() instanceof FrameBody.TimeRequest request) {
       forwardRequest(frame.senderId(), request);
-    } else if (!clock.hasRoundTrip()) {
+    } else if (edge.isSearching()) {
       if (frame.body() instanceof FrameBody.TimeProof proof) {
         acceptProof(proof, receivedAtUs);
       }
@@ -88,7 +89,6 @@ public final class TimeRelay {
 
   private void acceptProof(FrameBody.TimeProof proof, long receivedAtUs) {
     if (proof.nonce() == nonce
-        && receivedAtUs - requestedAtUs <= TIMEOUT_US
         && proof.mac() == config.ticket().computeTimeMac(nonce, proof.edgeTimeUs())) {
       clock.addRoundTrip(requestedAtUs, receivedAtUs, proof.edgeTimeUs());
       timer.scheduleTimer(timer.getNowUs());
@@ -126,7 +126,7 @@ public final class TimeRelay {
     attemptCount++;
     requestDueUs =
         requestedAtUs
-            + TIMEOUT_US
+            + Math.min(TIMEOUT_STEP_US * attemptCount, RoundTripEstimator.INITIAL_TIMEOUT_US)
             + Times.drawDelayUs(
                 random, Math.min(MAX_JITTER_US, BASE_JITTER_US * attemptCount * attemptCount));
     timer.scheduleTimer(requestDueUs);

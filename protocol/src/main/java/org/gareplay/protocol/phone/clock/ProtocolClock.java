@@ -1,81 +1,62 @@
 package org.gareplay.protocol.phone.clock;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.time.RoundTripEstimator;
 
 /**
- * Estimates the origin's clock. Each tower round trip bounds the offset from both sides, and each
- * signed record bounds it from below. Heads align their turns further on the median of the
- * tower-derived clocks that they overhear; that correction is limited, so forged frames cannot move
- * a settled clock by much more than {@link #MAX_CORRECTION_US} and cannot move a deadline at all.
+ * Estimates match time. Each tower round trip bounds its offset from both sides, and each signed
+ * record bounds it from below. Deadlines use only these bounds. Turns follow the clocks in heads'
+ * frames, within the lower half of the bounds.
  */
 public final class ProtocolClock {
-  public static final long MAX_CORRECTION_US = 1000;
+  /** Wider bounds come from a stall or a pause, and would move deadlines by half the delay. */
+  private static final long MAX_UNCERTAINTY_US = RoundTripEstimator.INITIAL_TIMEOUT_US;
+
+  /** Without such bounds, the freshest signed record is taken to be one slow downlink old. */
+  private static final long MAX_RECORD_AGE_US = MAX_UNCERTAINTY_US / 2;
 
   /** Bounds widen at the largest drift of a phone's oscillator. */
   private static final double MAX_DRIFT = 100e-6;
 
-  /** Without a tower link, the freshest signed record is assumed to be at most this old. */
-  public static final long MAX_RECORD_AGE_US = 300_000;
-
-  /** Records count as current once they have arrived at their signing pace for this long. */
-  private static final long MIN_AGREEMENT_US = 1_000_000;
-
-  /** A bound on the error of an estimate from a single round trip. */
-  private static final double ROUND_TRIP_ERROR_US = 40_000;
-
-  /** The typical time from queueing a frame to its start; an error here shifts all turns alike. */
-  private static final long SEND_LATENCY_US = 500;
-
-  /** A longer round trip measures a pause of the phone or the edge, not the link. */
-  private static final long MAX_ROUND_TRIP_US = 1_000_000;
-
-  private static final long MAX_FRAME_AGE_US = 400_000;
-  private static final long NO_MEDIAN = Long.MIN_VALUE;
-  private static final long EPOCH_US = 500_000;
-  private static final int MAX_SENDER_COUNT = 512;
-
   private double lowerOffsetUs = Double.NEGATIVE_INFINITY;
   private double upperOffsetUs = Double.POSITIVE_INFINITY;
   private long updatedAtUs;
+  private TurnClock turns = new TurnClock();
 
   /** When a record last advanced the clock by more than {@link #MAX_RECORD_AGE_US}. */
   private long agreementStartUs;
 
   private boolean recordsAgree;
 
-  private long medianOffsetUs = NO_MEDIAN;
-  private double recentRoundTripCount;
-
-  /** Follows a longer round trip at once, and shorter ones slowly. */
-  private long peakRoundTripUs;
-
-  private long epochStartUs = Times.NEVER_US;
-
-  /** Per sender, the largest offset of this epoch; channel access only ever delays a frame. */
-  private final Map<Integer, long[]> offsetsBySenderId = new HashMap<>();
+  /** Forgets the time of an earlier match. */
+  public void reset() {
+    lowerOffsetUs = Double.NEGATIVE_INFINITY;
+    upperOffsetUs = Double.POSITIVE_INFINITY;
+    recordsAgree = false;
+    turns = new TurnClock();
+  }
 
   public void addRoundTrip(long sentAtUs, long receivedAtUs, long edgeTimeUs) {
     widenBounds(receivedAtUs);
-    recentRoundTripCount++;
-    long roundTripUs = Math.min(MAX_ROUND_TRIP_US, receivedAtUs - sentAtUs);
-    peakRoundTripUs = Math.max(roundTripUs, peakRoundTripUs - (peakRoundTripUs - roundTripUs) / 4);
     double lowerUs = (double) (edgeTimeUs - receivedAtUs);
     double upperUs = (double) (edgeTimeUs - sentAtUs);
-    boolean clockStepped = lowerUs > upperOffsetUs || upperUs < lowerOffsetUs;
-    lowerOffsetUs = clockStepped ? lowerUs : Math.max(lowerOffsetUs, lowerUs);
-    upperOffsetUs = clockStepped ? upperUs : Math.min(upperOffsetUs, upperUs);
+    if (lowerUs > upperOffsetUs || upperUs < lowerOffsetUs) {
+      reset();
+    }
+    lowerOffsetUs = Math.max(lowerOffsetUs, lowerUs);
+    upperOffsetUs = Math.min(upperOffsetUs, upperUs);
   }
 
   public void addSignedTime(long nowUs, long signedAtMs) {
     widenBounds(nowUs);
     double offsetUs = (double) (1000 * signedAtMs - nowUs);
+    if (offsetUs > upperOffsetUs + MAX_RECORD_AGE_US) {
+      reset(); // Match time has jumped forward, as it does after a restart of all servers.
+    }
     if (offsetUs > lowerOffsetUs + MAX_RECORD_AGE_US) {
       agreementStartUs = nowUs;
       recordsAgree = false;
     } else if (offsetUs > lowerOffsetUs - MAX_RECORD_AGE_US) {
-      recordsAgree |= nowUs - agreementStartUs >= MIN_AGREEMENT_US;
+      recordsAgree |= nowUs - agreementStartUs >= 2 * MAX_RECORD_AGE_US;
     }
     lowerOffsetUs = Math.min(upperOffsetUs, Math.max(lowerOffsetUs, offsetUs));
   }
@@ -84,54 +65,22 @@ public final class ProtocolClock {
     double driftUs = MAX_DRIFT * (nowUs - updatedAtUs);
     lowerOffsetUs -= driftUs;
     upperOffsetUs += driftUs;
-    recentRoundTripCount /= 1 + Math.abs(driftUs) / MAX_CORRECTION_US;
     updatedAtUs = nowUs;
   }
 
+  /** Adds the clock of a head's frame that {@link #checkFrameTime} has accepted. */
   public void addOverheardClock(long receivedAtUs, int senderId, int clockUs) {
-
-    if (receivedAtUs - epochStartUs > EPOCH_US) {
-      closeEpoch(receivedAtUs);
-    }
-    long offsetUs = getTowerOffsetUs() + (clockUs - (int) getTowerTimeUs(receivedAtUs));
-    long[] largest = offsetsBySenderId.get(senderId);
-    if (largest != null) {
-      largest[0] = Math.max(largest[0], offsetUs);
-    } else if (offsetsBySenderId.size() < MAX_SENDER_COUNT) {
-      offsetsBySenderId.put(senderId, new long[] {offsetUs});
+    if (isSet()) {
+      long offsetUs = getTowerOffsetUs() + (clockUs - (int) getTowerTimeUs(receivedAtUs));
+      // An honest clock is at most match time less one downlink delay, which is below the middle.
+      turns.addOffset(receivedAtUs, senderId, Math.min((double) offsetUs, getMiddleOffsetUs()));
     }
   }
 
-  private void closeEpoch(long nowUs) {
-    long[] offsetsUs =
-        offsetsBySenderId.values().stream().mapToLong(largest -> largest[0]).sorted().toArray();
-    boolean usable = offsetsUs.length >= 3 && nowUs - epochStartUs < 2 * EPOCH_US;
-    medianOffsetUs =
-        usable
-            ? (offsetsUs[offsetsUs.length / 2] + offsetsUs[(offsetsUs.length - 1) / 2]) / 2
-                + SEND_LATENCY_US
-            : NO_MEDIAN;
-    offsetsBySenderId.clear();
-    epochStartUs = nowUs;
-  }
-
-  private long getTowerOffsetUs() {
-    if (Double.isInfinite(lowerOffsetUs)) {
-      return 0;
-    }
-    return (long)
-        (Double.isInfinite(upperOffsetUs) ? lowerOffsetUs : (lowerOffsetUs + upperOffsetUs) / 2);
-  }
-
-  /** Returns whether the clock in a frame is close to this one. */
+  /** Returns whether the clock in a frame is too close to this one for a replayed frame. */
   public boolean checkFrameTime(long receivedAtUs, int clockUs) {
     int leadUs = clockUs - (int) getTowerTimeUs(receivedAtUs);
-    return Math.abs((long) leadUs) < MAX_FRAME_AGE_US;
-  }
-
-  /** Returns the time to allow for an edge's answer: half more than the recent peak. */
-  public long getRoundTripAllowanceUs() {
-    return 3 * peakRoundTripUs / 2;
+    return Math.abs((long) leadUs) < MAX_RECORD_AGE_US + getUncertaintyUs() / 2;
   }
 
   /**
@@ -142,40 +91,61 @@ public final class ProtocolClock {
     return hasRoundTrip() || recordsAgree;
   }
 
-  /** Returns whether signed records have set the clock, and nothing bounds their age. */
+  private boolean isSet() {
+    return !Double.isInfinite(lowerOffsetUs);
+  }
+
+  /** Returns whether another round trip could give deadlines more time. */
   public boolean needsRoundTrip() {
-    return !hasRoundTrip() && !Double.isInfinite(lowerOffsetUs);
+    return isSet() && upperOffsetUs - lowerOffsetUs > MAX_RECORD_AGE_US;
   }
 
-  public boolean hasRoundTrip() {
-    return !Double.isInfinite(upperOffsetUs);
+  private boolean hasRoundTrip() {
+    return upperOffsetUs - lowerOffsetUs <= MAX_UNCERTAINTY_US;
   }
 
-  /** Returns the estimate that uses no unauthenticated input. */
+  private double getUncertaintyUs() {
+    return hasRoundTrip() ? upperOffsetUs - lowerOffsetUs : MAX_RECORD_AGE_US;
+  }
+
+  private double getMiddleOffsetUs() {
+    return lowerOffsetUs + getUncertaintyUs() / 2;
+  }
+
+  private long getTowerOffsetUs() {
+    return isSet() ? (long) getMiddleOffsetUs() : 0;
+  }
+
+  /** Returns the best estimate of match time, which uses no unauthenticated input. */
   public long getTowerTimeUs(long nowUs) {
     return nowUs + getTowerOffsetUs();
   }
 
   /** Returns a lower bound on the match time at {@code localUs}. */
   public long getEarliestTimeUs(long localUs) {
-    return localUs + (long) lowerOffsetUs;
+    return localUs + (isSet() ? (long) lowerOffsetUs : 0);
   }
 
-  /** Returns the time on which turns are scheduled. */
+  /** Returns the earliest local time at which match time may be {@code matchTimeMs}. */
+  public long getEarliestLocalUs(long matchTimeMs) {
+    return 1000 * matchTimeMs - getEarliestTimeUs(0) - (long) getUncertaintyUs();
+  }
+
+  /** Returns the clock for a frame that is queued now. */
+  public int getFrameClockUs(long nowUs) {
+    return (int) toTurnTimeUs(nowUs, turns.getShownOffsetUs(nowUs, lowerOffsetUs));
+  }
+
+  /** Returns the time on which turns are scheduled: match time less the best downlink delay. */
   public long getTimeUs(long nowUs) {
-
-    long towerOffsetUs = getTowerOffsetUs();
-    if (medianOffsetUs == NO_MEDIAN || nowUs - epochStartUs > 4 * EPOCH_US) {
-      return nowUs + towerOffsetUs;
-    }
-    // The tower estimate's own error falls with the number of recent round trips.
-    long limitUs = MAX_CORRECTION_US + (long) (ROUND_TRIP_ERROR_US / (1 + recentRoundTripCount));
-    return nowUs
-        + Math.max(towerOffsetUs - limitUs, Math.min(towerOffsetUs + limitUs, medianOffsetUs));
+    return toTurnTimeUs(nowUs, turns.getAgreedOffsetUs(nowUs, lowerOffsetUs));
   }
 
-  /** Returns the earliest local time at which the origin's clock may show {@code originTimeMs}. */
-  public long getEarliestLocalUs(long originTimeMs) {
-    return 1000 * originTimeMs - (long) Math.min(upperOffsetUs, lowerOffsetUs + MAX_RECORD_AGE_US);
+  private long toTurnTimeUs(long nowUs, double offsetUs) {
+    double limitUs = getUncertaintyUs() / 2;
+    return isSet()
+        ? nowUs
+            + (long) Math.max(lowerOffsetUs - limitUs, Math.min(lowerOffsetUs + limitUs, offsetUs))
+        : nowUs;
   }
 }

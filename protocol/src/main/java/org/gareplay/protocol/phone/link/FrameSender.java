@@ -61,15 +61,12 @@ public final class FrameSender {
   public void sendFrame(FrameBody body, boolean asHead, Rate rate, int powerDbm, long delayUs) {
     RadioProfile radio = host.getRadioProfile();
     int limitedPowerDbm = Math.min(powerDbm, radio.maxPowerDbm());
+    int clockUs = clock.getFrameClockUs(timer.getNowUs());
+    if (asHead) {
+      clock.addOverheardClock(timer.getNowUs(), phoneId, clockUs); // As its listeners do.
+    }
     byte[] bytes =
-        new Frame(
-                phoneId,
-                locality.getBlock(),
-                asHead,
-                limitedPowerDbm,
-                (int) clock.getTowerTimeUs(timer.getNowUs() + delayUs),
-                body)
-            .toBytes();
+        new Frame(phoneId, locality.getBlock(), asHead, limitedPowerDbm, clockUs, body).toBytes();
     host.sendFrame(bytes, radio.limitRate(rate), limitedPowerDbm);
   }
 

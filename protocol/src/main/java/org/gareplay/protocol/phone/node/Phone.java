@@ -207,7 +207,7 @@ public final class Phone implements PhoneNode {
     if (sampled) {
       survey.onControlFrame(frame, snrDb);
     }
-    if (frame.fromHead() && (sampled || head.isActive() || reporter.isStandby())) {
+    if (frame.fromHead()) {
       onHeadFrame(frame, receivedAtUs);
     }
     radioCheck.onFrame(frame, receivedAtUs);

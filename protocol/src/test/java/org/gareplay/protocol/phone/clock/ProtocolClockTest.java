@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
 
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,7 +27,7 @@ class ProtocolClockTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 100000", "100000, 0", "25000, 25000"})
+  @CsvSource({"0, 100000", "100000, 0", "25000, 25000", "100000, 800000"})
   void shouldNeverEstimateDeadlineLateOnAsymmetricLink(long uplinkUs, long downlinkUs) {
     addRoundTrip(uplinkUs, downlinkUs, OFFSET_US);
     long deadlineUs = nowUs + SEGMENT_US;
@@ -62,41 +63,65 @@ class ProtocolClockTest {
     clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 - 50);
     clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 - 60_000);
 
-    assertThat(clock.hasRoundTrip()).isFalse();
-    assertThat(getErrorUs()).isBetween(-50_000L, 0L);
+    assertThat(clock.isConfirmed()).isFalse();
+    assertThat(clock.getEarliestTimeUs(nowUs)).isEqualTo(nowUs + OFFSET_US - 50_000);
     assertThat(clock.getEarliestLocalUs((nowUs + OFFSET_US) / 1000))
         .isBetween(nowUs - SECOND_US, nowUs);
   }
 
   @Test
-  void shouldAlignWithOverheardHeads() {
-    addRoundTrip(30_000, 10_000, OFFSET_US);
-    assertThat(getErrorUs()).isCloseTo(10_000, within(100L));
+  void shouldNotMoveDeadlinesByAnswerThatWaitedInPausedEdge() {
+    addRoundTrip(5 * SECOND_US, 20_000, OFFSET_US);
 
-    overhearClocks(0, 0, 0, 0);
-    assertThat(getErrorUs()).isCloseTo(0, within(1000L));
+    assertThat(clock.isConfirmed()).isFalse();
+    assertThat(clock.getEarliestLocalUs((nowUs + OFFSET_US) / 1000))
+        .isBetween(nowUs - SECOND_US / 2, nowUs);
+  }
+
+  @Test
+  void shouldFollowSignedJumpOfMatchTime() {
+    addRoundTrip(10_000, 10_000, OFFSET_US);
+    clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 + 600_000);
+
+    assertThat(clock.getEarliestTimeUs(nowUs)).isEqualTo(nowUs + OFFSET_US + 600 * SECOND_US);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, 300000", "300000, 100000", "280000, 290000"})
+  void shouldAlignWithHeadsWhateverOwnDelaysAndSendJitter(long uplinkUs, long downlinkUs) {
+    addRoundTrip(uplinkUs, downlinkUs, OFFSET_US);
+    overhearClocks(10_000, -102_000, -110_000, -180_000, -140_000);
+
+    assertThat(getTurnErrorUs()).isCloseTo(-110_000, within(1000L));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {-300_000, 300_000})
   void shouldIgnoreOneFalseClockAmongHeads(int errorUs) {
     addRoundTrip(10_000, 10_000, OFFSET_US);
-    overhearClocks(0, errorUs, 0, 0);
+    overhearClocks(1, -10_000, errorUs, -10_000, -10_000);
 
-    assertThat(getErrorUs()).isCloseTo(0, within(1000L));
+    assertThat(getTurnErrorUs()).isCloseTo(-10_000, within(1000L));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {-300_000, 300_000})
   void shouldBoundShiftAndKeepDeadlinesWhenAllOverheardClocksAreFalse(int errorUs) {
-    for (int count = 0; count < 100; count++) {
-      addRoundTrip(25_000, 25_000, OFFSET_US);
-    }
+    addRoundTrip(25_000, 25_000, OFFSET_US);
     long expectedLocalUs = clock.getEarliestLocalUs(OFFSET_US / 1000);
-    overhearClocks(errorUs, errorUs, errorUs, errorUs, errorUs);
+    overhearClocks(1, errorUs, errorUs, errorUs, errorUs, errorUs);
 
-    assertThat(getErrorUs()).isCloseTo(0, within(2 * ProtocolClock.MAX_CORRECTION_US));
+    assertThat(getTurnErrorUs()).isBetween(-50_000L, 0L);
     assertThat(clock.getEarliestLocalUs(OFFSET_US / 1000)).isEqualTo(expectedLocalUs);
+  }
+
+  @Test
+  void shouldPassOnOnlyClockThatTwoSendersShow() {
+    addRoundTrip(25_000, 25_000, OFFSET_US);
+    overhearClocks(1, -1000, -22_000);
+
+    assertThat(clock.getFrameClockUs(nowUs) - (int) (nowUs + OFFSET_US))
+        .isCloseTo(-22_000, within(100));
   }
 
   private void addRoundTrip(long uplinkUs, long downlinkUs, long offsetUs) {
@@ -106,16 +131,24 @@ class ProtocolClockTest {
   }
 
   /** Receives frames for 2 s; the clock of sender {@code i} is off by {@code errorsUs[i]}. */
-  private void overhearClocks(int... errorsUs) {
+  private void overhearClocks(int jitterUs, int... errorsUs) {
+    Random random = new Random(1);
     for (int count = 0; count < 100; count++) {
       nowUs += 20_000;
       for (int senderId = 0; senderId < errorsUs.length; senderId++) {
-        clock.addOverheardClock(nowUs, senderId, (int) (nowUs + OFFSET_US + errorsUs[senderId]));
+        clock.addOverheardClock(
+            nowUs,
+            senderId,
+            (int) (nowUs + OFFSET_US + errorsUs[senderId] - random.nextInt(jitterUs)));
       }
     }
   }
 
   private long getErrorUs() {
+    return clock.getTowerTimeUs(nowUs) - nowUs - OFFSET_US;
+  }
+
+  private long getTurnErrorUs() {
     return clock.getTimeUs(nowUs) - nowUs - OFFSET_US;
   }
 }
