@@ -7,7 +7,6 @@ import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
@@ -93,14 +92,14 @@ class HeadRoleTest {
     network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 200_000, false));
     network.runFor(SECOND_US / 4);
 
-    // Overheard clocks may shift the turn by a bounded correction.
-    long toleranceUs = 2 * ProtocolClock.MAX_CORRECTION_US;
+    long toleranceUs = 2000;
+    long turnOffsetUs = head.getStatus().protocolTimeUs() - network.getNowUs();
     assertThat(head.transmissions)
         .filteredOn(sent -> sent.frame().body() instanceof FrameBody.Data)
         .hasSizeGreaterThan(20)
         .allSatisfy(
             sent ->
-                assertThat(sent.timeUs() % turn.cycleUs())
+                assertThat((sent.timeUs() + turnOffsetUs) % turn.cycleUs())
                     .isBetween(10_000 - toleranceUs, 15_000 + toleranceUs));
   }
 

@@ -127,7 +127,8 @@ final class PublicationService {
         previousIndex < 0
             ? 0
             : state.getDeadlineMs(segment.withNumber(index.getNumber(previousIndex)));
-    return Math.max(previousMs + 1, time.getNowMs() + state.getDirectory().playoutDelayMs());
+    long startMs = Math.max(time.getNowMs(), state.readDescription(segment).slot().getEndMs());
+    return Math.max(previousMs + 1, startMs + state.getDirectory().playoutDelayMs());
   }
 
   private Timeline createTimeline() {

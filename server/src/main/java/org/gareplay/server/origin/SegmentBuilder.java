@@ -140,7 +140,7 @@ final class SegmentBuilder {
     return new Result(
         new SavedSegment(
             streamId,
-            slot.alignToCompletion(nowMs),
+            slot.alignToCompletion(nowMs, durationMs),
             format,
             live,
             keyFrame,

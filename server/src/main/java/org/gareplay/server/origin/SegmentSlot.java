@@ -6,8 +6,8 @@ import org.gareplay.protocol.record.SegmentId;
  * A segment's number, and the schedule that gives it: number {@code n} stands for the capture
  * interval that starts at match time {@code epochMs + n * segmentMs}.
  *
- * <p>No segment is published before its interval ends, and none is captured long after. A phone
- * that hears nothing can therefore skip on schedule: it is never late, and never skips later video.
+ * <p>No playout delay starts before the interval ends, and no capture long after it. A phone that
+ * hears nothing can therefore skip on schedule: it is never late, and never skips later video.
  */
 record SegmentSlot(int number, int previousNumber, long epochMs, int segmentMs) {
   /** The schedule runs this far ahead of the camera, so that jitter does not change it. */
@@ -38,9 +38,13 @@ record SegmentSlot(int number, int previousNumber, long epochMs, int segmentMs) 
         : startSchedule(nextNumber, number, startMs, nextSegmentMs);
   }
 
-  /** Moves the schedule earlier if the segment is complete at {@code nowMs}, before its end. */
-  SegmentSlot alignToCompletion(long nowMs) {
-    return nowMs >= getEndMs()
+  /**
+   * Moves the schedule earlier if the segment is complete at {@code nowMs}, before its end. A
+   * segment that a failing camera cuts short keeps its interval, on which phones may be relying.
+   */
+  SegmentSlot alignToCompletion(long nowMs, int durationMs) {
+    boolean cutShort = durationMs < segmentMs - JITTER_ALLOWANCE_MS;
+    return nowMs >= getEndMs() - (cutShort ? segmentMs : 0)
         ? this
         : startSchedule(number, previousNumber, nowMs - segmentMs, segmentMs);
   }

@@ -48,6 +48,7 @@ public final class ReplayPlayout {
   private final List<SegmentId> fetches = new ArrayList<>();
   private int fetchedMs;
   private int replayKbps = Integer.MAX_VALUE;
+  private long polledAtUs;
   private long pollDueUs = Times.FOREVER_US;
 
   public ReplayPlayout(
@@ -100,15 +101,19 @@ public final class ReplayPlayout {
     pollDueUs = timer.getNowUs();
   }
 
-  /** Notes that a record or a generation has arrived. */
+  /** Notes that a record or a generation has arrived. A burst of them causes one poll. */
   public void onProgress() {
-    pollDueUs = pollDueUs == Times.FOREVER_US ? pollDueUs : timer.getNowUs();
+    pollDueUs =
+        pollDueUs == Times.FOREVER_US
+            ? pollDueUs
+            : Math.min(pollDueUs, polledAtUs + POLL_INTERVAL_US / 5);
   }
 
   public void onTimer() {
     if (!timer.pollDeadline(pollDueUs)) {
       return;
     }
+    polledAtUs = timer.getNowUs();
     neededSegments.clear();
     fetches.clear();
     fetchedMs = 0;
