@@ -1,0 +1,76 @@
+# Playout by the signed timeline
+
+## The problem
+
+At 6b7445c a phone without a manifest could not tell a lost segment from an unpublished one. It polled its edge for
+an unsigned NotPublished answer, and guessed where no edge answered. [Playout deadlines](playout-deadlines.md) lists
+the special cases that this needed: a 30 s feed timeout, two catch-up guards at the edge, a grace period after a
+start or a suspension, and the extrapolation of stale manifests. Three faults remained:
+
+- An edge that was cut from the origin kept answering NotPublished, and its phones skipped up to 19 s late.
+- A phone without a tower link skipped through a camera pause, and then lost as much video as the pause had lasted.
+- A feed that resumed unheard after its end or after 30 s got late skips.
+
+## The design
+
+One rule replaces them: a number without a manifest is skipped one playout delay after the later of the end of its
+capture interval and the last signed time at which it was unpublished. `LivePlayout` (503 lines) and
+`PublicationBounds` (72) became `LivePlayout`, `LiveCursor` and `StreamSchedule`, which only declare what they need
+and by when.
+
+An ended feed is no special case. Exempting it would save the skips that a phone reports after the servers are
+switched off, but a restarted camera would then be skipped late. The price of the single rule is a burst of skips
+when a phone stops hearing during a long pause: any number of the pause could still be published from a spool.
+
+**Announcements are not used as evidence.** After a pause, the announcement of number 50 arrives 2 s before its
+manifest. Taken as proof that 10 to 49 are published, it would make every phone ask for them.
+
+## What it costs
+
+A phone cannot tell an outage of the origin from an edge that is cut off, so it must skip in both. Before, NotPublished
+kept it waiting, and it played the backlog late but within its deadlines. An outage of t seconds now loses about
+t - 2 s of live video, which stays recoverable. The edge does not relay that backlog: nobody would play it, and it
+would delay the segments after it.
+
+Seed 1, 60 s, against 6b7445c. Other changes of the same hour are included.
+
+| Scenario | `control_airtime_share` | `tower_copies` | `full_share` |
+|---|---|---|---|
+| cluster.json | 0.0073 to 0.0092 | 1.022 to 1.027 | 1 and 1 |
+| rejoin.json | 0.0075 to 0.0095 | 1.039 to 1.033 | 1 and 1 |
+| cluster.json, 200 ms segments, 20 s | 0.0184 | 1.084 | 1 |
+
+The origin signs ten timelines per second, and edges pass on four per playout delay. All ten would have taken about
+five times the 0.002 of the airtime above.
+
+## Phones that hear no head
+
+| Option | Result |
+|---|---|
+| Ask for a timeline, then for the manifest, then for symbols | Not built: three round trips of 600 ms and the wait leave nothing of 2 s. |
+| Long poll: the edge holds the request until it has news | Built first. A timeline is then a round trip plus one way old before the next arrives. It skipped unpublished segments at a 400 ms playout delay with 200 ms round trips, and at 600 ms with 450 ms. |
+| Subscription: a request makes the edge push for 2 s | Chosen. Both 400 ms with 200 ms and 600 ms with 400 ms pass. In a pause it takes one request and two timelines per second. |
+
+The old polling also passed 400 ms with a 305 ms downlink, because it overlapped requests 50 ms apart. A timeline is
+100 ms old before the next is signed, so that case is now out of reach. The skip costs only a backlog segment.
+
+## A schedule that moved earlier
+
+Envelope seed 8 was the only playout violation in the first 118 seeds. A camera paused 1.28 s into a segment, and the
+origin published the short segment at once and moved the schedule 0.72 s earlier. A phone that heard nothing for those
+2 s skipped it 121 ms late.
+
+| Option | Problem |
+|---|---|
+| Phones assume that any segment can be one segment early | With 2 s segments, every phone would depend on each timeline, and a 2 s outage would always lose a segment. |
+| The origin holds the short segment until its interval ends | Adds up to 2 s of publication lag. |
+| The short segment keeps its interval, and its playout delay starts at the interval's end | Chosen. The deadline is only a limit, so nothing plays later. |
+
+A camera that restarts within the interval that it just used, or a source faster than real time, still moves the
+schedule. A phone that hears no record of that skips by the old one.
+
+## Renditions
+
+A phone could wait until the deadline for the best rendition of which it has heard. At a zone's border it overhears
+a little of the other zone's rendition, and would then wait 2 s for every segment. It therefore waits only for one of
+which it holds half: repairing that costs less than fetching the next lower one. This was reasoned, not measured.
