@@ -25,6 +25,11 @@ class DeterminismTest extends SimulationFixture {
         {'at_s': 5, 'action': 'subscribe', 'stream': 'other', 'target': {'share': 0.2}},
         {'at_s': 5, 'duration_s': 1, 'action': 'interfere', 'x_m': 0, 'y_m': 0, 'power_dbm': 10,
          'on_ms': 2, 'period_ms': 10, 'carrier_sense': true},
+        {'at_s': 5.1, 'duration_s': 1, 'action': 'withhold', 'target': {'role': 'head', 'count': 1}},
+        {'at_s': 5.2, 'duration_s': 1, 'action': 'cut', 'links': ['origin'], 'leader_only': true,
+         'target': {'role': 'edge'}},
+        {'at_s': 5.3, 'action': 'clock_step', 'offset_ms': 3000, 'target': {'role': 'origin'}},
+        {'at_s': 5.4, 'duration_s': 0.5, 'action': 'crash', 'target': {'role': 'camera', 'count': 1}},
         {'at_s': 5.5, 'action': 'set', 'values': {'phones.loss': 0.2, 'tower.delay_ms': [0, 10]}}]
       """;
 
@@ -58,6 +63,9 @@ class DeterminismTest extends SimulationFixture {
             "layout.0.phones=30",
             "radio.corrupt_share=0.01",
             "radio.late_share=0.01",
+            "layout.0.z_m=2",
+            "tower={'stall_gap_s': 5, 'stall_ms': [50, 300]}",
+            "phones={'body_loss_db': [0, 3], 'tx_bias_db': [-2, 2], 'rssi_bias_db': [-2, 2], 'send_jitter_ms': [0, 3], 'scan_gap_s': 2, 'scan_ms': [1, 50]}",
             "streams=[{'name': 'live', 'mbps': 1}, {'name': 'other', 'mbps': 0.5, 'audience': 0}]",
             "clips=[{'name': 'goal', 'at_s': 3, 'duration_s': 1, 'audience': 0.2}]",
             EVERY_ACTION);
