@@ -134,7 +134,7 @@ class DashboardHealthTest extends DashboardFixture {
   void reportsClockSkew() throws IOException {
     openHealthyDashboard();
     edge.clockSkewMs = -3000;
-    assertProblem("edge 0: the wall clock differs from the origin's by -3.0 s; check NTP");
+    assertProblem("edge 0: the wall clock differs from the median origin's by -3.0 s; check NTP");
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.gareplay.emulator.realtime.EmulationOptions;
 import org.gareplay.emulator.realtime.Snapshot;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.player.FanServer;
 import org.gareplay.player.TestBrowser;
 import org.gareplay.protocol.phone.DutyLimits;
@@ -45,7 +46,9 @@ class CachedReplayBenchmark implements PhoneListener {
   private static final int WARM_UP_SEGMENT_COUNT = 5;
   private static final int TOWER_DRAIN_MS = 10_000;
   private static final int MAX_TEST_STRIPE_BYTES = 1500;
-  private static final List<Integer> CLIP_SEGMENT_COUNTS = List.of(5, ClipEntry.MAX_SEGMENT_COUNT);
+  private static final int MAX_SEGMENT_COUNT =
+      ClipEntry.getMaxSegmentCount(StreamFormat.BASIC.segmentMs());
+  private static final List<Integer> CLIP_SEGMENT_COUNTS = List.of(5, MAX_SEGMENT_COUNT);
 
   private static final String SCENARIO =
       """
@@ -130,7 +133,7 @@ class CachedReplayBenchmark implements PhoneListener {
     for (int index = 0; index < WARM_UP_SEGMENT_COUNT; index++) {
       firstSegment = fullSegments.take();
     }
-    for (int index = 1; index < ClipEntry.MAX_SEGMENT_COUNT; index++) {
+    for (int index = 1; index < MAX_SEGMENT_COUNT; index++) {
       assertThat(fullSegments.take()).as("next full segment").isEqualTo(firstSegment + index);
     }
   }

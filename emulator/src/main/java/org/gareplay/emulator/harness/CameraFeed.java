@@ -120,7 +120,8 @@ final class CameraFeed {
       context.driver.addChunk(
           streamIndex,
           new CaptureChunk(Collections.nCopies(first.renditions().size(), end), first.keyFrame()),
-          false);
+          false,
+          context.getNowUs());
     }
   }
 
@@ -167,7 +168,10 @@ final class CameraFeed {
     }
     activeUntilUs = context.getNowUs() + ACTIVITY_TIMEOUT_US;
     context.driver.addChunk(
-        streamIndex, chunk, chunk.isEndOfSegment() && owner.slot() == slotCount - 1);
+        streamIndex,
+        chunk,
+        chunk.isEndOfSegment() && owner.slot() == slotCount - 1,
+        context.getNowUs());
   }
 
   private void recordCapture(Capture ended) {

@@ -65,8 +65,11 @@ public interface Driver {
   /** Makes a crashed replica restart on an earlier {@link #copyDisk}. */
   void restoreDisk(int replicaId, int copyId);
 
-  /** Passes a captured chunk to the running publisher of a stream. */
-  void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed);
+  /**
+   * Passes a chunk to the running publisher of a stream. The origin numbers it by its true time
+   * {@code capturedAtUs}, however late this call is.
+   */
+  void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs);
 
   /** Tries once to cut a clip. The harness repeats the call until the clip is published. */
   void cutClip(String name, String stream, int first, int last);

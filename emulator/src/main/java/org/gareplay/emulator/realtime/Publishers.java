@@ -62,9 +62,9 @@ final class Publishers implements AutoCloseable {
         .ifPresent(client -> client.setUnreachableReplicas(replicaIds));
   }
 
-  void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed) {
+  void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed, long ageUs) {
     Optional.ofNullable(clients.get(streamIndex))
-        .ifPresent(client -> client.addChunk(chunk, endOfFeed));
+        .ifPresent(client -> client.addChunk(chunk, endOfFeed, ageUs));
   }
 
   @Override

@@ -218,8 +218,8 @@ final class RealTimeDriver implements Driver {
   }
 
   @Override
-  public void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed) {
-    publishers.addChunk(streamIndex, chunk, endOfFeed);
+  public void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
+    publishers.addChunk(streamIndex, chunk, endOfFeed, clockUs.getAsLong() - capturedAtUs);
   }
 
   @Override

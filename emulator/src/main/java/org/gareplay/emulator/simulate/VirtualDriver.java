@@ -211,11 +211,14 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
   }
 
   @Override
-  public void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed) {
+  public void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
     backbone
         .publishers
         .get(streamIndex)
-        .addInput(getNowUs(), (publisher, nowUs) -> publisher.addChunk(nowUs, chunk, endOfFeed));
+        .addInput(
+            getNowUs(),
+            (publisher, nowUs) ->
+                publisher.addChunk(nowUs, chunk, endOfFeed, VirtualServer.EPOCH_US + capturedAtUs));
   }
 
   @Override

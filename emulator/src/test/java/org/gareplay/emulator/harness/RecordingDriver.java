@@ -111,7 +111,7 @@ final class RecordingDriver implements Driver {
   }
 
   @Override
-  public void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed) {
+  public void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
     chunks.add(chunk.renditions().get(0));
     feedEndCount += endOfFeed ? 1 : 0;
   }

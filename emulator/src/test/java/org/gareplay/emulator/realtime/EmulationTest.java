@@ -20,6 +20,7 @@ import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.Manifest;
@@ -121,6 +122,7 @@ class EmulationTest {
                 emulation.getVenue(),
                 emulation.getKeys(),
                 "live",
+                StreamFormat.BASIC,
                 directory.resolve("spool"),
                 saved::complete)) {
       publisher.addChunk(new CaptureChunk(Layers.createChunk(source, 5000, 2000, true)), true);

@@ -26,7 +26,6 @@ public record ClipEntry(
     List<Run> runs)
     implements RecordBody {
   public static final int MAX_DURATION_MS = 64_000;
-  public static final int MAX_SEGMENT_COUNT = 32;
 
   /** Keeps the record within one frame. */
   public static final int MAX_RUN_COUNT = 160;

@@ -262,7 +262,7 @@ public record Health(
         : List.of(
             String.format(
                 Locale.ROOT,
-                "the wall clock differs from the origin's by %+.1f s; check NTP",
+                "the wall clock differs from the median origin's by %+.1f s; check NTP",
                 skewMs / 1000.0));
   }
 }

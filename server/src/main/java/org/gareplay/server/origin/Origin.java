@@ -1,9 +1,7 @@
 package org.gareplay.server.origin;
 
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import org.gareplay.media.LayerChunk;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.origin.ClientTransport.Client;
@@ -149,17 +147,6 @@ public final class Origin {
   /** Executes {@code command} through the leader. {@code callback} must not call this object. */
   public void submitCommand(long nowUs, Command command, Consumer<CommandResult> callback) {
     handleEvent(nowUs, () -> commands.submitCommand(command, callback));
-  }
-
-  /** Stores and publishes an operator's clip of whole {@link StreamFormat#BASIC} segments. */
-  public void uploadClip(
-      long nowUs,
-      String name,
-      String title,
-      List<LayerChunk> segments,
-      Consumer<CommandResult> callback) {
-    uploadClip(
-        nowUs, new Upload(name, title, Clip.OPERATOR, Clip.State.PUBLISHED, segments), callback);
   }
 
   public void uploadClip(long nowUs, Upload upload, Consumer<CommandResult> callback) {

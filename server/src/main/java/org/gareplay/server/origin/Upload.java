@@ -3,7 +3,6 @@ package org.gareplay.server.origin;
 import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.media.CaptureChunk;
-import org.gareplay.media.LayerChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SegmentId;
@@ -30,18 +29,6 @@ public record Upload(
       throw new IllegalArgumentException(
           "clip must consist of whole segments, the first with a key frame");
     }
-  }
-
-  /** Describes an upload of {@link StreamFormat#BASIC}. */
-  public Upload(
-      String name, String title, int phoneId, Clip.State state, List<LayerChunk> segments) {
-    this(
-        name,
-        title,
-        phoneId,
-        state,
-        StreamFormat.BASIC,
-        segments.stream().map(CaptureChunk::new).toList());
   }
 
   List<Command> createCommands(int streamId, long createdAtMs) {

@@ -4,7 +4,6 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.gareplay.media.CaptureChunk;
-import org.gareplay.media.LayerChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -62,12 +61,6 @@ public final class Publisher {
 
   private String lastRefusalReason = "";
 
-  /** Publishes a stream of {@link StreamFormat#BASIC}. */
-  public Publisher(
-      String stream, int replicaCount, long randomSeed, PublisherHost host, Disk disk) {
-    this(stream, StreamFormat.BASIC, replicaCount, randomSeed, host, disk);
-  }
-
   /** {@code format} applies to new chunks; those in the spool keep their own. */
   public Publisher(
       String stream,
@@ -96,16 +89,10 @@ public final class Publisher {
     return random;
   }
 
-  public void addChunk(long nowUs, LayerChunk chunk, boolean endOfFeed) {
-    addChunk(nowUs, new CaptureChunk(chunk), endOfFeed);
-  }
-
-  /** Adds a chunk whose capture ended now. {@code endOfFeed} marks the last chunk of the feed. */
-  public void addChunk(long nowUs, CaptureChunk chunk, boolean endOfFeed) {
-    addChunk(nowUs, chunk, endOfFeed, nowUs);
-  }
-
-  /** Adds a chunk whose capture ended at {@code capturedAtUs}. */
+  /**
+   * Adds a chunk whose capture ended at {@code capturedAtUs}. {@code endOfFeed} marks the last
+   * chunk of the feed.
+   */
   public void addChunk(long nowUs, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
     MatchClock clock = link.getClock();
     long capturedAtMs =

@@ -14,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gareplay.media.CaptureChunk;
-import org.gareplay.media.LayerChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.origin.Names;
@@ -59,17 +58,6 @@ public final class PublisherClient implements AutoCloseable {
             runner.getDisk());
   }
 
-  /** Starts a stream of {@link StreamFormat#BASIC}. */
-  public static PublisherClient start(
-      VenueFile venue,
-      KeyDirectory keys,
-      String stream,
-      Path spoolDirectory,
-      Consumer<Manifest> acknowledgementListener)
-      throws IOException {
-    return start(venue, keys, stream, StreamFormat.BASIC, spoolDirectory, acknowledgementListener);
-  }
-
   /**
    * Starts to send what the spool holds. {@code acknowledgementListener} receives the manifest of
    * each segment's top rendition, and must not block.
@@ -105,10 +93,6 @@ public final class PublisherClient implements AutoCloseable {
       runner.close();
       throw e;
     }
-  }
-
-  public void addChunk(LayerChunk chunk, boolean endOfFeed) {
-    addChunk(new CaptureChunk(chunk), endOfFeed);
   }
 
   /** Queues a chunk whose capture ended now. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
@@ -230,8 +231,10 @@ class OriginCommandTest {
     cluster.advanceMs(1600);
     cluster.publisher.addChunk(
         cluster.nowUs,
-        Layers.createChunk(new byte[GenerationCutter.MAX_SEGMENT_BYTES], 10, 2000, true),
-        false);
+        new CaptureChunk(
+            Layers.createChunk(new byte[GenerationCutter.MAX_SEGMENT_BYTES], 10, 2000, true)),
+        false,
+        cluster.nowUs);
     cluster.advanceMs(1000);
     cluster.assertConverged();
     assertThat(cluster.refusals).singleElement().asString().contains("limit is 8388608");
@@ -249,7 +252,14 @@ class OriginCommandTest {
 
   private SegmentId uploadPendingClip() {
     Origin origin = cluster.getOrigin(followerId);
-    Upload upload = new Upload("fan", "", 7, Clip.State.PENDING, List.of(UPLOADED_SEGMENT));
+    Upload upload =
+        new Upload(
+            "fan",
+            "",
+            7,
+            Clip.State.PENDING,
+            StreamFormat.BASIC,
+            List.of(new CaptureChunk(UPLOADED_SEGMENT)));
     cluster
         .awaitResult(followerId, callback -> origin.uploadClip(cluster.nowUs, upload, callback))
         .requireOk();

@@ -501,7 +501,8 @@ final class VirtualCluster implements AutoCloseable {
     publisher.addChunk(
         nodes.get(PUBLISHER).getLocalUs(),
         new CaptureChunk(renditions, chunkIndex < chunksPerSegment),
-        false);
+        false,
+        nodes.get(PUBLISHER).getLocalUs());
     chunkIndex = (chunkIndex + 1) % (format.gopMs() / 200);
     if (endOfSegment) {
       capturedHashes.add(hash);
