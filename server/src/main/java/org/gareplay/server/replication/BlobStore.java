@@ -56,7 +56,10 @@ final class BlobStore {
     byte[] file = Frames.encodeFrame(payload.toByteArray());
     BlobId id = new BlobId(hash, file.length);
     byte[] message = createBlobMessage(id, file);
-    context.getConfig().getPeerIds().forEach(peerId -> context.sendToReplica(peerId, message));
+    context
+        .getConfig()
+        .getPeerIds()
+        .forEach(peerId -> context.getDataChannel(peerId).sendUnlessQueued(id, () -> message));
     writeFile(id, file);
     stageBlob(id);
     return id;
@@ -138,12 +141,14 @@ final class BlobStore {
 
   void onBlobRequest(int replicaId, WireReader reader) {
     BlobId id = BlobId.readFrom(reader);
+    context.getDataChannel(replicaId).sendUnlessQueued(id, () -> createAnswer(id));
+  }
+
+  private byte[] createAnswer(BlobId id) {
     byte[] file = readValidFile(id);
-    context.sendToReplica(
-        replicaId,
-        file != null
-            ? createBlobMessage(id, file)
-            : id.writeTo(PeerMessageType.BLOB_ABSENT.startMessage()).toByteArray());
+    return file != null
+        ? createBlobMessage(id, file)
+        : id.writeTo(PeerMessageType.BLOB_ABSENT.startMessage()).toByteArray();
   }
 
   void onBlobAbsent(int replicaId, WireReader reader) {

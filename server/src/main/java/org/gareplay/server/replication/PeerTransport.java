@@ -12,4 +12,9 @@ public interface PeerTransport {
   default void sendControlToReplica(int replicaId, byte[] message) {
     sendToReplica(replicaId, message);
   }
+
+  /** Returns whether a message of {@link #sendToReplica} still waits for the network. */
+  default boolean hasQueuedData(int replicaId) {
+    return false;
+  }
 }

@@ -336,22 +336,30 @@ final class RaftDriver implements Transport, StateMachine {
 
   private void sendNow(RaftEndpoint target, RaftMessage message) {
     try {
-      WireWriter writer = PeerMessageType.RAFT.startMessage();
-      writer.writeInt32(store.getEntries().size()).writeInt32((int) store.getCommitIndex());
-      RaftCodec.writeMessage(writer, message, store);
-      if (message instanceof AppendEntriesRequest request) {
-        writer.writeInt32(store.getPrefixChecksum(request.getPreviousLogIndex()));
-      }
       int replicaId = ReplicaEndpoint.getReplicaId(target);
       if (message instanceof AppendEntriesRequest request && !request.getLogEntries().isEmpty()) {
         // Entries stay behind their blobs, which the follower would otherwise request again.
-        context.sendToReplica(replicaId, writer.toByteArray());
+        context
+            .getDataChannel(replicaId)
+            .sendUnlessQueued(
+                new LogPosition(request.getTerm(), request.getPreviousLogIndex()),
+                () -> encodeMessage(message));
       } else {
-        context.sendControlToReplica(replicaId, writer.toByteArray());
+        context.sendControlToReplica(replicaId, encodeMessage(message));
       }
     } catch (RuntimeException e) {
       failure = e;
     }
+  }
+
+  private byte[] encodeMessage(RaftMessage message) {
+    WireWriter writer = PeerMessageType.RAFT.startMessage();
+    writer.writeInt32(store.getEntries().size()).writeInt32((int) store.getCommitIndex());
+    RaftCodec.writeMessage(writer, message, store);
+    if (message instanceof AppendEntriesRequest request) {
+      writer.writeInt32(store.getPrefixChecksum(request.getPreviousLogIndex()));
+    }
+    return writer.toByteArray();
   }
 
   @Override

@@ -1,6 +1,8 @@
 package org.gareplay.server.replication;
 
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.SyncQueue;
 
@@ -11,6 +13,7 @@ public final class ReplicaContext {
   private final SyncQueue syncQueue;
   private final PeerTransport transport;
   private final SplittableRandom random;
+  private final List<DataChannel> dataChannels;
   private long nowUs;
 
   public ReplicaContext(
@@ -24,6 +27,10 @@ public final class ReplicaContext {
     this.syncQueue = syncQueue;
     this.transport = transport;
     this.random = random;
+    dataChannels =
+        IntStream.range(0, config.replicaCount())
+            .mapToObj(id -> new DataChannel(transport, id))
+            .toList();
   }
 
   public void setNowUs(long nowUs) {
@@ -64,7 +71,11 @@ public final class ReplicaContext {
   }
 
   void sendToReplica(int replicaId, byte[] message) {
-    transport.sendToReplica(replicaId, message);
+    getDataChannel(replicaId).sendMessage(message);
+  }
+
+  DataChannel getDataChannel(int replicaId) {
+    return dataChannels.get(replicaId);
   }
 
   void sendControlToReplica(int replicaId, byte[] message) {

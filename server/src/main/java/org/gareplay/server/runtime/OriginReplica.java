@@ -197,6 +197,12 @@ public final class OriginReplica implements AutoCloseable {
       sendToPeer(controlLinks.get(replicaId), message);
     }
 
+    @Override
+    public boolean hasQueuedData(int replicaId) {
+      MessageClient peer = dataLinks.get(replicaId);
+      return peer != null && peer.hasQueuedData();
+    }
+
     private void sendToPeer(@Nullable MessageClient peer, byte[] message) {
       if (peer != null && peer.isConnected() && !options.hooks().peerLinksCut().getAsBoolean()) {
         peer.sendMessage(

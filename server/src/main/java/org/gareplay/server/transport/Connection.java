@@ -42,6 +42,11 @@ public final class Connection {
     }
   }
 
+  /** Returns whether a message waits because the socket's buffer is full. */
+  boolean hasQueuedData() {
+    return channel.bytesBeforeUnwritable() <= channel.config().getWriteBufferHighWaterMark();
+  }
+
   /** Queues a message for a pipeline with a {@link FrameEncoder}. */
   void sendMessage(OutboundMessage message) {
     channel.writeAndFlush(message, channel.voidPromise());

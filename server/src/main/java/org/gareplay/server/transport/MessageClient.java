@@ -78,6 +78,12 @@ public final class MessageClient implements AutoCloseable {
     }
   }
 
+  /** Returns whether a message waits because the socket's buffer is full. */
+  public boolean hasQueuedData() {
+    Connection connection = activeConnection;
+    return connection != null && connection.hasQueuedData();
+  }
+
   /** Returns whether the server has accepted the token on the current connection. */
   public boolean isConnected() {
     return activeConnection != null;

@@ -232,6 +232,22 @@ class OriginFaultTest {
     }
   }
 
+  /** A batch of entries takes longer on this link than Raft's retransmission timeout. */
+  @Test
+  void shouldRebuildAFollowerOverASlowLinkWithoutQueueingRetransmissions() {
+    try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
+      cluster.chunkBytes = 200;
+      cluster.advanceMs(600_000);
+      int wipedId = (cluster.getLeaderId() + 1) % 3;
+      cluster.replicaLinkBytesPerSecond = 30_000;
+      cluster.replaceDisk(wipedId, new SimulatedDisk());
+      cluster.startNode(wipedId);
+      // The 300 segments and their entries have about 750 kB, which takes 25 s.
+      cluster.advanceMs(35_000);
+      assertThat(cluster.getRole(wipedId)).isEqualTo(Role.FOLLOWER);
+    }
+  }
+
   /** Only the crashed leader and the replica that loses data hold segments 2 and 3. */
   @ParameterizedTest
   @ValueSource(strings = {"empty", "old", "old and unnoticed", "corrupt", "truncated"})

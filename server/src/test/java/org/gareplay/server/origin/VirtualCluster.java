@@ -107,6 +107,11 @@ final class VirtualCluster implements AutoCloseable {
     }
 
     @Override
+    public boolean hasQueuedData(int replicaId) {
+      return linkQueues.containsKey(replicaId) && !linkQueues.get(replicaId).isEmpty();
+    }
+
+    @Override
     public void sendControlToReplica(int replicaId, byte[] message) {
       sendMessage(this, nodes.get(replicaId), message);
     }
