@@ -20,6 +20,11 @@ leader's event loop for over 500 ms, and it demoted itself. The window alone wou
 can occupy a slow link for longer than that; `OriginFaultTest` has this case. Entries still travel behind their
 files, or followers would request each file again, so a bare heartbeat accompanies each batch.
 
+The second connection exposed another fault. A leader that is no longer deposed keeps repeating its unanswered batch
+every 200 ms, and on a 100 kB/s link of the campaign the repeats kept a wiped follower from ever catching up.
+`DataChannel` drops a repeat while the transport still has queued data. Receipts from the peer would also cover the
+socket's own buffer, but need two more messages per commit.
+
 On one core, which carries a third of the load, all but one of the remaining elections came in the first 4 s, presumably
 before the JIT had run. A process that stalls for 500 ms is still replaced, as the failover time requires.
 

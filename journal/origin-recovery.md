@@ -33,7 +33,8 @@ A forked majority can reuse a term, so append requests also carry a checksum of 
 The campaign now restores old disks. With the rule of 0.1.0, 9 of its 61 cases fail. With the new rule,
 1 of 1,000 seeds failed (65): the restored replica reported that it had caught up before it had
 fetched the segment files, and the next disk loss took the last copy. Every restart now waits for
-the files, which leaves `--restored` without a job.
+the files, which leaves `--restored` without a job. A later seed showed the same loss when the one
+reachable peer lacked a file and its holder was paused; now only an answer from both peers excuses a file.
 
 A restarted replica takes the highest term of its peers and records a vote for itself in it. We
 first meant it not to vote at all until it had caught up. Then the only intact replica beside two

@@ -1,6 +1,7 @@
 package org.gareplay.server.replication;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +40,9 @@ final class BlobStore {
 
   /** Missing blobs that no reachable peer had. */
   private final Set<BlobId> unavailableBlobs = new LinkedHashSet<>();
+
+  /** For each missing or unavailable blob, the peers that have answered that they lack it. */
+  private final Map<BlobId, Set<Integer>> absentPeerIds = new HashMap<>();
 
   private final Map<BlobId, Long> requestDeadlinesUs = new LinkedHashMap<>();
   private long nextRetryUs;
@@ -120,6 +124,7 @@ final class BlobStore {
     disk.deleteFile(id.getFileName());
     missingBlobs.remove(id);
     unavailableBlobs.remove(id);
+    absentPeerIds.remove(id);
   }
 
   void onBlob(WireReader reader) {
@@ -130,6 +135,7 @@ final class BlobStore {
     }
     if (hasSpace()) {
       requestDeadlinesUs.remove(id);
+      absentPeerIds.remove(id);
       writeFile(id, file);
       if (missingBlobs.remove(id) || unavailableBlobs.remove(id)) {
         context.runAfterSync(() -> {});
@@ -153,12 +159,16 @@ final class BlobStore {
 
   void onBlobAbsent(int replicaId, WireReader reader) {
     BlobId id = BlobId.readFrom(reader);
+    if (missingBlobs.contains(id)) {
+      absentPeerIds.computeIfAbsent(id, key -> new HashSet<>()).add(replicaId);
+    }
     if (requestDeadlinesUs.containsKey(id)
         && !requestFromNextPeer(id, replicaId)
         && missingBlobs.remove(id)) {
       requestDeadlinesUs.remove(id);
       unavailableBlobs.add(id);
-      nextRetryUs = context.getNowUs() + RETRY_INTERVAL_US;
+      nextRetryUs =
+          context.getNowUs() + (isAbsentEverywhere(id) ? RETRY_INTERVAL_US : REQUEST_TIMEOUT_US);
     }
   }
 
@@ -189,9 +199,17 @@ final class BlobStore {
     }
   }
 
-  /** Returns whether every blob is here, except those that no peer has either. */
+  /**
+   * Returns whether every blob is here, except those that no peer has either. An unreachable peer
+   * may hold the last copy, unless the operator has declared that this replica lost nothing.
+   */
   boolean isRepaired() {
-    return missingBlobs.isEmpty();
+    return missingBlobs.isEmpty()
+        && (peers.isDiskCurrent() || unavailableBlobs.stream().allMatch(this::isAbsentEverywhere));
+  }
+
+  private boolean isAbsentEverywhere(BlobId id) {
+    return absentPeerIds.getOrDefault(id, Set.of()).containsAll(context.getConfig().getPeerIds());
   }
 
   int getMissingCount() {

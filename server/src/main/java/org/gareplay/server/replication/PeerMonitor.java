@@ -152,7 +152,7 @@ final class PeerMonitor {
   }
 
   /** Returns whether the operator declared the disk current, and no evidence contradicts that. */
-  private boolean isDiskCurrent() {
+  boolean isDiskCurrent() {
     StartMode mode = context.getConfig().startMode();
     return store.isTrusted() && (mode == StartMode.CURRENT_DISK || mode == StartMode.NEW_CLUSTER);
   }

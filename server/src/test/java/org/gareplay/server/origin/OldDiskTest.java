@@ -101,6 +101,32 @@ class OldDiskTest {
   }
 
   @Test
+  void shouldNotCatchUpWhileAnUnreachablePeerHoldsTheLastCopyOfAFile() {
+    try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
+      cluster.advanceMs(3000);
+      int leaderId = cluster.getLeaderId();
+      int restartedId = (leaderId + 1) % 3;
+      int holderId = (leaderId + 2) % 3;
+      String file = cluster.listSegmentFiles(leaderId).get(0);
+      cluster.crashNode(restartedId);
+      List.of(leaderId, restartedId).forEach(id -> cluster.nodes.get(id).disk.deleteFile(file));
+      cluster.cutLinks[leaderId][restartedId] = true;
+      cluster.startNode(restartedId);
+      cluster.advanceMs(300);
+      cluster.cutLinks[holderId][restartedId] = true;
+      cluster.advanceMs(1500);
+      cluster.cutLinks[leaderId][restartedId] = false;
+      cluster.advanceMs(3000);
+      assertThat(cluster.getRole(restartedId)).isEqualTo(Role.CATCHING_UP);
+
+      cluster.cutLinks[holderId][restartedId] = false;
+      cluster.advanceMs(1000);
+      assertThat(cluster.getRole(restartedId)).isEqualTo(Role.FOLLOWER);
+      assertThat(cluster.listSegmentFiles(restartedId)).contains(file);
+    }
+  }
+
+  @Test
   void shouldRejoinWithinOneHeartbeatWhileBothPeersRun() {
     try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
       cluster.advanceMs(3000);

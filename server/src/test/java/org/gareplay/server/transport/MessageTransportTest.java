@@ -56,11 +56,19 @@ class MessageTransportTest {
     waitUntil(client::isConnected);
     byte[] large = new byte[16 << 20];
     new SplittableRandom(1).nextBytes(large);
-    client.sendMessage(large);
+    assertThat(
+            loop.submit(
+                    () -> {
+                      client.sendMessage(large);
+                      return client.hasQueuedData();
+                    })
+                .get())
+        .isTrue();
     client.sendMessage(new byte[] {7});
 
     assertThat(Arrays.equals(replies.take(), large)).isTrue();
     assertThat(replies.take()).containsExactly(7);
+    assertThat(client.hasQueuedData()).isFalse();
     assertThat(senders.take().getRole()).isEqualTo(Role.EDGE);
   }
 
