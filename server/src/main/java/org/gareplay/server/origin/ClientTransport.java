@@ -68,8 +68,13 @@ final class ClientTransport {
                         .writeBlob(bytes)));
   }
 
-  /** Delivers the leader's message to this follower's clients. */
+  /**
+   * Delivers the leader's message to this follower's clients, unless it has replaced that leader.
+   */
   void deliverRelayedMessage(WireReader in) {
+    if (log.isLeader()) {
+      return;
+    }
     List<Integer> connectionIds = in.readList(0xffff, WireReader::readInt32);
     byte[] message = in.readBlob();
     connectionIds.forEach(connectionId -> host.sendToClient(connectionId, message));
