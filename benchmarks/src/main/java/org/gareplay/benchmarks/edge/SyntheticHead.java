@@ -72,7 +72,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
         100,
         true,
         new UplinkMessage.RecordVersions(0, 1, 0, 0, 0),
-        new UplinkMessage.RadioReport(0, 0, List.of(), Placement.EXPECTED),
+        new UplinkMessage.RadioReport(0, List.of(), Placement.EXPECTED),
         List.of(),
         null);
   }

@@ -134,8 +134,16 @@ final class Adversary {
     }
     if (message instanceof UplinkMessage.RelayReport report
         && kinds.contains(Action.ForgeKind.FEEDBACK)) {
-      return new UplinkMessage.RelayReport(
-              report.sourceSymbolCount(), report.sourceSymbolCount(), 0xffff)
+      return new UplinkMessage.RelayReport(report.epoch(), 0xffff, Integer.MAX_VALUE, 1, 1, 0xffff)
+          .toBytes();
+    }
+    if (message instanceof UplinkMessage.DeliveryReport report
+        && kinds.contains(Action.ForgeKind.FEEDBACK)) {
+      // Poor, but not so poor that the edge would disregard it.
+      return new UplinkMessage.DeliveryReport(
+              report.lastEpoch(),
+              report.frameCounts().stream().map(count -> 3 * count / 5).toList(),
+              255)
           .toBytes();
     }
     return bytes;
@@ -215,7 +223,6 @@ final class Adversary {
     UplinkMessage.RadioReport radio =
         new UplinkMessage.RadioReport(
             claimsHead ? 50 : status.radio().spreadDb(),
-            claimsLoss ? 40 : status.radio().excessLossDb(),
             claimsLoss
                 ? Collections.nCopies(Rate.values().length, 1)
                 : status.radio().successPercents(),

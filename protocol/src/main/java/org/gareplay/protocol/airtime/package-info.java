@@ -1,2 +1,2 @@
-/** Derives the venue's turns from its map. */
+/** Divides the venue into zones, and each zone's airtime into slots. */
 package org.gareplay.protocol.airtime;

@@ -17,8 +17,13 @@ public sealed interface FrameBody {
   /** Parses the body of {@code frame} at the position of {@code reader}. */
   static FrameBody readFrom(int typeCode, WireReader reader, byte[] frame) {
     return switch (typeCode) {
-      case Data.TYPE_CODE ->
-          new Data(reader.readInt64(), frame, reader.getPosition(), reader.getRemaining());
+      case Data.TYPE_CODE, Data.PROACTIVE_TYPE_CODE ->
+          new Data(
+              reader.readInt64(),
+              frame,
+              reader.getPosition(),
+              reader.getRemaining(),
+              typeCode == Data.PROACTIVE_TYPE_CODE);
       case RecordCopy.TYPE_CODE ->
           new RecordCopy(SignedRecord.parseRecord(reader.readBytes(reader.getRemaining())));
       case Feedback.TYPE_CODE ->
@@ -27,9 +32,9 @@ public sealed interface FrameBody {
               reader.readList(Feedback.MAX_ENTRY_COUNT, Deficit::readFrom),
               reader.readList(Feedback.MAX_ENTRY_COUNT, RecordKey::readFrom));
       case Beacon.TYPE_CODE ->
-          new Beacon(reader.readBoolean(), reader.readInt64(), reader.readInt32());
-      case ClusterNotice.TYPE_CODE ->
-          new ClusterNotice(reader.readUint16(), reader.readUint16(), reader.readOptionalUint16());
+          new Beacon(
+              reader.readBoolean(), reader.readInt64(), reader.readInt32(), reader.readUint16());
+
       case Offer.TYPE_CODE ->
           new Offer(reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readInt64));
       case ReplayRequest.TYPE_CODE ->
@@ -43,14 +48,23 @@ public sealed interface FrameBody {
 
   /**
    * One encoded symbol (see {@link org.gareplay.protocol.content.ContentEngine}) in a byte range.
+   *
+   * @param proactive whether it is part of a head's quota of a live generation, which phones count
+   *     to measure delivery
    */
   @SuppressWarnings("ArrayRecordComponent") // A view of the frame; never compared.
-  record Data(long generationId, byte[] bytes, int offset, int length) implements FrameBody {
+  record Data(long generationId, byte[] bytes, int offset, int length, boolean proactive)
+      implements FrameBody {
     static final int TYPE_CODE = 1;
+    static final int PROACTIVE_TYPE_CODE = 6;
+
+    public Data(long generationId, byte[] bytes, int offset, int length) {
+      this(generationId, bytes, offset, length, false);
+    }
 
     @Override
     public int getTypeCode() {
-      return TYPE_CODE;
+      return proactive ? PROACTIVE_TYPE_CODE : TYPE_CODE;
     }
 
     @Override
@@ -101,24 +115,20 @@ public sealed interface FrameBody {
   /**
    * Shows that the sender's radio works, whether it has video to send, and which directory and
    * catalogue it holds.
+   *
+   * @param replayKbps the replay bitrate that a head's schedule leaves, or 0
    */
-  record Beacon(boolean idle, long directoryVersion, int clipSequence) implements FrameBody {
+  record Beacon(boolean idle, long directoryVersion, int clipSequence, int replayKbps)
+      implements FrameBody {
     static final int TYPE_CODE = 4;
 
-    @Override
-    public int getTypeCode() {
-      return TYPE_CODE;
+    public Beacon(boolean idle, long directoryVersion, int clipSequence) {
+      this(idle, directoryVersion, clipSequence, 0);
     }
 
-    @Override
-    public void writeTo(WireWriter writer) {
-      writer.writeBoolean(idle).writeInt64(directoryVersion).writeInt32(clipSequence);
+    public Beacon withReplayKbps(int kbps) {
+      return new Beacon(idle, directoryVersion, clipSequence, kbps);
     }
-  }
-
-  /** A head names its cluster's slot and watched streams; bit {@code i} is rank {@code i}. */
-  record ClusterNotice(int slot, int watchedMask, int slotCount) implements FrameBody {
-    static final int TYPE_CODE = 6;
 
     @Override
     public int getTypeCode() {
@@ -127,7 +137,11 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt16(slot).writeInt16(watchedMask).writeInt16(slotCount);
+      writer
+          .writeBoolean(idle)
+          .writeInt64(directoryVersion)
+          .writeInt32(clipSequence)
+          .writeInt16(replayKbps);
     }
   }
 

@@ -14,7 +14,6 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param slots the slots of the cycle that the cluster owns; at least one
  * @param watchedMask the streams that the cluster watches; bit {@code i} is rank {@code i}
  * @param replayKbps the bitrate that the airtime leaves for replays
- * @param spatialReuse whether distant clusters transmit in the same slots
  */
 public record ClusterSchedule(
     int slotCount,
@@ -23,8 +22,7 @@ public record ClusterSchedule(
     Rate rate,
     int powerDbm,
     int watchedMask,
-    int replayKbps,
-    boolean spatialReuse) {
+    int replayKbps) {
   private static final int MAX_SLOT_US = 100_000;
 
   static ClusterSchedule readFrom(WireReader reader) {
@@ -44,8 +42,7 @@ public record ClusterSchedule(
         Rate.findAtMost(reader.readUint8()),
         reader.readInt8(),
         reader.readUint16(),
-        reader.readUint16(),
-        reader.readBoolean());
+        reader.readUint16());
   }
 
   WireWriter writeTo(WireWriter writer) {
@@ -54,8 +51,7 @@ public record ClusterSchedule(
         .writeInt8(rate.getMbps())
         .writeInt8(powerDbm)
         .writeInt16(watchedMask)
-        .writeInt16(replayKbps)
-        .writeBoolean(spatialReuse);
+        .writeInt16(replayKbps);
   }
 
   public int getCycleUs() {

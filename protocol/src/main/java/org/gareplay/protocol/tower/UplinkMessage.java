@@ -33,13 +33,23 @@ public sealed interface UplinkMessage {
       case StripeRequest.TYPE_CODE ->
           new StripeRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readInt64());
       case RelayReport.TYPE_CODE ->
-          new RelayReport(reader.readUint16(), reader.readUint16(), reader.readUint16());
+          new RelayReport(
+              reader.readInt32(),
+              reader.readUint16(),
+              reader.readInt32(),
+              reader.readUint16(),
+              reader.readUint8(),
+              reader.readUint16());
+      case DeliveryReport.TYPE_CODE ->
+          new DeliveryReport(
+              reader.readInt32(),
+              reader.readList(DeliveryReport.EPOCH_COUNT, WireReader::readUint16),
+              reader.readUint8());
       case Witness.TYPE_CODE -> new Witness(reader.readInt32());
       case RadioCheckReport.TYPE_CODE ->
           new RadioCheckReport(
               reader.readList(RadioCheckReport.MAX_PHONE_COUNT, WireReader::readInt32));
-      case Neighbourhood.TYPE_CODE ->
-          new Neighbourhood(reader.readUint16(), reader.readUint16(), reader.readOptionalUint16());
+
       case Leave.TYPE_CODE -> new Leave(reader.readBoolean());
       case ChecksumRequest.TYPE_CODE ->
           new ChecksumRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readBoolean());
@@ -86,11 +96,9 @@ public sealed interface UplinkMessage {
    * What a phone has measured on the radio.
    *
    * @param spreadDb power mean of the path loss to other phones (low is central), or 0 if unknown
-   * @param excessLossDb path loss to nearby blocks above the planning model's
    * @param successPercents share of heads' frames strong enough for each {@link Rate}; may be empty
    */
-  record RadioReport(
-      double spreadDb, int excessLossDb, List<Integer> successPercents, Placement placement) {}
+  record RadioReport(double spreadDb, List<Integer> successPercents, Placement placement) {}
 
   /**
    * The role that a head held at its previous edge, so that the next edge continues without a gap.
@@ -142,7 +150,7 @@ public sealed interface UplinkMessage {
               reader.readInt32(),
               reader.readInt48());
       double spreadDb = reader.readUint16() / 100.0;
-      int excessLossDb = reader.readInt8();
+
       List<Integer> successPercents = reader.readList(8, WireReader::readUint8);
       List<Integer> outcomeCounts = reader.readList(4, WireReader::readUint8);
       HeadClaim claim =
@@ -157,7 +165,7 @@ public sealed interface UplinkMessage {
           batteryPercent,
           headDutyAllowed,
           versions,
-          new RadioReport(spreadDb, excessLossDb, successPercents, placement),
+          new RadioReport(spreadDb, successPercents, placement),
           outcomeCounts,
           claim);
     }
@@ -178,7 +186,7 @@ public sealed interface UplinkMessage {
       writer.writeInt8(versions.rotationCount).writeInt64(versions.directoryVersion);
       writer.writeInt32(versions.clipSequence).writeInt32(versions.latestSegment);
       writer.writeInt48(versions.timelineMs);
-      writer.writeInt16((int) Math.round(100 * radio.spreadDb)).writeInt8(radio.excessLossDb);
+      writer.writeInt16((int) Math.round(100 * radio.spreadDb));
       writer.writeList(radio.successPercents, WireWriter::writeInt8);
       writer.writeList(outcomeCounts, WireWriter::writeInt8).writeBoolean(claim != null);
       if (claim != null) {
@@ -264,33 +272,21 @@ public sealed interface UplinkMessage {
   }
 
   /**
-   * What a head has learned from cluster notices; sent when it changes.
-   *
-   * @param usedSlotCount slots in use within radio range, the own included, or 0 if not known yet
-   * @param otherSlotCount the slot count of a different plan that is in use within range, or 0
-   */
-  record Neighbourhood(int usedSlotCount, int watchedMask, int otherSlotCount)
-      implements UplinkMessage {
-    public static final Neighbourhood UNKNOWN = new Neighbourhood(0, 0, 0);
-    static final int TYPE_CODE = 9;
-
-    @Override
-    public byte[] toBytes() {
-      return new WireWriter()
-          .writeInt8(TYPE_CODE)
-          .writeInt16(usedSlotCount)
-          .writeInt16(watchedMask)
-          .writeInt16(otherSlotCount)
-          .toByteArray();
-    }
-  }
-
-  /**
    * A head's measurements for the scheduler.
    *
-   * @param queuedFrameCount quota that the head has not transmitted yet
+   * @param sentFrameCount the proactive frames that the head transmitted in {@code epoch}
+   * @param queuedByteCount the payload of the quota that the head has not transmitted yet
+   * @param downlinkKbps the rate at which stripes arrive, or 0 if it is unknown
+   * @param usablePercent the share of its turns that control frames and other senders leave
+   * @param overheardMask the streams that phones without a tower link have asked for
    */
-  record RelayReport(int sourceSymbolCount, int deficitSymbolCount, int queuedFrameCount)
+  record RelayReport(
+      int epoch,
+      int sentFrameCount,
+      int queuedByteCount,
+      int downlinkKbps,
+      int usablePercent,
+      int overheardMask)
       implements UplinkMessage {
     static final int TYPE_CODE = 20;
 
@@ -298,9 +294,44 @@ public sealed interface UplinkMessage {
     public byte[] toBytes() {
       return new WireWriter()
           .writeInt8(TYPE_CODE)
-          .writeInt16(sourceSymbolCount)
-          .writeInt16(deficitSymbolCount)
-          .writeInt16(queuedFrameCount)
+          .writeInt32(epoch)
+          .writeInt16(sentFrameCount)
+          .writeInt32(queuedByteCount)
+          .writeInt16(downlinkKbps)
+          .writeInt8(usablePercent)
+          .writeInt16(overheardMask)
+          .toByteArray();
+    }
+  }
+
+  /**
+   * The proactive frames that a phone has received in each epoch up to {@code lastEpoch}.
+   *
+   * @param heardDistanceM the mean distance on the map of the heads that the phone hears
+   */
+  record DeliveryReport(int lastEpoch, List<Integer> frameCounts, int heardDistanceM)
+      implements UplinkMessage {
+    /** Two groups of pictures: the time from the start of a segment's capture to its deadline. */
+    public static final int EPOCH_COUNT = 16;
+
+    public static final long EPOCH_US = 250_000;
+
+    static final int TYPE_CODE = 21;
+
+    /**
+     * Returns the epoch of a match time. Epoch numbers wrap, so only differences are meaningful.
+     */
+    public static int getEpoch(long timeUs) {
+      return (int) Math.floorDiv(timeUs, EPOCH_US);
+    }
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeInt32(lastEpoch)
+          .writeList(frameCounts, WireWriter::writeInt16)
+          .writeInt8(heardDistanceM)
           .toByteArray();
     }
   }

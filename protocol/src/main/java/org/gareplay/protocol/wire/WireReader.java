@@ -60,11 +60,6 @@ public final class WireReader {
     return (bytes[start] & 0xff) << 8 | (bytes[start + 1] & 0xff);
   }
 
-  /** Reads a trailing field that earlier versions lack, and returns 0 if it is absent. */
-  public int readOptionalUint16() {
-    return getRemaining() == 0 ? 0 : readUint16();
-  }
-
   public int readInt32() {
     return readUint16() << 16 | readUint16();
   }
@@ -80,6 +75,10 @@ public final class WireReader {
 
   public long readInt64() {
     return (long) readInt32() << 32 | (readInt32() & 0xffffffffL);
+  }
+
+  public double readFloat64() {
+    return Double.longBitsToDouble(readInt64());
   }
 
   public byte[] readBytes(int length) {

@@ -48,6 +48,10 @@ public final class WireWriter {
     return writeInt32((int) (value >> 32)).writeInt32((int) value);
   }
 
+  public WireWriter writeFloat64(double value) {
+    return writeInt64(Double.doubleToLongBits(value));
+  }
+
   public WireWriter writeBytes(byte[] value) {
     return writeBytes(value, 0, value.length);
   }

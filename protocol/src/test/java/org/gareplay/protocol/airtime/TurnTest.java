@@ -22,8 +22,7 @@ class TurnTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void shouldDivideWindowWithoutOverlap(int partCount) {
-    ClusterSchedule schedule =
-        new ClusterSchedule(4, 5000, List.of(1), Rate.MBPS_18, 15, 0, 0, false);
+    ClusterSchedule schedule = new ClusterSchedule(4, 5000, List.of(1), Rate.MBPS_18, 15, 0, 0);
     int endUs = 5000;
     for (int index = 0; index < partCount; index++) {
       Turn part = schedule.listTurns(index, partCount).get(0);

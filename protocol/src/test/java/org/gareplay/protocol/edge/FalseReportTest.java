@@ -1,7 +1,6 @@
 package org.gareplay.protocol.edge;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import org.gareplay.protocol.testing.TestEdge;
@@ -88,18 +87,5 @@ class FalseReportTest {
 
     assertThat(edge.removals).hasSize(2);
     assertThat(head.listDownlink(DownlinkMessage.HeadAssignment.class)).isEmpty();
-  }
-
-  @Test
-  void shouldNotLowerRedundancyForSymbolsThatWereNeverStriped() {
-    double expected = edge.listClusters().get(0).redundancy();
-    head.uplinkFilter =
-        message ->
-            message instanceof UplinkMessage.RelayReport
-                ? new UplinkMessage.RelayReport(0xffff, 0, 0)
-                : message;
-    network.streamSegments(2);
-
-    assertThat(edge.listClusters().get(0).redundancy()).isCloseTo(expected, within(0.05));
   }
 }

@@ -83,11 +83,16 @@ class HeadRoleTest {
   void shouldQueueVideoOnlyDuringOwnTurn() {
     TestPhone head = network.listHeads().get(0);
     Turn turn = new Turn(40_000, 10_000, 5000);
+    network.interceptor =
+        (link, bytes) ->
+            link == TestNetwork.Link.DOWNLINK
+                    && DownlinkMessage.parseMessage(bytes) instanceof DownlinkMessage.HeadAssignment
+                ? List.of()
+                : List.of(bytes);
     head.receiveTowerMessage(
         0,
         new DownlinkMessage.HeadAssignment(
-                new ClusterSchedule(8, 5000, List.of(2), Rate.MBPS_24, 15, 1, 0, true),
-                List.of(head.id))
+                new ClusterSchedule(8, 5000, List.of(2), Rate.MBPS_24, 15, 1, 0), List.of(head.id))
             .toBytes());
     network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 200_000, false));
     network.runFor(SECOND_US / 4);

@@ -150,7 +150,7 @@ class ReplayTest {
       head.uplinkFilter =
           message ->
               message instanceof UplinkMessage.RelayReport
-                  ? new UplinkMessage.RelayReport(0, 0, 1000)
+                  ? new UplinkMessage.RelayReport(0, 0, 1_300_000, 0, 100, 0)
                   : message;
     }
     origin.publishClip("goal", origin.uploadSegments(3));

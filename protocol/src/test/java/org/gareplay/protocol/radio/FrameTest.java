@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FrameTest {
   private static final String HEADER_FIELDS = "00000102 0003 fb 0a0b0c0d";
   private static final byte[] GOLDEN_FRAME =
-      Hex.decode("01 86" + HEADER_FIELDS + "0007 8001 da42ed10");
+      Hex.decode("02 87" + HEADER_FIELDS + "0001 0000000000000009 4d1492bb");
 
   static Stream<Arguments> listBodies() {
     return Stream.of(
@@ -41,12 +41,12 @@ class FrameTest {
             new FrameBody.Feedback(FrameBody.Feedback.HEADS_ONLY, List.of(), List.of()),
             "03",
             "ffffffff 0000 0000"),
-        arguments(new FrameBody.Beacon(true, -1, 7), "04", "01 ffffffffffffffff 00000007"),
+        arguments(
+            new FrameBody.Beacon(true, -1, 7, 800), "04", "01 ffffffffffffffff 00000007 0320"),
         arguments(
             new FrameBody.ReplayRequest(new SegmentId(77, 5), 6),
             "05",
             "0000004d 00000005 0000000000000006"),
-        arguments(new FrameBody.ClusterNotice(7, 0x8001, 80), "06", "0007 8001 0050"),
         arguments(new FrameBody.Offer(List.of(9L)), "07", "0001 0000000000000009"),
         arguments(new FrameBody.TimeRequest(7, 3, 9), "08", "00000007 0003 0000000000000009"),
         arguments(
@@ -59,7 +59,7 @@ class FrameTest {
   @MethodSource("listBodies")
   void shouldMatchGoldenBytesAndIgnoreAppendedFields(
       FrameBody body, String typeHex, String bodyHex) {
-    String hex = "01" + typeHex + HEADER_FIELDS + bodyHex;
+    String hex = "02" + typeHex + HEADER_FIELDS + bodyHex;
     Frame frame = createFrame(false, body);
 
     assertThat(frame.toBytes()).isEqualTo(encodeHex(hex));
@@ -71,16 +71,15 @@ class FrameTest {
 
   @Test
   void shouldEncodeHeadFlagAndChecksum() {
-    Frame expected = createFrame(true, new FrameBody.ClusterNotice(7, 0x8001, 0));
-    assertThat(expected.toBytes())
-        .asHexString()
-        .isEqualTo("0186000001020003FB0A0B0C0D000780010000D5A04429");
-    assertThat(Frame.parseFrame(GOLDEN_FRAME)).as("without slotCount").isEqualTo(expected);
+    Frame expected = createFrame(true, new FrameBody.Offer(List.of(9L)));
+
+    assertThat(expected.toBytes()).isEqualTo(GOLDEN_FRAME);
+    assertThat(Frame.parseFrame(GOLDEN_FRAME)).isEqualTo(expected);
   }
 
   @Test
   void shouldCarrySymbolUpToChecksum() {
-    byte[] bytes = encodeHex("01 81" + HEADER_FIELDS + "0000000000000009 0203");
+    byte[] bytes = encodeHex("02 81" + HEADER_FIELDS + "0000000000000009 0203");
     FrameBody.Data parsed = (FrameBody.Data) Frame.parseFrame(bytes).body();
 
     assertThat(createFrame(true, new FrameBody.Data(9, new byte[] {1, 2, 3, 4}, 1, 2)).toBytes())
@@ -92,7 +91,7 @@ class FrameTest {
   @Test
   void shouldCarryRecordUnchanged() {
     SignedRecord record = SignedRecord.signRecord(Directory.EMPTY, 1, 0, new byte[32]);
-    byte[] bytes = encodeHex("01 02" + HEADER_FIELDS + Hex.toHexString(record.getBytes()));
+    byte[] bytes = encodeHex("02 02" + HEADER_FIELDS + Hex.toHexString(record.getBytes()));
 
     assertThat(createFrame(false, new FrameBody.RecordCopy(record)).toBytes()).isEqualTo(bytes);
     assertThat(((FrameBody.RecordCopy) Frame.parseFrame(bytes).body()).record().getBytes())
@@ -129,8 +128,8 @@ class FrameTest {
   @Test
   void phoneShouldCountAndIgnoreUnknownVersionAndType() {
     TestPhone phone = new TestNetwork().addMember();
-    phone.receiveBytes(encodeHex("02 06" + HEADER_FIELDS + "0007 8001"));
-    phone.receiveBytes(encodeHex("01 7f" + HEADER_FIELDS));
+    phone.receiveBytes(encodeHex("01 06" + HEADER_FIELDS + "0007 8001"));
+    phone.receiveBytes(encodeHex("02 7f" + HEADER_FIELDS));
     phone.receiveBytes(new byte[0]);
 
     assertThat(phone.getStatus().counters())

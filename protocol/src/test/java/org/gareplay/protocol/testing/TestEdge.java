@@ -100,6 +100,21 @@ public final class TestEdge implements EdgeHost {
   }
 
   @Override
+  public void sendToEdges(int edgeId, byte[] message) {
+    for (TestEdge edge : network.edges) {
+      if (edgeId == ALL_EDGES || edgeId == edge.id) {
+        network.scheduleTask(
+            2000,
+            () -> {
+              if (edge.running) {
+                edge.node.onEdgeMessage(network.getNowUs(), message);
+              }
+            });
+      }
+    }
+  }
+
+  @Override
   public long getInputLagUs() {
     return inputLagUs;
   }

@@ -29,7 +29,7 @@ class TowerMessageTest {
   private static final SegmentId SEGMENT = new SegmentId(77, 5);
   private static final String STATUS_HEX =
       "02 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
-          + "06 0000000000000007 00000008 ffffffff 00000000000a 1c52 fd 0002 6463 0003 090100";
+          + "06 0000000000000007 00000008 ffffffff 00000000000a 1c52 0002 6463 0003 090100";
 
   static Stream<Arguments> listUplinkMessages() {
     return Stream.of(
@@ -70,9 +70,9 @@ class TowerMessageTest {
         arguments(new DownlinkMessage.MemberAssignment(true), "03 01"),
         arguments(
             new DownlinkMessage.HeadAssignment(
-                new ClusterSchedule(5, 0x1000, List.of(1, 3), Rate.MBPS_24, -3, 0x8001, 800, true),
+                new ClusterSchedule(5, 0x1000, List.of(1, 3), Rate.MBPS_24, -3, 0x8001, 800),
                 List.of(9)),
-            "04 0005 00001000 0002 0001 0003 18 fd 8001 0320 01 0001 00000009"),
+            "04 0005 00001000 0002 0001 0003 18 fd 8001 0320 0001 00000009"),
         arguments(
             new DownlinkMessage.RecordDelivery(record, 3),
             "05 0000005e" + Hex.toHexString(record.getBytes()) + "03"),
@@ -108,16 +108,6 @@ class TowerMessageTest {
   }
 
   @Test
-  void shouldParseNeighbourhoodWithAndWithoutOtherSlotCount() {
-    UplinkMessage expected = new UplinkMessage.Neighbourhood(3, 1, 80);
-    assertThat(expected.toBytes()).containsExactly(9, 0, 3, 0, 1, 0, 80);
-    assertThat(UplinkMessage.parseMessage(new byte[] {9, 0, 3, 0, 1, 0, 80, 7}))
-        .isEqualTo(expected);
-    assertThat(UplinkMessage.parseMessage(new byte[] {9, 0, 3, 0, 1}))
-        .isEqualTo(new UplinkMessage.Neighbourhood(3, 1, 0));
-  }
-
-  @Test
   void shouldNotCountStripeWithoutSymbolsAsVideo() {
     assertThat(
             DownlinkMessage.isVideo(
@@ -130,7 +120,7 @@ class TowerMessageTest {
   void shouldRejectAssignmentWithInvalidSchedule(int slotCount, int slotUs, int slot) {
     byte[] bytes =
         new DownlinkMessage.HeadAssignment(
-                new ClusterSchedule(slotCount, slotUs, List.of(slot), Rate.MBPS_24, 0, 0, 0, false),
+                new ClusterSchedule(slotCount, slotUs, List.of(slot), Rate.MBPS_24, 0, 0, 0),
                 List.of())
             .toBytes();
 
@@ -181,7 +171,7 @@ class TowerMessageTest {
         80,
         true,
         new UplinkMessage.RecordVersions(6, 7, 8, -1, 10),
-        new UplinkMessage.RadioReport(72.5, -3, List.of(100, 99), Placement.EXPECTED),
+        new UplinkMessage.RadioReport(72.5, List.of(100, 99), Placement.EXPECTED),
         List.of(9, 1, 0),
         claim);
   }

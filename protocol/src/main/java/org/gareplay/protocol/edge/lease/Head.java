@@ -29,10 +29,8 @@ public final class Head {
   /** Whether it holds a downloader slot. Until then it relays only what it has overheard. */
   public boolean supplied;
 
-  public long unreportedSymbolCount;
-  public int queuedFrameCount;
   int accusedPhoneId = -1;
-  public UplinkMessage.Neighbourhood neighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
+
   public DownlinkMessage.@Nullable HeadAssignment assignment;
   private long heartbeatAtUs;
   private boolean answered;

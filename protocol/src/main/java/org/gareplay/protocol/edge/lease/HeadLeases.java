@@ -3,7 +3,6 @@ package org.gareplay.protocol.edge.lease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.gareplay.protocol.airtime.BlockPlan;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.session.Downlink;
@@ -117,30 +116,29 @@ public final class HeadLeases {
     }
   }
 
-  /** Sends each head its assignment if that has changed, and passes new heads to the listener. */
-  public void sendAssignments(ClusterSchedule schedule, Consumer<Head> appointmentListener) {
+  /** Sends each head its assignment if that has changed. */
+  public void sendAssignments(ClusterSchedule schedule) {
     DownlinkMessage.HeadAssignment assignment =
         new DownlinkMessage.HeadAssignment(schedule, listHeadIds());
     for (Head head : getHeads()) {
       if (!assignment.equals(head.assignment)) {
         downlink.sendMessage(head.session.connectionId, assignment);
-        if (head.assignment == null) {
-          appointmentListener.accept(head);
-        }
+
         head.assignment = assignment;
       }
     }
   }
 
   /** Replaces faulty heads, passing each to {@code lossListener}, and fills the vacancies. */
-  public void updateHeads(long nowUs, int headCount, BlockPlan plan, Consumer<Head> lossListener) {
+  public void updateHeads(
+      long nowUs, int headCount, ClusterSchedule schedule, Consumer<Head> lossListener) {
     if (Head.areMostLagging(nowUs, selector.getHeads(), HeadHealth.MAX_DOWNLINK_LAG_US)) {
       shareHalvedAtUs = nowUs;
     }
     if (isReady(nowUs)) {
-      selector.updateHeads(nowUs, headCount, plan.getTurn().cycleUs(), lossListener);
-      if (!plan.spatialReuse() || plan.slotCount() <= MAX_CHECKED_SLOT_COUNT) {
-        selector.checkCandidateRadios(nowUs, plan);
+      selector.updateHeads(nowUs, headCount, schedule.getCycleUs(), lossListener);
+      if (schedule.slotCount() <= MAX_CHECKED_SLOT_COUNT) {
+        selector.checkCandidateRadios(nowUs, schedule);
       }
     }
   }

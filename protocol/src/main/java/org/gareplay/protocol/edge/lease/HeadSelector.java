@@ -5,13 +5,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import org.gareplay.protocol.airtime.BlockPlan;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
@@ -217,12 +217,12 @@ final class HeadSelector {
   }
 
   /** Tests the candidates' radios if the radio of any head is suspected. */
-  void checkCandidateRadios(long nowUs, BlockPlan plan) {
-    long suspicionUs = HeadHealth.getSuspicionUs(plan.getTurn().cycleUs());
+  void checkCandidateRadios(long nowUs, ClusterSchedule schedule) {
+    long suspicionUs = HeadHealth.getSuspicionUs(schedule.getCycleUs());
     if (heads.stream()
         .anyMatch(head -> HeadHealth.isRadioSuspected(nowUs, head, heads.size(), suspicionUs))) {
       radioCheck.requestCheck(
-          nowUs, plan.slotCount(), heads, () -> pool.listBestMembers(nowUs, this::isHead));
+          nowUs, schedule.slotCount(), heads, () -> pool.listBestMembers(nowUs, this::isHead));
     }
   }
 

@@ -8,13 +8,14 @@ import org.gareplay.protocol.edge.lease.HeadLeases;
 import org.gareplay.protocol.edge.schedule.ClusterScheduler;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.UplinkMessage;
 
 /** Connects the leases and the scheduler of one seat block. */
 public final class Cluster {
   final HeadLeases leases;
   final ClusterScheduler scheduler;
-  final int block;
+  private final int block;
   private final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
 
   public Cluster(int block, HeadLeases leases, ClusterScheduler scheduler) {
@@ -39,19 +40,23 @@ public final class Cluster {
     }
   }
 
-  /** Maintains the heads and their assignments. {@code towerMbps} is this cluster's allowance. */
-  void updateHeads(long nowUs, int headCount, double towerMbps) {
+  /** Maintains the heads and their assignments. */
+  void updateHeads(long nowUs, int headCount) {
     scheduler.updateDemand(nowUs);
-    leases.updateHeads(nowUs, headCount, scheduler.getPlan(), scheduler::onHeadLost);
-    scheduler.updateAssignments(nowUs, towerMbps);
+    ClusterSchedule schedule = scheduler.getSchedule();
+    if (schedule != null) {
+      leases.updateHeads(nowUs, headCount, schedule, scheduler::onHeadLost);
+      leases.sendAssignments(schedule);
+    }
   }
 
   public EdgeStatus.Cluster getStatus() {
+    ClusterSchedule schedule = scheduler.getSchedule();
     return new EdgeStatus.Cluster(
         block,
         leases.getSessions().size(),
         leases.listHeadIds(),
-        scheduler.getRate().getMbps(),
+        schedule == null ? 0 : schedule.rate().getMbps(),
         scheduler.getRedundancy(),
         scheduler.getAirtimeDemand(),
         new EnumMap<>(outcomeCounts));

@@ -1,9 +1,7 @@
 package org.gareplay.protocol.edge.node;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -17,8 +15,8 @@ import org.gareplay.protocol.edge.admission.ChecksumService;
 import org.gareplay.protocol.edge.admission.DirectDownloads;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
-import org.gareplay.protocol.edge.catalogue.LiveGeneration;
 import org.gareplay.protocol.edge.schedule.ClipPopularity;
+import org.gareplay.protocol.edge.schedule.SectorScheduler;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.PlaybackLedger;
 import org.gareplay.protocol.edge.session.RecordService;
@@ -45,8 +43,8 @@ public final class Edge implements EdgeNode {
   private static final long TICK_US = 20_000;
   private static final long REVIEW_INTERVAL_US = 500_000;
 
-  /** A cluster that gains heads or viewers receives the live generations of this period. */
-  private static final long LIVE_WINDOW_US = 2_000_000;
+  /** Older records are not broadcast: the feed repeats them after a reconnection. */
+  private static final long MAX_RECORD_AGE_US = 10_000_000;
 
   /** A timer this late means that the edge was paused, and not that its heads fell silent. */
   private static final long STALL_US = 50_000;
@@ -66,11 +64,11 @@ public final class Edge implements EdgeNode {
   private final ChecksumService checksums;
   private final RecordService records;
   private final Sector sector;
-  private final Deque<LiveGeneration> liveWindow = new ArrayDeque<>();
+  private final SectorScheduler scheduler;
   private final ClipPopularity popularity = new ClipPopularity();
   private EdgeConfig.Capacity declaredCapacity;
   private final PlaybackLedger ledger = new PlaybackLedger();
-  private long liveSequence;
+
   private long nextTickUs;
 
   private long reviewedAtUs = Times.NEVER_US;
@@ -87,7 +85,8 @@ public final class Edge implements EdgeNode {
     SplittableRandom random = new SplittableRandom(config.randomSeed());
     directDownloads = new DirectDownloads(catalogue, downlink, downloaders, random, counters);
     checksums = new ChecksumService(catalogue, downlink, capacity, counters, ticketSecret);
-    records = new RecordService(catalogue, (block, streamId, number) -> 0, downlink);
+    scheduler = new SectorScheduler(config, host, catalogue, capacity, counters);
+    records = new RecordService(catalogue, scheduler, downlink);
     sector =
         new Sector(
             config,
@@ -98,7 +97,8 @@ public final class Edge implements EdgeNode {
             capacity,
             random,
             counters,
-            directDownloads);
+            directDownloads,
+            scheduler);
   }
 
   @Override
@@ -193,11 +193,16 @@ public final class Edge implements EdgeNode {
       session.recordConfirmation(nowUs, heartbeat.receivedUpToUs());
       cluster.leases.onHeartbeat(nowUs, session, heartbeat);
     } else if (message instanceof UplinkMessage.RelayReport report) {
-      cluster.scheduler.onRelayReport(session, report);
+      cluster.scheduler.onRelayReport(nowUs, session, report);
     } else if (message instanceof UplinkMessage.RecordRequest request) {
       ClipEntry popular = popularity.countRequest(session.phoneId, request.key());
       if (popular != null) {
-        sector.getClusters().forEach(served -> served.scheduler.pushClip(nowUs, popular));
+        sector
+            .getClusters()
+            .forEach(
+                served ->
+                    served.scheduler.pushClip(
+                        nowUs, popular, request.key().getSegment().rendition()));
       }
       records.serveRequest(nowUs, session, request.key());
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
@@ -215,8 +220,8 @@ public final class Edge implements EdgeNode {
       cluster.leases.onWitness(nowUs, witness);
     } else if (message instanceof UplinkMessage.RadioCheckReport report) {
       cluster.leases.onRadioCheckReport(nowUs, session, report);
-    } else if (message instanceof UplinkMessage.Neighbourhood neighbourhood) {
-      cluster.scheduler.onNeighbourhood(session, neighbourhood);
+    } else if (message instanceof UplinkMessage.DeliveryReport report) {
+      scheduler.onDeliveryReport(session, report);
     } else if (message instanceof UplinkMessage.Leave leave) {
       boolean wholeCluster =
           leave.failback()
@@ -260,10 +265,7 @@ public final class Edge implements EdgeNode {
 
   private void addLiveGeneration(long nowUs, ContentCatalogue.@Nullable Entry entry) {
     if (entry != null && !catalogue.getTimelines().isSkipped(entry.info.segment())) {
-      liveWindow.addLast(new LiveGeneration(liveSequence++, nowUs, entry));
-      sector
-          .getClusters()
-          .forEach(cluster -> cluster.scheduler.stripeLiveGenerations(nowUs, liveWindow));
+      scheduler.onLiveGeneration(nowUs, entry);
     }
   }
 
@@ -286,16 +288,12 @@ public final class Edge implements EdgeNode {
           .forEach(
               generation -> catalogue.loadGeneration(nowUs, manifest.segment(), generation.id()));
     }
-    boolean forwarded =
-        nowUs - 1000 * record.getSignedAtMs() < 5 * LIVE_WINDOW_US
-            && records.forwardRecord(nowUs, record);
-    for (Cluster cluster : sector.getClusters()) {
-      if (record.getBody() instanceof Directory) {
-        cluster.scheduler.invalidateDemand();
-      }
-      if (forwarded && records.isRelayed(cluster.block, record)) {
-        cluster.scheduler.broadcastRecord(record);
-      }
+    if (record.getBody() instanceof Directory) {
+      sector.getClusters().forEach(cluster -> cluster.scheduler.invalidateDemand());
+    }
+    if (nowUs - 1000 * record.getSignedAtMs() < MAX_RECORD_AGE_US
+        && records.forwardRecord(nowUs, record)) {
+      scheduler.onRecord(record);
     }
   }
 
@@ -315,6 +313,11 @@ public final class Edge implements EdgeNode {
   }
 
   @Override
+  public void onEdgeMessage(long nowUs, byte[] message) {
+    scheduler.onEdgeMessage(nowUs, message);
+  }
+
+  @Override
   public void onTimer(long nowUs) {
     if (nowUs < nextTickUs) {
       return;
@@ -325,16 +328,13 @@ public final class Edge implements EdgeNode {
       sector.getClusters().forEach(cluster -> cluster.leases.resetEvidence(nowUs));
     }
     nextTickUs = nowUs + TICK_US;
-    liveWindow.removeIf(generation -> nowUs - generation.receivedAtUs() > LIVE_WINDOW_US);
+    scheduler.updateSchedule(nowUs);
     if (nowUs - reviewedAtUs >= REVIEW_INTERVAL_US) {
       reviewedAtUs = nowUs;
       sector.reviewSessions(nowUs);
     }
     sector.updateHeads(nowUs);
-    for (Cluster cluster : sector.getClusters()) {
-      cluster.scheduler.stripeLiveGenerations(nowUs, liveWindow);
-      cluster.scheduler.stripeReplays(nowUs);
-    }
+    scheduler.stripeVideo(nowUs);
   }
 
   @Override
@@ -344,11 +344,7 @@ public final class Edge implements EdgeNode {
 
   @Override
   public void setCapacity(long nowUs, EdgeConfig.Capacity capacity) {
-    boolean radioChanged = !capacity.radio().equals(declaredCapacity.radio());
     declaredCapacity = capacity;
-    if (radioChanged) {
-      sector.onRadioChanged();
-    }
   }
 
   @Override

@@ -4,15 +4,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.gareplay.protocol.airtime.BlockPlan;
-import org.gareplay.protocol.airtime.Propagation;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DirectDownloads;
@@ -20,11 +16,9 @@ import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.lease.HeadLeases;
 import org.gareplay.protocol.edge.schedule.ClusterScheduler;
-import org.gareplay.protocol.edge.schedule.PlanCache;
-import org.gareplay.protocol.edge.schedule.Zone;
+import org.gareplay.protocol.edge.schedule.SectorScheduler;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
-import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
@@ -34,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** The clusters that one edge serves, and the division of the sector's capacity among them. */
 final class Sector {
   private static final long SESSION_TIMEOUT_US = 30_000_000;
-
-  /** The share of the sector's bandwidth for stripes; direct downloads get most of the rest. */
-  private static final double STRIPE_BANDWIDTH_SHARE = 0.65;
 
   private static final double DIRECT_BANDWIDTH_SHARE = 0.3;
 
@@ -53,7 +44,7 @@ final class Sector {
   private final int blockCount;
   private final DirectDownloads directDownloads;
   private final Map<Integer, Cluster> clusters = new TreeMap<>();
-  private final Map<Integer, Zone> zonesByBlock = new TreeMap<>();
+  private final SectorScheduler scheduler;
   private final Map<Integer, Session> sessionsByConnectionId = new LinkedHashMap<>();
 
   /** Includes ended sessions until they time out, so that leaving resets no limit or penalty. */
@@ -68,7 +59,8 @@ final class Sector {
       Supplier<EdgeConfig.Capacity> capacity,
       SplittableRandom random,
       Counters counters,
-      DirectDownloads directDownloads) {
+      DirectDownloads directDownloads,
+      SectorScheduler scheduler) {
     this.host = host;
     this.catalogue = catalogue;
     this.downlink = downlink;
@@ -83,7 +75,7 @@ final class Sector {
     blockCount =
         (int)
             Math.max(1, venue.blocks().stream().filter(block -> block.sector() == sector).count());
-    createZones();
+    this.scheduler = scheduler;
   }
 
   Collection<Cluster> getClusters() {
@@ -131,20 +123,11 @@ final class Sector {
 
   private Cluster createCluster(long nowUs, int block) {
     HeadLeases leases = new HeadLeases(host, downlink, downloaders, counters, nowUs);
-    Zone zone = getZone(block);
-    return new Cluster(
-        block,
-        leases,
+    ClusterScheduler clusterScheduler =
         new ClusterScheduler(
-            catalogue,
-            downlink,
-            downloaders,
-            capacity,
-            random,
-            counters,
-            leases,
-            zone.getPlan(block),
-            zone.getLink()));
+            catalogue, downlink, downloaders, capacity, random, counters, scheduler, leases);
+    scheduler.addCluster(block, clusterScheduler);
+    return new Cluster(block, leases, clusterScheduler);
   }
 
   void removeSession(long nowUs, Session session, boolean planned) {
@@ -154,6 +137,7 @@ final class Sector {
 
     if (cluster.leases.getSessions().isEmpty()) {
       clusters.remove(session.status.block());
+      scheduler.removeCluster(session.status.block());
       for (Session ended : sessionsByPhoneId.values()) {
         if (ended.status.block() == session.status.block()
             && !isPreferredEdge(session.status.block())) {
@@ -161,35 +145,6 @@ final class Sector {
         }
       }
     }
-  }
-
-  private void createZones() {
-    RadioProfile radio = capacity.get().radio();
-    List<BlockPlan> plans =
-        Objects.requireNonNull(PlanCache.getPlans(venue, radio).get(Propagation.DEFAULT));
-    Map<Integer, Zone> zonesById = new HashMap<>();
-    for (int block = 0; block < plans.size(); block++) {
-      if (containsBlock(block)) {
-        zonesByBlock.put(
-            block,
-            zonesById.computeIfAbsent(plans.get(block).zone(), id -> new Zone(venue, radio, id)));
-      }
-    }
-  }
-
-  private Zone getZone(int block) {
-    return Objects.requireNonNull(zonesByBlock.get(block));
-  }
-
-  private void applyPlans() {
-    clusters.forEach(
-        (block, cluster) ->
-            cluster.scheduler.setPlan(getZone(block).getPlan(block), getZone(block).getLink()));
-  }
-
-  void onRadioChanged() {
-    createZones();
-    applyPlans();
   }
 
   /** Each edge takes the share of the sector's limits that matches the blocks that it serves. */
@@ -225,15 +180,11 @@ final class Sector {
                 DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
                 capacity.get().sectorDownloaderLimit() * 48 / 100 / blockCount));
     for (Cluster cluster : clusters.values()) {
-      cluster.updateHeads(nowUs, headCount, getClusterMbps());
+      cluster.updateHeads(nowUs, headCount);
     }
   }
 
-  private double getClusterMbps() {
-    return STRIPE_BANDWIDTH_SHARE * capacity.get().sectorMbps() / blockCount;
-  }
-
-  /** Expires silent sessions, and adapts each zone to its phones' reports. */
+  /** Expires silent sessions, and reviews the demand. */
   void reviewSessions(long nowUs) {
     for (Session session : new ArrayList<>(sessionsByConnectionId.values())) {
       if (nowUs - session.heardAtUs > SESSION_TIMEOUT_US) {
@@ -245,20 +196,7 @@ final class Sector {
         .removeIf(session -> nowUs - session.heardAtUs > 2 * SESSION_TIMEOUT_US);
     for (Cluster cluster : clusters.values()) {
       cluster.scheduler.invalidateDemand();
-      cluster.scheduler.reviewRemoteSupply(nowUs, getClusterMbps());
-    }
-    for (Zone zone : new LinkedHashSet<>(zonesByBlock.values())) {
-      List<ClusterScheduler> zoneClusters = new ArrayList<>();
-      clusters.forEach(
-          (block, cluster) -> {
-            if (getZone(block) == zone) {
-              zoneClusters.add(cluster.scheduler);
-            }
-          });
-      if (zone.adaptToReports(zoneClusters)) {
-        counters.increment("plan_changes");
-        applyPlans();
-      }
+      cluster.scheduler.reviewRemoteSupply(nowUs);
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SegmentId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +18,10 @@ public final class ClipPopularity {
 
   private record Upload(ClipEntry clip, Set<Integer> phoneIds) {}
 
-  private final Map<RecordKey, Upload> uploadsByFirstManifest = new LinkedHashMap<>();
+  private final Map<SegmentId, Upload> uploadsByFirstManifest = new LinkedHashMap<>();
 
   public void addUpload(ClipEntry clip) {
-    uploadsByFirstManifest.put(
-        RecordKey.forManifest(clip.firstSegment()), new Upload(clip, new HashSet<>()));
+    uploadsByFirstManifest.put(clip.firstSegment(), new Upload(clip, new HashSet<>()));
     if (uploadsByFirstManifest.size() > MAX_CLIP_COUNT) {
       uploadsByFirstManifest.remove(uploadsByFirstManifest.keySet().iterator().next());
     }
@@ -29,13 +29,15 @@ public final class ClipPopularity {
 
   /** Counts a phone's record request, and returns the clip that it makes popular, if any. */
   public @Nullable ClipEntry countRequest(int phoneId, RecordKey key) {
-    Upload upload = uploadsByFirstManifest.get(key);
+    SegmentId first =
+        key.kind() == RecordKey.Kind.MANIFEST ? key.getSegment().withRendition(0) : null;
+    Upload upload = uploadsByFirstManifest.get(first);
     if (upload == null
         || !upload.phoneIds.add(phoneId)
         || upload.phoneIds.size() < POPULAR_PHONE_COUNT) {
       return null;
     }
-    uploadsByFirstManifest.remove(key);
+    uploadsByFirstManifest.remove(first);
     return upload.clip;
   }
 }

@@ -1,61 +1,49 @@
 package org.gareplay.protocol.edge.schedule;
 
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import org.gareplay.protocol.airtime.BlockPlan;
+import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.admission.RemoteSupply;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
-import org.gareplay.protocol.edge.catalogue.LiveGeneration;
-import org.gareplay.protocol.edge.catalogue.StreamLoad;
+import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.lease.HeadLeases;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
-import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.ClipEntry;
-import org.gareplay.protocol.record.Directory;
-import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what the heads of one cluster transmit, and in which turns. */
 public final class ClusterScheduler {
   private final ContentCatalogue catalogue;
-  private final Downlink downlink;
-  private final Supplier<EdgeConfig.Capacity> capacity;
-  private final Counters counters;
+  private final SectorScheduler sector;
   private final HeadLeases leases;
+  private final HeadLinks links;
   private final Striper striper;
-  private final RedundancyController controller;
   private final ReplayQueue replays;
   private final ReplayScheduler replayScheduler;
   private final RemoteSupply remoteSupply;
   private final StreamDemand demand = new StreamDemand();
-  private final Map<SegmentId, Boolean> admissions = new LinkedHashMap<>();
 
   /** Per stream, the arrival sequence number of the newest live generation that was handled. */
   private final Map<Integer, Long> stripedSequences = new HashMap<>();
 
   private boolean demandChanged;
-  private BlockPlan venuePlan;
 
-  /** The venue plan, corrected for the clusters that are really on the air. */
-  private BlockPlan plan;
-
-  private LinkAdapter link;
+  /** Null while a starting edge has no schedule. */
+  private @Nullable ClusterPart part;
 
   public ClusterScheduler(
       ContentCatalogue catalogue,
@@ -64,47 +52,87 @@ public final class ClusterScheduler {
       Supplier<EdgeConfig.Capacity> capacity,
       SplittableRandom random,
       Counters counters,
-      HeadLeases leases,
-      BlockPlan plan,
-      LinkAdapter link) {
+      SectorScheduler sector,
+      HeadLeases leases) {
     this.catalogue = catalogue;
-    this.downlink = downlink;
-    this.capacity = capacity;
-    this.counters = counters;
+    this.sector = sector;
     this.leases = leases;
-    venuePlan = plan;
-    this.plan = plan;
-    this.link = link;
-    striper = new Striper(catalogue, downlink, capacity, random, counters, leases.getHeads());
-    controller = new RedundancyController(catalogue);
+    links = new HeadLinks(leases.getHeads());
+    striper = new Striper(downlink, capacity, random, counters, leases.getHeads(), links);
     replays = new ReplayQueue(catalogue);
-    replayScheduler = new ReplayScheduler(catalogue, counters, replays, striper, leases.getHeads());
+    replayScheduler =
+        new ReplayScheduler(catalogue, counters, replays, striper, leases.getHeads(), links);
     remoteSupply =
         new RemoteSupply(catalogue, downlink, downloaders, counters, leases.getSessions());
   }
 
-  public List<Session> getSessions() {
+  void setSchedule(ZoneSchedule zone, int index) {
+    part = new ClusterPart(zone, index);
+    links.setLoadKbps(getStripedKbps(part));
+  }
+
+  /** Returns the turns of the heads, or null while the edge has no schedule. */
+  public @Nullable ClusterSchedule getSchedule() {
+    if (part == null) {
+      return null;
+    }
+    AirtimePlan plan = part.zone().plan();
+    return new ClusterSchedule(
+        plan.slotCount(),
+        plan.slotUs(),
+        part.getSlots(),
+        plan.rate(),
+        plan.powerDbm(),
+        getWatchedMask(),
+        part.zone().replayKbps());
+  }
+
+  List<Session> getSessions() {
     return leases.getSessions();
   }
 
-  public BlockPlan getPlan() {
-    return plan;
+  int getSuppliedHeadCount() {
+    return (int) leases.getHeads().stream().filter(head -> head.supplied).count();
   }
 
-  public Rate getRate() {
-    return link.getRate();
+  int getWatchedMask() {
+    return demand.getWatchedMask() | links.getOverheardMask();
+  }
+
+  double getUsablePercent() {
+    return links.getMedian(UplinkMessage.RelayReport::usablePercent);
+  }
+
+  /**
+   * Returns the bandwidth at which the heads can be supplied: declared or measured, whichever is
+   * lower.
+   */
+  double getTowerKbps() {
+    return Math.min(getAllowanceKbps(), links.getDownlinkKbps());
+  }
+
+  private double getAllowanceKbps() {
+    return sector.getSlotKbps() * (part == null ? 1 : part.getSlots().size());
+  }
+
+  private static double getStripedKbps(ClusterPart part) {
+    return part.getSupplyShare() * part.zone().capacity().liveKbps();
+  }
+
+  boolean isReplaying(long nowUs) {
+    return replayScheduler.isActive(nowUs);
   }
 
   public double getRedundancy() {
-    return controller.getRedundancy();
+    return part == null ? 0 : part.zone().protection().redundancy();
   }
 
   public double getAirtimeDemand() {
-    return controller.getAirtimeDemand(demand.getStreamIds());
+    return part == null ? 0 : part.zone().capacity().demand();
   }
 
   public void onHeadLost(Head head) {
-    striper.onHeadFailed(head);
+    striper.onHeadLost(head);
   }
 
   public void onHeadAdopted(long nowUs, UplinkMessage.HeadClaim claim) {
@@ -117,58 +145,18 @@ public final class ClusterScheduler {
     demandChanged = true;
   }
 
-  public void onRelayReport(Session session, UplinkMessage.RelayReport report) {
+  public void onRelayReport(long nowUs, Session session, UplinkMessage.RelayReport report) {
     Head head = leases.findHead(session.phoneId);
-    if (head == null) {
-      return;
+    if (head != null && head.assignment != null && part != null) {
+      int frameCount = links.addReport(head, report);
+      sector
+          .getZone(session.status.block())
+          .addTransmissions(
+              nowUs,
+              report.epoch(),
+              frameCount,
+              part.getSlotShare() / head.assignment.headIds().size());
     }
-    head.queuedFrameCount = report.queuedFrameCount();
-    // A head has one vote per symbol striped, so a false report cannot outweigh the others.
-    int symbolCount = (int) Math.min(report.sourceSymbolCount(), head.unreportedSymbolCount);
-    head.unreportedSymbolCount -= symbolCount;
-    controller.recordDeficits(
-        symbolCount,
-        Math.min(report.deficitSymbolCount(), symbolCount / 4),
-        plan.getTurn().cycleUs());
-  }
-
-  public void updateDemand(long nowUs) {
-    if (demandChanged) {
-      demandChanged = false;
-      demand.updateDemand(nowUs, catalogue.getDirectory(), leases.getSessions(), leases.getHeads());
-    }
-  }
-
-  /** Sends the heads their turns. {@code towerMbps} is this cluster's allowance. */
-  public void updateAssignments(long nowUs, double towerMbps) {
-    replayScheduler.setTowerMbps(towerMbps);
-    controller.setCapacity(
-        getFrameRate() * plan.coverage(),
-        towerMbps
-            * 1e6
-            / StreamLoad.BITS_PER_SYMBOL
-            / Striper.getSupplyShare(plan, controller.getRedundancy()));
-    leases.sendAssignments(
-        new ClusterSchedule(
-            plan.slotCount(),
-            plan.slotUs(),
-            Collections.singletonList(plan.slot()),
-            link.getRate(),
-            plan.powerDbm(),
-            demand.getWatchedMask(),
-            0,
-            plan.spatialReuse()),
-        head -> striper.onHeadAppointed(nowUs, head));
-  }
-
-  RedundancyController getController() {
-    return controller;
-  }
-
-  public void setPlan(BlockPlan plan, LinkAdapter link) {
-    venuePlan = plan;
-    this.plan = plan;
-    this.link = link;
   }
 
   /** Notes that the set of watched streams may have changed. */
@@ -176,107 +164,92 @@ public final class ClusterScheduler {
     demandChanged = true;
   }
 
-  public void onNeighbourhood(Session session, UplinkMessage.Neighbourhood neighbourhood) {
-    Head reporter = leases.findHead(session.phoneId);
-    if (reporter == null) {
-      return;
-    }
-    reporter.neighbourhood = neighbourhood;
-    demandChanged = true;
-    int[] counts =
-        leases.getHeads().stream()
-            .mapToInt(head -> head.neighbourhood.usedSlotCount())
-            .filter(count -> count > 0)
-            .sorted()
-            .toArray();
-    if (counts.length > 0) {
-      plan = venuePlan.withUsedSlotCount(counts[counts.length / 2]);
+  public void updateDemand(long nowUs) {
+    if (demandChanged) {
+      demandChanged = false;
+      demand.updateDemand(nowUs, catalogue.getDirectory(), leases.getSessions());
     }
   }
 
-  List<Integer> listOverheardSlotCounts() {
-    List<Integer> slotCounts = new ArrayList<>();
-    leases.getHeads().forEach(head -> slotCounts.add(head.neighbourhood.otherSlotCount()));
-    return slotCounts;
+  /**
+   * Returns whether the stream is watched here or by phones that depend on this cluster's slots.
+   */
+  private boolean isRelayed(ClusterPart current, int streamId) {
+    int rank = catalogue.getDirectory().getRank(streamId);
+    int mask = getWatchedMask() | current.zone().blocks().get(current.index()).relayedMask();
+    return rank >= 0 && (mask >> rank & 1) != 0 && !catalogue.getDirectory().isStopped(streamId);
   }
 
-  public void pushClip(long nowUs, ClipEntry clip) {
-    replays.pushClip(nowUs, clip);
+  public void pushClip(long nowUs, ClipEntry clip, int rendition) {
+    replays.pushClip(nowUs, clip, rendition);
   }
 
   public void onStripeRequest(long nowUs, Session session, UplinkMessage.StripeRequest request) {
     replays.addRequest(nowUs, session.phoneId, request);
   }
 
-  public void broadcastRecord(SignedRecord record) {
-    if (!(record.getBody() instanceof Manifest manifest)
-        || demand.getStreamIds().contains(manifest.segment().streamId())) {
-      striper.broadcastRecord(record, plan);
+  void broadcastRecord(SignedRecord record) {
+    if (part != null
+        && (!(record.getBody() instanceof Manifest manifest)
+            || isRelayed(part, manifest.segment().streamId()))) {
+      striper.broadcastRecord(record, part);
     }
     if (record.getBody() instanceof Manifest manifest) {
       remoteSupply.supplyManifest(record, manifest);
     }
   }
 
-  /** Stripes the watched generations of {@code window} that this cluster has not handled yet. */
-  public void stripeLiveGenerations(long nowUs, Collection<LiveGeneration> window) {
-    if (!leases.isReady(nowUs)
-        || !Head.isAnySupplied(leases.getHeads())
-        || leases.getHeads().stream().anyMatch(head -> head.assignment == null)) {
+  /** Stripes the relayed generations of {@code window} that this cluster has not handled yet. */
+  void stripeLiveShares(long nowUs, Collection<LiveShare> window) {
+    ClusterPart current = part;
+    List<Head> senders = links.listReceivers(nowUs);
+    if (current == null || !leases.isReady(nowUs) || senders.isEmpty()) {
       return;
     }
-    for (LiveGeneration generation : window) {
-      GenerationInfo info = generation.entry().info;
-      int streamId = info.segment().streamId();
-      if (demand.getStreamIds().contains(streamId)
-          && generation.sequence() > stripedSequences.getOrDefault(streamId, -1L)) {
-        stripedSequences.put(streamId, generation.sequence());
-        if (generation.receivedAtUs() > leases.getHandedOverAtUs()
-            && (info.keyLayer() || isAdmitted(info.segment()))) {
-          double redundancy =
-              controller.getRedundancy(
-                  info, demand.getStreamIds(), replayScheduler.isActive(nowUs));
+    striper.resendLostShares(nowUs, senders);
+    for (LiveShare share : window) {
+      int streamId = share.entry().info.segment().streamId();
+      if (share.sequence() > stripedSequences.getOrDefault(streamId, -1L)
+          && isRelayed(current, streamId)) {
+        stripedSequences.put(streamId, share.sequence());
+        if (share.receivedAtUs() > leases.getHandedOverAtUs()) {
           int frameCount =
               striper.stripeGeneration(
-                  nowUs, generation.entry(), plan, redundancy, true, Collections.emptyList());
-          replayScheduler.addAirtime(nowUs, frameCount, getFrameRate());
-          remoteSupply.supplyGeneration(nowUs, generation.entry());
+                  nowUs,
+                  share.entry(),
+                  current,
+                  share.frameCount(),
+                  share.supplyCount(),
+                  true,
+                  senders);
+          replayScheduler.addAirtime(nowUs, share.entry().info, frameCount, current);
+          remoteSupply.supplyGeneration(nowUs, share.entry());
         }
       }
     }
   }
 
-  private boolean isAdmitted(SegmentId segment) {
-    Boolean admitted = admissions.get(segment);
-    if (admitted == null) {
-      admitted = controller.admitsDependentLayer(segment, demand.getStreamIds());
-      counters.add("dependent_layers_shed", admitted ? 0 : 1);
-      admissions.put(segment, admitted);
-      if (admissions.size() > 2 * Directory.MAX_STREAM_COUNT) {
-        admissions.remove(admissions.keySet().iterator().next());
-      }
-    }
-    return admitted;
-  }
-
   /** Fills the airtime that live video leaves with requested saved segments. */
-  public void stripeReplays(long nowUs) {
-    replayScheduler.stripeReplays(nowUs, plan, controller.getLeanRedundancy(), getFrameRate());
+  void stripeReplays(long nowUs) {
+    if (part != null) {
+      replayScheduler.setTowerMbps(getAllowanceKbps() / 1000);
+      replayScheduler.stripeReplays(nowUs, part);
+    }
   }
 
-  /** Gives remote phones the part of {@code towerMbps} that the heads' stripes leave. */
-  public void reviewRemoteSupply(long nowUs, double towerMbps) {
-    double stripedMbps =
-        Striper.getSupplyShare(plan, controller.getRedundancy())
-            * demand.getStreamIds().stream()
-                .mapToDouble(streamId -> catalogue.getLoad(streamId).getCodedMbps())
-                .sum();
-    remoteSupply.reviewSuppliers(nowUs, towerMbps - stripedMbps, leases::isHead);
+  /** Gives remote phones the part of the tower allowance that the heads' stripes leave. */
+  public void reviewRemoteSupply(long nowUs) {
+    if (part != null) {
+      remoteSupply.reviewSuppliers(
+          nowUs, (getAllowanceKbps() - getStripedKbps(part)) / 1000, leases::isHead);
+    }
   }
 
   /** Notes a direct request. One for a segment that the heads sent in full shows poor coverage. */
   public void onSymbolRequest(long nowUs, Session session, SegmentId segment) {
-    if (admissions.getOrDefault(segment, false) && !leases.isHead(session)) {
+    if (segment.streamId() == session.status.streamId()
+        && sector.isRelayedWhole(session.status.block(), segment)
+        && !leases.isHead(session)) {
       remoteSupply.onLiveRequest(nowUs, session, segment);
     }
   }
@@ -285,10 +258,6 @@ public final class ClusterScheduler {
   public boolean isSupplied(Session session) {
     Head head = leases.findHead(session.phoneId);
     return head == null ? remoteSupply.isSupplier(session) : head.supplied;
-  }
-
-  private double getFrameRate() {
-    return capacity.get().radio().getFramesPerSecond(link.getRate()) * plan.airtimeShare();
   }
 
   /** Returns the summed rate, in Mbit/s, of the stream that each phone watches. */

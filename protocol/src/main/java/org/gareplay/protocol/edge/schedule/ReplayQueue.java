@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -24,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  * deadline. Neighbouring clusters hear the same requests, so they derive the same order.
  */
 final class ReplayQueue {
-  private static final int MAX_REQUEST_COUNT = 64;
+  /** The longest clip in the shortest segments. */
+  private static final int MAX_REQUEST_COUNT =
+      ClipEntry.MAX_DURATION_MS / StreamFormat.MIN_SEGMENT_MS;
+
   private static final int PUSH_PHONE_ID = -1;
 
   /** A generation is not sent again within this time; phones repair small deficits by feedback. */
@@ -91,9 +95,13 @@ final class ReplayQueue {
   private Request createRequest(long nowUs, UplinkMessage.StripeRequest message) {
     SegmentId segment = message.segment();
     long previousUs =
-        playTimesUs.getOrDefault(
-            new SegmentId(segment.streamId(), segment.number() - 1), Times.NEVER_US);
-    long playTimeUs = Math.max(nowUs, previousUs + 1000L * Manifest.NOMINAL_DURATION_MS);
+        playTimesUs.getOrDefault(segment.withNumber(segment.number() - 1), Times.NEVER_US);
+    Manifest manifest = catalogue.findManifestFor(segment);
+    long playTimeUs =
+        Math.max(
+            nowUs,
+            previousUs
+                + 1000L * (manifest == null ? StreamFormat.MAX_SEGMENT_MS : manifest.durationMs()));
     playTimesUs.put(segment, playTimeUs);
     if (playTimesUs.size() > 4 * MAX_REQUEST_COUNT) {
       playTimesUs.remove(playTimesUs.keySet().iterator().next());
@@ -103,11 +111,11 @@ final class ReplayQueue {
   }
 
   /** Queues the segments of a popular clip that nobody in range has asked for yet. */
-  void pushClip(long nowUs, ClipEntry clip) {
+  void pushClip(long nowUs, ClipEntry clip, int rendition) {
     for (int index = 0; index < clip.getSegmentCount(); index++) {
-      if (!playTimesUs.containsKey(clip.getSegment(index))) {
-        addRequest(
-            nowUs, PUSH_PHONE_ID, new UplinkMessage.StripeRequest(clip.getSegment(index), -1L, 0));
+      SegmentId segment = clip.getSegment(index).withRendition(rendition);
+      if (!playTimesUs.containsKey(segment)) {
+        addRequest(nowUs, PUSH_PHONE_ID, new UplinkMessage.StripeRequest(segment, -1L, 0));
       }
     }
   }

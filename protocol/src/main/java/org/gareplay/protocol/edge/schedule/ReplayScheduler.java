@@ -2,10 +2,12 @@ package org.gareplay.protocol.edge.schedule;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.gareplay.protocol.airtime.BlockPlan;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.edge.coordinator.Protection;
 import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
 
 /**
@@ -35,6 +37,7 @@ final class ReplayScheduler {
   private final ReplayQueue queue;
   private final Striper striper;
   private final List<Head> heads;
+  private final HeadLinks links;
 
   /** When the heads will have transmitted everything sent so far, if all their turns are full. */
   private long busyUntilUs = Times.NEVER_US;
@@ -51,7 +54,9 @@ final class ReplayScheduler {
       Counters counters,
       ReplayQueue queue,
       Striper striper,
-      List<Head> heads) {
+      List<Head> heads,
+      HeadLinks links) {
+    this.links = links;
     this.catalogue = catalogue;
     this.counters = counters;
     this.queue = queue;
@@ -67,12 +72,12 @@ final class ReplayScheduler {
     return nowUs - sentAtUs < 2 * GUARANTEED_INTERVAL_US;
   }
 
-  /** Stripes the generations that fit; the cluster sends {@code frameRate} frames per second. */
-  void stripeReplays(long nowUs, BlockPlan plan, double redundancy, double frameRate) {
+  /** Stripes the generations that fit. */
+  void stripeReplays(long nowUs, ClusterPart part) {
     addTowerTime(nowUs);
     while (!queue.isEmpty()
-        && Head.isAnySupplied(heads)
-        && (hasSpareCapacity(nowUs, plan, frameRate) || nowUs - sentAtUs > guaranteedIntervalUs)) {
+        && !links.listReceivers(nowUs).isEmpty()
+        && (hasSpareCapacity(nowUs, part) || nowUs - sentAtUs > guaranteedIntervalUs)) {
       ReplayQueue.Item item = queue.pollItem(nowUs);
       if (item == null) {
         return;
@@ -83,18 +88,23 @@ final class ReplayScheduler {
       counters.increment(
           !holders.isEmpty() ? "replay_generations_cached" : "replay_generations_supplied");
       boolean upload = catalogue.getDirectory().getRank(item.entry().info.segment().streamId()) < 0;
+      GenerationInfo info = item.entry().info;
+      Protection protection = part.zone().protection();
+      double zoneFrameCount =
+          (upload ? 1 : CATCH_UP_REDUNDANCY_FACTOR) * protection.getFrameCount(info, false);
+      List<Head> senders = holders.isEmpty() ? links.listReceivers(nowUs) : holders;
       int frameCount =
           striper.stripeGeneration(
               nowUs,
               item.entry(),
-              plan,
-              (upload ? 1 : CATCH_UP_REDUNDANCY_FACTOR) * redundancy,
+              part,
+              zoneFrameCount,
+              holders.isEmpty()
+                  ? Math.min(zoneFrameCount, protection.getSupplyCount(info, false))
+                  : 0,
               false,
-              holders);
-      addAirtime(
-          nowUs,
-          holders.isEmpty() ? frameCount : frameCount * heads.size() / holders.size(),
-          frameRate);
+              senders);
+      addAirtime(nowUs, info, frameCount * heads.size() / senders.size(), part);
       guaranteedIntervalUs =
           Math.max(GUARANTEED_INTERVAL_US, (long) (addTowerTime(nowUs) / GUARANTEED_TOWER_SHARE));
     }
@@ -108,18 +118,27 @@ final class ReplayScheduler {
     return durationUs;
   }
 
-  /** Repair and lost turns take airtime that only the heads see. The median ignores a liar. */
-  private boolean hasSpareCapacity(long nowUs, BlockPlan plan, double frameRate) {
-    int[] frameCounts = heads.stream().mapToInt(head -> head.queuedFrameCount).sorted().toArray();
-    double queueUs = 1e6 * heads.size() * frameCounts[(heads.size() - 1) / 2] / frameRate;
+  /**
+   * Repair and lost turns take airtime that only the heads see. The median ignores a false report.
+   */
+  private boolean hasSpareCapacity(long nowUs, ClusterPart part) {
+    double queueUs =
+        8e3
+            * heads.size()
+            * links.getMedian(UplinkMessage.RelayReport::queuedByteCount)
+            / part.getAirtimeKbps();
     return !Head.areMostLagging(nowUs, heads, MAX_DOWNLINK_LAG_US)
         && Math.max(busyUntilUs, towerBusyUntilUs) - nowUs < LOOKAHEAD_US
-        && queueUs < MAX_QUEUE_US + plan.getTurn().cycleUs();
+        && queueUs < MAX_QUEUE_US + part.zone().plan().getCycleUs();
   }
 
   /** Accounts for striped frames. */
-  void addAirtime(long nowUs, int frameCount, double frameRate) {
-    busyUntilUs = extendBusyTime(nowUs, busyUntilUs, (long) (1e6 * frameCount / frameRate));
+  void addAirtime(long nowUs, GenerationInfo generation, int frameCount, ClusterPart part) {
+    busyUntilUs =
+        extendBusyTime(
+            nowUs,
+            busyUntilUs,
+            (long) (8e3 * frameCount * generation.getSymbolBytes() / part.getAirtimeKbps()));
   }
 
   /** Overdue stripes are dropped or withheld, which bounds the sum. */

@@ -2,38 +2,40 @@ package org.gareplay.protocol.edge.schedule;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import org.gareplay.protocol.airtime.BlockPlan;
+import java.util.stream.IntStream;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.wire.Counters;
-import org.jspecify.annotations.Nullable;
 
 /** Divides a cluster's share of each generation and of each record's broadcasts among its heads. */
 final class Striper {
-  /** Copies of a record that should reach a poorly placed phone, before base loss. */
-  private static final double ANNOUNCEMENT_COPY_COUNT = 6;
+  /**
+   * Copies of a record that a poorly placed phone should receive; a burst of loss takes several.
+   */
+  private static final double ANNOUNCEMENT_COPY_COUNT = 4.2;
 
-  private static final double RECORD_COPY_COUNT = 9;
+  private static final double RECORD_COPY_COUNT = 6.3;
 
-  /** Without spatial reuse, heads overhear enough to recode everything above this many copies. */
-  private static final double SUPPLIED_COPY_COUNT = 1.3;
-
-  private static final double MAX_MARGIN_SYMBOL_COUNT = 20;
+  /** A lost share is sent again while it is younger than this; later it would miss its deadline. */
   private static final long HISTORY_US = 1_500_000;
 
-  /** The symbols and the transmit quota that one head received for one generation. */
+  private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
+
+  /** Tower symbols of one generation, and the frames and record broadcasts that go with them. */
   private record Share(
       long createdAtUs,
       ContentCatalogue.Entry entry,
@@ -44,113 +46,126 @@ final class Striper {
 
   private record Delivery(Head head, long sentAtUs, Share share) {}
 
-  private final ContentCatalogue catalogue;
   private final Downlink downlink;
   private final Supplier<EdgeConfig.Capacity> capacity;
   private final SplittableRandom random;
   private final Counters counters;
   private final List<Head> heads;
+  private final HeadLinks links;
   private final Deque<Delivery> history = new ArrayDeque<>();
 
-  /** For each failed head that has no replacement yet, the shares that it did not transmit. */
-  private final Deque<List<Delivery>> orphans = new ArrayDeque<>();
+  /** The live shares that lost heads did not transmit. */
+  private final List<Share> lostShares = new ArrayList<>();
 
-  private ContentCatalogue.@Nullable Entry latestEntry;
   private int rotation;
+  private double rounding;
   private long suppliedBytes;
 
   Striper(
-      ContentCatalogue catalogue,
       Downlink downlink,
       Supplier<EdgeConfig.Capacity> capacity,
       SplittableRandom random,
       Counters counters,
-      List<Head> heads) {
-    this.catalogue = catalogue;
+      List<Head> heads,
+      HeadLinks links) {
     this.downlink = downlink;
     this.capacity = capacity;
     this.random = random;
     this.counters = counters;
     this.heads = heads;
-  }
-
-  /** Returns the tower symbols per source symbol that a cluster with {@code plan} needs. */
-  static double getSupplyShare(BlockPlan plan, double redundancy) {
-    return Math.min(
-        1,
-        (plan.spatialReuse() ? redundancy : Math.min(redundancy, SUPPLIED_COPY_COUNT))
-            / plan.coverage());
+    this.links = links;
+    rounding = random.nextDouble();
   }
 
   /**
-   * Sends one generation to the heads and returns the number of frames that they will transmit.
+   * Sends a cluster's part of one generation to its heads, and returns the number of frames that
+   * they will transmit.
    *
-   * @param holders heads that send it from their caches; if empty, the supplied heads get tower
-   *     symbols
+   * @param frameCount the frames of the whole zone, of which the tower supplies {@code supplyCount}
+   * @param senders at least one head
    */
   int stripeGeneration(
       long nowUs,
       ContentCatalogue.Entry entry,
-      BlockPlan plan,
-      double redundancy,
+      ClusterPart part,
+      double frameCount,
+      double supplyCount,
       boolean live,
-      List<Head> holders) {
-    boolean cached = !holders.isEmpty();
-    List<Head> senders = new ArrayList<>(cached ? holders : heads);
-    senders.removeIf(head -> !cached && !head.supplied);
-    if (live) {
-      // A head without supply may have overheard nothing of the generation of its previous test.
-      heads.stream().filter(head -> !head.supplied).forEach(head -> sendTestShare(nowUs, head));
-      latestEntry = entry;
-    }
-    int symbolCount = entry.info.getSymbolCount();
-    double rounding = random.nextDouble();
-    // Losses average out less in a short generation, so it gets a margin.
-    double margin =
-        Math.min(MAX_MARGIN_SYMBOL_COUNT, 4 + symbolCount / 2.0)
-            * (1 - (double) symbolCount / GenerationInfo.MAX_SYMBOL_COUNT);
-    int quota = (int) ((symbolCount + margin) * redundancy / plan.coverage() + rounding);
+      List<Head> senders) {
+    // Golden-ratio rounding spreads the fractions evenly over the generations.
+    rounding = (rounding + GOLDEN_RATIO_FRACTION) % 1;
+    int quota = (int) (frameCount * part.getSlotShare() + rounding);
     int supply =
-        cached
-            ? 0
-            : Math.min(
-                quota,
-                (int)
-                    Math.min(
-                        symbolCount,
-                        (symbolCount + margin) * getSupplyShare(plan, redundancy) + rounding));
-    // Each slot of the cycle carries different source symbols; coded symbols fill the rest.
-    List<Integer> symbolIds = new ArrayList<>();
-    int firstIndex =
-        (int)
-            Math.floorMod(
-                entry.info.id() % plan.slotCount() + plan.slot(), (long) plan.slotCount());
-    for (int index = firstIndex; symbolIds.size() < supply; index += plan.slotCount()) {
-      symbolIds.add(index < symbolCount ? index : ContentEngine.drawCodedSymbolId(random));
-    }
+        (int) Math.min(entry.info.getSymbolCount(), supplyCount * part.getSlotShare() + rounding);
+    boolean manifestFollows =
+        entry.record.getBody() instanceof GenerationAnnouncement announcement
+            && announcement.segmentComplete();
     int broadcastCount =
-        drawBroadcastCount(live ? ANNOUNCEMENT_COPY_COUNT : ANNOUNCEMENT_COPY_COUNT / 2, plan);
+        live && manifestFollows
+            ? 0
+            : drawBroadcastCount(
+                live ? ANNOUNCEMENT_COPY_COUNT : ANNOUNCEMENT_COPY_COUNT / 2, part);
+    divideShare(
+        nowUs,
+        new Share(
+            nowUs, entry, live, quota, listSymbolIds(entry.info, part, supply), broadcastCount),
+        senders);
+    return quota;
+  }
+
+  /** Each slot of the cycle carries different source symbols; coded symbols fill the rest. */
+  private List<Integer> listSymbolIds(GenerationInfo generation, ClusterPart part, int count) {
+    int slotCount = part.zone().plan().slotCount();
+    List<Integer> symbolIds = new ArrayList<>();
+    for (int position = 0; position < count; position++) {
+      int slot = part.getSlots().get(position % part.getSlots().size());
+      int index =
+          (int) Math.floorMod(generation.id() % slotCount + slot, (long) slotCount)
+              + position / part.getSlots().size() * slotCount;
+      symbolIds.add(
+          index < generation.getSymbolCount() ? index : ContentEngine.drawCodedSymbolId(random));
+    }
+    return symbolIds;
+  }
+
+  /**
+   * Divides the symbols by downlink rate, and the recoded frames so that the turns are evenly
+   * filled.
+   */
+  private void divideShare(long nowUs, Share share, List<Head> senders) {
+    List<List<Integer>> symbolIds = new ArrayList<>();
+    senders.forEach(head -> symbolIds.add(new ArrayList<>()));
+    int[] quotas = new int[senders.size()];
     // Whole aggregates keep each head's transmissions full.
     int unit = capacity.get().radio().getAggregation();
+    int supply = share.symbolIds.size();
+    for (int start = 0; start < supply; start += unit) {
+      List<Integer> aggregate = share.symbolIds.subList(start, Math.min(supply, start + unit));
+      int position = links.assignSymbols(senders, aggregate.size());
+      symbolIds.get(position).addAll(aggregate);
+      quotas[position] += aggregate.size();
+    }
+    rotation = (rotation + 1) % heads.size();
+    for (int start = supply; start < share.quota; start += unit) {
+      int position =
+          IntStream.range(0, quotas.length)
+              .mapToObj(index -> (index + rotation) % quotas.length)
+              .min(Comparator.comparingInt(index -> quotas[index]))
+              .orElse(0);
+      quotas[position] += Math.min(unit, share.quota - start);
+    }
     for (int position = 0; position < senders.size(); position++) {
-      List<Integer> headSymbolIds = new ArrayList<>();
-      int headQuota = 0;
-      for (int index = 0; index < quota; index++) {
-        if ((rotation + index) / unit % senders.size() == position) {
-          headQuota++;
-          if (index < supply) {
-            headSymbolIds.add(symbolIds.get(index));
-          }
-        }
-      }
       sendShare(
           nowUs,
           senders.get(position),
           new Share(
-              nowUs, entry, live, headQuota, headSymbolIds, divideCount(broadcastCount, position)));
+              share.createdAtUs,
+              share.entry,
+              share.live,
+              quotas[position],
+              symbolIds.get(position),
+              divideCount(share.broadcastCount, position, senders.size())));
     }
-    rotation = (rotation + quota) % (unit * heads.size());
-    return quota;
   }
 
   /** Returns and resets the size of the symbols sent to heads. */
@@ -160,70 +175,52 @@ final class Striper {
     return bytes;
   }
 
-  /** Sends a record to every head, and has some of them broadcast it. */
-  void broadcastRecord(SignedRecord record, BlockPlan plan) {
-    int broadcastCount = drawBroadcastCount(RECORD_COPY_COUNT, plan);
+  /**
+   * Sends a record to every head, and has some of them broadcast it. The next timeline makes up for
+   * a lost one.
+   */
+  void broadcastRecord(SignedRecord record, ClusterPart part) {
+    int broadcastCount =
+        drawBroadcastCount(
+            record.getBody() instanceof Timeline ? RECORD_COPY_COUNT / 2 : RECORD_COPY_COUNT, part);
+    rotation++;
     for (int position = 0; position < heads.size(); position++) {
       downlink.sendRecord(
-          heads.get(position).session, record, divideCount(broadcastCount, position));
+          heads.get(position).session, record, divideCount(broadcastCount, position, heads.size()));
     }
   }
 
-  private int drawBroadcastCount(double copyCount, BlockPlan plan) {
-    return (int) Math.min(40, copyCount / plan.coverage() + random.nextDouble());
+  private int drawBroadcastCount(double copyCount, ClusterPart part) {
+    return (int)
+        Math.min(
+            40,
+            copyCount * part.getSlotShare() / part.zone().capacity().deliveryShare()
+                + random.nextDouble());
   }
 
-  private int divideCount(int count, int position) {
-    return (count + (position + rotation) % heads.size()) / heads.size();
+  private int divideCount(int count, int position, int headCount) {
+    return (count + Math.floorMod(position + rotation, headCount)) / headCount;
   }
 
-  /** Keeps the shares that {@code head} did not transmit for its replacement. */
-  void onHeadFailed(Head head) {
-    List<Delivery> lost = new ArrayList<>();
+  /** Keeps the live shares that {@code head} did not transmit for the other heads. */
+  void onHeadLost(Head head) {
     for (Delivery delivery : history) {
       if (delivery.head == head
-          && delivery.sentAtUs >= Math.min(head.transmittedUpToUs, head.witnessedAtUs)) {
-        lost.add(delivery);
-      }
-    }
-    orphans.addLast(lost);
-    if (orphans.size() > DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT) {
-      orphans.removeFirst();
-    }
-  }
-
-  /** Tests the whole path of a new head at once, and passes on the work of a failed one. */
-  void onHeadAppointed(long nowUs, Head head) {
-    sendTestShare(nowUs, head);
-    List<Delivery> lost = orphans.pollLast();
-    if (lost == null) {
-      return;
-    }
-    Head successor =
-        head.supplied
-            ? head
-            : heads.stream()
-                .filter(other -> other.supplied && other.assignment != null)
-                .findFirst()
-                .orElse(null);
-    for (Delivery delivery : lost) {
-      if (successor != null
           && delivery.share.live
-          && nowUs - delivery.share.createdAtUs < HISTORY_US) {
-        sendShare(nowUs, successor, delivery.share);
+          && delivery.sentAtUs >= Math.min(head.transmittedUpToUs, head.witnessedAtUs)) {
+        lostShares.add(delivery.share);
       }
     }
   }
 
-  /** Has {@code head} transmit one frame of the newest generation. */
-  private void sendTestShare(long nowUs, Head head) {
-    if (latestEntry != null && catalogue.isDistributable(latestEntry.info.segment().streamId())) {
-      List<Integer> symbolIds =
-          head.supplied
-              ? Collections.singletonList(ContentEngine.drawCodedSymbolId(random))
-              : Collections.emptyList();
-      sendShare(nowUs, head, new Share(nowUs, latestEntry, false, 1, symbolIds, 0));
+  /** Divides the shares of lost heads among {@code senders}. */
+  void resendLostShares(long nowUs, List<Head> senders) {
+    for (Share share : lostShares) {
+      if (nowUs - share.createdAtUs < HISTORY_US) {
+        divideShare(nowUs, share, senders);
+      }
     }
+    lostShares.clear();
   }
 
   private void sendShare(long nowUs, Head head, Share share) {
@@ -239,7 +236,7 @@ final class Striper {
     downlink.sendStripe(
         head.session,
         new DownlinkMessage.Stripe(share.entry.info.id(), nowUs, share.live, share.quota, symbols));
-    head.unreportedSymbolCount += share.live ? share.entry.info.getSymbolCount() : 0;
+    links.addQuota(head, share.quota);
     history.addLast(new Delivery(head, nowUs, share));
     while (nowUs - history.getFirst().sentAtUs > HISTORY_US) {
       history.removeFirst();

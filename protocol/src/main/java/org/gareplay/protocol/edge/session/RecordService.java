@@ -150,7 +150,7 @@ public final class RecordService {
   }
 
   /** Returns whether the phones of {@code block} get a new record. */
-  public boolean isRelayed(int block, SignedRecord record) {
+  private boolean isRelayed(int block, SignedRecord record) {
     return !(record.getBody() instanceof Manifest manifest)
         || manifest
             .segment()

@@ -57,8 +57,8 @@ public final class FrameSender {
     return locality.isDense() ? (int) Math.min(radio.maxPowerDbm(), localDbm) : radio.maxPowerDbm();
   }
 
-  /** Queues a frame that is expected to end {@code delayUs} from now. */
-  public void sendFrame(FrameBody body, boolean asHead, Rate rate, int powerDbm, long delayUs) {
+  /** Queues a frame, within the limits of the radio. */
+  public void sendFrame(FrameBody body, boolean asHead, Rate rate, int powerDbm) {
     RadioProfile radio = host.getRadioProfile();
     int limitedPowerDbm = Math.min(powerDbm, radio.maxPowerDbm());
     int clockUs = clock.getFrameClockUs(timer.getNowUs());
@@ -72,6 +72,6 @@ public final class FrameSender {
 
   /** Queues a control frame outside any turn. */
   public void sendControlFrame(FrameBody body, int powerDbm) {
-    sendFrame(body, false, getControlRate(), powerDbm, 0);
+    sendFrame(body, false, getControlRate(), powerDbm);
   }
 }

@@ -52,7 +52,7 @@ public final class RadioSurvey {
   private final Locality locality;
   private final FrameSender sender;
   private final Mean squaredDistance = new Mean();
-  private final Mean excessLossDb = new Mean();
+  private final Mean heardDistanceM = new Mean();
   private final float[] successShares = new float[RATES.length];
   private int rateSampleCount;
   private final Map<Integer, Mean> lossDbByBlock = new HashMap<>();
@@ -68,6 +68,12 @@ public final class RadioSurvey {
 
   /** Samples a control frame. Data frames would bias the sample: weak ones do not decode. */
   public void onControlFrame(Frame frame, float snrDb) {
+    if (frame.fromHead() && frame.block() < locality.getVenue().blocks().size()) {
+      heardDistanceM.addSample(getDistanceM(frame.block()), MAX_RATE_SAMPLE_COUNT);
+    }
+    if (Float.isNaN(snrDb)) {
+      return;
+    }
     double lossDb = Math.max(30, Math.min(120, frame.powerDbm() - snrDb - sender.getNoiseDbm()));
     epochFrameCount++;
     if (!frame.fromHead()) {
@@ -91,15 +97,6 @@ public final class RadioSurvey {
           .computeIfAbsent(frame.block(), unused -> new Mean())
           .addSample(lossDb, Integer.MAX_VALUE);
     }
-    if (frame.block() < blocks.size()) {
-      VenueMap.Block own = blocks.get(locality.getBlock());
-      double distanceM = own.getDistanceM(blocks.get(frame.block()));
-      if (distanceM > 10 && distanceM < 20) {
-        excessLossDb.addSample(
-            lossDb - PlanningModel.getPathLossDb(own, blocks.get(frame.block())),
-            MAX_RATE_SAMPLE_COUNT);
-      }
-    }
   }
 
   /** Creates a report. A phone that heads have not {@code covered} has no say in their rate. */
@@ -112,8 +109,12 @@ public final class RadioSurvey {
     }
     double spreadDb =
         squaredDistance.count < MIN_SAMPLE_COUNT ? 0 : 15 * StrictMath.log10(squaredDistance.value);
-    return new UplinkMessage.RadioReport(
-        spreadDb, (int) Math.round(excessLossDb.value), successPercents, placement);
+    return new UplinkMessage.RadioReport(spreadDb, successPercents, placement);
+  }
+
+  /** Returns the mean distance on the map of the heads that the phone hears, at most 255 m. */
+  public int getHeardDistanceM() {
+    return (int) Math.min(255, Math.round(heardDistanceM.value));
   }
 
   public Placement getPlacement() {

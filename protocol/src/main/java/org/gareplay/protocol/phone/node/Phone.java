@@ -9,6 +9,7 @@ import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.phone.acquire.DeliveryMeter;
 import org.gareplay.protocol.phone.acquire.FeedbackBackoff;
 import org.gareplay.protocol.phone.acquire.FeedbackSender;
 import org.gareplay.protocol.phone.acquire.HeadActivity;
@@ -77,6 +78,7 @@ public final class Phone implements PhoneNode {
   private final StatusReporter reporter;
   private final RadioCheckResponder radioCheck;
   private final TimeRelay timeRelay;
+  private final DeliveryMeter deliveryMeter;
   private final DuplicateFilter answeredRequests = new DuplicateFilter();
   private boolean ticketRejected;
   private int controlFrameCount;
@@ -109,10 +111,21 @@ public final class Phone implements PhoneNode {
     heads = new HeadActivity(timer);
 
     edge = new EdgeSelector(host, timer, random, counters, locality, duty, this::onEdgeSelected);
+    deliveryMeter = new DeliveryMeter(timer, clock, random, edge);
     headRelay =
         new HeadRelay(
-            engine, timer, clock, random, counters, locality, sender, edge, cache, records,
-            receiver);
+            engine,
+            timer,
+            clock,
+            random,
+            counters,
+            locality,
+            sender,
+            edge,
+            cache,
+            records,
+            receiver,
+            deliveryMeter);
     head = new HeadRole(timer, locality, sender, edge, records, receiver, headRelay);
     relay =
         new MemberRelay(
@@ -154,6 +167,7 @@ public final class Phone implements PhoneNode {
             head);
     radioCheck =
         new RadioCheckResponder(timer, clock, random, locality, sender, edge, records, reporter);
+
     timeRelay = new TimeRelay(config, timer, clock, random, counters, sender, duty, edge, heads);
   }
 
@@ -213,6 +227,9 @@ public final class Phone implements PhoneNode {
     radioCheck.onFrame(frame, receivedAtUs);
     timeRelay.onFrame(frame, receivedAtUs);
     if (frame.body() instanceof FrameBody.Data data) {
+      if (data.proactive()) {
+        deliveryMeter.countFrame(receivedAtUs);
+      }
       onDataFrame(frame, data, snrDb);
     } else {
       onControlFrame(frame, snrDb);
@@ -233,6 +250,7 @@ public final class Phone implements PhoneNode {
     relay.onDataFrame(frame, generation, snrDb);
     if (generation != null && frame.fromHead()) {
       heads.onDataFrame(generation.getUrgency(timer.getNowUs()));
+
     } else if (generation != null && generation.progressAtUs == timer.getNowUs()) {
       generation.relay.onHolderHeard(timer.getNowUs(), frame.senderId(), snrDb, true);
     }
@@ -257,8 +275,10 @@ public final class Phone implements PhoneNode {
       }
     } else if (body instanceof FrameBody.Beacon beacon) {
       records.onBeacon(beacon);
-    } else if (body instanceof FrameBody.ClusterNotice notice) {
-      headRelay.onNotice(notice);
+      if (beacon.replayKbps() > 0) {
+        replays.setReplayKbps(beacon.replayKbps());
+      }
+
     } else if (body instanceof FrameBody.Offer offer && !receiver.isExcluded(frame)) {
       feedback.onOffer(frame.senderId(), offer, snrDb);
       relay.onOfferOverheard(offer, snrDb);
@@ -314,6 +334,7 @@ public final class Phone implements PhoneNode {
     } else if (message instanceof DownlinkMessage.HeadAssignment assignment) {
       reporter.setStandby(false);
       head.onAssignment(assignment);
+      replays.setReplayKbps(assignment.schedule().replayKbps());
     } else if (message instanceof DownlinkMessage.MemberAssignment assignment) {
       reporter.setStandby(assignment.standby());
       head.onDismissed();
@@ -354,13 +375,11 @@ public final class Phone implements PhoneNode {
       records.lookUpUnconfirmedClips();
     }
     requests.onTimer(edge::sendMessage);
-    FrameBody.Feedback report = feedback.onTimer();
-    if (report != null && head.isActive()) {
-      headRelay.recordDeficits(report);
-    }
+    feedback.onTimer();
     relay.onTimer();
     receiver.onTimer(edge::sendMessage);
     assessGenerations();
+    deliveryMeter.onTimer(survey.getHeardDistanceM());
     cache.expireGenerations();
   }
 
@@ -373,9 +392,6 @@ public final class Phone implements PhoneNode {
         if (generation.getUrgency(timer.getNowUs()) == Urgency.LIVE_KEY
             && generation.segment.id.streamId() == live.getStreamId()) {
           heads.recordCoverage(generation);
-        }
-        if (generation.striped) {
-          headRelay.assessGeneration(generation);
         }
       }
     }

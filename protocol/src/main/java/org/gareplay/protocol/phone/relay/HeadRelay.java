@@ -1,13 +1,16 @@
 package org.gareplay.protocol.phone.relay;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.SplittableRandom;
 import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.phone.acquire.DeliveryMeter;
 import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.acquire.SymbolReceiver;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.phone.link.EdgeSelector;
+import org.gareplay.protocol.phone.link.EpochCounter;
 import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.GenerationState;
@@ -15,6 +18,7 @@ import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
@@ -35,10 +39,8 @@ public final class HeadRelay {
   private static final long REPLAY_RESUPPLY_US = 3_000_000;
   private static final long REPLAY_FORWARD_INTERVAL_US = 10_000;
 
-  /** One generation raises the redundancy by at most this share, whatever is reported. */
-  private static final double MAX_DEFICIT_SHARE = 0.25;
-
-  private static final double RELAYED_DEFICIT_WEIGHT = 0.25;
+  /** A phone without a tower link repeats its request several times within this. */
+  private static final long OVERHEARD_DEMAND_US = 4_700_000;
 
   private final LocalTimer timer;
   private final Locality locality;
@@ -48,16 +50,18 @@ public final class HeadRelay {
   private final RecordStore records;
   private final SendQueue symbols;
   private final RecordQueue recordQueue = new RecordQueue();
-  private final NeighbourClusters neighbours;
+  private final ProtocolClock clock;
+  private final EpochCounter sentFrames = new EpochCounter();
+  private final DownlinkMeter downlinkMeter = new DownlinkMeter();
+  private final long[] requestedAtUsByRank = new long[Directory.MAX_STREAM_COUNT];
   private final TurnScheduler scheduler;
   private final HeadTransmitter transmitter;
   private DownlinkMessage.@Nullable HeadAssignment assignment;
-  private UplinkMessage.Neighbourhood reportedNeighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
+
   private boolean active;
   private long drainUntilUs;
   private long replayAllowanceUs = Times.NEVER_US;
-  private int sourceSymbolCount;
-  private int deficitSymbolCount;
+  private int reportedEpoch;
 
   public HeadRelay(
       ContentEngine engine,
@@ -70,7 +74,9 @@ public final class HeadRelay {
       EdgeSelector edge,
       SegmentCache cache,
       RecordStore records,
-      SymbolReceiver receiver) {
+      SymbolReceiver receiver,
+      DeliveryMeter deliveryMeter) {
+    this.clock = clock;
     this.timer = timer;
     this.locality = locality;
     this.sender = sender;
@@ -81,8 +87,13 @@ public final class HeadRelay {
         new SendQueue(
             engine, timer, clock, random, counters, locality, sender, cache, records, receiver,
             true);
-    neighbours = new NeighbourClusters(timer);
-    scheduler = new TurnScheduler(timer, clock, locality, sender);
+    symbols.setProactiveListener(
+        () -> {
+          sentFrames.countFrame(clock.getTimeUs(timer.getNowUs()));
+          deliveryMeter.countFrame(timer.getNowUs());
+        });
+    Arrays.fill(requestedAtUsByRank, Times.NEVER_US);
+    scheduler = new TurnScheduler(timer, clock, sender);
     transmitter =
         new HeadTransmitter(
             timer, random, locality, sender, records, symbols, recordQueue, scheduler);
@@ -97,30 +108,24 @@ public final class HeadRelay {
     return assignment;
   }
 
-  /** Returns the streams that the clusters in range watch. */
-  public int getNeighbourMask() {
-    return neighbours.createReport().watchedMask();
-  }
-
   /** Returns how long the oldest live stripe has been waiting. */
   public long getBacklogUs() {
     return symbols.getBacklogUs();
   }
 
   public void onAssignment(DownlinkMessage.HeadAssignment update) {
-    if (!active
-        || assignment == null
-        || !assignment.schedule().slots().equals(update.schedule().slots())
-        || assignment.schedule().slotCount() != update.schedule().slotCount()) {
-      neighbours.reset(update.schedule().slots().get(0), update.schedule().slotCount());
-    }
+
     if (!active) {
       active = true;
       transmitter.onAppointed();
     }
     assignment = update;
-    reportedNeighbourhood = UplinkMessage.Neighbourhood.UNKNOWN;
-    updateNeighbourhood(update);
+    scheduler.setTurns(
+        update
+            .schedule()
+            .listTurns(
+                Math.max(0, update.headIds().indexOf(sender.getPhoneId())),
+                Math.max(1, update.headIds().size())));
   }
 
   /** Ends the duty once the queue has been transmitted. */
@@ -151,41 +156,33 @@ public final class HeadRelay {
   /** Sends the edge what else it needs at the pace of the heartbeats. */
   public void onHeartbeatSent(long headHeardAtUs) {
     if (assignment != null) {
-      edge.sendMessage(
-          new UplinkMessage.RelayReport(
-              sourceSymbolCount, deficitSymbolCount, Math.min(0xffff, symbols.sumQuotas())));
-      sourceSymbolCount = 0;
-      deficitSymbolCount = 0;
-      updateNeighbourhood(assignment);
+      sendDueReport();
       requestMissingSymbols(assignment.headIds().indexOf(sender.getPhoneId()), headHeardAtUs);
     }
   }
 
-  public void onNotice(FrameBody.ClusterNotice notice) {
-    if (active) {
-      neighbours.onNotice(notice);
+  private void sendDueReport() {
+    int epoch = UplinkMessage.DeliveryReport.getEpoch(clock.getTimeUs(timer.getNowUs())) - 1;
+    if (epoch != reportedEpoch) {
+      reportedEpoch = epoch;
+      int overheardMask = 0;
+      for (int rank = 0; rank < requestedAtUsByRank.length; rank++) {
+        overheardMask |=
+            timer.getNowUs() - requestedAtUsByRank[rank] < OVERHEARD_DEMAND_US ? 1 << rank : 0;
+      }
+      edge.sendMessage(
+          new UplinkMessage.RelayReport(
+              epoch,
+              sentFrames.getCount(epoch),
+              symbols.getQueuedByteCount(),
+              downlinkMeter.getKbps(),
+              scheduler.getUsablePercent(),
+              overheardMask));
     }
-  }
-
-  /** Tells the edge what changed among the clusters in range, and reclaims unused slots. */
-  private void updateNeighbourhood(DownlinkMessage.HeadAssignment current) {
-    UplinkMessage.Neighbourhood report = neighbours.createReport();
-    if (!report.equals(reportedNeighbourhood)) {
-      reportedNeighbourhood = report;
-      edge.sendMessage(report);
-    }
-    scheduler.setTurn(
-        current
-            .schedule()
-            .listTurns(
-                Math.max(0, current.headIds().indexOf(sender.getPhoneId())),
-                Math.max(1, current.headIds().size()))
-            .get(0),
-        current.schedule().slotCount(),
-        current.schedule().spatialReuse() ? new int[] {0} : neighbours.listUsableSlotOffsets());
   }
 
   public void onStripe(GenerationState generation, DownlinkMessage.Stripe stripe) {
+    downlinkMeter.addStripe(timer.getNowUs(), stripe);
     if (assignment != null && (stripe.quota() > 0 || stripe.live())) {
       generation.striped |= stripe.live();
       generation.suppliedAtUs =
@@ -211,8 +208,9 @@ public final class HeadRelay {
     records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
     for (RecordKey key : feedback.records()) {
       // A phone without a tower link has only this way to say which stream it watches.
-      if (key.kind() == RecordKey.Kind.LATEST_MANIFEST) {
-        neighbours.markWatched(records.getDirectory().getRank((int) key.value()));
+      int rank = records.getDirectory().getRank((int) key.value());
+      if (key.kind() == RecordKey.Kind.LATEST_MANIFEST && rank >= 0) {
+        requestedAtUsByRank[rank] = timer.getNowUs();
       }
     }
     int headCount =
@@ -236,7 +234,7 @@ public final class HeadRelay {
             generation, deficit.symbolCount(), Math.min(1, REPAIR_SHARE_FACTOR / headCount));
       }
     }
-    recordDeficits(feedback);
+
     timer.scheduleTimer(timer.getNowUs());
   }
 
@@ -249,32 +247,6 @@ public final class HeadRelay {
     return generation.complete
         || ((stalled || !locality.isDense())
             && (generation.striped || generation.getDeficit() < deficit));
-  }
-
-  /** Keeps the largest deficit that remained after this head had sent its quota. */
-  public void recordDeficits(FrameBody.Feedback feedback) {
-    for (Deficit deficit : feedback.deficits()) {
-      GenerationState generation = cache.findGeneration(deficit.generationId());
-      if (generation != null
-          && feedback.relayId() == FrameBody.Feedback.HEADS_ONLY
-          && !symbols.hasQuota(generation)) {
-        generation.largestReportedDeficit =
-            Math.max(generation.largestReportedDeficit, deficit.symbolCount());
-      }
-    }
-  }
-
-  /** Counts a striped generation whose first feedback round is over towards the next heartbeat. */
-  public void assessGeneration(GenerationState generation) {
-    sourceSymbolCount += generation.symbolCount;
-    // Members that relay whole generations need the airtime more than the heads' listeners do.
-    double weight =
-        2 * generation.memberFrameCount > generation.symbolCount ? RELAYED_DEFICIT_WEIGHT : 1;
-    deficitSymbolCount +=
-        (int)
-            (weight
-                * Math.min(
-                    generation.largestReportedDeficit, MAX_DEFICIT_SHARE * generation.symbolCount));
   }
 
   /**

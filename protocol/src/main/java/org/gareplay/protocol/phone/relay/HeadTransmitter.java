@@ -14,9 +14,7 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 
 /** Fills a head's turns with records, video and beacons. */
 final class HeadTransmitter {
-  /**
-   * A head that has sent nothing for this long sends a beacon, so that its peers can vouch for it.
-   */
+  /** A head that has sent nothing for this long sends a beacon, so that its peers observe it. */
   private static final long IDLE_BEACON_INTERVAL_US = 110_000;
 
   /** Busy heads send beacons at this interval times the number of blocks in range. */
@@ -33,8 +31,7 @@ final class HeadTransmitter {
   private long idleBeaconDueUs = Times.NEVER_US;
   private long beaconSentAtUs = Times.NEVER_US;
   private long recordsSentAtUs = Times.NEVER_US;
-  private long noticeDueUs = Times.NEVER_US;
-  private int announcedMask;
+
   private boolean firstFramePending;
 
   HeadTransmitter(
@@ -81,24 +78,7 @@ final class HeadTransmitter {
         timer.scheduleTimer(recordsSentAtUs + assignment.schedule().getCycleUs() / 2);
       }
     }
-    boolean noticeChanged = assignment.schedule().watchedMask() != announcedMask;
-    if (beaconsEnabled
-        && assignment.schedule().slotCount() > 1
-        && (noticeChanged || timer.pollDeadline(noticeDueUs))
-        && scheduler.requestAirtime(0)) {
-      announcedMask = assignment.schedule().watchedMask();
-      noticeDueUs =
-          timer.getNowUs()
-              + NeighbourClusters.NOTICE_INTERVAL_US
-                  * assignment.headIds().size()
-                  / DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
-      sendControlFrame(
-          assignment,
-          new FrameBody.ClusterNotice(
-              assignment.schedule().slots().get(0),
-              announcedMask,
-              assignment.schedule().slotCount()));
-    }
+
     long beaconDueUs =
         Math.min(
             beaconSentAtUs + BEACON_INTERVAL_US * locality.getNearbyBlockCount(),
@@ -113,7 +93,11 @@ final class HeadTransmitter {
                       - (assignment.schedule().slotUs()
                           / Math.max(1, assignment.headIds().size())));
       timer.scheduleTimer(idleBeaconDueUs);
-      sendControlFrame(assignment, records.createBeacon(!symbols.hasWork()));
+      sendControlFrame(
+          assignment,
+          records
+              .createBeacon(!symbols.hasWork())
+              .withReplayKbps(assignment.schedule().replayKbps()));
     }
     while (symbols.hasWork() && scheduler.requestAirtime(intervalUs)) {
       sendAggregate(assignment);
@@ -124,21 +108,16 @@ final class HeadTransmitter {
     Rate rate = sender.getControlRate();
     int bodyBytes = body instanceof FrameBody.RecordCopy copy ? copy.record().getBytes().length : 0;
     int airtimeUs = sender.getProfile().getAirtimeUs(rate, bodyBytes + Frame.OVERHEAD_BYTES);
-    sender.sendFrame(
-        body,
-        true,
-        rate,
-        assignment.schedule().powerDbm(),
-        scheduler.getQueueingDelayUs() + airtimeUs);
-    scheduler.consumeAirtime(airtimeUs + RadioProfile.MEAN_ACCESS_DELAY_US);
+    sender.sendFrame(body, true, rate, assignment.schedule().powerDbm());
+    scheduler.consumeAirtime(
+        airtimeUs + RadioProfile.MEAN_ACCESS_DELAY_US,
+        !(body instanceof FrameBody.Beacon beacon && beacon.idle()));
   }
 
   private void sendAggregate(DownlinkMessage.HeadAssignment assignment) {
     scheduler.consumeAirtime(
-        symbols.sendAggregate(
-            assignment.schedule().rate(),
-            assignment.schedule().powerDbm(),
-            scheduler.getQueueingDelayUs()));
+        symbols.sendAggregate(assignment.schedule().rate(), assignment.schedule().powerDbm()),
+        false);
     // About five heads in range say in their next turn that they have finished, which starts
     // feedback.
     boolean announcing = random.nextInt(locality.getNearbyBlockCount()) == 0;

@@ -257,7 +257,7 @@ public final class MemberRelay {
     long durationUs = 0;
     boolean blocked = sender.getQueuedFrameCount() > 2 * sender.getProfile().getAggregation();
     while (!blocked && durationUs < BURST_US && symbols.hasWork()) {
-      durationUs += symbols.sendAggregate(rate, sender.getLocalPowerDbm(), durationUs);
+      durationUs += symbols.sendAggregate(rate, sender.getLocalPowerDbm());
     }
     // On a channel that others are using, a member takes at most a third of the airtime.
     boolean contended = timer.getNowUs() - channelBusyAtUs < IDLE_CHANNEL_US;

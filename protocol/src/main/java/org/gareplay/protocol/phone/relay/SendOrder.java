@@ -16,9 +16,6 @@ final class SendOrder {
   /** A waiting replay gets a frame after this many live frames, before dependent layers. */
   private static final int REPLAY_INTERVAL = 16;
 
-  /** The oldest generations of one priority alternate, which spreads a burst of loss over them. */
-  private static final int INTERLEAVE_COUNT = 6;
-
   /** Live video yields to replays only with this playout delay, and only up to this backlog. */
   private static final int MIN_YIELDING_PLAYOUT_DELAY_MS = 1500;
 
@@ -27,7 +24,10 @@ final class SendOrder {
   private enum Priority {
     KEY,
     DEPENDENT,
-    /** Repair beyond a normal amount, or while new video waits: forged or hopeless feedback. */
+    /**
+     * Repair beyond a normal amount, or while new video waits: feedback that is forged or cannot be
+     * met.
+     */
     EXCESS_REPAIR
   }
 
@@ -93,11 +93,10 @@ final class SendOrder {
   /**
    * Returns whether live video may alternate with a replay. A generation that lasts twice as long
    * needs less repair after bursts of loss, and no phone waits for a segment that is still being
-   * captured. In a dense venue, the long cycle spreads the frames already.
+   * captured.
    */
   private boolean canLiveYield(long backlogUs) {
-    return !locality.isDense()
-        && backlogUs < MAX_YIELDING_BACKLOG_US
+    return backlogUs < MAX_YIELDING_BACKLOG_US
         && directory.get().playoutDelayMs() >= MIN_YIELDING_PLAYOUT_DELAY_MS
         && entries.stream()
             .noneMatch(
@@ -107,19 +106,20 @@ final class SendOrder {
                         && entry.hasWork(timer.getNowUs()));
   }
 
+  /** The generations of the oldest segment alternate, which spreads a burst of loss over them. */
   private @Nullable SendEntry selectLiveEntry(boolean congested) {
     SendEntry best = null;
     Priority bestPriority = Priority.EXCESS_REPAIR;
-    int peerCount = 0;
+
     for (SendEntry entry : entries) {
       if (entry.live && entry.hasWork(timer.getNowUs())) {
         Priority priority = getPriority(entry, congested);
         if (best == null || priority.compareTo(bestPriority) < 0) {
           best = entry;
           bestPriority = priority;
-          peerCount = 1;
+
         } else if (priority == bestPriority
-            && peerCount++ < (locality.isDense() ? 1 : INTERLEAVE_COUNT)
+            && entry.generation.segment == best.generation.segment
             && entry.sentSequence < best.sentSequence) {
           best = entry;
         }

@@ -46,6 +46,7 @@ final class SendQueue {
   private final SymbolReceiver receiver;
   private final List<SendEntry> entries = new ArrayList<>();
   private final boolean asHead;
+  private Runnable proactiveListener = () -> {};
   private final SendOrder order;
 
   SendQueue(
@@ -70,6 +71,11 @@ final class SendQueue {
     this.cache = cache;
     this.receiver = receiver;
     order = new SendOrder(timer, random, locality, records::getDirectory, entries);
+  }
+
+  /** Sets what runs for each frame of a live quota. */
+  void setProactiveListener(Runnable listener) {
+    proactiveListener = listener;
   }
 
   void clear() {
@@ -134,8 +140,8 @@ final class SendQueue {
     return entry;
   }
 
-  int sumQuotas() {
-    return entries.stream().mapToInt(entry -> entry.quota).sum();
+  int getQueuedByteCount() {
+    return entries.stream().mapToInt(entry -> entry.quota * entry.generation.symbolBytes).sum();
   }
 
   /** Returns how long the oldest live stripe has been waiting. */
@@ -144,7 +150,10 @@ final class SendQueue {
   }
 
   boolean hasWork() {
-    entries.removeIf(entry -> entry.expiresAtUs <= timer.getNowUs());
+    entries.removeIf(
+        entry ->
+            entry.expiresAtUs <= timer.getNowUs()
+                || (entry.live && entry.generation.getUrgency(timer.getNowUs()) == Urgency.REPLAY));
     for (SendEntry entry : entries) {
       if (entry.hasWork(timer.getNowUs())) {
         return true;
@@ -154,15 +163,14 @@ final class SendQueue {
   }
 
   /** Queues the most urgent frames as one transmission, and returns the airtime that it takes. */
-  int sendAggregate(Rate rate, int powerDbm, long queueingDelayUs) {
+  int sendAggregate(Rate rate, int powerDbm) {
     RadioProfile radio = sender.getProfile();
     int psduBytes = 0;
     for (int count = 0; count < radio.getAggregation(); count++) {
       FrameBody.Data data = pollFrame();
       if (data != null) {
         psduBytes += data.length() + Frame.OVERHEAD_BYTES;
-        sender.sendFrame(
-            data, asHead, rate, powerDbm, queueingDelayUs + radio.getAirtimeUs(rate, psduBytes));
+        sender.sendFrame(data, asHead, rate, powerDbm);
       }
     }
     return radio.getAirtimeUs(rate, psduBytes) + RadioProfile.MEAN_ACCESS_DELAY_US;
@@ -180,13 +188,17 @@ final class SendQueue {
               ? "proactive_frames_sent"
               : asHead ? "repair_frames_sent" : "member_frames_sent");
       order.recordFrame(entry);
+      boolean proactive = entry.live && entry.quota > 0;
       if (entry.quota > 0) {
         entry.quota--;
       } else {
         entry.repairCount++;
       }
       entry.generation.countFrame(asHead);
-      return new FrameBody.Data(entry.generation.info.id(), symbol, 0, symbol.length);
+      if (proactive) {
+        proactiveListener.run();
+      }
+      return new FrameBody.Data(entry.generation.info.id(), symbol, 0, symbol.length, proactive);
     }
     return null;
   }

@@ -1,13 +1,14 @@
 package org.gareplay.protocol.phone.relay;
 
+import java.util.Collections;
+import java.util.List;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.phone.link.FrameSender;
-import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.radio.Turn;
 import org.gareplay.protocol.time.Times;
 
-/** Tells a head when it may transmit: in its own turn, and in its share of unused slots. */
+/** Tells a head when it may transmit, and measures how much of its turns it can use. */
 final class TurnScheduler {
   /** A timer that fires this late still gets its whole turn; CSMA resolves the overlap. */
   private static final long LATE_TIMER_TOLERANCE_US = 1500;
@@ -17,16 +18,14 @@ final class TurnScheduler {
 
   private static final long SEND_LATENCY_US = 500;
 
-  /** The share of each turn that is left for feedback and clock error. */
-  private static final double GUARD_SHARE = 0.02;
+  /** The time constant of the measurements: several of the longest cycles. */
+  private static final long MEASURING_US = 2_000_000;
 
   private final LocalTimer timer;
   private final ProtocolClock clock;
-  private final Locality locality;
+
   private final FrameSender sender;
-  private Turn turn = new Turn(1000, 0, 1000);
-  private int slotUs = 1000;
-  private int[] slotOffsets = {0};
+  private List<Turn> turns = Collections.emptyList();
 
   /** The start of the turn for which a timer is set; all of these times are local. */
   private long awaitedStartUs = Times.NEVER_US;
@@ -40,18 +39,37 @@ final class TurnScheduler {
   /** Airtime that the previous turn left unused (positive) or took in advance (negative). */
   private long carryUs;
 
-  TurnScheduler(LocalTimer timer, ProtocolClock clock, Locality locality, FrameSender sender) {
+  private double usedUs;
+  private double controlUs;
+  private double deferredUs;
+  private long agedAtUs = Times.NEVER_US;
+
+  TurnScheduler(LocalTimer timer, ProtocolClock clock, FrameSender sender) {
     this.timer = timer;
     this.clock = clock;
-    this.locality = locality;
+
     this.sender = sender;
   }
 
-  /** Sets the head's turn, which it may also use shifted by each of {@code slotOffsets} slots. */
-  void setTurn(Turn turn, int slotCount, int[] slotOffsets) {
-    this.turn = turn;
-    this.slotOffsets = slotOffsets;
-    slotUs = turn.cycleUs() / slotCount;
+  /** Sets the head's turns, which have equal lengths. */
+  void setTurns(List<Turn> turns) {
+    this.turns = turns;
+  }
+
+  /** Returns the share of the turns that control frames and other senders have recently left. */
+  int getUsablePercent() {
+    double turnShare = (double) turns.size() * turns.get(0).lengthUs() / turns.get(0).cycleUs();
+    double controlShare = controlUs / (turnShare * MEASURING_US);
+    return (int) Math.max(1, 100 * (1 - controlShare) * (usedUs + 1) / (usedUs + deferredUs + 1));
+  }
+
+  /** Weights the measurements down by their age. */
+  private void ageMeasurements() {
+    double weight = StrictMath.exp((double) (agedAtUs - timer.getNowUs()) / MEASURING_US);
+    agedAtUs = timer.getNowUs();
+    usedUs *= weight;
+    controlUs *= weight;
+    deferredUs *= weight;
   }
 
   /**
@@ -59,6 +77,7 @@ final class TurnScheduler {
    */
   boolean requestAirtime(long durationUs) {
     long nowUs = timer.getNowUs();
+    Turn turn = turns.get(0);
     if (nowUs >= turnEndUs) {
       boolean awaited = nowUs >= awaitedStartUs && nowUs - awaitedStartUs < LATE_TIMER_TOLERANCE_US;
       long startUs = awaited ? awaitedStartUs : getNextStartUs(nowUs);
@@ -68,18 +87,17 @@ final class TurnScheduler {
       }
       awaitedStartUs = Times.NEVER_US;
       turnEndUs = Math.max(nowUs + 1, startUs + turn.lengthUs());
-      allowanceEndUs =
-          (awaited ? nowUs : startUs)
-              + turn.lengthUs()
-              - (locality.isDense() ? 0 : (long) (GUARD_SHARE * turn.lengthUs()))
-              + carryUs;
+      allowanceEndUs = (awaited ? nowUs : startUs) + turn.lengthUs() + carryUs;
+
       carryUs = 0;
+      ageMeasurements();
     }
     // Frames that the radio could not send yet, because others used the channel, shorten the turn.
     int waitingCount = sender.getQueuedFrameCount() / sender.getProfile().getAggregation();
-    queuedUntilUs =
-        Math.max(
-            queuedUntilUs, nowUs + Math.max(0, (waitingCount - 1) * durationUs - SEND_LATENCY_US));
+    long drainedAtUs = nowUs + Math.max(0, (waitingCount - 1) * durationUs - SEND_LATENCY_US);
+    deferredUs +=
+        Math.max(0, Math.min(drainedAtUs, allowanceEndUs) - Math.max(queuedUntilUs, nowUs));
+    queuedUntilUs = Math.max(queuedUntilUs, drainedAtUs);
     if (queuedUntilUs + durationUs / 2 <= allowanceEndUs) {
       return timer.pollDeadline(queuedUntilUs - LOOKAHEAD_US);
     }
@@ -90,12 +108,10 @@ final class TurnScheduler {
   }
 
   /** Accounts for a queued transmission. */
-  void consumeAirtime(long durationUs) {
+  void consumeAirtime(long durationUs, boolean control) {
+    usedUs += durationUs;
+    controlUs += control ? durationUs : 0;
     queuedUntilUs = Math.max(queuedUntilUs, timer.getNowUs()) + durationUs;
-  }
-
-  long getQueueingDelayUs() {
-    return Math.max(0, queuedUntilUs - timer.getNowUs());
   }
 
   /**
@@ -103,10 +119,9 @@ final class TurnScheduler {
    */
   private long getNextStartUs(long localUs) {
     long timeUs = clock.getTimeUs(localUs);
-    long startUs = turn.getStartUs(timeUs);
-    for (int slotOffset : slotOffsets) {
-      long shiftUs = (long) slotOffset * slotUs;
-      startUs = Math.min(startUs, turn.getStartUs(timeUs - shiftUs) + shiftUs);
+    long startUs = Long.MAX_VALUE;
+    for (Turn turn : turns) {
+      startUs = Math.min(startUs, turn.getStartUs(timeUs));
     }
     return localUs + startUs - timeUs;
   }

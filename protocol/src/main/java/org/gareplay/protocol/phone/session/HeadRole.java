@@ -60,8 +60,7 @@ public final class HeadRole {
   UplinkMessage.@Nullable HeadClaim createClaim() {
     DownlinkMessage.HeadAssignment assignment = relay.getAssignment();
     return isActive() && assignment != null
-        ? new UplinkMessage.HeadClaim(
-            receivedUpToUs, assignment.schedule().watchedMask() | relay.getNeighbourMask())
+        ? new UplinkMessage.HeadClaim(receivedUpToUs, assignment.schedule().watchedMask())
         : null;
   }
 
@@ -118,8 +117,7 @@ public final class HeadRole {
           records.createBeacon(false),
           true,
           sender.getControlRate(),
-          sender.getLocalPowerDbm() + PROBE_MARGIN_DB,
-          0);
+          sender.getLocalPowerDbm() + PROBE_MARGIN_DB);
     }
   }
 

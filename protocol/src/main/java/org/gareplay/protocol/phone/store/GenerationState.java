@@ -48,13 +48,12 @@ public final class GenerationState {
   /** When this phone, as a head, last received tower symbols of it to relay. */
   public long suppliedAtUs = Times.NEVER_US;
 
-  /** Whether its reception has been counted towards coverage and redundancy estimates. */
+  /** Whether its reception has been counted towards the delivery estimates. */
   public boolean assessed;
 
   /** The most symbols that a fetch has seen held; redundant symbols are no progress. */
   public int fetchedSymbolCount;
 
-  public int largestReportedDeficit;
   public long directRequestAtUs = Times.NEVER_US;
   public @Nullable FeedbackRound feedbackRound;
 

@@ -70,7 +70,7 @@ class ReplayQueueTest {
   }
 
   private void pushUpload() {
-    queue.pushClip(0, (ClipEntry) network.origin.publishClip("goal", upload).getBody());
+    queue.pushClip(0, (ClipEntry) network.origin.publishClip("goal", upload).getBody(), 0);
   }
 
   private void requestSegment(long nowUs, TestSegment segment, long generationMask) {

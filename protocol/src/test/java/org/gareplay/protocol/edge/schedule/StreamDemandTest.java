@@ -72,7 +72,7 @@ class StreamDemandTest {
     assertThat(member.getTowerVideoBytes()).isZero();
   }
 
-  /** Each stream has 2 Mbit/s. First the airtime, then the tower has capacity for only one. */
+  /** Each stream has 2.6 Mbit/s. First the airtime, then the tower has capacity for only one. */
   @ParameterizedTest
   @CsvSource({"MBPS_6, 100", "MBPS_54, 4.5"})
   void shouldShedWholeDependentLayersOfLowerRankFirst(Rate maxRate, double sectorMbps) {
@@ -85,10 +85,10 @@ class StreamDemandTest {
     network.enrolViewers(5);
     List<TestSegment> lowerRanked = new ArrayList<>();
     for (int count = 0; count < 8; count++) {
-      network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 500_000, false));
+      network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 650_000, false));
       lowerRanked.add(
           network.origin.publishSegment(
-              network.origin.captureSegment(GOAL_CAMERA_ID, 500_000, false)));
+              network.origin.captureSegment(GOAL_CAMERA_ID, 650_000, false)));
       network.runFor(SEGMENT_US);
     }
 

@@ -1,0 +1,15 @@
+package org.gareplay.protocol.edge.coordinator;
+
+/**
+ * What a zone relays of one live stream.
+ *
+ * @param runLength after this many whole groups of pictures, one is sent as key layers only
+ */
+public record Allocation(int streamId, int rendition, int runLength) {
+  public static final int UNLIMITED_RUN = 255;
+
+  /** Returns whether the group of pictures with this index is sent with its dependent layers. */
+  public boolean isWhole(long groupIndex) {
+    return runLength == UNLIMITED_RUN || groupIndex % (runLength + 1) != 0;
+  }
+}

@@ -1,0 +1,190 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.gareplay.protocol.airtime.Zone;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.wire.UnknownTypeException;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets all edges agree on one schedule. One edge, the coordinator, decides it from the others'
+ * reports and repeats it through the origin. Any edge takes over from the last schedule if that
+ * stops; meanwhile every edge keeps applying it, so the role is never urgent.
+ */
+public final class Coordinator {
+  private static final long INTERVAL_US = 200_000;
+
+  /** Longer than an election at the origin, during which no message passes. */
+  private static final long TIMEOUT_US = 1_000_000;
+
+  /** Edges take over one after another, so that usually only one of them computes a plan. */
+  private static final long TAKEOVER_STEP_US = 10_000;
+
+  private static final int REPORT_TYPE = 1;
+  private static final int SCHEDULE_TYPE = 2;
+
+  private record Reports(long receivedAtUs, List<ZoneReport> zones) {}
+
+  private final int edgeId;
+  private final EdgeHost host;
+  private final List<Zone> zones;
+  private final RenditionRates rates;
+  private final Map<Integer, Reports> reportsByEdgeId = new TreeMap<>();
+
+  /** Empty unless this edge has decided the schedule that is in force. */
+  private final List<ZoneController> controllers = new ArrayList<>();
+
+  private @Nullable VenueSchedule schedule;
+  private @Nullable VenueSchedule previousSchedule;
+  private long takeoverAtUs = Times.FOREVER_US;
+  private long dueUs = Times.NEVER_US;
+  private long echoedAtUs = Times.NEVER_US;
+  private long connectedSinceUs;
+
+  public Coordinator(int edgeId, EdgeHost host, List<Zone> zones, RenditionRates rates) {
+    this.edgeId = edgeId;
+    this.host = host;
+    this.zones = zones;
+    this.rates = rates;
+  }
+
+  /** Returns the newest schedule, or null shortly after the start. */
+  public @Nullable VenueSchedule getSchedule() {
+    return schedule;
+  }
+
+  /**
+   * Returns the schedule that every edge held when the origin signed a record at {@code
+   * signedAtUs}.
+   */
+  public @Nullable VenueSchedule getScheduleAt(long signedAtUs) {
+    return schedule != null
+            && previousSchedule != null
+            && signedAtUs - schedule.decidedAtUs() < INTERVAL_US / 4
+        ? previousSchedule
+        : schedule;
+  }
+
+  public void onEdgeMessage(long nowUs, byte[] message) {
+    WireReader reader = new WireReader(message);
+    int typeCode = reader.readUint8();
+    if (typeCode == REPORT_TYPE) {
+      reportsByEdgeId.put(
+          reader.readInt32(),
+          new Reports(nowUs, reader.readList(zones.size(), ZoneReport::readFrom)));
+    } else if (typeCode == SCHEDULE_TYPE) {
+      onSchedule(nowUs, VenueSchedule.readFrom(reader));
+    } else {
+      throw new UnknownTypeException("edge message", typeCode);
+    }
+  }
+
+  private void onSchedule(long nowUs, VenueSchedule received) {
+    WireReader.checkRange("zone count", received.zones().size(), zones.size(), zones.size());
+    for (int index = 0; index < zones.size(); index++) {
+      int blockCount = zones.get(index).blocks().size();
+      WireReader.checkRange(
+          "block count", received.zones().get(index).blocks().size(), blockCount, blockCount);
+    }
+    if (received.coordinatorId() == edgeId) {
+      connectedSinceUs = nowUs - echoedAtUs > 2 * INTERVAL_US ? nowUs : connectedSinceUs;
+      echoedAtUs = nowUs;
+    } else if (schedule == null || received.supersedes(schedule)) {
+      controllers.clear();
+      setSchedule(received);
+      takeoverAtUs = nowUs + TIMEOUT_US + edgeId * TAKEOVER_STEP_US;
+    }
+  }
+
+  private void setSchedule(VenueSchedule update) {
+    if (schedule != null && update.version() != schedule.version()) {
+      previousSchedule = schedule;
+    }
+    schedule = update;
+  }
+
+  /** Sends this edge's reports when they are due or, as the coordinator, the next schedule. */
+  public void onTimer(
+      long nowUs,
+      RadioProfile radio,
+      Directory directory,
+      Supplier<List<ZoneReport>> reportSupplier) {
+    if (takeoverAtUs == Times.FOREVER_US) {
+      takeoverAtUs = nowUs + INTERVAL_US + (edgeId + 1) * TAKEOVER_STEP_US;
+    }
+    if (nowUs >= takeoverAtUs && nowUs >= dueUs) {
+      dueUs = nowUs + INTERVAL_US;
+      VenueSchedule next = createNextSchedule(nowUs, radio, directory, reportSupplier);
+      setSchedule(next);
+      host.sendToEdges(
+          EdgeHost.ALL_EDGES,
+          next.writeTo(new WireWriter().writeInt8(SCHEDULE_TYPE)).toByteArray());
+    } else if (schedule != null && nowUs >= dueUs) {
+      dueUs = nowUs + INTERVAL_US;
+      WireWriter writer = new WireWriter().writeInt8(REPORT_TYPE).writeInt32(edgeId);
+      host.sendToEdges(
+          schedule.coordinatorId(),
+          writer
+              .writeList(reportSupplier.get(), (out, report) -> report.writeTo(out))
+              .toByteArray());
+    }
+  }
+
+  private VenueSchedule createNextSchedule(
+      long nowUs,
+      RadioProfile radio,
+      Directory directory,
+      Supplier<List<ZoneReport>> reportSupplier) {
+    VenueSchedule current = schedule;
+    int radioHash = radio.toString().hashCode();
+    if (current == null || current.radioHash() != radioHash) {
+      controllers.clear();
+      return new VenueSchedule(
+          current == null ? 0 : current.version() + 1,
+          edgeId,
+          nowUs,
+          radioHash,
+          zones.stream()
+              .map(zone -> ZoneController.createFirstSchedule(zone, radio))
+              .collect(Collectors.toList()));
+    }
+    // Until the others have had time to answer, missing reports would look like empty blocks.
+    if (nowUs - echoedAtUs > 2 * INTERVAL_US || nowUs - connectedSinceUs < INTERVAL_US) {
+      return new VenueSchedule(
+          current.version(), edgeId, current.decidedAtUs(), radioHash, current.zones());
+    }
+    reportsByEdgeId.put(edgeId, new Reports(nowUs, reportSupplier.get()));
+    reportsByEdgeId.values().removeIf(reports -> nowUs - reports.receivedAtUs > TIMEOUT_US);
+    Map<Integer, List<ZoneReport>> reportsByZoneId =
+        reportsByEdgeId.values().stream()
+            .flatMap(reports -> reports.zones.stream())
+            .collect(Collectors.groupingBy(ZoneReport::zoneId));
+    List<ZoneSchedule> decided = new ArrayList<>();
+    for (int index = 0; index < zones.size(); index++) {
+      if (index == controllers.size()) {
+        controllers.add(
+            new ZoneController(nowUs, zones.get(index), radio, current.zones().get(index)));
+      }
+      decided.add(
+          controllers
+              .get(index)
+              .decideSchedule(
+                  nowUs,
+                  reportsByZoneId.getOrDefault(zones.get(index).getId(), Collections.emptyList()),
+                  directory,
+                  rates));
+    }
+    return new VenueSchedule(current.version() + 1, edgeId, nowUs, radioHash, decided);
+  }
+}

@@ -1,0 +1,110 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import org.gareplay.protocol.airtime.AirtimePlan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The measured delivery of one plan. Each share is that of the zone's proactive frames which a
+ * phone receives.
+ *
+ * @param capacityShare of the weakest phone that the rendition must fit; the tower tops up the few
+ *     below it
+ * @param proactiveShare of the weakest phone that proactive frames serve; feedback repairs the
+ *     others
+ * @param sheddingShare of the weakest phone for which dependent layers are shed
+ * @param highShare of a well placed phone
+ * @param usableShare the share of the turns that video can use
+ */
+record Delivery(
+    double capacityShare,
+    double proactiveShare,
+    double sheddingShare,
+    double medianShare,
+    double highShare,
+    double usableShare,
+    double heardDistanceM) {
+  private static final double CAPACITY_QUANTILE = 0.02;
+  private static final double PROACTIVE_QUANTILE = 0.1;
+  private static final double SHEDDING_QUANTILE = 0.25;
+
+  /** A smaller change is within the step between two renditions. */
+  private static final double MIN_CHANGE = 0.1;
+
+  /** Below this share of the median, heads do not reach a phone; members and the tower serve it. */
+  private static final double REACHED_SHARE = 0.5;
+
+  /** The brief's worst loss is 30 %. Under spatial reuse, about 40 % of the slots are in range. */
+  static Delivery assumeDelivery(AirtimePlan plan) {
+    double share = plan.spatialReuse() ? 0.28 : 0.7;
+    return new Delivery(share, share, 1.05 * share, 1.15 * share, 1.25 * share, 0.95, 0);
+  }
+
+  /**
+   * Returns the delivery that the reports show for {@code plan}, or null if most phones hear
+   * nothing.
+   */
+  static @Nullable Delivery measureDelivery(Collection<ZoneReport> reports, AirtimePlan plan) {
+    List<Integer> permilles = new ArrayList<>();
+    double usableSum = 0;
+    double distanceSum = 0;
+    for (ZoneReport report : reports) {
+      if (report.plan().equals(plan)) {
+        permilles.addAll(report.deliveries().permilles());
+        usableSum += report.deliveries().permilles().size() * report.usablePercent() / 100.0;
+        distanceSum +=
+            report.deliveries().permilles().size() * report.deliveries().heardDistanceM();
+      }
+    }
+    int reportedCount = permilles.size();
+    permilles.removeIf(permille -> permille == 0);
+    if (2 * permilles.size() <= reportedCount) {
+      return null;
+    }
+    Collections.sort(permilles);
+    double reachedPermille = REACHED_SHARE * permilles.get(permilles.size() / 2);
+    permilles.removeIf(permille -> permille < reachedPermille);
+    return new Delivery(
+        getShare(permilles, CAPACITY_QUANTILE),
+        getShare(permilles, PROACTIVE_QUANTILE),
+        getShare(permilles, SHEDDING_QUANTILE),
+        getShare(permilles, 0.5),
+        getShare(permilles, 1 - PROACTIVE_QUANTILE),
+        usableSum / reportedCount,
+        distanceSum / reportedCount);
+  }
+
+  /**
+   * Returns the factor by which delivery has changed in the last second, or 1 if that may be noise.
+   */
+  static double getRecentChange(Collection<ZoneReport> reports) {
+    double phoneCount =
+        reports.stream().mapToInt(report -> report.deliveries().recentPhoneCount()).sum();
+    double change =
+        (1.0 + reports.stream().mapToInt(report -> report.deliveries().recentCount()).sum())
+            / (1 + reports.stream().mapToInt(report -> report.deliveries().expectedCount()).sum());
+    // In one second, a single phone's count can halve or double.
+    return Math.abs(change - 1) > MIN_CHANGE + 1 / Math.sqrt(phoneCount) ? change : 1;
+  }
+
+  Delivery scaleShares(double factor) {
+    double limited = Math.min(factor, 1 / highShare);
+    return new Delivery(
+        limited * capacityShare,
+        limited * proactiveShare,
+        limited * sheddingShare,
+        limited * medianShare,
+        limited * highShare,
+        usableShare,
+        heardDistanceM);
+  }
+
+  /** Returns a quantile. Among three phones or more it is never the lowest, which may be false. */
+  private static double getShare(List<Integer> sortedPermilles, double quantile) {
+    int size = sortedPermilles.size();
+    return sortedPermilles.get(Math.max(size > 2 ? 1 : 0, (int) (quantile * size))) / 1000.0;
+  }
+}

@@ -1,0 +1,212 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.gareplay.protocol.airtime.AirtimePlan;
+import org.gareplay.protocol.airtime.PlanningModel;
+import org.gareplay.protocol.airtime.SlotAssigner;
+import org.gareplay.protocol.airtime.Zone;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.time.Times;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Corrects a zone's rate and reuse. Signal strengths and delivery suggest a plan; the delivery that
+ * is then measured decides whether it stays.
+ */
+final class PlanSelector {
+  /** Senders of one slot start this many radio ranges apart. */
+  private static final double REUSE_RANGE_FACTOR = 2.4;
+
+  /**
+   * The median phone's share of the frames at the best reuse, for path-loss exponents of 3 to 4.
+   */
+  private static final double REUSE_SHARE = 0.36;
+
+  /** Phones that hear this share of the reuse distance also hear the next sender of a slot. */
+  private static final double MAX_HEARD_SHARE = 0.3;
+
+  /** A plan that promises or delivers less gain than this is not worth a change. */
+  private static final double MIN_GAIN = 1.05;
+
+  /** A trial needs more promised gain, because it may cost a group of pictures. */
+  private static final double TRIAL_GAIN = 1.25;
+
+  /** Plans are tried only while the top renditions need this share of the capacity. */
+  private static final double TRIAL_DEMAND = 0.85;
+
+  /** By this age of a plan, most phones have reported a second or more of it. */
+  private static final long SETTLING_US = 2_500_000;
+
+  /** A plan that has lost against its predecessor is not tried again for this long. */
+  private static final long REJECTION_US = 60_000_000;
+
+  private final Zone zone;
+  private final Occupancy occupancy;
+  private final RadioProfile radio;
+  private final Map<AirtimePlan, Long> rejectedAtUsByPlan = new HashMap<>();
+  private long changedAtUs = Times.FOREVER_US;
+  private long reuseRejectedAtUs = Times.NEVER_US;
+
+  /** The plan to return to, until the current one has been judged. */
+  private @Nullable AirtimePlan previousPlan;
+
+  private @Nullable Delivery previousDelivery;
+
+  PlanSelector(Zone zone, Occupancy occupancy, RadioProfile radio) {
+    this.zone = zone;
+    this.occupancy = occupancy;
+    this.radio = radio;
+  }
+
+  static AirtimePlan createFirstPlan(Zone zone, RadioProfile radio) {
+    int slotCount =
+        new SlotAssigner(zone.blocks())
+            .findSlotCount(REUSE_RANGE_FACTOR * PlanningModel.getRangeM(radio));
+    return AirtimePlan.createPlan(
+        radio,
+        slotCount,
+        slotCount < zone.blocks().size(),
+        radio.limitRate(AirtimePlan.BASE_RATE),
+        radio.maxPowerDbm());
+  }
+
+  /**
+   * Returns the plan to follow from now on.
+   *
+   * @param delivery null while {@code plan} is unmeasured
+   * @param demand the bitrate of the top renditions over the radio's capacity
+   */
+  AirtimePlan selectPlan(
+      long nowUs,
+      AirtimePlan plan,
+      @Nullable Delivery delivery,
+      double demand,
+      Collection<ZoneReport> reports) {
+    // The first plan has no predecessor to be mistaken for, so it needs half the time.
+    changedAtUs = changedAtUs == Times.FOREVER_US ? nowUs - SETTLING_US / 2 : changedAtUs;
+    if (delivery == null || nowUs - changedAtUs < SETTLING_US) {
+      return plan;
+    }
+    AirtimePlan previous = previousPlan;
+    if (previous != null
+        && previousDelivery != null
+        && getKbps(plan, delivery) < getKbps(previous, previousDelivery)) {
+      rejectedAtUsByPlan.put(plan, nowUs);
+      reuseRejectedAtUs = plan.slotCount() == previous.slotCount() ? reuseRejectedAtUs : nowUs;
+      previousPlan = null;
+      changedAtUs = nowUs;
+      return previous;
+    }
+    rejectedAtUsByPlan.values().removeIf(rejectedAtUs -> nowUs - rejectedAtUs > REJECTION_US);
+    AirtimePlan next =
+        demand > TRIAL_DEMAND && nowUs - reuseRejectedAtUs > REJECTION_US
+            ? suggestReuse(plan, delivery)
+            : plan;
+    next =
+        next.equals(plan) && !plan.spatialReuse()
+            ? suggestRate(plan, delivery, demand, reports)
+            : next;
+    previousPlan = next.equals(plan) ? null : plan;
+    previousDelivery = delivery;
+    changedAtUs = next.equals(plan) ? changedAtUs : nowUs;
+    return next;
+  }
+
+  private double getKbps(AirtimePlan plan, Delivery delivery) {
+    return delivery.proactiveShare() * delivery.usableShare() * plan.getChannelKbps(radio);
+  }
+
+  /**
+   * Phones that hear few of the slots need a shorter cycle; those that hear far need a longer one.
+   */
+  private AirtimePlan suggestReuse(AirtimePlan plan, Delivery delivery) {
+    int blockCount = zone.blocks().size();
+    int slotCount = plan.slotCount();
+    double reuseDistanceM = occupancy.getReuseDistanceM();
+    if (plan.spatialReuse() && delivery.heardDistanceM() > MAX_HEARD_SHARE * reuseDistanceM) {
+      slotCount =
+          (int)
+              Math.min(
+                  blockCount,
+                  Math.ceil(
+                      TRIAL_GAIN
+                          * slotCount
+                          * delivery.heardDistanceM()
+                          / (MAX_HEARD_SHARE * reuseDistanceM)));
+    } else if (TRIAL_GAIN * delivery.medianShare() < REUSE_SHARE
+        && plan.rate().compareTo(AirtimePlan.BASE_RATE) <= 0) {
+      slotCount = (int) Math.ceil(slotCount * delivery.medianShare() / REUSE_SHARE);
+    }
+    return slotCount == plan.slotCount()
+        ? plan
+        : AirtimePlan.createPlan(
+            radio,
+            slotCount,
+            slotCount < blockCount,
+            radio.limitRate(AirtimePlan.BASE_RATE),
+            plan.powerDbm());
+  }
+
+  /**
+   * Returns the rate that the signal strengths favour. Under spatial reuse they say nothing,
+   * because interference sets the rate.
+   */
+  private AirtimePlan suggestRate(
+      AirtimePlan plan, Delivery delivery, double demand, Collection<ZoneReport> reports) {
+    AirtimePlan best = plan;
+    double bestKbps = MIN_GAIN * getKbps(plan, delivery);
+    for (Rate rate : Rate.values()) {
+      AirtimePlan candidate =
+          AirtimePlan.createPlan(radio, plan.slotCount(), false, rate, plan.powerDbm());
+      double kbps = getKbps(candidate, predictDelivery(plan, candidate, delivery, reports));
+      int step =
+          Arrays.asList(Rate.values()).indexOf(rate)
+              - Arrays.asList(Rate.values()).indexOf(plan.rate());
+      if (demand > TRIAL_DEMAND && step == -1 && rate.compareTo(AirtimePlan.BASE_RATE) >= 0) {
+        // Readings may be too high, so a lower rate may deliver as much as in a good cluster.
+        kbps = Math.max(kbps, getKbps(candidate, Delivery.assumeDelivery(candidate)) / TRIAL_GAIN);
+      }
+      boolean known =
+          getSuccessShare(plan.rate(), reports) > 0
+              || (demand > TRIAL_DEMAND && Math.abs(step) == 1);
+      if (known
+          && rate.compareTo(radio.maxRate()) <= 0
+          && kbps > bestKbps
+          && !rejectedAtUsByPlan.containsKey(candidate)) {
+        best = candidate;
+        bestKbps = kbps;
+      }
+    }
+    return best;
+  }
+
+  /** Returns the delivery to assume for {@code next} until it has been measured. */
+  Delivery predictDelivery(
+      AirtimePlan plan, AirtimePlan next, Delivery delivery, Collection<ZoneReport> reports) {
+    double success = getSuccessShare(plan.rate(), reports);
+    if (next.slotCount() != plan.slotCount()) {
+      // A shorter cycle gains in proportion at best, and nothing at worst.
+      return delivery.scaleShares(
+          Math.sqrt(Math.max(1, (double) plan.slotCount() / next.slotCount())));
+    }
+    return success == 0
+        ? delivery
+        : delivery.scaleShares(Math.max(0.01, getSuccessShare(next.rate(), reports)) / success);
+  }
+
+  /**
+   * Returns the share of frames that are strong enough for {@code rate}, or 0 if that is unknown.
+   */
+  private static double getSuccessShare(Rate rate, Collection<ZoneReport> reports) {
+    int index = Arrays.asList(Rate.values()).indexOf(rate);
+    return reports.stream()
+        .filter(report -> !report.successPercents().isEmpty())
+        .mapToDouble(report -> report.successPercents().get(index) / 100.0)
+        .average()
+        .orElse(0);
+  }
+}

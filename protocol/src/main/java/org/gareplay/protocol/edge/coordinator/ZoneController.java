@@ -1,0 +1,206 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.gareplay.protocol.airtime.AirtimePlan;
+import org.gareplay.protocol.airtime.PlanningModel;
+import org.gareplay.protocol.airtime.SlotAssigner;
+import org.gareplay.protocol.airtime.Zone;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.record.Directory;
+
+/** Turns the edges' reports on one zone into its schedule. */
+final class ZoneController {
+  /**
+   * The share of a phone's measured capacity that a rendition may take; the rest covers variation.
+   */
+  private static final double LOAD_SHARE = 0.92;
+
+  /** The frames that a phone needs, over the mean that would just suffice. */
+  private static final double REDUNDANCY_FACTOR = 1.05;
+
+  /** Proactive frames leave the rest of the usable airtime for repair. */
+  private static final double PROACTIVE_AIRTIME_SHARE = 0.93;
+
+  /** Redundancy that only shortens the wait must not build a queue. */
+  private static final double OPTIONAL_AIRTIME_SHARE = 0.85;
+
+  /** A generation that closes its segment gets up to this much more, to save a repair round. */
+  private static final double CLOSING_SHARE = 0.4;
+
+  /** Without spatial reuse, heads recode from what they overhear once it has this much surplus. */
+  private static final double OVERHEARD_SURPLUS = 1.15;
+
+  /** Live renditions leave replays this share of the capacity while fans ask for them. */
+  private static final double REPLAY_SHARE = 0.2;
+
+  /** A replay must arrive faster than it plays. */
+  private static final double REPLAY_SPEED = 1.35;
+
+  /** Blocks relay the streams that are watched within this many radio ranges. */
+  private static final double DEMAND_RANGE_FACTOR = 2;
+
+  private final Zone zone;
+  private final RadioProfile radio;
+  private final Occupancy occupancy;
+  private final PlanSelector selector;
+  private CapacityFilter capacity;
+  private AirtimePlan plan;
+
+  /** The latest measurement, without the correction for the last second; it outlasts an outage. */
+  private Delivery lasting;
+
+  private double demand;
+
+  /** Continues from the schedule that is in force. */
+  ZoneController(long nowUs, Zone zone, RadioProfile radio, ZoneSchedule schedule) {
+    this.zone = zone;
+    this.radio = radio;
+    plan = schedule.plan();
+    occupancy =
+        new Occupancy(
+            nowUs, zone, DEMAND_RANGE_FACTOR * PlanningModel.getRangeM(radio), schedule.blocks());
+    selector = new PlanSelector(zone, occupancy, radio);
+    lasting = Delivery.assumeDelivery(plan);
+    capacity = new CapacityFilter(nowUs, schedule.capacity().kbps());
+  }
+
+  /** Returns the schedule that the map alone gives. */
+  static ZoneSchedule createFirstSchedule(Zone zone, RadioProfile radio) {
+    AirtimePlan plan = PlanSelector.createFirstPlan(zone, radio);
+    List<ZoneSchedule.Block> blocks =
+        Arrays.stream(new SlotAssigner(zone.blocks()).assignSlots(plan.slotCount()))
+            .mapToObj(slot -> new ZoneSchedule.Block(0, Collections.singletonList(slot), 0))
+            .collect(Collectors.toList());
+    Delivery delivery = Delivery.assumeDelivery(plan);
+    double airtimeKbps = delivery.usableShare() * plan.getChannelKbps(radio);
+    double redundancy = 1 / delivery.proactiveShare();
+    return new ZoneSchedule(
+        plan,
+        blocks,
+        new ZoneSchedule.Capacity(
+            delivery.capacityShare() * airtimeKbps, airtimeKbps, delivery.proactiveShare(), 0, 0),
+        new Protection(redundancy, 0, 0, redundancy),
+        Collections.emptyList(),
+        0);
+  }
+
+  ZoneSchedule decideSchedule(
+      long nowUs, Collection<ZoneReport> reports, Directory directory, RenditionRates rates) {
+    Delivery measured = Delivery.measureDelivery(reports, plan);
+    lasting = measured == null ? lasting : measured;
+    AirtimePlan selected = selector.selectPlan(nowUs, plan, measured, demand, reports);
+    if (!selected.equals(plan)) {
+      lasting = selector.predictDelivery(plan, selected, lasting, reports);
+      if (selected.slotCount() != plan.slotCount()) {
+        occupancy.setHomeSlots(new SlotAssigner(zone.blocks()).assignSlots(selected.slotCount()));
+      }
+      plan = selected;
+      measured = null;
+      capacity = new CapacityFilter(nowUs, 0);
+    }
+    Delivery delivery =
+        measured == null ? lasting : measured.scaleShares(Delivery.getRecentChange(reports));
+    occupancy.updateBlocks(nowUs, reports);
+    List<Directory.Entry> streams = listWatchedStreams(directory);
+    double airtimeKbps = delivery.usableShare() * plan.getChannelKbps(radio);
+    TowerSupply tower = new TowerSupply(reports, occupancy.getBlocks(), plan.slotCount());
+    double towerKbps =
+        tower.getVideoKbps(
+            plan.spatialReuse()
+                ? 1 / delivery.proactiveShare()
+                : OVERHEARD_SURPLUS / delivery.highShare());
+    capacity.addSample(
+        nowUs, Math.min(towerKbps, LOAD_SHARE * delivery.capacityShare() * airtimeKbps));
+    double sheddingKbps = Math.min(towerKbps, delivery.sheddingShare() * airtimeKbps);
+    double topKbps = streams.stream().mapToDouble(stream -> rates.getRates(stream, 0).kbps()).sum();
+    demand = topKbps / (LOAD_SHARE * delivery.capacityShare() * airtimeKbps);
+    boolean replaying = reports.stream().anyMatch(ZoneReport::replaying);
+    double reservedKbps = REPLAY_SHARE * capacity.getKbps();
+    StreamAllocator.Result besideReplays =
+        StreamAllocator.allocateStreams(
+            streams,
+            rates,
+            capacity.getKbps() - reservedKbps,
+            sheddingKbps,
+            directory.playoutDelayMs());
+    StreamAllocator.Result live =
+        replaying
+            ? besideReplays
+            : StreamAllocator.allocateStreams(
+                streams, rates, capacity.getKbps(), sheddingKbps, directory.playoutDelayMs());
+    ZoneSchedule schedule =
+        new ZoneSchedule(
+            plan,
+            occupancy.getBlocks(),
+            new ZoneSchedule.Capacity(
+                capacity.getKbps(),
+                airtimeKbps,
+                delivery.proactiveShare(),
+                live.rates().kbps(),
+                topKbps / Math.max(1, capacity.getKbps())),
+            getProtection(live, delivery, tower, airtimeKbps, replaying),
+            live.allocations(),
+            getReplayKbps(capacity.getKbps() - besideReplays.rates().kbps()));
+    return schedule;
+  }
+
+  /** Rounds down to steps of a quarter octave, because every change is sent to every head. */
+  private static int getReplayKbps(double spareKbps) {
+    int kbps = (int) Math.max(4, Math.min(0xffff, spareKbps / REPLAY_SPEED));
+    return kbps - kbps % (Integer.highestOneBit(kbps) / 4);
+  }
+
+  private List<Directory.Entry> listWatchedStreams(Directory directory) {
+    int mask =
+        occupancy.getBlocks().stream()
+            .mapToInt(ZoneSchedule.Block::relayedMask)
+            .reduce(0, (first, second) -> first | second);
+    return directory.streams().stream()
+        .filter(
+            stream -> !stream.stopped() && (mask >> directory.getRank(stream.streamId()) & 1) != 0)
+        .collect(Collectors.toList());
+  }
+
+  /** Spends airtime on the measured loss first, then on the margin, then on a shorter wait. */
+  private Protection getProtection(
+      StreamAllocator.Result live,
+      Delivery delivery,
+      TowerSupply tower,
+      double airtimeKbps,
+      boolean replaying) {
+    Bitrates rates = live.rates();
+    double kbps = Math.max(1, rates.kbps() + (Protection.KEY_LAYER_FACTOR - 1) * rates.keyKbps());
+    double needed = REDUNDANCY_FACTOR / delivery.proactiveShare();
+    // Frames beyond the airtime would expire unsent, and then be measured as further loss.
+    double redundancy =
+        Math.max(
+            Math.min(1 / delivery.sheddingShare(), airtimeKbps / kbps),
+            Math.min(needed, PROACTIVE_AIRTIME_SHARE * airtimeKbps / kbps));
+    redundancy =
+        live.shedding()
+            ? Math.min(redundancy, REDUNDANCY_FACTOR / delivery.sheddingShare())
+            : redundancy;
+    double spareKbps = OPTIONAL_AIRTIME_SHARE * airtimeKbps - redundancy * kbps;
+    double marginFactor =
+        Math.max(0, Math.min(needed, spareKbps / Math.max(1, rates.marginKbps())));
+    spareKbps -= marginFactor * rates.marginKbps();
+    double closingRedundancy =
+        replaying || live.shedding()
+            ? 0
+            : Math.max(
+                0, Math.min(CLOSING_SHARE * needed, spareKbps / Math.max(1, rates.closingKbps())));
+    double supplyRatio =
+        plan.spatialReuse()
+            ? redundancy
+            : Math.min(redundancy, OVERHEARD_SURPLUS / delivery.highShare());
+    return new Protection(
+        redundancy,
+        marginFactor,
+        closingRedundancy,
+        Math.max(OVERHEARD_SURPLUS, tower.limitRatio(supplyRatio, kbps)));
+  }
+}

@@ -1,0 +1,88 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import java.util.List;
+import org.gareplay.protocol.airtime.AirtimePlan;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.venue.VenueMap;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+
+/**
+ * What one edge has measured in its part of a zone.
+ *
+ * @param plan the plan under which the deliveries were measured
+ * @param successPercents for each rate, the share of frames that are strong enough at the edge's
+ *     weaker phones; empty if unknown
+ * @param usablePercent the share of the heads' turns that control frames and other senders leave
+ * @param towerKbps the bandwidth at which the edge can supply its heads
+ */
+public record ZoneReport(
+    int zoneId,
+    AirtimePlan plan,
+    List<Block> blocks,
+    boolean replaying,
+    Deliveries deliveries,
+    List<Integer> successPercents,
+    int usablePercent,
+    int towerKbps) {
+  private static final int MAX_PHONE_COUNT = 0xffff;
+
+  /**
+   * A served block, by its position in the zone. Bit {@code i} of the mask is stream rank {@code
+   * i}.
+   */
+  public record Block(int index, int headCount, int watchedMask) {}
+
+  /**
+   * What the edge's phones receive of the zone's proactive frames.
+   *
+   * @param permilles each phone's share over the last seconds
+   * @param recentCount the frames that {@code recentPhoneCount} phones received in the last second
+   * @param expectedCount the frames that their shares predict for that second
+   * @param heardDistanceM the mean distance on the map between a phone and the heads that it hears
+   */
+  public record Deliveries(
+      List<Integer> permilles,
+      int recentPhoneCount,
+      int recentCount,
+      int expectedCount,
+      int heardDistanceM) {}
+
+  static ZoneReport readFrom(WireReader reader) {
+    return new ZoneReport(
+        reader.readUint16(),
+        AirtimePlan.readFrom(reader),
+        reader.readList(
+            VenueMap.MAX_BLOCK_COUNT,
+            in -> new Block(in.readUint16(), in.readUint8(), in.readUint16())),
+        reader.readBoolean(),
+        new Deliveries(
+            reader.readList(MAX_PHONE_COUNT, WireReader::readUint16),
+            reader.readUint16(),
+            reader.readInt32(),
+            reader.readInt32(),
+            reader.readUint8()),
+        reader.readList(Rate.values().length, WireReader::readUint8),
+        reader.readUint8(),
+        reader.readInt32());
+  }
+
+  void writeTo(WireWriter writer) {
+    plan.writeTo(writer.writeInt16(zoneId))
+        .writeList(
+            blocks,
+            (out, block) ->
+                out.writeInt16(block.index)
+                    .writeInt8(block.headCount)
+                    .writeInt16(block.watchedMask))
+        .writeBoolean(replaying)
+        .writeList(deliveries.permilles, WireWriter::writeInt16)
+        .writeInt16(deliveries.recentPhoneCount)
+        .writeInt32(deliveries.recentCount)
+        .writeInt32(deliveries.expectedCount)
+        .writeInt8(deliveries.heardDistanceM)
+        .writeList(successPercents, WireWriter::writeInt8)
+        .writeInt8(usablePercent)
+        .writeInt32(towerKbps);
+  }
+}

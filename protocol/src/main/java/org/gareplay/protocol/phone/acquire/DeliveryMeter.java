@@ -1,0 +1,54 @@
+package org.gareplay.protocol.phone.acquire;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.clock.ProtocolClock;
+import org.gareplay.protocol.phone.link.EdgeSelector;
+import org.gareplay.protocol.phone.link.EpochCounter;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.UplinkMessage;
+
+/** Tells the edge how many of the heads' proactive frames this phone receives. */
+public final class DeliveryMeter {
+  /** Shorter than a report's span. Phones report at different times, so some always have news. */
+  private static final long MAX_INTERVAL_US = 3_000_000;
+
+  private final LocalTimer timer;
+  private final ProtocolClock clock;
+  private final SplittableRandom random;
+  private final EdgeSelector edge;
+  private final EpochCounter received = new EpochCounter();
+  private long reportDueUs = Times.FOREVER_US;
+
+  public DeliveryMeter(
+      LocalTimer timer, ProtocolClock clock, SplittableRandom random, EdgeSelector edge) {
+    this.timer = timer;
+    this.clock = clock;
+    this.random = random;
+    this.edge = edge;
+  }
+
+  /** Counts a frame that the phone has received or, as a head, sent. */
+  public void countFrame(long receivedAtUs) {
+    received.countFrame(clock.getTimeUs(receivedAtUs));
+    if (reportDueUs == Times.FOREVER_US) {
+      reportDueUs =
+          receivedAtUs + MAX_INTERVAL_US - Times.drawDelayUs(random, 2 * MAX_INTERVAL_US / 3);
+    }
+  }
+
+  /** Sends a report if one is due. A phone that has received nothing since the last sends none. */
+  public void onTimer(int heardDistanceM) {
+    if (timer.pollDeadline(reportDueUs)) {
+      reportDueUs = Times.FOREVER_US;
+      int lastEpoch = UplinkMessage.DeliveryReport.getEpoch(clock.getTimeUs(timer.getNowUs())) - 1;
+      List<Integer> frameCounts = new ArrayList<>();
+      for (int age = UplinkMessage.DeliveryReport.EPOCH_COUNT - 1; age >= 0; age--) {
+        frameCounts.add(received.getCount(lastEpoch - age));
+      }
+      edge.sendMessage(new UplinkMessage.DeliveryReport(lastEpoch, frameCounts, heardDistanceM));
+    }
+  }
+}

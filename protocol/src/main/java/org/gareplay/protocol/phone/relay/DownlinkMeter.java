@@ -1,0 +1,43 @@
+package org.gareplay.protocol.phone.relay;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.gareplay.protocol.tower.DownlinkMessage;
+
+/** Measures a head's downlink from the spacing of messages that the edge sent together. */
+final class DownlinkMeter {
+  /** The median of this many bursts ignores a stall, and follows a change within seconds. */
+  private static final int SAMPLE_COUNT = 5;
+
+  /** A shorter burst shows the jitter of the link, and not its rate. */
+  private static final int MIN_BURST_BYTES = 12_000;
+
+  private final Deque<Integer> samplesKbps = new ArrayDeque<>();
+  private long burstEdgeTimeUs;
+  private long startedAtUs;
+  private long endedAtUs;
+  private int burstBytes;
+
+  void addStripe(long nowUs, DownlinkMessage.Stripe stripe) {
+    if (stripe.edgeTimeUs() == burstEdgeTimeUs) {
+      burstBytes += stripe.getSizeBytes();
+      endedAtUs = nowUs;
+      return;
+    }
+    if (burstBytes >= MIN_BURST_BYTES) {
+      samplesKbps.addLast(
+          (int) Math.min(0xffff, 8000L * burstBytes / Math.max(1, endedAtUs - startedAtUs)));
+      if (samplesKbps.size() > SAMPLE_COUNT) {
+        samplesKbps.removeFirst();
+      }
+    }
+    burstEdgeTimeUs = stripe.edgeTimeUs();
+    startedAtUs = nowUs;
+    burstBytes = 0;
+  }
+
+  /** Returns the rate, or 0 if it is unknown. */
+  int getKbps() {
+    return samplesKbps.stream().sorted().skip(samplesKbps.size() / 2).findFirst().orElse(0);
+  }
+}
