@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.runtime.OriginReplica;
@@ -12,7 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists, ranks, stops and resumes live streams, and serves their saved segments. */
 final class StreamRoutes {
-  record StreamView(String name, int streamId, boolean stopped, int segmentCount) {}
+  record StreamView(
+      String name,
+      int streamId,
+      boolean stopped,
+      int segmentCount,
+      int segmentMs,
+      int gopMs,
+      List<Integer> renditionKbps) {}
 
   record StreamList(int playoutDelayMs, List<StreamView> streams) {}
 
@@ -57,7 +65,10 @@ final class StreamRoutes {
                                     entry.name(),
                                     entry.streamId(),
                                     entry.stopped(),
-                                    match.getSegmentCount(entry.streamId())))
+                                    match.getSegmentCount(entry.streamId()),
+                                    entry.format().segmentMs(),
+                                    entry.format().gopMs(),
+                                    entry.format().renditionKbps()))
                         .toList())));
   }
 
@@ -79,23 +90,33 @@ final class StreamRoutes {
     String name = context.pathParam("name");
     int first = Requests.readQueryInteger(context, "first", 0, SegmentId.MAX_NUMBER, 0);
     int limit = Requests.readQueryInteger(context, "limit", 1, 500, 100);
+    int rendition = readRendition(context);
     List<SegmentView> segments =
         replica.queryMatch(
             match -> {
               int streamId = match.getStream(name).streamId();
               return match.listSegments(streamId, first, limit).stream()
+                  .map(segment -> segment.withRendition(rendition))
+                  .filter(match::isSaved)
                   .map(segment -> SegmentView.describeSegment(name, match.readManifest(segment)))
                   .toList();
             });
     context.json(Map.of("segments", segments));
   }
 
+  private static int readRendition(Context context) {
+    return Requests.readQueryInteger(
+        context, "rendition", 0, StreamFormat.MAX_RENDITION_COUNT - 1, 0);
+  }
+
   private void sendSegment(Context context) throws IOException, InterruptedException {
     String name = context.pathParam("name");
     int number =
         Requests.parseInteger("number", context.pathParam("number"), 0, SegmentId.MAX_NUMBER);
+    int rendition = readRendition(context);
     SegmentId segment =
-        replica.queryMatch(match -> new SegmentId(match.getStream(name).streamId(), number));
+        replica.queryMatch(
+            match -> new SegmentId(match.getStream(name).streamId(), number, rendition));
     downloads.readSegments(
         List.of(segment),
         source -> {

@@ -74,6 +74,7 @@ paths:
       parameters:
         - {name: first, in: query, schema: {type: integer, minimum: 0, default: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 100}}
+        - {name: rendition, in: query, schema: {type: integer, minimum: 0, maximum: 7, default: 0}}
       responses:
         "200":
           description: The segments.
@@ -91,6 +92,8 @@ paths:
     get:
       operationId: getSegment
       summary: Download a saved segment, byte for byte as the camera produced it.
+      parameters:
+        - {name: rendition, in: query, schema: {type: integer, minimum: 0, maximum: 7, default: 0}}
       responses:
         "200": {$ref: "#/components/responses/Video"}
         default: {$ref: "#/components/responses/Error"}
@@ -323,6 +326,9 @@ components:
         stream_id: {type: integer}
         stopped: {type: boolean}
         segment_count: {type: integer}
+        segment_ms: {type: integer}
+        gop_ms: {type: integer}
+        rendition_kbps: {type: array, items: {type: integer}}
     Segment:
       type: object
       properties:

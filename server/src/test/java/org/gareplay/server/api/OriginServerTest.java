@@ -20,7 +20,9 @@ import java.util.Locale;
 import java.util.Map;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
@@ -58,6 +60,33 @@ class OriginServerTest {
   @AfterAll
   static void stopOrigins() {
     origins.close();
+  }
+
+  @Test
+  void shouldListAndServeALowerRenditionOfShortSegments() throws Exception {
+    Recording recording =
+        BuiltInCamera.createRecording(
+            BuiltInCamera.View.MAIN, new StreamFormat(200, 2000, List.of(1000, 400)), 3);
+    origins.publishRecording("ladder", recording);
+    waitUntil(
+        () ->
+            origins.sendRequest(0, origins.adminToken, "GET streams/ladder/segments/2").statusCode()
+                == 200);
+
+    LayerChunk layers = recording.getWholeSegments(1).get(2);
+    byte[] source = Layers.joinLayers(layers.keyBytes(), layers.dependentBytes());
+    assertThat(
+            origins
+                .sendRequest(0, origins.adminToken, "GET streams/ladder/segments/2?rendition=1")
+                .body())
+        .isEqualTo(source);
+    assertThat(
+            origins
+                .requestAsOperator(0, "GET streams/ladder/segments?first=2&rendition=1")
+                .findValuesAsText("sha256"))
+        .containsExactly(Sha256.hashBytes(source).toString());
+    assertThat(origins.requestAsOperator(0, "GET streams").toString())
+        .contains("\"segment_ms\":200,\"gop_ms\":2000,\"rendition_kbps\":[1000,400]}");
   }
 
   @Test
@@ -239,6 +268,7 @@ class OriginServerTest {
       fan   | GET clips?state=pending     | `` | 403 | admin token
       fan   | GET streams/live/segments/0 | `` | 403 | admin token
       admin | GET streams/live/segments/9 | `` | 404 | segment 9
+      admin | GET streams/live/segments/0?rendition=7 | `` | 404 | segment 0
       admin | GET streams/live/segments/x | `` | 400 | number must be
       admin | GET clips?limit=501         | `` | 400 | limit must be
       admin | GET clips?state=new         | `` | 400 | state must be
