@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.api.OriginServer;
@@ -78,6 +79,22 @@ class OriginCommandsTest {
                   match ->
                       match.readManifest(new SegmentId(match.getStream("live").streamId(), 0)));
       assertThat(drained.output).hasLineCount(1).contains(manifest.sha256().toString());
+
+      Result shortSegments =
+          runCommand(
+              "publish",
+              "--built-in",
+              "--stream=short",
+              "--segment-ms=200",
+              "--gop-ms=1000",
+              "--segments=6",
+              "--spool",
+              spool + "-short");
+      assertThat(shortSegments.output).hasLineCount(6).contains("\"duration_ms\":200");
+      StreamFormat format =
+          server.getReplica().queryMatch(match -> match.getStream("short").format());
+      assertThat(format)
+          .isEqualTo(new StreamFormat(200, 1000, List.of(4000, 3200, 2400, 1600, 800, 400)));
 
       assertThat(runCommand("clip", "cut", "--name", "goal", "--title", "1:0 & \"more\"").output)
           .contains("1:0 & \\\"more\\\"");

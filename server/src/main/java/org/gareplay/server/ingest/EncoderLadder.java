@@ -90,8 +90,9 @@ final class EncoderLadder implements AutoCloseable {
       renditions.add(new VideoSource(decoderConfig, encoder));
     }
     Encoder audio = encoders.get(0);
-    // The audio's configuration is fixed, and its first frame is the encoder's priming.
-    return audio.readFrame() == null || audio.readFrame() == null
+    byte[] fixedConfig = audio.readFrame();
+    byte[] primingFrame = fixedConfig == null ? null : audio.readFrame();
+    return primingFrame == null
         ? null
         : new Packager(format.stream(), framesPerSecond, renditions, audio);
   }

@@ -16,6 +16,9 @@ public final class UploadNormaliser {
   /** 4096x2304 with room for the decoder's row alignment. */
   static final int MAX_PIXEL_COUNT = 10_000_000;
 
+  /** A change of frame rate can add a frame, which is cut off and no reason to refuse a file. */
+  private static final double ROUNDING_SECONDS = 0.1;
+
   private static final String INPUT_NAME = "the upload (MP4, MOV, WebM, MKV, TS or AVI)";
 
   private UploadNormaliser() {}
@@ -45,11 +48,13 @@ public final class UploadNormaliser {
     checkDuration(probe.minDurationSeconds());
     // Headers can omit or understate the duration, so one surplus segment is transcoded.
     VideoFormat limits = VideoFormat.DEFAULT;
-    int segmentCount = MAX_DURATION_SECONDS * 1000 / limits.stream().segmentMs() + 1;
+    int segmentCount = MAX_DURATION_SECONDS * 1000 / limits.stream().segmentMs();
     Recording recording =
-        Transcoder.transcodeInput(createInput(file, MAX_PIXEL_COUNT), probe, limits, segmentCount);
+        Transcoder.transcodeInput(
+            createInput(file, MAX_PIXEL_COUNT), probe, limits, segmentCount + 1);
     checkDuration(recording.getDurationMs() / 1000.0);
-    return recording;
+    return new Recording(
+        recording.format(), recording.segments().stream().limit(segmentCount).toList());
   }
 
   /**
@@ -69,7 +74,7 @@ public final class UploadNormaliser {
   }
 
   private static void checkDuration(double durationSeconds) throws InvalidVideoException {
-    if (durationSeconds > MAX_DURATION_SECONDS) {
+    if (durationSeconds > MAX_DURATION_SECONDS + ROUNDING_SECONDS) {
       throw new InvalidVideoException(
           "the video is longer than the limit of " + MAX_DURATION_SECONDS + " s");
     }

@@ -12,8 +12,11 @@ final class VideoTimeline {
   /** A step back that is taken for jitter, not for a restart. */
   private static final long MAX_JITTER_US = 100_000;
 
-  /** More than half a frame, so that jitter does not alternately repeat and drop pictures. */
-  private static final double MAX_ERROR_FRAMES = 0.6;
+  /** Less than half a frame, so that a source of twice the rate keeps the pictures on time. */
+  private static final double MAX_EARLY_FRAMES = 0.45;
+
+  /** The limits span more than a frame, so that jitter does not repeat and drop in turn. */
+  private static final double MAX_LATE_FRAMES = 0.75;
 
   private static final long MAX_LAST_FRAME_US = 1_000_000;
   private static final int MAX_SPAN_COUNT = 16;
@@ -59,8 +62,8 @@ final class VideoTimeline {
     double errorFrames = countFramesUntil(pictureUs + spans.getLast().offsetUs());
     Placement placement =
         new Placement(
-            (int) Math.max(0, Math.ceil(errorFrames - MAX_ERROR_FRAMES)),
-            errorFrames >= -MAX_ERROR_FRAMES);
+            (int) Math.max(0, Math.ceil(errorFrames - MAX_LATE_FRAMES)),
+            errorFrames >= -MAX_EARLY_FRAMES);
     frameCount += placement.repeatCount() + (placement.included() ? 1 : 0);
     return placement;
   }

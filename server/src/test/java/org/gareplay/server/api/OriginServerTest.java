@@ -12,12 +12,14 @@ import java.net.Socket;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
@@ -122,6 +124,29 @@ class OriginServerTest {
     assertThat(
             origins.sendRequest(1, origins.issueTicket(1), "GET clips/live-1-5/thumbnail").body())
         .startsWith(0xff, 0xd8);
+  }
+
+  @Test
+  void shouldStartADownloadedClipAtZeroAndContinueItAcrossACameraRestart() throws Exception {
+    origins.publishRecording(
+        "restarted", new Recording(RECORDING.format(), RECORDING.segments().subList(4, 6)));
+    origins.publishRecording(
+        "restarted", new Recording(RECORDING.format(), RECORDING.segments().subList(0, 1)));
+    origins.requestJson(
+        0,
+        origins.adminToken,
+        "POST clips",
+        "{'stream':'restarted','last_seconds':60,'name':'both'}");
+    Path file =
+        Files.write(
+            directory.resolve("both.mp4"),
+            origins.sendRequest(0, origins.adminToken, "GET clips/both/preview").body());
+    String options = "ffprobe -v error -select_streams v -show_entries packet=pts -of csv=p=0";
+    List<String> command = new ArrayList<>(List.of(options.split(" ")));
+    command.add(file.toString());
+    assertThat(new ProcessBuilder(command).start().inputReader(StandardCharsets.UTF_8).lines())
+        .isEqualTo(
+            IntStream.range(0, 180).mapToObj(frame -> String.valueOf(3000 * frame)).toList());
   }
 
   @Test

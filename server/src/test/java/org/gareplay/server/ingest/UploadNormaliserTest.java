@@ -120,6 +120,13 @@ class UploadNormaliserTest {
     assertRejected(createUpload("-f lavfi -i " + source), expectedMessage);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"60", "30000/1001"})
+  void acceptsUploadOfMaximumDuration(String frameRate) throws IOException {
+    Path upload = createUpload("-f lavfi -i color=s=16x16:d=64:r=" + frameRate + " -f mp4");
+    assertThat(UploadNormaliser.normaliseUpload(upload).getDurationMs()).isEqualTo(64_000);
+  }
+
   @Test
   void rejectsUploadAboveSizeLimit() throws IOException {
     Path upload = directory.resolve("upload");
