@@ -63,8 +63,8 @@ origin published the short segment at once and moved the schedule 0.72 s earlier
 | Option | Problem |
 |---|---|
 | Phones assume that any segment can be one segment early | With 2 s segments, every phone would depend on each timeline, and a 2 s outage would always lose a segment. |
-| The origin holds the short segment until its interval ends | Adds up to 2 s of publication lag. |
-| The short segment keeps its interval, and its playout delay starts at the interval's end | Chosen. The deadline is only a limit, so nothing plays later. |
+| The short segment is published at once, and its playout delay starts at the interval's end | Built in de2967d, and wrong: the promise's deadline is publication plus the delay. Phones then handed over key layers up to 0.9 s late, in 2 of 84 seeds. |
+| The origin holds the short segment until its interval ends | Chosen. That one segment has up to one segment duration of publication lag, after a camera has already failed. |
 
 A camera that restarts within the interval that it just used, or a source faster than real time, still moves the
 schedule. A phone that hears no record of that skips by the old one.

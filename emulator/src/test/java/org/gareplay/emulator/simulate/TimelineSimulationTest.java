@@ -48,6 +48,18 @@ class TimelineSimulationTest extends SimulationFixture {
   }
 
   @Test
+  void segmentCutShort_isDegradedByItsDeadline() throws IOException {
+    runEvents(
+        2000,
+        CAMERA_CRASH
+            + ",{'at_s':7.9,'duration_s':5,'action':'cut','links':['radio_rx'],'target':{}},"
+            + "{'at_s':7.9,'duration_s':5,'action':'set','values':{'phones.downlink_mbps':0.05},'target':{}}");
+
+    assertThat(readEvents(HistoryEvent.Played.class))
+        .anyMatch(played -> played.segment() == 4 && played.outcome() != Outcome.FULL);
+  }
+
+  @Test
   void cameraPauseOnSlowTower_makesPhonesWithoutRadioSkipNothingUnpublished() throws IOException {
     runEvents(
         2000,

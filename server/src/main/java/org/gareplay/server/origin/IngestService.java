@@ -314,8 +314,11 @@ final class IngestService {
         .getNext(timed ? startMs : previous.slot().getEndMs(), toleranceMs, segmentMs);
   }
 
-  /** Under overload, the streams at the top of the directory are saved first. */
-  private void startReplication() {
+  /**
+   * Under overload, the streams at the top of the directory are saved first. A segment that was cut
+   * short waits for the end of its interval, so that no deadline precedes the signed schedule.
+   */
+  void startReplication() {
     List<Session> sessions = new ArrayList<>(sessionsByStream.values());
     sessions.removeIf(session -> session.waiting.isEmpty());
     sessions.sort(
@@ -325,7 +328,9 @@ final class IngestService {
                     .getDirectory()
                     .getRank(session.waiting.element().result.segment().streamId())));
     for (Session session : sessions) {
-      while (!session.waiting.isEmpty() && replicatingBytes < MAX_REPLICATING_BYTES) {
+      while (!session.waiting.isEmpty()
+          && replicatingBytes < MAX_REPLICATING_BYTES
+          && session.waiting.element().result.segment().slot().getEndMs() <= time.getNowMs()) {
         CompleteSegment segment = session.waiting.remove();
         session.replicating.add(segment);
         replicatingBytes += segment.result.byteCount();

@@ -214,6 +214,7 @@ public final class Origin {
     do {
       log.runDueTasks(logListener);
       time.runDueTasks();
+      ingest.startReplication();
       publications.publishChanges();
       commands.advanceCommands();
       entries.proposeDueEntry();

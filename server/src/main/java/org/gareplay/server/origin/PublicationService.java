@@ -127,8 +127,7 @@ final class PublicationService {
         previousIndex < 0
             ? 0
             : state.getDeadlineMs(segment.withNumber(index.getNumber(previousIndex)));
-    long startMs = Math.max(time.getNowMs(), state.readDescription(segment).slot().getEndMs());
-    return Math.max(previousMs + 1, startMs + state.getDirectory().playoutDelayMs());
+    return Math.max(previousMs + 1, time.getNowMs() + state.getDirectory().playoutDelayMs());
   }
 
   private Timeline createTimeline() {

@@ -6,8 +6,8 @@ import org.gareplay.protocol.record.SegmentId;
  * A segment's number, and the schedule that gives it: number {@code n} stands for the capture
  * interval that starts at match time {@code epochMs + n * segmentMs}.
  *
- * <p>No playout delay starts before the interval ends, and no capture long after it. A phone that
- * hears nothing can therefore skip on schedule: it is never late, and never skips later video.
+ * <p>No segment is published before its interval ends, and none is captured long after. A phone
+ * that hears nothing can therefore skip on schedule: it is never late, and never skips later video.
  */
 record SegmentSlot(int number, int previousNumber, long epochMs, int segmentMs) {
   /** The schedule runs this far ahead of the camera, so that jitter does not change it. */
