@@ -13,7 +13,7 @@ follower. Heartbeats waited behind that, and at 64 MiB the connection closed.
 | Release 0.1.0 | 9 | 17; 15 |
 | Heartbeats, votes and answers on a second connection | 5 and 6 | |
 | Plus at most 8 MiB uncommitted (with the rewritten ingest path) | 1 | 6; 149 after 30 s |
-| Plus two reads per connection and turn of the event loop | | 3 and 5; 96 and 80 |
+| Plus two reads per connection and turn of the event loop | 2 and 1 | 3 and 5; 96 and 80 |
 
 Each figure is one run. I expected the second connection to suffice. It did not: copying and writing 100 MB held the
 leader's event loop for over 500 ms, and it demoted itself. The window alone would not do either, because one segment
