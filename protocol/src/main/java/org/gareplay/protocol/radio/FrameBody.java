@@ -1,5 +1,6 @@
 package org.gareplay.protocol.radio;
 
+import java.util.Collections;
 import java.util.List;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
@@ -29,6 +30,7 @@ public sealed interface FrameBody {
       case Feedback.TYPE_CODE ->
           new Feedback(
               reader.readInt32(),
+              reader.readUint8(),
               reader.readList(Feedback.MAX_ENTRY_COUNT, Deficit::readFrom),
               reader.readList(Feedback.MAX_ENTRY_COUNT, RecordKey::readFrom));
       case Beacon.TYPE_CODE ->
@@ -38,7 +40,10 @@ public sealed interface FrameBody {
       case Offer.TYPE_CODE ->
           new Offer(reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readInt64));
       case ReplayRequest.TYPE_CODE ->
-          new ReplayRequest(SegmentId.readFrom(reader), reader.readInt64());
+          new ReplayRequest(
+              reader.readList(
+                  ReplayRequest.MAX_PART_COUNT,
+                  in -> new ReplayRequest.Part(SegmentId.readFrom(in), in.readInt64())));
       case TimeRequest.TYPE_CODE ->
           new TimeRequest(reader.readInt32(), reader.readUint16(), reader.readInt64());
       case TimeProof.TYPE_CODE -> TimeProof.readFrom(reader);
@@ -92,13 +97,18 @@ public sealed interface FrameBody {
    * What a phone lacks.
    *
    * @param relayId {@link #HEADS_ONLY}, {@link #ANY_MEMBER}, or the member that should answer first
+   * @param stallCount the requests before this one that brought little
    */
-  record Feedback(int relayId, List<Deficit> deficits, List<RecordKey> records)
+  record Feedback(int relayId, int stallCount, List<Deficit> deficits, List<RecordKey> records)
       implements FrameBody {
     public static final int HEADS_ONLY = -1;
     public static final int ANY_MEMBER = -2;
     public static final int MAX_ENTRY_COUNT = 12;
     static final int TYPE_CODE = 3;
+
+    public Feedback(int relayId, List<Deficit> deficits, List<RecordKey> records) {
+      this(relayId, 0, deficits, records);
+    }
 
     @Override
     public int getTypeCode() {
@@ -107,7 +117,8 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt32(relayId).writeList(deficits, (out, deficit) -> deficit.writeTo(out));
+      writer.writeInt32(relayId).writeInt8(Math.min(0xff, stallCount));
+      writer.writeList(deficits, (out, deficit) -> deficit.writeTo(out));
       writer.writeList(records, (out, key) -> key.writeTo(out));
     }
   }
@@ -196,9 +207,20 @@ public sealed interface FrameBody {
     }
   }
 
-  /** Asks all heads in range for a saved segment; bit {@code i} selects generation {@code i}. */
-  record ReplayRequest(SegmentId segment, long generationMask) implements FrameBody {
+  /** Asks all heads in range for saved segments. */
+  record ReplayRequest(List<Part> parts) implements FrameBody {
+    /** A phone repeats its request at this interval; an edge's queue survives one lost renewal. */
+    public static final long RENEWAL_INTERVAL_US = 1_200_000;
+
+    public static final int MAX_PART_COUNT = 40;
     static final int TYPE_CODE = 5;
+
+    /** Bit {@code i} of {@code generationMask} selects generation {@code i}. */
+    public record Part(SegmentId segment, long generationMask) {}
+
+    public ReplayRequest(SegmentId segment, long generationMask) {
+      this(Collections.singletonList(new Part(segment, generationMask)));
+    }
 
     @Override
     public int getTypeCode() {
@@ -207,7 +229,8 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      segment.writeTo(writer).writeInt64(generationMask);
+      writer.writeList(
+          parts, (out, part) -> part.segment.writeTo(out).writeInt64(part.generationMask));
     }
   }
 }

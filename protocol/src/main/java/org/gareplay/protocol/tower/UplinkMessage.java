@@ -2,6 +2,8 @@ package org.gareplay.protocol.tower;
 
 import java.util.List;
 import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
@@ -353,6 +355,10 @@ public sealed interface UplinkMessage {
 
   /** Asks for a direct download, which the edge admits from its budget or ignores. */
   record SymbolRequest(SegmentId segment, List<Deficit> deficits) implements UplinkMessage {
+    /** The most that an edge sends of a dependent layer: one generation of the largest size. */
+    public static final int MAX_LAYER_BYTES =
+        GenerationInfo.MAX_SYMBOL_COUNT * RadioProfile.MAX_FRAME_BYTES;
+
     static final int TYPE_CODE = 5;
 
     @Override

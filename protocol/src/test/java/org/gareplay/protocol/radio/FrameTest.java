@@ -33,20 +33,21 @@ class FrameTest {
         arguments(
             new FrameBody.Feedback(
                 FrameBody.Feedback.ANY_MEMBER,
+                2,
                 List.of(new Deficit(9, 256)),
                 List.of(RecordKey.forManifest(new SegmentId(-2, 5)))),
             "03",
-            "fffffffe 0001 0000000000000009 0100 0001 01 fffffffe00000005"),
+            "fffffffe 02 0001 0000000000000009 0100 0001 01 fffffffe00000005"),
         arguments(
             new FrameBody.Feedback(FrameBody.Feedback.HEADS_ONLY, List.of(), List.of()),
             "03",
-            "ffffffff 0000 0000"),
+            "ffffffff 00 0000 0000"),
         arguments(
             new FrameBody.Beacon(true, -1, 7, 800), "04", "01 ffffffffffffffff 00000007 0320"),
         arguments(
             new FrameBody.ReplayRequest(new SegmentId(77, 5), 6),
             "05",
-            "0000004d 00000005 0000000000000006"),
+            "0001 0000004d 00000005 0000000000000006"),
         arguments(new FrameBody.Offer(List.of(9L)), "07", "0001 0000000000000009"),
         arguments(new FrameBody.TimeRequest(7, 3, 9), "08", "00000007 0003 0000000000000009"),
         arguments(

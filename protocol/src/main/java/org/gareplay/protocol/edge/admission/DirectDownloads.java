@@ -5,30 +5,31 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
 
-/** Admits phones' requests for symbols within a byte budget and the downloader budget. */
+/**
+ * Admits phones' requests for symbols within the tower's bytes and downloader slots. Live key
+ * layers come first, then live dependent layers, then saved video.
+ */
 public final class DirectDownloads {
-  /** The sustained budget per served cluster: most of one copy of a 4 Mbit/s stream. */
-  private static final double CLUSTER_BYTES_PER_SECOND = 420_000;
+  /** Live video gets less than a copy of a 4 Mbit/s stream per cluster, however idle the tower. */
+  private static final double LIVE_BYTES_PER_SECOND = 420_000;
 
-  private static final double BURST_SECONDS = 2;
+  /** Phones ask shortly before a deadline, so a burst is the budget of the longest segment. */
+  private static final double BURST_SECONDS = StreamFormat.MAX_SEGMENT_MS / 1000.0;
 
-  /** Dependent layers may use this share of the burst, so that key layers always find budget. */
-  private static final double DEPENDENT_SHARE = 0.7;
-
-  /** A request for more of a dependent layer than this would displace many smaller ones. */
-  private static final int MAX_DEPENDENT_BYTES = 300_000;
-
-  private static final int MAX_HEAD_SYMBOL_COUNT = 60;
+  /** Each priority may use this share of the burst of the one above, which thus finds budget. */
+  private static final double PRIORITY_SHARE = 0.7;
 
   /** Visitors may load a sector whose edges do not count them, so they get few downloads. */
   private static final double VISITOR_DOWNLOADS_PER_SECOND = 1.5;
@@ -39,8 +40,10 @@ public final class DirectDownloads {
   private final SplittableRandom random;
   private final Counters counters;
   private final TokenBucket visitorAllowance = new TokenBucket();
-  private final TokenBucket bucket = new TokenBucket();
-  private double bytesPerSecond;
+  private final TokenBucket liveAllowance = new TokenBucket();
+  private final TokenBucket totalAllowance = new TokenBucket();
+  private double liveBytesPerSecond;
+  private double totalBytesPerSecond;
 
   public DirectDownloads(
       ContentCatalogue catalogue,
@@ -56,49 +59,55 @@ public final class DirectDownloads {
   }
 
   public void setBudget(int clusterCount, double availableMbps) {
-    bytesPerSecond = Math.min(clusterCount * CLUSTER_BYTES_PER_SECOND, availableMbps * 1e6 / 8);
+    totalBytesPerSecond = availableMbps * 1e6 / 8;
+    liveBytesPerSecond = Math.min(clusterCount * LIVE_BYTES_PER_SECOND, totalBytesPerSecond);
   }
 
-  /** Serves the key layer of a request, then the dependent layer; each wholly or not at all. */
+  /** Serves a request. A {@code supplied} phone relays for others, and holds a slot anyway. */
   public void serveRequest(
-      long nowUs, Session session, boolean head, UplinkMessage.SymbolRequest request) {
-
-    // A head holds its slot whether or not this request is served.
-    if ((!head && !downloaders.canAdmitOptional(session.phoneId))
-        || session.isStatusPending()
-        || (session.visitor
-            && !head
-            && !visitorAllowance.tryTake(
-                nowUs,
-                1,
-                VISITOR_DOWNLOADS_PER_SECOND,
-                BURST_SECONDS * VISITOR_DOWNLOADS_PER_SECOND))) {
-      counters.increment("direct_downloads_refused");
-      return;
+      long nowUs, Session session, boolean supplied, UplinkMessage.SymbolRequest request) {
+    int sentBytes = 0;
+    if (isAdmitted(nowUs, session, supplied)) {
+      int keyBytes = serveLayer(nowUs, session, supplied, request, true);
+      sentBytes =
+          keyBytes < 0
+              ? 0
+              : keyBytes + Math.max(0, serveLayer(nowUs, session, supplied, request, false));
     }
-    int sentBytes = serveLayer(nowUs, session, request, true);
-    // A long download would hold up the stripes that a head relays for everyone.
-    if (sentBytes >= 0
-        && !(head
-            && request.deficits().stream().mapToInt(Deficit::symbolCount).sum()
-                > MAX_HEAD_SYMBOL_COUNT)) {
-      sentBytes += Math.max(0, serveLayer(nowUs, session, request, false));
-    }
-    if (sentBytes <= 0) {
-      counters.increment("direct_downloads_refused");
-      return;
-    }
-    counters.increment("direct_downloads");
+    counters.increment(sentBytes > 0 ? "direct_downloads" : "direct_downloads_refused");
     counters.add("direct_download_bytes", sentBytes);
-    if (!head) {
+    if (sentBytes > 0 && !supplied) {
       downloaders.endDownload(nowUs, session.phoneId);
       downlink.requestStatus(nowUs, session);
     }
   }
 
-  /** Returns the bytes sent, or -1 if the layer was refused. */
+  private boolean isAdmitted(long nowUs, Session session, boolean supplied) {
+    boolean overdue =
+        session.isStatusPending()
+            && nowUs - session.statusRequestedAtUs > session.roundTrip.getTimeoutUs();
+    return supplied
+        || (!overdue
+            && downloaders.canAdmitOptional(session.phoneId)
+            && (!session.visitor
+                || visitorAllowance.tryTake(
+                    nowUs,
+                    1,
+                    VISITOR_DOWNLOADS_PER_SECOND,
+                    BURST_SECONDS * VISITOR_DOWNLOADS_PER_SECOND)));
+  }
+
+  /** Returns the bytes sent, or -1 for a refusal. Part of a live layer would be of no use. */
   private int serveLayer(
-      long nowUs, Session session, UplinkMessage.SymbolRequest request, boolean keyLayer) {
+      long nowUs,
+      Session session,
+      boolean supplied,
+      UplinkMessage.SymbolRequest request,
+      boolean keyLayer) {
+    Manifest manifest = catalogue.findManifestFor(request.segment());
+    boolean live = manifest == null || 1000 * manifest.deadlineMs() > nowUs;
+    // A long download would hold up the stripes that the phone relays.
+    int maxBytes = UplinkMessage.SymbolRequest.MAX_LAYER_BYTES / (supplied ? 4 : 1);
     Map<ContentCatalogue.Entry, Integer> counts = new LinkedHashMap<>();
     int bytes = 0;
     for (Deficit deficit : request.deficits()) {
@@ -108,16 +117,16 @@ public final class DirectDownloads {
         return -1;
       }
       int count = Math.min(deficit.symbolCount(), entry.info.getSymbolCount());
-      if (entry.info.keyLayer() == keyLayer && counts.putIfAbsent(entry, count) == null) {
+      count = live ? count : Math.min(count, (maxBytes - bytes) / entry.info.getSymbolBytes());
+      if (entry.info.keyLayer() == keyLayer
+          && count > 0
+          && counts.putIfAbsent(entry, count) == null) {
         bytes += count * entry.info.getSymbolBytes();
       }
     }
-    double burstBytes = BURST_SECONDS * bytesPerSecond * (keyLayer ? 1 : DEPENDENT_SHARE);
     if (bytes > 0
-        && ((!keyLayer && bytes > MAX_DEPENDENT_BYTES)
-            || !session.downloadAllowance.tryTake(
-                nowUs, bytes, CLUSTER_BYTES_PER_SECOND / 2, 1.5 * CLUSTER_BYTES_PER_SECOND)
-            || !bucket.tryTake(nowUs, bytes, bytesPerSecond, burstBytes))) {
+        && ((!keyLayer && bytes > maxBytes)
+            || !takeAllowances(nowUs, session, bytes, live, keyLayer))) {
       return -1;
     }
     counts.forEach(
@@ -130,5 +139,22 @@ public final class DirectDownloads {
               session, new DownlinkMessage.Stripe(entry.info.id(), nowUs, false, 0, symbols));
         });
     return bytes;
+  }
+
+  /** One phone gets at most half of a budget; its allowance counts seconds at that rate. */
+  private boolean takeAllowances(
+      long nowUs, Session session, int bytes, boolean live, boolean keyLayer) {
+    double burstSeconds =
+        BURST_SECONDS * (!live ? PRIORITY_SHARE * PRIORITY_SHARE : keyLayer ? 1 : PRIORITY_SHARE);
+    double phoneSeconds = 2 * bytes / (live ? LIVE_BYTES_PER_SECOND : totalBytesPerSecond);
+    if (!session.downloadAllowance.isBelow(nowUs, 1, burstSeconds)
+        || !totalAllowance.isBelow(nowUs, totalBytesPerSecond, burstSeconds * totalBytesPerSecond)
+        || (live
+            && !liveAllowance.tryTake(
+                nowUs, bytes, liveBytesPerSecond, burstSeconds * liveBytesPerSecond))) {
+      return false;
+    }
+    session.downloadAllowance.tryTake(nowUs, phoneSeconds, 1, Double.MAX_VALUE);
+    return totalAllowance.tryTake(nowUs, bytes, totalBytesPerSecond, Double.MAX_VALUE);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
@@ -25,10 +26,8 @@ public final class RemoteSupply {
   /** A second supplier serves a second group, or covers a first one that fails silently. */
   private static final int MAX_SUPPLIER_COUNT = 2;
 
-  private static final long REQUEST_TIMEOUT_US = 5_000_000;
-
-  /** A new supplier's effect shows in the requests after this time. */
-  private static final long SETTLING_US = 6_000_000;
+  /** A new supplier's effect shows in the requests after three of the longest segments. */
+  private static final long SETTLING_US = 3000L * StreamFormat.MAX_SEGMENT_MS;
 
   private final ContentCatalogue catalogue;
   private final Downlink downlink;
@@ -65,17 +64,12 @@ public final class RemoteSupply {
     return session.isRemote() && session.status.headDutyAllowed() && !session.hasLowBattery();
   }
 
-  /** Returns whether heads deliver most of the stream, as they do at the rim of a wide block. */
-  private static boolean isCovered(Session session) {
-    return !session.status.radio().successPercents().isEmpty();
-  }
-
   /** Appoints a member as a supplier if remote phones keep missing live segments. */
   public void onLiveRequest(long nowUs, Session member, SegmentId segment) {
-    if (!member.isRemote() || isCovered(member)) {
+    if (!member.isRemote()) {
       return;
     }
-    requestedAtUsBySegment.values().removeIf(atUs -> nowUs - atUs > REQUEST_TIMEOUT_US);
+    requestedAtUsBySegment.values().removeIf(atUs -> nowUs - atUs > SETTLING_US);
     requestedAtUsBySegment.put(segment, nowUs);
     if (requestedAtUsBySegment.size() > 1
         && suppliers.size() < affordableCount
@@ -102,7 +96,7 @@ public final class RemoteSupply {
         mbps += streamIds.add(streamId) ? catalogue.getLoad(streamId).getCodedMbps() : 0;
       }
     }
-    // One phone that lies about its placement must not obtain a copy from the tower.
+    // One phone that reports a false placement must not obtain a copy from the tower.
     affordableCount =
         remoteCount < 2 ? 0 : (int) Math.max(0, Math.min(MAX_SUPPLIER_COUNT, spareMbps / mbps));
     for (Session supplier : new ArrayList<>(suppliers)) {
@@ -111,7 +105,6 @@ public final class RemoteSupply {
       if (suppliers.size() > affordableCount
           || !isEligible(supplier)
           || isHead.test(supplier)
-          || (isCovered(supplier) && nowUs - appointedAtUs > 5 * SETTLING_US)
           || (silent && nowUs - supplier.statusRequestedAtUs > Session.CONGESTION_LAG_US)) {
         removeSupplier(nowUs, supplier, isHead.test(supplier));
       } else if (!silent) {

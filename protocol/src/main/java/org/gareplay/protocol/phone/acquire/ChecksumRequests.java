@@ -5,53 +5,61 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.gareplay.protocol.content.GenerationBuffer;
 import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.GenerationState;
+import org.gareplay.protocol.phone.store.Need;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 
-/** Asks the edge for the checksums of polluted generations that do not recover locally. */
+/** The ladder for a polluted generation: surplus symbols first, then checksums from the edge. */
 final class ChecksumRequests {
-  private static final long LOCAL_RECOVERY_TIMEOUT_US = 150_000;
-  private static final long RETRY_INTERVAL_US = 300_000;
-
-  /** After a local recovery has timed out, requests are sent without delay for this long. */
-  private static final long IMMEDIATE_PERIOD_US = 10_000_000;
-
   private static final class Request {
     final GenerationBuffer buffer;
-    long dueAtUs;
+    Need need = new Need();
 
     /** Once set, a further hash mismatch means that the polluter knows the group's seed. */
     boolean answered;
 
-    Request(GenerationBuffer buffer, long dueAtUs) {
+    Request(GenerationBuffer buffer) {
       this.buffer = buffer;
-      this.dueAtUs = dueAtUs;
     }
   }
 
   private final LocalTimer timer;
+  private final Locality locality;
+  private final Ladder ladder;
   private final Map<GenerationState, Request> requests = new LinkedHashMap<>();
+
+  /** While local recovery is known to fail, it gets no time. */
   private long immediateUntilUs = Times.NEVER_US;
 
-  ChecksumRequests(LocalTimer timer) {
+  ChecksumRequests(LocalTimer timer, Locality locality, Ladder ladder) {
     this.timer = timer;
+    this.locality = locality;
+    this.ladder = ladder;
   }
 
   /** Called for each symbol that leaves {@code buffer} recovering from a hash mismatch. */
   void onRecoveryPending(GenerationState generation, GenerationBuffer buffer) {
-    long delayUs = timer.getNowUs() < immediateUntilUs ? 0 : LOCAL_RECOVERY_TIMEOUT_US;
-    Request request =
-        requests.computeIfAbsent(
-            generation, key -> new Request(buffer, timer.getNowUs() + delayUs));
-    timer.scheduleTimer(Math.max(timer.getNowUs(), request.dueAtUs));
+    Request request = requests.get(generation);
+    if (request == null) {
+      request = new Request(buffer);
+      long roundUs = locality.getSymbolGapUs() + locality.getRepairTimeoutUs();
+      request.need.towerDueUs =
+          timer.getNowUs()
+              + (timer.getNowUs() < immediateUntilUs
+                  ? 0
+                  : Math.min(ladder.getMaxWaitUs(), Ladder.ESCALATION_STALL_COUNT * roundUs));
+      requests.put(generation, request);
+    }
+    timer.scheduleTimer(Math.max(timer.getNowUs(), request.need.towerDueUs));
   }
 
   void onChecksums(GenerationState generation) {
     Request request = requests.get(generation);
     if (request != null && !request.answered) {
       request.answered = true;
-      request.dueAtUs = timer.getNowUs();
+      request.need = new Need();
     }
   }
 
@@ -59,19 +67,16 @@ final class ChecksumRequests {
     requests.entrySet().removeIf(entry -> !entry.getValue().buffer.equals(entry.getKey().buffer));
     requests.forEach(
         (generation, request) -> {
-          if (!request.buffer.isRecovering()) {
-            return;
-          }
-          if (timer.getNowUs() >= request.dueAtUs) {
-            if (timer.getNowUs() >= immediateUntilUs) {
-              immediateUntilUs = timer.getNowUs() + IMMEDIATE_PERIOD_US;
-            }
-            request.dueAtUs = timer.getNowUs() + RETRY_INTERVAL_US;
+          if (request.buffer.isRecovering()
+              && ladder.pollTowerRequest(request.need, Times.NEVER_US, Times.FOREVER_US, 0)) {
+            immediateUntilUs =
+                timer.getNowUs() < immediateUntilUs
+                    ? immediateUntilUs
+                    : timer.getNowUs() + 2 * SymbolReceiver.OFFENCE_TIMEOUT_US;
             uplink.accept(
                 new UplinkMessage.ChecksumRequest(
                     generation.segment.id, generation.info.id(), request.answered));
           }
-          timer.scheduleTimer(request.dueAtUs);
         });
   }
 }

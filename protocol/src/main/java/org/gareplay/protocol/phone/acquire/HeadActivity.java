@@ -1,37 +1,62 @@
 package org.gareplay.protocol.phone.acquire;
 
+import java.util.Arrays;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.Urgency;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.time.Times;
 
 /** What a phone hears the heads doing, and whether they reach it well enough. */
 public final class HeadActivity {
+  /** Two cycles of the largest venue, in each of which every head transmits. */
   private static final long HEAD_TIMEOUT_US = 700_000;
+
+  /** Below this share of a generation, repair by heads costs more airtime than a member relay. */
+  private static final double MIN_COVERAGE = 0.7;
 
   private final LocalTimer timer;
   private long heardAtUs = Times.NEVER_US;
   private long idleAtUs = Times.NEVER_US;
+  private long videoAtUs = Times.NEVER_US;
 
-  /** When heads were last heard sending video of each urgency or a lower one. */
-  private long keyAtUs = Times.NEVER_US;
+  /** By {@link Urgency}, when heads were last heard sending video of it or of a lower one. */
+  private final long[] sentAtUs = {Times.NEVER_US, Times.NEVER_US, Times.NEVER_US};
 
-  private long dependentAtUs = Times.NEVER_US;
-  private long replayAtUs = Times.NEVER_US;
+  /** When the newest live generation that heads have begun to send became known. */
+  private long newestActivatedAtUs = Times.NEVER_US;
 
-  /** Smoothed frames from heads per source symbol of a key-layer generation. */
+  /** Smoothed frames from heads per source symbol. */
   private double coverage = 1;
 
   public HeadActivity(LocalTimer timer) {
     this.timer = timer;
   }
 
-  public void onDataFrame(Urgency urgency) {
-    heardAtUs = timer.getNowUs();
-    keyAtUs = timer.getNowUs();
-    dependentAtUs = urgency == Urgency.LIVE_KEY ? dependentAtUs : timer.getNowUs();
-    replayAtUs = urgency == Urgency.REPLAY ? timer.getNowUs() : replayAtUs;
+  /** Starts the time without a source, which must not count from before the phone listened. */
+  public void start() {
+    videoAtUs = timer.getNowUs();
+  }
+
+  public void onDataFrame(GenerationState generation, boolean fromHead) {
+    videoAtUs = timer.getNowUs();
+    if (fromHead) {
+      heardAtUs = timer.getNowUs();
+      Urgency urgency = generation.getUrgency(timer.getNowUs());
+      Arrays.fill(sentAtUs, 0, getIndex(urgency) + 1, timer.getNowUs());
+      if (urgency != Urgency.REPLAY) {
+        newestActivatedAtUs = Math.max(newestActivatedAtUs, generation.activatedAtUs);
+      }
+    }
+  }
+
+  private static int getIndex(Urgency urgency) {
+    return switch (urgency) {
+      case LIVE_KEY -> 0;
+      case LIVE_DEPENDENT -> 1;
+      case REPLAY -> 2;
+    };
   }
 
   public void onControlFrame(FrameBody body) {
@@ -40,10 +65,13 @@ public final class HeadActivity {
         body instanceof FrameBody.Beacon beacon && beacon.idle() ? timer.getNowUs() : idleAtUs;
   }
 
+  /** Adds a live generation that heads have finished. A dependent one may have been shed. */
   public void recordCoverage(GenerationState generation) {
-    coverage +=
-        Math.min(0.5, generation.symbolCount / 100.0)
-            * (Math.min(1, (double) generation.headFrameCount / generation.symbolCount) - coverage);
+    if (generation.info.keyLayer() || generation.headFrameCount + generation.memberFrameCount > 0) {
+      double share = Math.min(1, (double) generation.headFrameCount / generation.symbolCount);
+      coverage +=
+          (share - coverage) * generation.symbolCount / (2 * GenerationInfo.MAX_SYMBOL_COUNT);
+    }
   }
 
   public boolean isAudible() {
@@ -52,24 +80,22 @@ public final class HeadActivity {
 
   /** Returns whether heads deliver most of each generation to this phone. */
   public boolean isCovering() {
-    return isAudible() && coverage > 0.7;
+    return isAudible() && coverage > MIN_COVERAGE;
   }
 
-  boolean isIdle() {
-    return idleAtUs > keyAtUs;
+  /** Returns when the phone last heard a head, or video from a member. */
+  long getSourceHeardAtUs() {
+    return Math.max(heardAtUs, videoAtUs);
   }
 
-  /** Returns when a head last said that it has nothing to send. */
-  long getIdleAtUs() {
-    return idleAtUs;
+  /** Returns whether a head has said after {@code timeUs} that it has nothing to send. */
+  boolean isIdleAfter(long timeUs) {
+    return idleAtUs > timeUs;
   }
 
-  /** Returns when a head last sent video that does not take precedence over {@code urgency}. */
-  long getOtherWorkAtUs(Urgency urgency) {
-    return switch (urgency) {
-      case LIVE_KEY -> keyAtUs;
-      case LIVE_DEPENDENT -> dependentAtUs;
-      case REPLAY -> replayAtUs;
-    };
+  /** Returns whether heads have begun {@code generation}, and sent no more urgent video instead. */
+  boolean hasMovedOn(GenerationState generation, long timeUs) {
+    return sentAtUs[getIndex(generation.getUrgency(timer.getNowUs()))] > timeUs
+        && (generation.isRepairable() || newestActivatedAtUs >= generation.activatedAtUs);
   }
 }

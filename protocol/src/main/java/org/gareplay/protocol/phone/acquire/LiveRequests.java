@@ -1,10 +1,7 @@
 package org.gareplay.protocol.phone.acquire;
 
-import java.util.SplittableRandom;
 import org.gareplay.protocol.phone.clock.LocalTimer;
-import org.gareplay.protocol.phone.link.DutyBudget;
 import org.gareplay.protocol.phone.link.EdgeSelector;
-import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.record.RecordKey;
@@ -17,20 +14,11 @@ import org.gareplay.protocol.tower.UplinkMessage;
  * with its deadline in local time.
  */
 public final class LiveRequests {
-  private static final long DIRECT_RETRY_US = 250_000;
-
-  /** A direct download starts at most this long before the deadline, and at least 5/8 of it. */
-  private static final long MAX_DIRECT_LEAD_US = 800_000;
-
-  /** Heads relay a stream for a phone without a tower link while it asks at this interval. */
-  private static final long INTEREST_INTERVAL_US = 1_000_000;
 
   private final LocalTimer timer;
-  private final SplittableRandom random;
-  private final Locality locality;
-  private final DutyBudget duty;
+  private final DirectRequests direct;
   private final SegmentCache cache;
-  private final RecordStore records;
+
   private final RecordRequests requests;
   private final EdgeSelector edge;
   private final HeadActivity heads;
@@ -40,20 +28,15 @@ public final class LiveRequests {
 
   public LiveRequests(
       LocalTimer timer,
-      SplittableRandom random,
-      Locality locality,
-      DutyBudget duty,
+      DirectRequests direct,
       SegmentCache cache,
-      RecordStore records,
       RecordRequests requests,
       EdgeSelector edge,
       HeadActivity heads) {
     this.timer = timer;
-    this.random = random;
-    this.locality = locality;
-    this.duty = duty;
+    this.direct = direct;
     this.cache = cache;
-    this.records = records;
+
     this.requests = requests;
     this.edge = edge;
     this.heads = heads;
@@ -66,8 +49,7 @@ public final class LiveRequests {
 
   private void requestInterest(RecordKey key) {
     if (!edge.isConnected()) {
-      requests.requestRecord(
-          key, INTEREST_INTERVAL_US, Times.FOREVER_US, 11 * INTEREST_INTERVAL_US / 10);
+      requests.requestRecord(key, RecordRequests.Route.INTEREST);
     }
   }
 
@@ -85,10 +67,11 @@ public final class LiveRequests {
     }
     long delayUs = deadlineUs - publishedAtUs;
     if (timer.pollDeadline(publishedAtUs + delayUs / 2)) {
-      requests.requestRecord(key, 0, Times.FOREVER_US, delayUs);
+      requests.requestRecord(key, RecordRequests.Route.RADIO_ONLY);
     }
     // Heads broadcast timelines unasked, so their listeners subscribe as late as an answer allows.
-    long dueUs = heads.isAudible() ? getLastTowerUs(deadlineUs) : Times.NEVER_US;
+    long dueUs =
+        heads.isAudible() ? deadlineUs - edge.getRoundTrip().getTimeoutUs() : Times.NEVER_US;
     if (edge.isConnected()
         && timer.pollDeadline(
             Math.max(dueUs, subscribedAtUs + UplinkMessage.RecordRequest.RENEWAL_INTERVAL_US))) {
@@ -107,45 +90,16 @@ public final class LiveRequests {
 
   /** Needs the manifest of a number that is published or unused. */
   public void needManifest(RecordKey key, long deadlineUs) {
-    // The radio is asked first only during time that the edge's answer does not need.
-    long slackUs = Math.max(0, getLastTowerUs(deadlineUs) - timer.getNowUs());
-    if (!requests.isPending(key) && deadlineUs > timer.getNowUs()) {
-      requests.requestRecord(
-          key,
-          2 * locality.getSymbolGapUs(),
-          heads.isAudible() ? slackUs / 8 + Times.drawDelayUs(random, slackUs / 4) : 0,
-          deadlineUs - timer.getNowUs());
-    }
+    requests.requestRecord(key, RecordRequests.Route.RADIO_FIRST, deadlineUs);
   }
 
-  /**
-   * Needs a published segment whole. Asks the edge at a random time shortly before the deadline.
-   */
+  /** Needs a published segment whole. */
   public void needSegment(SegmentId id, long deadlineUs) {
     SegmentState segment = cache.findSegment(id);
     if (segment == null || segment.getManifest() == null) {
       needManifest(RecordKey.forManifest(id), deadlineUs);
-      return;
+    } else if (!segment.isComplete(false)) {
+      direct.needSegment(segment, deadlineUs);
     }
-    if (segment.isComplete(false)) {
-      return;
-    }
-    if (segment.directRequestDueUs == Times.NEVER_US) {
-      long leadUs = Math.min(MAX_DIRECT_LEAD_US, 400L * records.getDirectory().playoutDelayMs());
-      segment.directRequestDueUs = deadlineUs - leadUs + Times.drawDelayUs(random, 3 * leadUs / 8);
-    }
-    if (timer.pollDeadline(segment.directRequestDueUs)
-        && timer.getNowUs() < deadlineUs - edge.getRoundTrip().getMinimumUs()
-        && duty.hasMobileData()) {
-      edge.sendMessage(new UplinkMessage.SymbolRequest(id, segment.listDeficits()));
-      segment.directRequestDueUs =
-          timer.getNowUs() + DIRECT_RETRY_US + Times.drawDelayUs(random, DIRECT_RETRY_US);
-      timer.scheduleTimer(segment.directRequestDueUs);
-    }
-  }
-
-  /** Returns the last time at which a request gets the edge's answer by {@code deadlineUs}. */
-  private long getLastTowerUs(long deadlineUs) {
-    return deadlineUs - edge.getRoundTrip().getTimeoutUs();
   }
 }

@@ -1,68 +1,93 @@
 package org.gareplay.protocol.phone.acquire;
 
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.link.Locality;
+import org.gareplay.protocol.phone.store.Need;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 
-/** The records that a phone lacks. Each is asked of neighbours first, and of the edge later. */
+/** The records that a phone lacks. */
 public final class RecordRequests {
-  /** Each kind has its own limit, so that forged frames cannot displace requests for manifests. */
-  private static final int MAX_REQUESTS_PER_KIND = 24;
+  /** Each route has its own limit, so that forged frames cannot displace requests for manifests. */
+  private static final int MAX_REQUESTS_PER_ROUTE = 2 * FrameBody.Feedback.MAX_ENTRY_COUNT;
 
-  private static final long TOWER_RETRY_US = 300_000;
-  private static final long MAX_RETRY_US = 1_000_000;
-
-  private static final class Request {
-    long radioDueUs;
-    long towerDueUs;
-    long expiresAtUs;
-    int radioAttemptCount;
-    int towerAttemptCount;
+  /** The steps of the ladder that a request takes. */
+  enum Route {
+    /** For what only an unauthenticated frame suggests, which must not load the tower. */
+    RADIO_ONLY,
+    /** Tells heads once per renewal interval what a phone without a tower link waits for. */
+    INTEREST,
+    RADIO_FIRST,
+    /** For what heads do not hold unless somebody else has asked. */
+    TOWER_FIRST,
+    /** For what a neighbour's copy cannot answer, because it may be outdated. */
+    TOWER_ONLY
   }
+
+  private record Request(Route route, Need need, long readyAtUs, long deadlineUs) {}
 
   private final LocalTimer timer;
   private final Locality locality;
-  private final FeedbackBackoff backoff;
+  private final Ladder ladder;
+  private final EdgeSelector edge;
   private final Map<RecordKey, Request> requests = new LinkedHashMap<>();
 
-  public RecordRequests(LocalTimer timer, Locality locality, FeedbackBackoff backoff) {
+  public RecordRequests(LocalTimer timer, Locality locality, Ladder ladder, EdgeSelector edge) {
     this.timer = timer;
     this.locality = locality;
-    this.backoff = backoff;
+    this.ladder = ladder;
+    this.edge = edge;
   }
 
-  /** Starts a request with the given delays, unless one for {@code key} is pending. */
-  public void requestRecord(RecordKey key, long radioDelayUs, long towerDelayUs, long lifetimeUs) {
-    if (requests.containsKey(key)
-        || requests.keySet().stream().filter(other -> other.kind() == key.kind()).count()
-            >= MAX_REQUESTS_PER_KIND) {
+  /** Starts a request that lasts one playout delay, unless one for {@code key} is pending. */
+  void requestRecord(RecordKey key, Route route) {
+    requestRecord(
+        key,
+        route,
+        timer.getNowUs()
+            + 4 * ladder.getMaxWaitUs()
+            + (route == Route.INTEREST
+                ? UplinkMessage.RecordRequest.RENEWAL_INTERVAL_US
+                : edge.getRoundTrip().getTimeoutUs()));
+  }
+
+  void requestRecord(RecordKey key, Route route, long deadlineUs) {
+    if (requests.containsKey(key) || deadlineUs <= timer.getNowUs() || isFull(route)) {
       return;
     }
-    Request request = new Request();
-    request.radioDueUs = timer.getNowUs() + radioDelayUs + drawBackoffUs();
-    request.towerDueUs = timer.getNowUs() + towerDelayUs;
-    request.expiresAtUs = timer.getNowUs() + lifetimeUs;
-    requests.put(key, request);
-    timer.scheduleTimer(Math.min(request.radioDueUs, request.towerDueUs));
+    // Heads repeat each record unasked, in different turns.
+    long delayUs =
+        switch (route) {
+          case RADIO_ONLY, RADIO_FIRST -> 2 * locality.getSymbolGapUs();
+          case INTEREST -> UplinkMessage.RecordRequest.RENEWAL_INTERVAL_US;
+          case TOWER_FIRST ->
+              edge.isConnected() ? edge.getRoundTrip().getTimeoutUs() + ladder.getMaxWaitUs() : 0;
+          case TOWER_ONLY -> Times.FOREVER_US;
+        };
+    requests.put(key, new Request(route, new Need(), timer.getNowUs() + delayUs, deadlineUs));
+    timer.scheduleTimer(timer.getNowUs());
   }
 
-  private long drawBackoffUs() {
-    return backoff.drawDelayUs(timer.getNowUs(), 2 * locality.getSymbolGapUs(), 10);
+  private boolean isFull(Route route) {
+    int count = 0;
+    for (Request request : requests.values()) {
+      count += request.route == route ? 1 : 0;
+    }
+    return count >= MAX_REQUESTS_PER_ROUTE;
   }
 
   boolean isPending(RecordKey key) {
     return requests.containsKey(key);
   }
 
-  public void cancelRequest(RecordKey key) {
+  void cancelRequest(RecordKey key) {
     requests.remove(key);
   }
 
@@ -70,46 +95,48 @@ public final class RecordRequests {
     requests.keySet().removeIf(isSatisfied);
   }
 
-  /** Postpones the radio request for {@code key}, which this phone or a neighbour has just sent. */
+  /** Notes that this phone or a neighbour has just asked for {@code key} on the radio. */
   void onRequestBroadcast(RecordKey key) {
     Request request = requests.get(key);
-    long retryUs = 2 * locality.getSymbolGapUs();
-    if (request != null && request.radioDueUs < timer.getNowUs() + retryUs) {
-      request.radioDueUs =
-          timer.getNowUs()
-              + Math.min(MAX_RETRY_US, retryUs << Math.min(8, request.radioAttemptCount / 2))
-              + drawBackoffUs();
-      request.radioAttemptCount++;
-      timer.scheduleTimer(request.radioDueUs);
+    if (request != null && request.route == Route.INTEREST) {
+      requests.remove(key);
+    } else if (request != null) {
+      ladder.recordRadioRequest(request.need, 1);
     }
   }
 
-  /** Returns the keys to ask for on the radio now. */
-  List<RecordKey> listDueKeys() {
-    List<RecordKey> keys = new ArrayList<>();
+  /** Sends the requests that are due at the edge, and returns those that are due on the radio. */
+  Map<RecordKey, Need> pollRequests() {
+    if (requests.isEmpty()) {
+      return Collections.emptyMap();
+    }
+    Map<RecordKey, Need> due = new LinkedHashMap<>();
+    requests.values().removeIf(request -> request.deadlineUs <= timer.getNowUs());
     requests.forEach(
         (key, request) -> {
-          if (timer.pollDeadline(request.radioDueUs)
-              && keys.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
-            keys.add(key);
+          if (ladder.pollTowerRequest(
+              request.need, scheduleTowerStep(request), request.deadlineUs, 0)) {
+            edge.sendMessage(new UplinkMessage.RecordRequest(key));
+          }
+          if (timer.pollDeadline(ladder.scheduleRadioRequest(request.need, request.readyAtUs, 1))
+              && due.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
+            due.put(key, request.need);
           }
         });
-    return keys;
+    return due;
   }
 
-  /** Expires requests, and passes those that are due at the edge to {@code uplink}. */
-  public void onTimer(Consumer<UplinkMessage> uplink) {
-    requests.values().removeIf(request -> request.expiresAtUs <= timer.getNowUs());
-    requests.forEach(
-        (key, request) -> {
-          if (timer.pollDeadline(request.towerDueUs)) {
-            uplink.accept(new UplinkMessage.RecordRequest(key));
-            request.towerAttemptCount++;
-            request.towerDueUs =
-                timer.getNowUs()
-                    + Math.min(MAX_RETRY_US, TOWER_RETRY_US * request.towerAttemptCount);
-            timer.scheduleTimer(request.towerDueUs);
-          }
-        });
+  /** The symbols that a record describes must follow it, so it is due two steps early. */
+  private long scheduleTowerStep(Request request) {
+    return switch (request.route) {
+      case RADIO_ONLY, INTEREST -> Times.FOREVER_US;
+      case RADIO_FIRST ->
+          ladder.scheduleTowerStep(
+              request.need,
+              request.deadlineUs,
+              2 * ladder.getMaxWaitUs(),
+              request.need.stallCount > 0);
+      case TOWER_FIRST, TOWER_ONLY -> Times.NEVER_US;
+    };
   }
 }

@@ -10,7 +10,6 @@ import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
-import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.ClipCatalogue;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
@@ -36,8 +35,6 @@ public final class RecordStore {
   /** Radio records are ignored for the rest of a second after this many bad signatures in it. */
   private static final int MAX_FAILURES_PER_SECOND = 200;
 
-  private static final long REQUEST_LIFETIME_US = 2_000_000;
-
   /** Lookups of unconfirmed clips use at most a fifth of a session's message allowance. */
   private static final int LOOKUP_BATCH_SIZE = 4;
 
@@ -47,7 +44,7 @@ public final class RecordStore {
   private final LocalTimer timer;
   private final ProtocolClock clock;
   private final Counters counters;
-  private final Locality locality;
+
   private final SegmentCache cache;
   private final RecordRequests requests;
   private final SymbolReceiver receiver;
@@ -69,7 +66,6 @@ public final class RecordStore {
       LocalTimer timer,
       ProtocolClock clock,
       Counters counters,
-      Locality locality,
       SegmentCache cache,
       RecordRequests requests,
       SymbolReceiver receiver) {
@@ -77,7 +73,7 @@ public final class RecordStore {
     this.timer = timer;
     this.clock = clock;
     this.counters = counters;
-    this.locality = locality;
+
     this.cache = cache;
     this.requests = requests;
     this.receiver = receiver;
@@ -129,23 +125,18 @@ public final class RecordStore {
    * asked.
    */
   public void onBeacon(FrameBody.Beacon beacon) {
-    long delayUs = 2 * locality.getSymbolGapUs();
+
     if (beacon.directoryVersion() > directory.version()) {
       requests.requestRecord(
           new RecordKey(RecordKey.Kind.DIRECTORY, directory.version()),
-          delayUs,
-          Times.FOREVER_US,
-          REQUEST_LIFETIME_US);
+          RecordRequests.Route.RADIO_ONLY);
     } else if (beacon.clipSequence() > catalogue.getSequence()) {
       int sequence =
           Math.max(catalogue.getSequence(), beacon.clipSequence() - ClipEntry.SYNCHRONISED_COUNT)
               + 1;
       int missing = catalogue.findRecord(sequence) == null ? sequence : beacon.clipSequence();
       requests.requestRecord(
-          new RecordKey(RecordKey.Kind.CLIP, missing),
-          delayUs,
-          Times.FOREVER_US,
-          REQUEST_LIFETIME_US);
+          new RecordKey(RecordKey.Kind.CLIP, missing), RecordRequests.Route.RADIO_ONLY);
     }
   }
 
@@ -161,7 +152,7 @@ public final class RecordStore {
 
   /** Asks the edge for the current entry of a clip. A neighbour's copy could be outdated. */
   public void lookUpClip(String name) {
-    requests.requestRecord(RecordKey.forClipName(name), Times.FOREVER_US, 0, REQUEST_LIFETIME_US);
+    requests.requestRecord(RecordKey.forClipName(name), RecordRequests.Route.TOWER_ONLY);
   }
 
   /** Applies {@code record} and returns true if it is new and the origin signed it. */
@@ -247,9 +238,7 @@ public final class RecordStore {
     if (record.getKeyIndex() > rotationCount) {
       requests.requestRecord(
           new RecordKey(RecordKey.Kind.ROTATION, rotationCount),
-          0,
-          fromEdge ? 0 : 400_000,
-          REQUEST_LIFETIME_US);
+          fromEdge ? RecordRequests.Route.TOWER_FIRST : RecordRequests.Route.RADIO_FIRST);
       return false;
     }
     if (timer.getNowUs() / 1_000_000 != failureSecond) {

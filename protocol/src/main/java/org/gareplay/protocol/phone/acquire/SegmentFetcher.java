@@ -1,236 +1,203 @@
 package org.gareplay.protocol.phone.acquire;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.gareplay.protocol.phone.clock.LocalTimer;
-import org.gareplay.protocol.phone.link.DutyBudget;
-import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.GenerationState;
+import org.gareplay.protocol.phone.store.Need;
 import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.wire.Counters;
 
-/** Obtains saved segments from the heads in range, merging its requests with those it overhears. */
+/**
+ * The ladder for saved segments. Heads in range fetch what a replay request names, and feedback
+ * completes it. If they arrive more slowly than they play, members' caches and the edge are asked
+ * too.
+ */
 public final class SegmentFetcher {
-  private static final long REQUEST_RETRY_US = 1_200_000;
-  private static final long REQUEST_WINDOW_US = 150_000;
-  private static final long MANIFEST_REQUEST_LIFETIME_US = 3_000_000;
+  private static final long RENEWAL_US = FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
 
-  /** A cluster that misses a request withholds its share, and no phone can decode without it. */
-  private static final int REQUEST_COPY_COUNT = 3;
+  /** A cluster that misses a request withholds its share; see journal/replay-start.md. */
+  private static final int COPY_COUNT = 3;
 
-  /** Longer than a fade, so that the copies are lost independently. */
-  private static final long REQUEST_COPY_INTERVAL_US = 60_000;
-
-  /** Without any progress for this long, members' caches and the tower are asked too. */
-  private static final long STALL_TIMEOUT_US = 2_500_000;
-
-  private static final long DIRECT_RETRY_US = 400_000;
-  private static final int MAX_OVERHEARD_COUNT = 64;
+  private static final int MAX_OVERHEARD_COUNT = 4 * FrameBody.ReplayRequest.MAX_PART_COUNT;
 
   private record OverheardRequest(long generationMask, long heardAtUs) {}
 
   private final LocalTimer timer;
-  private final SplittableRandom random;
   private final Counters counters;
   private final Locality locality;
   private final FrameSender sender;
-  private final DutyBudget duty;
-  private final FeedbackBackoff backoff;
+  private final Ladder ladder;
   private final SegmentCache cache;
-  private final RecordRequests requests;
-  private final EdgeSelector edge;
+  private final RecordRequests records;
+  private final DirectRequests direct;
   private final HeadActivity heads;
   private final Consumer<FrameBody.ReplayRequest> localHead;
   private final Map<SegmentId, OverheardRequest> overheard = new LinkedHashMap<>();
+  private final Need need = new Need();
+  private final Deque<FrameBody.ReplayRequest> copies = new ArrayDeque<>();
   private List<SegmentId> segments = Collections.emptyList();
-  private long requestDueUs = Times.FOREVER_US;
-  private List<FrameBody.ReplayRequest> sentRequests = Collections.emptyList();
-  private int remainingCopyCount;
   private long copyDueUs = Times.FOREVER_US;
-  private long progressAtUs;
-  private long directRequestDueUs = Times.NEVER_US;
+
+  /** Advances by the duration of each completed segment, but never beyond the present. */
+  private long fetchedUntilUs;
+
+  private boolean late;
 
   /**
    * Creates a fetcher that also passes its requests to {@code localHead}, which cannot hear them.
    */
   public SegmentFetcher(
       LocalTimer timer,
-      SplittableRandom random,
       Counters counters,
       Locality locality,
       FrameSender sender,
-      DutyBudget duty,
-      FeedbackBackoff backoff,
+      Ladder ladder,
       SegmentCache cache,
-      RecordRequests requests,
-      EdgeSelector edge,
+      RecordRequests records,
+      DirectRequests direct,
       HeadActivity heads,
       Consumer<FrameBody.ReplayRequest> localHead) {
     this.timer = timer;
-    this.random = random;
     this.counters = counters;
     this.locality = locality;
     this.sender = sender;
-    this.duty = duty;
-    this.backoff = backoff;
+    this.ladder = ladder;
     this.cache = cache;
-    this.requests = requests;
-    this.edge = edge;
+    this.records = records;
+    this.direct = direct;
     this.heads = heads;
     this.localHead = localHead;
   }
 
   /** Returns whether {@code segment} is the most urgent one and the heads are not delivering it. */
   public boolean needsMembers(SegmentId segment) {
-    return segments.indexOf(segment) == 0 && (isStalled() || !heads.isCovering());
+    return !segments.isEmpty() && segments.get(0).equals(segment) && (late || !heads.isCovering());
   }
 
   /** Returns whether this phone or a neighbour is asking for {@code segment}. */
   public boolean isRequested(SegmentId segment) {
     OverheardRequest request = overheard.get(segment);
-    return request != null && timer.getNowUs() - request.heardAtUs < 2 * STALL_TIMEOUT_US;
+    return request != null && timer.getNowUs() - request.heardAtUs < 4 * RENEWAL_US;
   }
 
   public long getRequestDueUs() {
-    return Math.min(requestDueUs, copyDueUs);
-  }
-
-  private boolean isStalled() {
-    return timer.getNowUs() - progressAtUs > STALL_TIMEOUT_US;
+    return Math.min(need.radioDueUs, copyDueUs);
   }
 
   public void onReplayRequest(FrameBody.ReplayRequest request) {
-    overheard.merge(
-        request.segment(),
-        new OverheardRequest(request.generationMask(), timer.getNowUs()),
-        (previous, latest) ->
-            timer.getNowUs() - previous.heardAtUs < REQUEST_RETRY_US / 2
-                ? new OverheardRequest(
-                    previous.generationMask | latest.generationMask, previous.heardAtUs)
-                : latest);
-    if (overheard.size() > MAX_OVERHEARD_COUNT) {
-      overheard.remove(overheard.keySet().iterator().next());
+    for (FrameBody.ReplayRequest.Part part : request.parts()) {
+      overheard.merge(
+          part.segment(),
+          new OverheardRequest(part.generationMask(), timer.getNowUs()),
+          (previous, latest) ->
+              timer.getNowUs() - previous.heardAtUs < RENEWAL_US / 2
+                  ? new OverheardRequest(
+                      previous.generationMask | latest.generationMask, previous.heardAtUs)
+                  : latest);
+      if (overheard.size() > MAX_OVERHEARD_COUNT) {
+        overheard.remove(overheard.keySet().iterator().next());
+      }
     }
   }
 
   /** Works on {@code neededSegments}, most urgent first, until the next call. */
   public void fetchSegments(List<SegmentId> neededSegments) {
-    progressAtUs = segments.isEmpty() ? timer.getNowUs() : progressAtUs;
+    updateSchedule();
     segments = neededSegments;
-    List<FrameBody.ReplayRequest> unrequested = new ArrayList<>();
-    for (SegmentId id : segments) {
-      long mask = getMissingMask(id);
-      OverheardRequest known = overheard.get(id);
-      if (known != null && timer.getNowUs() - known.heardAtUs < REQUEST_RETRY_US) {
-        mask &= ~known.generationMask;
-      }
-      if (mask != 0) {
-        unrequested.add(new FrameBody.ReplayRequest(id, mask));
-      }
-    }
-    if (unrequested.isEmpty()) {
-      requestDueUs = Times.FOREVER_US;
-    } else if (requestDueUs == Times.FOREVER_US) {
-      requestDueUs =
-          timer.getNowUs() + backoff.drawDelayUs(timer.getNowUs(), REQUEST_WINDOW_US, 10);
-    }
-    if (timer.pollDeadline(requestDueUs)) {
-      requestDueUs = Times.FOREVER_US;
-      sentRequests = unrequested;
-      // In a dense venue, dozens of clusters hear a request, and a missing share is small.
-      remainingCopyCount = locality.isDense() ? 1 : REQUEST_COPY_COUNT;
-      copyDueUs = timer.getNowUs();
-      unrequested.forEach(this::onReplayRequest);
-      unrequested.forEach(localHead);
-    }
-    if (timer.pollDeadline(copyDueUs)) {
-      broadcastRequests();
-    }
-    if (!segments.isEmpty()
-        && isStalled()
-        && duty.hasMobileData()
-        && timer.pollDeadline(directRequestDueUs)) {
-      requestDirectDownload();
-    }
-  }
-
-  private void broadcastRequests() {
-    for (FrameBody.ReplayRequest request : sentRequests) {
-      // Full power: every cluster that this phone hears must contribute its share.
-      sender.sendControlFrame(request, sender.getProfile().maxPowerDbm());
-      counters.increment("replay_requests_sent");
-    }
-    copyDueUs =
-        --remainingCopyCount > 0 ? timer.getNowUs() + REQUEST_COPY_INTERVAL_US : Times.FOREVER_US;
-  }
-
-  /** Returns the generations that feedback would not ask for, or has failed to complete. */
-  private long getMissingMask(SegmentId id) {
-    SegmentState segment = cache.findSegment(id);
-    if (segment == null || segment.getManifest() == null) {
-      requests.requestRecord(
-          RecordKey.forManifest(id),
-          edge.isConnected() ? REQUEST_RETRY_US : 0,
-          0,
-          MANIFEST_REQUEST_LIFETIME_US);
-      return 0;
-    }
-    long mask = 0;
-    for (GenerationState generation : segment.generations) {
-      int heldCount = generation.symbolCount - generation.getDeficit();
-      if (heldCount > generation.fetchedSymbolCount
-          && generation.headFrameCount > 0
-          && generation.directRequestAtUs == Times.NEVER_US) {
-        progressAtUs = timer.getNowUs();
-      }
-      generation.fetchedSymbolCount =
-          Math.max(generation.buffer == null ? 0 : generation.fetchedSymbolCount, heldCount);
-      if (!generation.complete) {
-        cache.activateGeneration(generation);
-        boolean arriving =
-            generation.buffer != null
-                && timer.getNowUs() - generation.progressAtUs < REQUEST_RETRY_US / 2;
-        // Feedback repairs a small deficit only if a phone in range holds the generation. Partial
-        // holders may keep sending symbols that add nothing.
-        boolean unrepaired =
-            isStalled()
-                && id.equals(segments.get(0))
-                && timer.getNowUs()
-                        - Math.min(generation.progressAtUs, progressAtUs + 2 * STALL_TIMEOUT_US)
-                    > STALL_TIMEOUT_US;
-        mask |=
-            unrepaired || (!arriving && !generation.isRepairable())
-                ? 1L << generation.info.index()
-                : 0;
-      }
-    }
-    return mask;
-  }
-
-  private void requestDirectDownload() {
-    directRequestDueUs =
-        timer.getNowUs() + DIRECT_RETRY_US / 2 + Times.drawDelayUs(random, DIRECT_RETRY_US);
+    List<FrameBody.ReplayRequest.Part> parts = new ArrayList<>();
     for (SegmentId id : segments) {
       SegmentState segment = cache.findSegment(id);
-      for (GenerationState generation :
-          segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
-        if (!generation.complete) {
-          edge.sendMessage(generation.createDirectRequest(timer.getNowUs()));
-          return;
-        }
+      if (segment == null || segment.getManifest() == null) {
+        records.requestRecord(RecordKey.forManifest(id), RecordRequests.Route.TOWER_FIRST);
+        continue;
+      }
+      segment.generations.stream()
+          .filter(generation -> !generation.complete)
+          .forEach(cache::activateGeneration);
+      long mask = getUnrequestedMask(segment);
+      if (mask != 0 && parts.size() < FrameBody.ReplayRequest.MAX_PART_COUNT) {
+        parts.add(new FrameBody.ReplayRequest.Part(id, mask));
       }
     }
+    if (timer.pollDeadline(
+        ladder.scheduleRadioRequest(
+            need, parts.isEmpty() ? Times.FOREVER_US : timer.getNowUs(), parts.size()))) {
+      ladder.recordRadioRequest(need, 0);
+      FrameBody.ReplayRequest request = new FrameBody.ReplayRequest(parts);
+      onReplayRequest(request);
+      localHead.accept(request);
+      copies.addAll(Collections.nCopies(COPY_COUNT, request));
+      copyDueUs = Math.min(copyDueUs, timer.getNowUs());
+    }
+    if (timer.pollDeadline(copyDueUs)) {
+      // Full power: every cluster that this phone hears must contribute its share.
+      sender.sendControlFrame(copies.removeFirst(), sender.getProfile().maxPowerDbm());
+      ladder.countRequest(sender.getPhoneId(), true);
+      counters.increment("replay_requests_sent");
+      copyDueUs =
+          copies.isEmpty()
+              ? Times.FOREVER_US
+              : timer.getNowUs() + locality.getSymbolGapUs() / copies.size();
+    }
+    if (late) {
+      direct.needSavedSegments(
+          segments.stream().map(cache::findSegment).filter(Objects::nonNull).iterator());
+    }
+  }
+
+  /** Heads get time for a lost request and its renewal, and then as long as the video lasts. */
+  private void updateSchedule() {
+    long firstDurationUs = 0;
+    for (SegmentId id : segments) {
+      SegmentState segment = cache.findSegment(id);
+      Manifest manifest = segment == null ? null : segment.getManifest();
+      if (segment != null && manifest != null) {
+        fetchedUntilUs += segment.isComplete(false) ? 1000L * manifest.durationMs() : 0;
+        firstDurationUs = firstDurationUs == 0 ? 1000L * manifest.durationMs() : firstDurationUs;
+      }
+    }
+    long slackUs = Ladder.ESCALATION_STALL_COUNT * RENEWAL_US + firstDurationUs;
+    long lagUs =
+        segments.isEmpty()
+            ? 0
+            : Math.max(0, Math.min(2 * slackUs, timer.getNowUs() - fetchedUntilUs));
+    fetchedUntilUs = timer.getNowUs() - lagUs;
+    late = lagUs > slackUs;
+  }
+
+  /**
+   * Returns the generations that feedback does not complete, and that nobody has just asked for.
+   */
+  private long getUnrequestedMask(SegmentState segment) {
+    long mask = 0;
+    for (GenerationState generation : segment.generations) {
+      boolean arriving =
+          generation.buffer != null && timer.getNowUs() - generation.progressAtUs < RENEWAL_US / 2;
+      // Feedback repairs a small deficit only if a phone in range holds the generation.
+      boolean unrepaired = late && generation.need.stallCount > Ladder.ESCALATION_STALL_COUNT;
+      if (!generation.complete && (unrepaired || (!arriving && !generation.isRepairable()))) {
+        mask |= 1L << generation.info.index();
+      }
+    }
+    OverheardRequest known = overheard.get(segment.id);
+    return known != null && timer.getNowUs() - known.heardAtUs < RENEWAL_US
+        ? mask & ~known.generationMask
+        : mask;
   }
 }

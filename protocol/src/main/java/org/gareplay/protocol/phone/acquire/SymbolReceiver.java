@@ -36,7 +36,7 @@ public final class SymbolReceiver {
   private static final int HEAD_OFFENCE_THRESHOLD = 4;
 
   private static final double MIN_BLAME_SHARE = 0.5;
-  private static final long OFFENCE_TIMEOUT_US = 5_000_000;
+  static final long OFFENCE_TIMEOUT_US = 5_000_000;
   private static final int MAX_OFFENDER_COUNT = 64;
 
   private record UnknownSymbol(FrameBody.Data data, int senderId, long receivedAtUs) {}
@@ -63,6 +63,7 @@ public final class SymbolReceiver {
       Locality locality,
       SegmentCache cache,
       RecordRequests requests,
+      Ladder ladder,
       Consumer<GenerationState> completionListener) {
     this.engine = engine;
     this.timer = timer;
@@ -70,7 +71,7 @@ public final class SymbolReceiver {
     this.locality = locality;
     this.cache = cache;
     this.requests = requests;
-    checksumRequests = new ChecksumRequests(timer);
+    checksumRequests = new ChecksumRequests(timer, locality, ladder);
     this.completionListener = completionListener;
   }
 
@@ -106,20 +107,29 @@ public final class SymbolReceiver {
       counters.increment("symbols_malformed");
       return null;
     }
+    measureDelay(generation, data.proactive());
     generation.countFrame(frame.fromHead());
     addSymbol(generation, data, frame.senderId(), timer.getNowUs());
     return generation;
   }
 
+  private void measureDelay(GenerationState generation, boolean proactive) {
+    if (proactive) {
+      if (generation.proactiveAtUs != Times.NEVER_US) {
+        locality.addSymbolGap(timer.getNowUs() - generation.proactiveAtUs);
+      }
+      generation.proactiveAtUs = timer.getNowUs();
+    } else if (!generation.complete && generation.progressAtUs < generation.need.requestedAtUs) {
+      locality.addRepairDelay(timer.getNowUs() - generation.need.requestedAtUs);
+    }
+  }
+
   private void holdUnknownSymbol(int senderId, FrameBody.Data data) {
     UnknownSymbol previous = unknownSymbols.peekLast();
     if (previous != null && previous.data.generationId() == data.generationId()) {
-      long gapUs = locality.getSymbolGapUs();
       requests.requestRecord(
           new RecordKey(RecordKey.Kind.GENERATION, data.generationId()),
-          2 * gapUs,
-          Times.FOREVER_US,
-          UNKNOWN_SYMBOL_TIMEOUT_US);
+          RecordRequests.Route.RADIO_ONLY);
     }
     if (unknownSymbols.size() == MAX_UNKNOWN_SYMBOL_COUNT) {
       unknownSymbols.removeFirst();
@@ -182,6 +192,7 @@ public final class SymbolReceiver {
     if (result != GenerationBuffer.AddResult.ACCEPTED) {
       return;
     }
+
     generation.progressAtUs = timer.getNowUs();
     timer.scheduleTimer(timer.getNowUs() + locality.getSymbolGapUs());
     decodeGeneration(generation, buffer);

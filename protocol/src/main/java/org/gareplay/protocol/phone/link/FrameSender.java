@@ -1,6 +1,5 @@
 package org.gareplay.protocol.phone.link;
 
-import org.gareplay.protocol.airtime.PlanningModel;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
@@ -11,8 +10,11 @@ import org.gareplay.protocol.radio.Rate;
 
 /** Stamps frames with the phone's identity and clock, and queues them on the radio. */
 public final class FrameSender {
-  /** In a dense venue feedback only needs to overcome this path loss, which is about 15 m. */
-  private static final double LOCAL_PATH_LOSS_DB = 82;
+  /** These blocks have enough turns to repair for a phone; farther ones reach it too seldom. */
+  private static final int LOCAL_BLOCK_COUNT = 12;
+
+  /** Halves the number of phones in range at a path-loss exponent of 3. */
+  private static final double HALVING_DB = 4.5;
 
   private final int phoneId;
   private final PhoneHost host;
@@ -50,17 +52,37 @@ public final class FrameSender {
     return host.getRadioProfile().limitRate(Rate.MBPS_18);
   }
 
-  /** Returns the power for frames that only the sender's neighbourhood needs to hear. */
+  /** Returns the power for frames that only the nearest blocks need to hear. */
   public int getLocalPowerDbm() {
-    RadioProfile radio = host.getRadioProfile();
-    double localDbm = radio.getNoiseDbm() + PlanningModel.DETECTION_SNR_DB + LOCAL_PATH_LOSS_DB;
-    return locality.isDense() ? (int) Math.min(radio.maxPowerDbm(), localDbm) : radio.maxPowerDbm();
+    return getRequestPowerDbm(0);
+  }
+
+  /** Returns the number of blocks that hear a frame at {@link #getLocalPowerDbm}. */
+  public int getLocalBlockCount() {
+    return Math.min(
+        locality.getNearbyBlockCount(),
+        getProfile().powerControl() ? LOCAL_BLOCK_COUNT : Integer.MAX_VALUE);
+  }
+
+  /** Returns a power that reaches the nearest blocks, and twice as many after each stall. */
+  public int getRequestPowerDbm(int stallCount) {
+    double halvingCount =
+        StrictMath.log((double) locality.getNearbyBlockCount() / LOCAL_BLOCK_COUNT)
+            / StrictMath.log(2);
+    return limitPower(
+        getProfile().maxPowerDbm() - (int) (HALVING_DB * (halvingCount - stallCount)));
+  }
+
+  /** Returns the power with which a frame leaves if {@code powerDbm} is requested. */
+  public int limitPower(int powerDbm) {
+    RadioProfile radio = getProfile();
+    return radio.powerControl() ? Math.min(powerDbm, radio.maxPowerDbm()) : radio.maxPowerDbm();
   }
 
   /** Queues a frame, within the limits of the radio. */
   public void sendFrame(FrameBody body, boolean asHead, Rate rate, int powerDbm) {
     RadioProfile radio = host.getRadioProfile();
-    int limitedPowerDbm = Math.min(powerDbm, radio.maxPowerDbm());
+    int limitedPowerDbm = limitPower(powerDbm);
     int clockUs = clock.getFrameClockUs(timer.getNowUs());
     if (asHead) {
       clock.addOverheardClock(timer.getNowUs(), phoneId, clockUs); // As its listeners do.

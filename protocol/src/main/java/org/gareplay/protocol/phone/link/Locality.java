@@ -1,23 +1,34 @@
 package org.gareplay.protocol.phone.link;
 
+import java.util.BitSet;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.venue.VenueMap;
 
-/** The phone's block, and what the venue map says about the blocks around it. */
+/** The phone's block, and what it has measured of the heads around it. */
 public final class Locality {
-  private static final double RADIO_RANGE_M = 45;
-  private static final double LOCAL_RANGE_M = 13;
-  private static final long BASE_SYMBOL_GAP_US = 18_000;
-  private static final long SYMBOL_GAP_PER_BLOCK_US = 2000;
-  private static final int MAX_SPARSE_BLOCK_COUNT = 16;
+  /** One group of pictures, in which every cluster has had turns and every kind of frame. */
+  private static final long WINDOW_US = 2_000_000;
+
+  /** Twice a mean delay is seldom exceeded, and a report that comes too early costs one frame. */
+  private static final int DELAY_FACTOR = 2;
+
+  /** Scheduling delay alone spaces frames this far apart. */
+  private static final long MIN_GAP_US = 15_000;
 
   private final VenueMap venue;
+  private final BitSet heardBlocks = new BitSet();
   private int block;
-  private int nearbyBlockCount;
-  private int localBlockCount;
+  private int nearbyBlockCount = 1;
+  private long windowEndUs = Times.NEVER_US;
+
+  /** Weighted by time, because a phone that waits is more likely to be in a long gap. */
+  private double meanGapUs = MIN_GAP_US;
+
+  private double repairDelayUs = MIN_GAP_US;
 
   public Locality(VenueMap venue, int block) {
     this.venue = venue;
-    setBlock(block);
+    this.block = block;
   }
 
   public VenueMap getVenue() {
@@ -28,37 +39,50 @@ public final class Locality {
     return block;
   }
 
-  /** Returns the number of blocks in radio range according to the venue map, the own included. */
+  public void setBlock(int block) {
+    this.block = block;
+  }
+
+  /** Returns the number of blocks whose heads this phone hears; at least 1. */
   public int getNearbyBlockCount() {
     return nearbyBlockCount;
   }
 
-  /** Returns the number of blocks whose heads hear this phone's feedback. */
-  public int getRepairingBlockCount() {
-    return isDense() ? localBlockCount : nearbyBlockCount;
-  }
-
-  private int countBlocksWithin(double radiusM) {
-    VenueMap.Block centre = venue.blocks().get(block);
-    return (int)
-        venue.blocks().stream().filter(other -> centre.getDistanceM(other) < radiusM).count();
-  }
-
-  public void setBlock(int block) {
-    this.block = block;
-    nearbyBlockCount = countBlocksWithin(RADIO_RANGE_M);
-    localBlockCount = countBlocksWithin(LOCAL_RANGE_M);
-  }
-
-  /**
-   * Returns whether so many clusters are in range that feedback and member repair must stay local.
-   */
-  public boolean isDense() {
-    return nearbyBlockCount > MAX_SPARSE_BLOCK_COUNT;
-  }
-
   /** Returns the longest normal gap between two symbols of a generation that heads are sending. */
   public long getSymbolGapUs() {
-    return BASE_SYMBOL_GAP_US + SYMBOL_GAP_PER_BLOCK_US * nearbyBlockCount;
+    return limitDelay(DELAY_FACTOR * meanGapUs);
+  }
+
+  /** Returns the time after which a request on the radio counts as unanswered. */
+  public long getRepairTimeoutUs() {
+    return limitDelay(DELAY_FACTOR * repairDelayUs) + MIN_GAP_US;
+  }
+
+  /** A tenth of the window leaves several rounds before a deadline, whatever was measured. */
+  private static long limitDelay(double delayUs) {
+    return Math.max(MIN_GAP_US, Math.min(WINDOW_US / 10, (long) delayUs));
+  }
+
+  public void onHeadFrame(long nowUs, int senderBlock) {
+    if (nowUs >= windowEndUs) {
+      windowEndUs = nowUs + WINDOW_US;
+      nearbyBlockCount = Math.max(1, heardBlocks.cardinality());
+      heardBlocks.clear();
+    }
+    if (senderBlock < venue.blocks().size() && !heardBlocks.get(senderBlock)) {
+      heardBlocks.set(senderBlock);
+      nearbyBlockCount = Math.max(nearbyBlockCount, heardBlocks.cardinality());
+    }
+  }
+
+  /** Adds the time between two proactive frames of one generation. */
+  public void addSymbolGap(long gapUs) {
+    double sampleUs = Math.min(gapUs, WINDOW_US / 10);
+    meanGapUs += (sampleUs - meanGapUs) * sampleUs / WINDOW_US;
+  }
+
+  /** Adds the time from a request to its first symbol, with the gain of RFC 6298. */
+  public void addRepairDelay(long delayUs) {
+    repairDelayUs += (Math.min(delayUs, getRepairTimeoutUs()) - repairDelayUs) / 8;
   }
 }

@@ -71,11 +71,13 @@ public final class RadioSurvey {
     if (frame.fromHead() && frame.block() < locality.getVenue().blocks().size()) {
       heardDistanceM.addSample(getDistanceM(frame.block()), MAX_RATE_SAMPLE_COUNT);
     }
+    epochFrameCount++;
     if (Float.isNaN(snrDb)) {
+      // Any head that is heard may be near, which contradicts the map only for a distant block.
+      recordBlock(frame, Math.nextDown(NEARBY_LOSS_DB));
       return;
     }
     double lossDb = Math.max(30, Math.min(120, frame.powerDbm() - snrDb - sender.getNoiseDbm()));
-    epochFrameCount++;
     if (!frame.fromHead()) {
       if (frame.body() instanceof FrameBody.Beacon) {
         squaredDistance.addSample(StrictMath.pow(10, lossDb / 15), MAX_SPREAD_SAMPLE_COUNT);
@@ -89,8 +91,12 @@ public final class RadioSurvey {
           ((snrDb >= RATES[index].getRequiredSnrDb() ? 1 : 0) - successShares[index])
               / rateSampleCount;
     }
-    List<VenueMap.Block> blocks = locality.getVenue().blocks();
-    if (frame.block() < blocks.size()
+    recordBlock(frame, lossDb);
+  }
+
+  private void recordBlock(Frame frame, double lossDb) {
+    if (frame.fromHead()
+        && frame.block() < locality.getVenue().blocks().size()
         && lossDb < NEARBY_LOSS_DB
         && (frame.block() == locality.getBlock() || lossDbByBlock.size() < MAX_BLOCK_COUNT)) {
       lossDbByBlock
@@ -124,12 +130,15 @@ public final class RadioSurvey {
   /**
    * Returns the block to belong to: another one only if the own block's heads have become distant.
    */
-  public int selectBlock() {
+  public int selectBlock(boolean covered) {
     int ownBlock = locality.getBlock();
-    if (timer.getNowUs() - blockEpochStartUs < (locality.isDense() ? 2 : 1) * BLOCK_EPOCH_US) {
+    // The epoch is doubled while the heads of an average block have been heard too seldom.
+    boolean sampled =
+        epochFrameCount >= 2 * MIN_BLOCK_SAMPLE_COUNT * locality.getNearbyBlockCount();
+    if (timer.getNowUs() - blockEpochStartUs < (sampled ? 1 : 2) * BLOCK_EPOCH_US) {
       return ownBlock;
     }
-    boolean remote = lossDbByBlock.isEmpty() && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
+    boolean remote = !covered && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
     // A count, not a mean: forged weak frames must not outweigh the real heads.
     lossDbByBlock.values().removeIf(lossDb -> lossDb.count < MIN_BLOCK_SAMPLE_COUNT);
     boolean ownHeadsNearby = lossDbByBlock.remove(ownBlock) != null;
@@ -151,7 +160,10 @@ public final class RadioSurvey {
     List<VenueMap.Block> blocks = locality.getVenue().blocks();
     VenueMap.Block own = blocks.get(locality.getBlock());
     return lossDbByBlock.entrySet().stream()
-        .min(Comparator.comparingDouble(entry -> entry.getValue().value))
+        .min(
+            Map.Entry.comparingByValue(
+                Comparator.<Mean>comparingDouble(mean -> mean.value)
+                    .thenComparingInt(mean -> -mean.count)))
         .filter(
             entry ->
                 getDistanceM(entry.getKey()) > ADJACENT_DISTANCE_M

@@ -10,9 +10,10 @@ import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.phone.acquire.DeliveryMeter;
-import org.gareplay.protocol.phone.acquire.FeedbackBackoff;
+import org.gareplay.protocol.phone.acquire.DirectRequests;
 import org.gareplay.protocol.phone.acquire.FeedbackSender;
 import org.gareplay.protocol.phone.acquire.HeadActivity;
+import org.gareplay.protocol.phone.acquire.Ladder;
 import org.gareplay.protocol.phone.acquire.LiveRequests;
 import org.gareplay.protocol.phone.acquire.RecordRequests;
 import org.gareplay.protocol.phone.acquire.RecordStore;
@@ -30,6 +31,7 @@ import org.gareplay.protocol.phone.link.RadioSurvey;
 import org.gareplay.protocol.phone.playout.LivePlayout;
 import org.gareplay.protocol.phone.playout.ReplayPlayout;
 import org.gareplay.protocol.phone.relay.HeadRelay;
+import org.gareplay.protocol.phone.relay.HeadRepair;
 import org.gareplay.protocol.phone.relay.MemberRelay;
 import org.gareplay.protocol.phone.session.HeadRole;
 import org.gareplay.protocol.phone.session.RadioCheckResponder;
@@ -50,7 +52,8 @@ import org.jspecify.annotations.Nullable;
 public final class Phone implements PhoneNode {
   private static final long MAX_TIMER_INTERVAL_US = 500_000;
 
-  private static final int DENSE_SAMPLING_INTERVAL = 7;
+  /** The radio estimates need no more control frames than this many blocks send. */
+  private static final int SAMPLED_BLOCK_COUNT = 12;
 
   private final PhoneListener listener;
   private final LocalTimer timer;
@@ -59,7 +62,8 @@ public final class Phone implements PhoneNode {
   private final Locality locality;
   private final FrameSender sender;
   private final DutyBudget duty;
-  private final FeedbackBackoff backoff;
+  private final Ladder ladder;
+  private final DirectRequests direct;
   private final SegmentCache cache;
   private final RecordRequests requests;
   private final SymbolReceiver receiver;
@@ -69,6 +73,7 @@ public final class Phone implements PhoneNode {
 
   private final EdgeSelector edge;
   private final HeadRelay headRelay;
+  private final HeadRepair headRepair;
   private final HeadRole head;
   private final MemberRelay relay;
   private final LivePlayout live;
@@ -97,20 +102,29 @@ public final class Phone implements PhoneNode {
     sender = new FrameSender(config.ticket().phoneId(), host, timer, clock, locality);
     duty = new DutyBudget(host);
     SplittableRandom random = new SplittableRandom(config.randomSeed());
-    backoff = new FeedbackBackoff(random);
+    edge = new EdgeSelector(host, timer, random, counters, locality, duty, this::onEdgeSelected);
+    heads = new HeadActivity(timer);
+    ladder =
+        new Ladder(timer, random, locality, heads, edge.getRoundTrip(), this::getPlayoutDelayUs);
+    direct = new DirectRequests(timer, ladder, duty, edge);
     cache =
         new SegmentCache(config, engine, timer, clock, counters, locality, store, this::isNeeded);
-    requests = new RecordRequests(timer, locality, backoff);
+    requests = new RecordRequests(timer, locality, ladder, edge);
     receiver =
         new SymbolReceiver(
-            engine, timer, counters, locality, cache, requests, this::onGenerationCompleted);
+            engine,
+            timer,
+            counters,
+            locality,
+            cache,
+            requests,
+            ladder,
+            this::onGenerationCompleted);
     records =
         new RecordStore(
-            config, listener, engine, timer, clock, counters, locality, cache, requests, receiver);
+            config, listener, engine, timer, clock, counters, cache, requests, receiver);
     survey = new RadioSurvey(timer, locality, sender);
-    heads = new HeadActivity(timer);
 
-    edge = new EdgeSelector(host, timer, random, counters, locality, duty, this::onEdgeSelected);
     deliveryMeter = new DeliveryMeter(timer, clock, random, edge);
     headRelay =
         new HeadRelay(
@@ -129,25 +143,23 @@ public final class Phone implements PhoneNode {
     head = new HeadRole(timer, locality, sender, edge, records, receiver, headRelay);
     relay =
         new MemberRelay(
-            engine, timer, clock, random, counters, locality, sender, duty, backoff, cache, records,
+            engine, timer, clock, random, counters, locality, sender, duty, ladder, cache, records,
             receiver);
-    LiveRequests liveRequests =
-        new LiveRequests(timer, random, locality, duty, cache, records, requests, edge, heads);
+    headRepair = new HeadRepair(timer, locality, sender, edge, cache, records, direct, headRelay);
+    LiveRequests liveRequests = new LiveRequests(timer, direct, cache, requests, edge, heads);
     live = new LivePlayout(listener, timer, clock, cache, records, liveRequests);
     fetcher =
         new SegmentFetcher(
             timer,
-            random,
             counters,
             locality,
             sender,
-            duty,
-            backoff,
+            ladder,
             cache,
             requests,
-            edge,
+            direct,
             heads,
-            headRelay::onReplayRequest);
+            headRepair::onReplayRequest);
     replays = new ReplayPlayout(listener, timer, cache, records, fetcher);
     feedback =
         new FeedbackSender(
@@ -156,11 +168,11 @@ public final class Phone implements PhoneNode {
             counters,
             locality,
             sender,
-            backoff,
+            ladder,
             cache,
             requests,
             heads,
-            this::getNeed);
+            this::getDemand);
     reporter =
         new StatusReporter(
             config, timer, random, locality, sender, duty, edge, records, survey, heads, live,
@@ -171,15 +183,19 @@ public final class Phone implements PhoneNode {
     timeRelay = new TimeRelay(config, timer, clock, random, counters, sender, duty, edge, heads);
   }
 
+  private long getPlayoutDelayUs() {
+    return 1000L * records.getDirectory().playoutDelayMs();
+  }
+
   private boolean isNeeded(SegmentId segment) {
     return live.isNeeded(segment) || replays.isNeeded(segment);
   }
 
-  private FeedbackSender.Need getNeed(SegmentId segment) {
+  private FeedbackSender.Demand getDemand(SegmentId segment) {
     if (live.isNeeded(segment) || fetcher.needsMembers(segment)) {
-      return FeedbackSender.Need.ALL;
+      return FeedbackSender.Demand.ALL;
     }
-    return replays.isNeeded(segment) ? FeedbackSender.Need.REPAIR : FeedbackSender.Need.NONE;
+    return replays.isNeeded(segment) ? FeedbackSender.Demand.REPAIR : FeedbackSender.Demand.NONE;
   }
 
   private void onEdgeSelected() {
@@ -195,6 +211,7 @@ public final class Phone implements PhoneNode {
   @Override
   public void start(long nowUs) {
     beginCommand(nowUs);
+    heads.start();
     reporter.start();
   }
 
@@ -214,10 +231,13 @@ public final class Phone implements PhoneNode {
       return;
     }
     float snrDb = rssiDbm - sender.getNoiseDbm();
-    // A dense venue has far more control frames than the estimates need.
+    if (frame.fromHead()) {
+      locality.onHeadFrame(nowUs, frame.block());
+    }
     boolean sampled =
         !(frame.body() instanceof FrameBody.Data)
-            && (!locality.isDense() || controlFrameCount++ % DENSE_SAMPLING_INTERVAL == 0);
+            && controlFrameCount++ % (1 + locality.getNearbyBlockCount() / SAMPLED_BLOCK_COUNT)
+                == 0;
     if (sampled) {
       survey.onControlFrame(frame, snrDb);
     }
@@ -247,12 +267,12 @@ public final class Phone implements PhoneNode {
 
   private void onDataFrame(Frame frame, FrameBody.Data data, float snrDb) {
     GenerationState generation = receiver.onDataFrame(frame, data);
-    relay.onDataFrame(frame, generation, snrDb);
-    if (generation != null && frame.fromHead()) {
-      heads.onDataFrame(generation.getUrgency(timer.getNowUs()));
-
-    } else if (generation != null && generation.progressAtUs == timer.getNowUs()) {
-      generation.relay.onHolderHeard(timer.getNowUs(), frame.senderId(), snrDb, true);
+    relay.onDataFrame(frame);
+    if (generation != null) {
+      heads.onDataFrame(generation, frame.fromHead());
+      if (!frame.fromHead() && generation.progressAtUs == timer.getNowUs()) {
+        generation.relay.onHolderHeard(frame.senderId(), snrDb, true);
+      }
     }
   }
 
@@ -266,12 +286,12 @@ public final class Phone implements PhoneNode {
       relay.onRecordOverheard(copy.record(), frame.fromHead());
       onRecord(copy.record(), false);
     } else if (body instanceof FrameBody.Feedback report) {
-      backoff.onRequestOverheard(timer.getNowUs(), frame.senderId());
+      ladder.countRequest(frame.senderId(), false);
       feedback.onFeedback(report);
       if (!head.isActive()) {
-        relay.onFeedback(report, snrDb);
+        relay.onFeedback(frame, report, snrDb);
       } else if (answeredRequests.addFrame(frame)) {
-        headRelay.onFeedback(report);
+        headRepair.onFeedback(report);
       }
     } else if (body instanceof FrameBody.Beacon beacon) {
       records.onBeacon(beacon);
@@ -281,11 +301,11 @@ public final class Phone implements PhoneNode {
 
     } else if (body instanceof FrameBody.Offer offer && !receiver.isExcluded(frame)) {
       feedback.onOffer(frame.senderId(), offer, snrDb);
-      relay.onOfferOverheard(offer, snrDb);
+      relay.onOfferOverheard(offer);
     } else if (body instanceof FrameBody.ReplayRequest request) {
-      backoff.onRequestOverheard(timer.getNowUs(), frame.senderId());
+      ladder.countRequest(frame.senderId(), false);
       fetcher.onReplayRequest(request);
-      headRelay.onReplayRequest(request);
+      headRepair.onReplayRequest(request);
     }
   }
 
@@ -325,6 +345,9 @@ public final class Phone implements PhoneNode {
       if (generation != null) {
         stripe.symbols().forEach(symbol -> receiver.onTowerSymbol(generation, symbol));
         headRelay.onStripe(generation, stripe);
+        if (stripe.quota() == 0 && !stripe.live()) {
+          direct.onSymbols(generation);
+        }
       }
     } else if (message instanceof DownlinkMessage.Checksums checksums) {
       receiver.onChecksums(checksums);
@@ -359,7 +382,7 @@ public final class Phone implements PhoneNode {
     timer.setNowUs(nowUs);
     timer.resetTimer(nowUs + MAX_TIMER_INTERVAL_US);
     head.onTimer();
-    int block = survey.selectBlock();
+    int block = survey.selectBlock(heads.isCovering());
     if (block != locality.getBlock()) {
       locality.setBlock(block);
       head.onDismissed();
@@ -374,7 +397,7 @@ public final class Phone implements PhoneNode {
     if (edge.isConnected()) {
       records.lookUpUnconfirmedClips();
     }
-    requests.onTimer(edge::sendMessage);
+
     feedback.onTimer();
     relay.onTimer();
     receiver.onTimer(edge::sendMessage);
@@ -386,10 +409,13 @@ public final class Phone implements PhoneNode {
   /** Feeds each generation whose first feedback round is over to the adaptive estimates. */
   private void assessGenerations() {
     for (GenerationState generation : cache.getActiveGenerations()) {
+      // Heads may still be sending a complete generation, and may not have begun another.
+      long waitUs = generation.complete ? 3 * locality.getSymbolGapUs() : getPlayoutDelayUs() / 2;
       if (!generation.assessed
-          && timer.getNowUs() - generation.progressAtUs > 200_000 + 5 * locality.getSymbolGapUs()) {
+          && timer.getNowUs() - Math.max(generation.progressAtUs, generation.proactiveAtUs)
+              > waitUs) {
         generation.assessed = true;
-        if (generation.getUrgency(timer.getNowUs()) == Urgency.LIVE_KEY
+        if (generation.getUrgency(timer.getNowUs()) != Urgency.REPLAY
             && generation.segment.id.streamId() == live.getStreamId()) {
           heads.recordCoverage(generation);
         }

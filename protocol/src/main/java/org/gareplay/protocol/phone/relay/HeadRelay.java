@@ -1,7 +1,7 @@
 package org.gareplay.protocol.phone.relay;
 
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.acquire.DeliveryMeter;
@@ -15,9 +15,6 @@ import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
-import org.gareplay.protocol.phone.store.SegmentState;
-import org.gareplay.protocol.radio.Deficit;
-import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SignedRecord;
@@ -31,13 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class HeadRelay {
   /** After a handover, the former head transmits what it still holds for at most this long. */
   private static final long DRAIN_US = 2_500_000;
-
-  /** A head sends at most this multiple of an equal share of repair; some heads miss a request. */
-  private static final double REPAIR_SHARE_FACTOR = 1.6;
-
-  private static final long DIRECT_REQUEST_RETRY_US = 300_000;
-  private static final long REPLAY_RESUPPLY_US = 3_000_000;
-  private static final long REPLAY_FORWARD_INTERVAL_US = 10_000;
 
   /** A phone without a tower link repeats its request several times within this. */
   private static final long OVERHEARD_DEMAND_US = 4_700_000;
@@ -60,7 +50,7 @@ public final class HeadRelay {
 
   private boolean active;
   private long drainUntilUs;
-  private long replayAllowanceUs = Times.NEVER_US;
+
   private int reportedEpoch;
 
   public HeadRelay(
@@ -157,7 +147,6 @@ public final class HeadRelay {
   public void onHeartbeatSent(long headHeardAtUs) {
     if (assignment != null) {
       sendDueReport();
-      requestMissingSymbols(assignment.headIds().indexOf(sender.getPhoneId()), headHeardAtUs);
     }
   }
 
@@ -203,93 +192,18 @@ public final class HeadRelay {
     recordQueue.onRecordOverheard(record);
   }
 
-  /** Schedules repair for a neighbour's feedback. */
-  public void onFeedback(FrameBody.Feedback feedback) {
-    records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
-    for (RecordKey key : feedback.records()) {
+  SendQueue getSymbols() {
+    return symbols;
+  }
+
+  /** Answers a neighbour's requests for records. */
+  void onRecordRequests(List<RecordKey> keys) {
+    records.findRecords(keys).forEach(recordQueue::addAnswer);
+    for (RecordKey key : keys) {
       // A phone without a tower link has only this way to say which stream it watches.
       int rank = records.getDirectory().getRank((int) key.value());
       if (key.kind() == RecordKey.Kind.LATEST_MANIFEST && rank >= 0) {
         requestedAtUsByRank[rank] = timer.getNowUs();
-      }
-    }
-    int headCount =
-        (assignment == null ? 1 : assignment.headIds().size()) * locality.getRepairingBlockCount();
-    for (Deficit deficit : feedback.deficits()) {
-      GenerationState generation = cache.findGeneration(deficit.generationId());
-      if (generation != null
-          && !generation.complete
-          && records.getDirectory().getRank(generation.segment.id.streamId()) < 0
-          && timer.getNowUs() - generation.suppliedAtUs > REPLAY_RESUPPLY_US) {
-        // This cluster missed the request for an upload, so its share never reached the air. Past
-        // live video is excluded: other heads hold it, and would send all of it again.
-        onReplayRequest(
-            new FrameBody.ReplayRequest(generation.segment.id, 1L << generation.info.index()));
-      }
-      if (generation != null
-          && feedback.relayId() < 0
-          && !records.getDirectory().isStopped(generation.segment.id.streamId())
-          && canReduce(generation, deficit.symbolCount())) {
-        symbols.addRepair(
-            generation, deficit.symbolCount(), Math.min(1, REPAIR_SHARE_FACTOR / headCount));
-      }
-    }
-
-    timer.scheduleTimer(timer.getNowUs());
-  }
-
-  /**
-   * A partial holder helps if it holds more than the requester, or symbols that only it received.
-   * In a dense venue many other heads can send without a vector, unless the generation has stalled.
-   */
-  private boolean canReduce(GenerationState generation, int deficit) {
-    boolean stalled = timer.getNowUs() - generation.activatedAtUs > 5 * locality.getSymbolGapUs();
-    return generation.complete
-        || ((stalled || !locality.isDense())
-            && (generation.striped || generation.getDeficit() < deficit));
-  }
-
-  /**
-   * Forwards a replay request to the edge, which merges it and divides the work among the heads.
-   */
-  public void onReplayRequest(FrameBody.ReplayRequest request) {
-    replayAllowanceUs =
-        Math.max(replayAllowanceUs, timer.getNowUs() - 8 * REPLAY_FORWARD_INTERVAL_US);
-    if (!active || replayAllowanceUs > timer.getNowUs()) {
-      return;
-    }
-    replayAllowanceUs += REPLAY_FORWARD_INTERVAL_US;
-    long cachedMask = 0;
-    long neededMask = request.generationMask();
-    SegmentState segment = cache.findSegment(request.segment());
-    for (GenerationState generation :
-        segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
-      cachedMask |= generation.complete ? 1L << generation.info.index() : 0;
-      // On a slow channel, a second copy of what is still queued would only lengthen the queue.
-      neededMask &= symbols.hasQuota(generation) ? ~(1L << generation.info.index()) : -1L;
-    }
-    if (neededMask != 0) {
-      edge.sendMessage(new UplinkMessage.StripeRequest(request.segment(), neededMask, cachedMask));
-    }
-  }
-
-  /**
-   * Asks the edge for a generation that has stalled, because part of its supply never reached the
-   * air. Heads ask one after another, so that one download usually serves all of them.
-   */
-  private void requestMissingSymbols(int headIndex, long headHeardAtUs) {
-    if (locality.isDense() || timer.getNowUs() - headHeardAtUs > DIRECT_REQUEST_RETRY_US) {
-      return;
-    }
-    long stallUs = 3 * locality.getSymbolGapUs() + 250_000 + 120_000L * headIndex;
-    for (GenerationState generation : cache.getActiveGenerations()) {
-      if (!generation.complete
-          && timer.getNowUs() - generation.suppliedAtUs < 3_000_000
-          && timer.getNowUs() - generation.suppliedAtUs
-              > (generation.striped ? stallUs : 2 * stallUs)
-          && !symbols.hasQuota(generation)
-          && timer.getNowUs() - generation.directRequestAtUs > DIRECT_REQUEST_RETRY_US) {
-        edge.sendMessage(generation.createDirectRequest(timer.getNowUs()));
       }
     }
   }

@@ -3,8 +3,9 @@ package org.gareplay.protocol.phone.relay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.gareplay.protocol.airtime.PlanningModel;
 import org.gareplay.protocol.content.ContentEngine;
-import org.gareplay.protocol.phone.acquire.FeedbackBackoff;
+import org.gareplay.protocol.phone.acquire.Ladder;
 import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.acquire.SymbolReceiver;
 import org.gareplay.protocol.phone.clock.LocalTimer;
@@ -20,6 +21,7 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.wire.Counters;
@@ -31,33 +33,32 @@ import org.jspecify.annotations.Nullable;
  * members that transmit cannot grow with loss.
  */
 public final class MemberRelay {
-  private static final long OFFER_WINDOW_US = 30_000;
+  /** Of a block's hundred holders, ten contend at first, and thrice as many after each failure. */
+  private static final double OFFER_CHANCE = 0.1;
 
-  /** The chance of answering a request for offers grows by this factor while no offer is heard. */
-  private static final double OFFER_CHANCE_GROWTH = 3;
+  private static final int OFFER_CHANCE_GROWTH = 3;
 
-  private static final double MIN_OFFER_CHANCE = 0.1;
+  /** Members send in bursts of about one head's turn, and take four silent turns as idle air. */
   private static final long BURST_US = 1500;
 
-  /** Members use the airtime that others leave, but wait at most {@link #MAX_DEFERRAL_US}. */
-  private static final long IDLE_CHANNEL_US = 6000;
-
-  private static final long MAX_DEFERRAL_US = 120_000;
-
-  /** A member that was named within this time advertises the generations that it completes. */
+  /** A named member advertises what it completes for this long: more than one generation lasts. */
   private static final long SERVICE_TIMEOUT_US = 1_500_000;
 
-  /** A member heard this well, within about 10 m, reaches the same phones as this one. */
-  private static final double SAME_AUDIENCE_SNR_DB = 32;
+  /** A rate is right if the weakest requester gets this share; it loses up to 30 % at any rate. */
+  private static final double TARGET_DELIVERY = 0.55;
 
-  private static final double FADE_MARGIN_DB = 5;
+  /** Covers fading until delivery has been measured. */
+  private static final double MARGIN_DB = 5;
+
+  /** A deficit that this member was asked for, and the frames that members had sent before. */
+  private record Probe(GenerationState generation, int deficit, int frameCount) {}
 
   private final LocalTimer timer;
   private final SplittableRandom random;
   private final Locality locality;
   private final FrameSender sender;
   private final DutyBudget duty;
-  private final FeedbackBackoff backoff;
+  private final Ladder ladder;
   private final SegmentCache cache;
   private final RecordStore records;
   private final SendQueue symbols;
@@ -72,8 +73,16 @@ public final class MemberRelay {
   private long memberHeardAtUs = Times.NEVER_US;
   private long channelBusyAtUs = Times.NEVER_US;
 
-  /** A mean of the requesters' SNR that follows weak links faster than strong ones. */
+  /** The power of the requests, which therefore reaches the requesters. */
+  private int powerDbm;
+
+  /** A mean of the requesters' SNR that follows weak links faster. */
   private double requesterSnrDb;
+
+  /** Learned from the delivery; corrects a biased signal strength, and replaces a missing one. */
+  private double correctionDb = -MARGIN_DB;
+
+  private @Nullable Probe probe;
 
   public MemberRelay(
       ContentEngine engine,
@@ -84,7 +93,7 @@ public final class MemberRelay {
       Locality locality,
       FrameSender sender,
       DutyBudget duty,
-      FeedbackBackoff backoff,
+      Ladder ladder,
       SegmentCache cache,
       RecordStore records,
       SymbolReceiver receiver) {
@@ -93,7 +102,7 @@ public final class MemberRelay {
     this.locality = locality;
     this.sender = sender;
     this.duty = duty;
-    this.backoff = backoff;
+    this.ladder = ladder;
     this.cache = cache;
     this.records = records;
     symbols =
@@ -106,29 +115,59 @@ public final class MemberRelay {
     return timer.getNowUs() - namedAtUs < SERVICE_TIMEOUT_US;
   }
 
-  public void onFeedback(FrameBody.Feedback feedback, float snrDb) {
-    if (feedback.relayId() == sender.getPhoneId() && duty.hasSpareBattery()) {
-      serveRequest(feedback, snrDb);
-    } else if (feedback.relayId() == FrameBody.Feedback.ANY_MEMBER && duty.hasSpareBattery()) {
-      offerService(feedback, snrDb);
+  public void onFeedback(Frame frame, FrameBody.Feedback feedback, float snrDb) {
+    boolean named = feedback.relayId() == sender.getPhoneId();
+    if ((named || feedback.relayId() == FrameBody.Feedback.ANY_MEMBER) && duty.hasSpareBattery()) {
+      powerDbm =
+          sender.limitPower(
+              isServing() ? Math.max(powerDbm - 1, frame.powerDbm()) : frame.powerDbm());
+      if (named) {
+        recordSnr(snrDb + powerDbm - frame.powerDbm());
+        serveRequest(feedback);
+      } else {
+        offerService(feedback, snrDb);
+      }
     }
   }
 
-  private void serveRequest(FrameBody.Feedback feedback, double snrDb) {
-    requesterSnrDb =
-        isServing()
-            ? requesterSnrDb + (snrDb < requesterSnrDb ? 0.3 : 0.1) * (snrDb - requesterSnrDb)
-            : snrDb;
+  private void recordSnr(double snrDb) {
+    double sampleDb = Double.isNaN(snrDb) ? Rate.MBPS_36.getRequiredSnrDb() + MARGIN_DB : snrDb;
+    requesterSnrDb +=
+        (sampleDb - requesterSnrDb) / (!isServing() ? 1 : sampleDb < requesterSnrDb ? 4 : 8);
+  }
+
+  /** Compares the fall of a large deficit with the frames sent for it. */
+  private void measureDelivery(GenerationState generation, int deficit) {
+    if (probe != null && probe.generation == generation) {
+      int sentCount = generation.memberFrameCount - probe.frameCount;
+      if (sentCount < probe.deficit) {
+        return;
+      }
+      double delivery = Math.max(0, (double) (probe.deficit - deficit) / sentCount);
+      correctionDb +=
+          (delivery - TARGET_DELIVERY) * MARGIN_DB * sentCount / GenerationInfo.MAX_SYMBOL_COUNT;
+      correctionDb = Math.max(-3 * MARGIN_DB, Math.min(MARGIN_DB, correctionDb));
+      probe = null;
+    }
+    if (generation.complete
+        && 2 * deficit > generation.symbolCount
+        && (probe == null || !symbols.hasWork())) {
+      probe = new Probe(generation, deficit, generation.memberFrameCount);
+    }
+  }
+
+  private void serveRequest(FrameBody.Feedback feedback) {
     namedAtUs = timer.getNowUs();
     waitingSinceUs = symbols.hasWork() ? waitingSinceUs : timer.getNowUs();
     records.findRecords(feedback.records()).forEach(recordQueue::addAnswer);
+    // Saved video waits while other members transmit: anyone can name any number of members.
+    boolean othersRelaying = timer.getNowUs() - memberHeardAtUs < locality.getRepairTimeoutUs();
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = findServable(deficit);
-      // Saved video waits while other members transmit: anyone can name any number of members.
-      boolean othersRelaying = timer.getNowUs() - memberHeardAtUs < OFFER_WINDOW_US;
       if (generation != null
           && (generation.getUrgency(timer.getNowUs()) != Urgency.REPLAY
               || (!othersRelaying && !symbols.hasWork()))) {
+        measureDelivery(generation, deficit.symbolCount());
         symbols.addRepair(generation, deficit.symbolCount(), 1);
       }
     }
@@ -137,6 +176,9 @@ public final class MemberRelay {
   }
 
   private void offerService(FrameBody.Feedback feedback, double snrDb) {
+    if (timer.getNowUs() - offerRequestedAtUs < locality.getRepairTimeoutUs() / 2) {
+      return;
+    }
     List<SignedRecord> answers = records.findRecords(feedback.records());
     List<Long> heldIds = new ArrayList<>();
     for (Deficit deficit : feedback.deficits()) {
@@ -145,24 +187,29 @@ public final class MemberRelay {
         heldIds.add(deficit.generationId());
       }
     }
-    if ((answers.isEmpty() && heldIds.isEmpty())
-        || timer.getNowUs() - offerRequestedAtUs < OFFER_WINDOW_US) {
+    if (answers.isEmpty() && heldIds.isEmpty()) {
       return;
     }
-    double minChance = MIN_OFFER_CHANCE / Math.min(10, locality.getNearbyBlockCount());
     offerChance =
-        timer.getNowUs() - offerRequestedAtUs > SERVICE_TIMEOUT_US
-            ? minChance
-            : Math.max(minChance, OFFER_CHANCE_GROWTH * offerChance);
+        Math.max(
+            OFFER_CHANCE / sender.getLocalBlockCount(),
+            timer.getNowUs() - offerRequestedAtUs > SERVICE_TIMEOUT_US
+                ? 0
+                : OFFER_CHANCE_GROWTH * offerChance);
     offerRequestedAtUs = timer.getNowUs();
     if (isServing() || random.nextDouble() < offerChance) {
       offerChance = 0;
       answers.forEach(recordQueue::addAnswer);
       offeredIds = heldIds;
-      double weight =
-          StrictMath.exp(Math.max(0, Math.min(5, (snrDb - 15) / 3))) * (isServing() ? 100 : 1);
+      // Members that already relay answer first, and then those with a strong link.
+      double surplusDb =
+          snrDb > 0
+              ? Math.min(snrDb, Rate.MBPS_54.getRequiredSnrDb() + MARGIN_DB)
+                  - PlanningModel.DETECTION_SNR_DB
+              : 0;
       recordsDueUs =
-          timer.getNowUs() + backoff.drawDelayUs(timer.getNowUs(), OFFER_WINDOW_US, weight);
+          timer.getNowUs()
+              + ladder.drawBackoffUs(StrictMath.pow(10, surplusDb / 10 + (isServing() ? 2 : 0)));
       timer.scheduleTimer(recordsDueUs);
     }
   }
@@ -175,18 +222,8 @@ public final class MemberRelay {
   }
 
   /** Notes video from a head, or from a member that this one yields to. */
-  public void onDataFrame(Frame frame, @Nullable GenerationState generation, float snrDb) {
+  public void onDataFrame(Frame frame) {
     memberHeardAtUs = frame.fromHead() ? memberHeardAtUs : timer.getNowUs();
-    if (!isServing()) {
-      return;
-    }
-    boolean sameAudience = snrDb > SAME_AUDIENCE_SNR_DB;
-    if (!frame.fromHead()
-        && frame.senderId() < sender.getPhoneId()
-        && sameAudience
-        && generation != null) {
-      symbols.cancelRepair(generation);
-    }
     if (frame.fromHead()
         || frame.senderId() < sender.getPhoneId()
         || timer.getNowUs() > burstDueUs) {
@@ -202,8 +239,9 @@ public final class MemberRelay {
     }
   }
 
-  public void onOfferOverheard(FrameBody.Offer offer, float snrDb) {
-    if (snrDb > SAME_AUDIENCE_SNR_DB || !isServing()) {
+  /** A relay keeps its own offer, because its requesters may not hear the other one. */
+  public void onOfferOverheard(FrameBody.Offer offer) {
+    if (!isServing()) {
       offerChance /= OFFER_CHANCE_GROWTH;
       offeredIds.removeAll(offer.generationIds());
     }
@@ -228,20 +266,21 @@ public final class MemberRelay {
   public void onTimer() {
     if ((recordQueue.getSize() > 0 || !offeredIds.isEmpty()) && timer.pollDeadline(recordsDueUs)) {
       if (recordQueue.getSize() > 0) {
-        sender.sendControlFrame(recordQueue.removeFrame(), sender.getLocalPowerDbm());
+        sender.sendControlFrame(recordQueue.removeFrame(), powerDbm);
       }
       if (!offeredIds.isEmpty()) {
-        sender.sendControlFrame(new FrameBody.Offer(offeredIds), sender.getLocalPowerDbm());
+        sender.sendControlFrame(new FrameBody.Offer(offeredIds), powerDbm);
         offeredIds.clear();
       }
-      recordsDueUs = timer.getNowUs() + OFFER_WINDOW_US / 2;
+      recordsDueUs = timer.getNowUs() + locality.getSymbolGapUs() / 2;
       timer.scheduleTimer(recordsDueUs);
     }
-    if (symbols.hasWork()
-        && timer.pollDeadline(
-            Math.max(
-                burstDueUs,
-                Math.min(channelBusyAtUs + IDLE_CHANNEL_US, waitingSinceUs + MAX_DEFERRAL_US)))) {
+    // A member uses the airtime that others leave, but starts before its requester gives up.
+    long idleAtUs =
+        Math.min(
+            channelBusyAtUs + 4 * BURST_US,
+            waitingSinceUs + Ladder.ESCALATION_STALL_COUNT * locality.getRepairTimeoutUs());
+    if (symbols.hasWork() && timer.pollDeadline(Math.max(burstDueUs, idleAtUs))) {
       sendBurst();
     }
   }
@@ -250,17 +289,17 @@ public final class MemberRelay {
     Rate rate = sender.getControlRate();
     for (Rate candidate : Rate.values()) {
       if (candidate.compareTo(rate) > 0
-          && candidate.getRequiredSnrDb() + FADE_MARGIN_DB <= requesterSnrDb) {
+          && candidate.getRequiredSnrDb() <= requesterSnrDb + correctionDb) {
         rate = sender.getProfile().limitRate(candidate);
       }
     }
     long durationUs = 0;
     boolean blocked = sender.getQueuedFrameCount() > 2 * sender.getProfile().getAggregation();
     while (!blocked && durationUs < BURST_US && symbols.hasWork()) {
-      durationUs += symbols.sendAggregate(rate, sender.getLocalPowerDbm());
+      durationUs += symbols.sendAggregate(rate, powerDbm);
     }
     // On a channel that others are using, a member takes at most a third of the airtime.
-    boolean contended = timer.getNowUs() - channelBusyAtUs < IDLE_CHANNEL_US;
+    boolean contended = timer.getNowUs() - channelBusyAtUs < 4 * BURST_US;
     burstDueUs = timer.getNowUs() + Math.max(contended ? 3 * durationUs : durationUs, BURST_US / 2);
     timer.scheduleTimer(burstDueUs);
   }

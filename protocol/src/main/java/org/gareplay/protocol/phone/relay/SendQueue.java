@@ -113,12 +113,6 @@ final class SendQueue {
     entry.repairExpiresAtUs = timer.getNowUs() + REPAIR_LIFETIME_US;
   }
 
-  void cancelRepair(GenerationState generation) {
-    entries.forEach(
-        entry ->
-            entry.targetFrameCount = entry.generation == generation ? 0 : entry.targetFrameCount);
-  }
-
   /** Returns whether proactive frames of {@code generation} are still waiting here. */
   boolean hasQuota(GenerationState generation) {
     return entries.stream().anyMatch(entry -> entry.generation == generation && entry.quota > 0);

@@ -85,11 +85,9 @@ public final class StatusReporter {
         timer.getNowUs()
             + Times.drawDelayUs(
                 random,
-                locality.isDense()
-                    ? START_JITTER_US
-                    : Math.min(
-                        START_JITTER_US / 3,
-                        START_JITTER_PER_BLOCK_US * locality.getVenue().blocks().size()));
+                Math.min(
+                    START_JITTER_US,
+                    START_JITTER_PER_BLOCK_US * locality.getVenue().blocks().size()));
     beaconDueUs = timer.getNowUs() + Times.drawDelayUs(random, START_JITTER_US);
   }
 
@@ -163,7 +161,7 @@ public final class StatusReporter {
     }
     if (timer.pollDeadline(beaconDueUs)) {
       // Neighbours estimate their centrality from these beacons: about 100 per interval in range.
-      if (!locality.isDense() && random.nextInt(locality.getNearbyBlockCount()) == 0) {
+      if (random.nextInt(locality.getNearbyBlockCount()) == 0) {
         sender.sendControlFrame(records.createBeacon(true), sender.getLocalPowerDbm());
       }
       beaconDueUs = timer.getNowUs() + MAX_INTERVAL_US + Times.drawDelayUs(random, MAX_INTERVAL_US);

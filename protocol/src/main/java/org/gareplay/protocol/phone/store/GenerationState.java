@@ -1,12 +1,9 @@
 package org.gareplay.protocol.phone.store;
 
-import java.util.Collections;
 import org.gareplay.protocol.content.GenerationBuffer;
-import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
-import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
 
 /** What one phone knows and holds of one authenticated generation. */
@@ -42,6 +39,9 @@ public final class GenerationState {
 
   public int memberFrameCount;
 
+  /** When the newest frame of the heads' quotas arrived. */
+  public long proactiveAtUs = Times.NEVER_US;
+
   /** Whether this phone, as a head, received a live stripe of it. */
   public boolean striped;
 
@@ -51,11 +51,7 @@ public final class GenerationState {
   /** Whether its reception has been counted towards the delivery estimates. */
   public boolean assessed;
 
-  /** The most symbols that a fetch has seen held; redundant symbols are no progress. */
-  public int fetchedSymbolCount;
-
-  public long directRequestAtUs = Times.NEVER_US;
-  public @Nullable FeedbackRound feedbackRound;
+  public Need need = new Need();
 
   public GenerationState(GenerationInfo info, SegmentState segment, SignedRecord record) {
     this.info = info;
@@ -78,13 +74,6 @@ public final class GenerationState {
     } else {
       memberFrameCount++;
     }
-  }
-
-  /** Returns a request for the missing symbols, and notes its time. */
-  public UplinkMessage.SymbolRequest createDirectRequest(long nowUs) {
-    directRequestAtUs = nowUs;
-    return new UplinkMessage.SymbolRequest(
-        segment.id, Collections.singletonList(new Deficit(info.id(), getDeficit())));
   }
 
   /** Returns whether so little is missing that feedback, not a replay request, asks for it. */

@@ -236,7 +236,7 @@ public final class SegmentCache {
               ? generation.complete || !isNeeded.test(generation.segment.id)
               : generation.complete && generation.assessed) {
             generation.active = false;
-            generation.feedbackRound = null;
+            generation.need = new Need();
             retainOrReleaseSymbols(generation);
           }
           return !generation.active;

@@ -22,7 +22,8 @@ public final class SegmentState {
   /** The local time of the playout deadline. */
   long liveUntilUs = Times.FOREVER_US;
 
-  public long directRequestDueUs = Times.NEVER_US;
+  /** The requests to the edge, which cover all generations. */
+  public final Need need = new Need();
 
   public SegmentState(SegmentId id) {
     this.id = id;

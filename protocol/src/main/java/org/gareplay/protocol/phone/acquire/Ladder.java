@@ -1,0 +1,156 @@
+package org.gareplay.protocol.phone.acquire;
+
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.link.Locality;
+import org.gareplay.protocol.phone.store.Need;
+import org.gareplay.protocol.time.RoundTripEstimator;
+import org.gareplay.protocol.time.Times;
+
+/**
+ * Times the steps by which a {@link Need} escalates: the nearest heads, more heads, members, the
+ * edge. See journal/acquisition-ladder.md.
+ */
+public final class Ladder {
+  /** A request has stalled if it leaves more than this share of the deficit. */
+  private static final double STALL_SHARE = 0.7;
+
+  /** One stall may be a lost request; after this many, the phones asked cannot help. */
+  public static final int ESCALATION_STALL_COUNT = 2;
+
+  /** Requests to the edge are spread over this share of the playout delay, to share its slots. */
+  private static final double STAGGER_SHARE = 0.3;
+
+  private final LocalTimer timer;
+  private final SplittableRandom random;
+  private final Locality locality;
+  private final HeadActivity heads;
+  private final RoundTripEstimator towerRoundTrip;
+  private final LongSupplier playoutDelayUs;
+  private final FeedbackBackoff backoff;
+
+  public Ladder(
+      LocalTimer timer,
+      SplittableRandom random,
+      Locality locality,
+      HeadActivity heads,
+      RoundTripEstimator towerRoundTrip,
+      LongSupplier playoutDelayUs) {
+    this.timer = timer;
+    this.random = random;
+    this.locality = locality;
+    this.heads = heads;
+    this.towerRoundTrip = towerRoundTrip;
+    this.playoutDelayUs = playoutDelayUs;
+    backoff = new FeedbackBackoff(random);
+  }
+
+  /** Counts a request from any phone, this one included, as contention. */
+  public void countRequest(int senderId, boolean own) {
+    if (own) {
+      backoff.countRequest(timer.getNowUs());
+    } else {
+      backoff.onRequestOverheard(timer.getNowUs(), senderId);
+    }
+  }
+
+  /**
+   * Returns a random delay after which few of many phones send; {@code weight} favours this one.
+   */
+  public long drawBackoffUs(double weight) {
+    return backoff.drawDelayUs(timer.getNowUs(), locality.getSymbolGapUs(), weight);
+  }
+
+  /** Returns the longest wait for any one step, which leaves three more before a deadline. */
+  long getMaxWaitUs() {
+    return playoutDelayUs.getAsLong() / 4;
+  }
+
+  /** Returns by how much the tower may delay one head's symbols more than another's. */
+  long getTowerJitterUs() {
+    return Math.min(getMaxWaitUs(), towerRoundTrip.getMarginUs() / 2);
+  }
+
+  /** Returns when the last radio request times out. The timeout grows while requests stall. */
+  long getRetryAtUs(Need need) {
+    long timeoutUs =
+        locality.getRepairTimeoutUs()
+            << Math.min(Byte.SIZE, need.stallCount / ESCALATION_STALL_COUNT);
+    return need.requestedAtUs
+        + Math.min(timeoutUs, Math.max(getMaxWaitUs(), locality.getRepairTimeoutUs()));
+  }
+
+  /**
+   * Starts the backoff of {@code need} at {@code readyAtUs}, or cancels it if that lies ahead.
+   * Returns when to call again; a time that has been reached means that the request is due.
+   */
+  long scheduleRadioRequest(Need need, long readyAtUs, double weight) {
+    long startUs = Math.max(readyAtUs, getRetryAtUs(need));
+    if (startUs > timer.getNowUs()) {
+      need.radioDueUs = Times.FOREVER_US;
+      return startUs;
+    }
+    if (need.radioDueUs == Times.FOREVER_US) {
+      need.radioDueUs = timer.getNowUs() + drawBackoffUs(weight);
+    }
+    return need.radioDueUs;
+  }
+
+  /** Returns the stall count that a request for {@code deficit} would have now. */
+  static int countStalls(Need need, int deficit) {
+    return deficit > STALL_SHARE * need.requestedDeficit ? need.stallCount + 1 : 0;
+  }
+
+  /** Notes a radio request that covers {@code deficit}, from this phone or from a neighbour. */
+  void recordRadioRequest(Need need, int deficit) {
+    if (timer.getNowUs() >= getRetryAtUs(need)) {
+      need.stallCount = countStalls(need, deficit);
+      need.requestedDeficit = deficit;
+      need.requestedAtUs = timer.getNowUs();
+      need.radioDueUs = Times.FOREVER_US;
+    }
+  }
+
+  /** Members are asked if heads do not reach this phone, or have airtime and still do not help. */
+  boolean needsMembers(Need need) {
+    return !heads.isCovering()
+        || (need.stallCount >= ESCALATION_STALL_COUNT && heads.isIdleAfter(need.requestedAtUs));
+  }
+
+  /**
+   * Returns when to ask the edge so that an answer that takes {@code transferUs} arrives by {@code
+   * deadlineUs}. The radio keeps all the time that it can have, unless it has {@code stalled}.
+   */
+  long scheduleTowerStep(Need need, long deadlineUs, long transferUs, boolean stalled) {
+    // Video that arrives in whole segments leaves a silence of up to one playout delay.
+    if (timer.getNowUs() - heads.getSourceHeardAtUs() > 2 * playoutDelayUs.getAsLong()) {
+      return Times.NEVER_US;
+    }
+    need.stagger = Double.isNaN(need.stagger) ? random.nextDouble() : need.stagger;
+    long windowUs = (long) (STAGGER_SHARE * playoutDelayUs.getAsLong());
+    long leadUs = stalled ? transferUs + (long) (need.stagger * windowUs) : 0;
+    return deadlineUs - towerRoundTrip.getTimeoutUs() - windowUs / 3 - leadUs;
+  }
+
+  /**
+   * Returns whether a request to the edge is due, and counts it as sent. A refusal is silent, so
+   * the interval doubles up to half the playout delay.
+   */
+  boolean pollTowerRequest(Need need, long startUs, long deadlineUs, long transferUs) {
+    if (!timer.pollDeadline(Math.max(startUs, need.towerDueUs))
+        || timer.getNowUs() + towerRoundTrip.getMinimumUs() > deadlineUs) {
+      return false;
+    }
+    long timeoutUs = towerRoundTrip.getTimeoutUs();
+    long retryUs =
+        Math.max(
+            timeoutUs,
+            Math.min(
+                2 * getMaxWaitUs(), timeoutUs << Math.min(Byte.SIZE, need.towerRequestCount++)));
+    need.towerDueUs =
+        timer.getNowUs() + transferUs + retryUs + Times.drawDelayUs(random, retryUs / 2);
+    timer.scheduleTimer(need.towerDueUs);
+    return true;
+  }
+}

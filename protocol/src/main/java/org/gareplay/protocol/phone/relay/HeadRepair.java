@@ -1,0 +1,135 @@
+package org.gareplay.protocol.phone.relay;
+
+import java.util.Collections;
+import org.gareplay.protocol.phone.acquire.DirectRequests;
+import org.gareplay.protocol.phone.acquire.Ladder;
+import org.gareplay.protocol.phone.acquire.RecordStore;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.link.EdgeSelector;
+import org.gareplay.protocol.phone.link.FrameSender;
+import org.gareplay.protocol.phone.link.Locality;
+import org.gareplay.protocol.phone.store.GenerationState;
+import org.gareplay.protocol.phone.store.SegmentCache;
+import org.gareplay.protocol.phone.store.SegmentState;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+
+/** A head's part of the ladder: repairs, and obtains from the edge what it cannot repair. */
+public final class HeadRepair {
+  /** A head sends at most this multiple of an equal share of repair; some heads miss a request. */
+  private static final double SHARE_FACTOR = 1.6;
+
+  /** Forwarded replay requests use at most half of a session's message allowance. */
+  private static final long FORWARD_INTERVAL_US = 10_000;
+
+  private final LocalTimer timer;
+  private final Locality locality;
+  private final FrameSender sender;
+  private final EdgeSelector edge;
+  private final SegmentCache cache;
+  private final RecordStore records;
+  private final DirectRequests direct;
+  private final HeadRelay relay;
+  private long forwardedUntilUs = Times.NEVER_US;
+
+  public HeadRepair(
+      LocalTimer timer,
+      Locality locality,
+      FrameSender sender,
+      EdgeSelector edge,
+      SegmentCache cache,
+      RecordStore records,
+      DirectRequests direct,
+      HeadRelay relay) {
+    this.timer = timer;
+    this.locality = locality;
+    this.sender = sender;
+    this.edge = edge;
+    this.cache = cache;
+    this.records = records;
+    this.direct = direct;
+    this.relay = relay;
+  }
+
+  public void onFeedback(FrameBody.Feedback feedback) {
+    DownlinkMessage.HeadAssignment assignment = relay.getAssignment();
+    if (assignment == null) {
+      return;
+    }
+    relay.onRecordRequests(feedback.records());
+    // Each stall shows that fewer heads reach the requester than this one assumed.
+    double share =
+        SHARE_FACTOR
+            * (1 + feedback.stallCount())
+            / Math.max(1, assignment.headIds().size())
+            / sender.getLocalBlockCount();
+    for (Deficit deficit : feedback.deficits()) {
+      GenerationState generation = cache.findGeneration(deficit.generationId());
+      if (generation == null
+          || feedback.relayId() >= 0
+          || records.getDirectory().isStopped(generation.segment.id.streamId())) {
+        continue;
+      }
+      // A partial holder helps if it holds more than the requester, or symbols that only it has.
+      if (generation.striped || generation.getDeficit() < deficit.symbolCount()) {
+        relay.getSymbols().addRepair(generation, deficit.symbolCount(), Math.min(1, share));
+      }
+      if (!generation.complete && !relay.getSymbols().hasQuota(generation)) {
+        escalateRequest(
+            generation, feedback.stallCount(), assignment.headIds().indexOf(sender.getPhoneId()));
+      }
+    }
+    timer.scheduleTimer(timer.getNowUs());
+  }
+
+  private void escalateRequest(GenerationState generation, int stallCount, int headIndex) {
+    long suppliedAgoUs = timer.getNowUs() - generation.suppliedAtUs;
+    if (suppliedAgoUs
+        > Ladder.ESCALATION_STALL_COUNT * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US) {
+      // This cluster missed the request for an upload, so its share never reached the air. Past
+      // live video is excluded: other heads hold it, and would send all of it again.
+      if (records.getDirectory().getRank(generation.segment.id.streamId()) < 0) {
+        onReplayRequest(
+            new FrameBody.ReplayRequest(generation.segment.id, 1L << generation.info.index()));
+      }
+    } else if (stallCount >= Ladder.ESCALATION_STALL_COUNT
+        && timer.getNowUs() - generation.progressAtUs > locality.getSymbolGapUs()
+        && suppliedAgoUs > (1 + headIndex) * edge.getRoundTrip().getTimeoutUs()) {
+      // Part of the supply was lost. Heads ask in turn, so that one download serves all of them.
+      direct.needGeneration(generation);
+    }
+  }
+
+  /** Forwards a request to the edge, which merges it and divides the work among the heads. */
+  public void onReplayRequest(FrameBody.ReplayRequest request) {
+    forwardedUntilUs =
+        Math.max(
+            forwardedUntilUs,
+            timer.getNowUs() - FrameBody.ReplayRequest.MAX_PART_COUNT * FORWARD_INTERVAL_US);
+    for (FrameBody.ReplayRequest.Part part : request.parts()) {
+      if (relay.isActive() && forwardedUntilUs <= timer.getNowUs()) {
+        forwardedUntilUs += FORWARD_INTERVAL_US;
+        forwardPart(part);
+      }
+    }
+  }
+
+  private void forwardPart(FrameBody.ReplayRequest.Part part) {
+    long cachedMask = 0;
+    long neededMask = part.generationMask();
+    SegmentState segment = cache.findSegment(part.segment());
+    for (GenerationState generation :
+        segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
+      cachedMask |= generation.complete ? 1L << generation.info.index() : 0;
+      // On a slow channel, a second copy of what is still queued would only lengthen the queue.
+      neededMask &=
+          relay.getSymbols().hasQuota(generation) ? ~(1L << generation.info.index()) : -1L;
+    }
+    if (neededMask != 0) {
+      edge.sendMessage(new UplinkMessage.StripeRequest(part.segment(), neededMask, cachedMask));
+    }
+  }
+}
