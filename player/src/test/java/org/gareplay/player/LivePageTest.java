@@ -17,6 +17,7 @@ import org.gareplay.protocol.phone.Outcome;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("try") // A TestCamera runs for the length of its block.
@@ -90,40 +91,35 @@ class LivePageTest extends PageFixture {
     waitForVideo("video.currentTime > 63");
   }
 
-  @Test
-  void sizesBufferForRecurringWaitsButNotForOneOutage() {
-    String estimateMarginMs =
+  /** Gives the delay of each of 250 parts of 200 ms, and the final allowance for it. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          one late part      | number === 245 ? 900 : 0                       | 0
+          current incident   | number >= 240 ? 600 : 0                        | 600
+          past incident      | number >= 200 && number < 215 ? 600 : 0        | 0
+          recurring waits    | [50, 100].includes(number) ? 300 : 0           | 300
+          start-up backlog   | Math.max(0, 4000 - 50 * number)                | 0
+          pause at part 240  | number >= 240 ? 10_000 : 0                     | 10000
+          """)
+  void sizesBufferFromWaits(String name, String delayMs, int expectedMs) {
+    String estimateDelayMs =
         """
-        async ([lateNumbers, waitMs]) => {
+        async () => {
           const edge = new (await import('/live-edge.js')).LiveEdge();
           let arrivalMs = 0;
           for (let number = 0; number < 250; number++) {
-            const part = { start_ms: 200 * number, duration_ms: 200, outcome: 'full' };
-            arrivalMs = Math.max(arrivalMs, part.start_ms + (lateNumbers.includes(number) ? waitMs : 0));
-            edge.addArrival(part, arrivalMs);
+            const delayMs = %s;
+            const resumed = number === 240 && delayMs > 5000;
+            arrivalMs = Math.max(arrivalMs, 200 * number + delayMs);
+            edge.addArrival({ start_ms: 200 * number, duration_ms: 200, resumed }, arrivalMs);
           }
           return 10 * Math.round(-edge.getExpectedEndMs(0) / 10);
         }
         """;
-    assertEquals(0, page.evaluate(estimateMarginMs, List.of(List.of(100), 1900)));
-    assertEquals(300, page.evaluate(estimateMarginMs, List.of(List.of(50, 100), 300)));
-  }
-
-  @Test
-  void returnsToLiveEdgeAfterCameraPause() {
-    String estimateMarginMs =
-        """
-        async () => {
-          const edge = new (await import('/live-edge.js')).LiveEdge();
-          for (let number = 0; number < 100; number++) {
-            const part = { start_ms: 200 * number, duration_ms: 200, outcome: 'full' };
-            part.resumed = number === 90;
-            edge.addArrival(part, part.start_ms + (number >= 90 ? 10_000 : 0));
-          }
-          return 100 * Math.round(-edge.getExpectedEndMs(0) / 100);
-        }
-        """;
-    assertEquals(10_000, page.evaluate(estimateMarginMs));
+    assertEquals(expectedMs, page.evaluate(estimateDelayMs.formatted(delayMs)), name);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.TimeoutError;
 import io.javalin.Javalin;
 import io.javalin.config.RoutesConfig;
 import java.io.IOException;
@@ -66,7 +67,13 @@ abstract class PageFixture {
   }
 
   void waitForVideo(String condition) {
-    page.waitForCondition(() -> (Boolean) evaluateOnVideo(condition));
+    try {
+      page.waitForCondition(() -> (Boolean) evaluateOnVideo(condition));
+    } catch (TimeoutError e) {
+      String state =
+          "JSON.stringify(video, ['currentTime', 'playbackRate', 'readyState', 'videoWidth', 'src'])";
+      throw new AssertionError("expected " + condition + ", but was " + evaluateOnVideo(state), e);
+    }
   }
 
   Object evaluateOnVideo(String expression) {

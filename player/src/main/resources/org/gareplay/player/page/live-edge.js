@@ -1,5 +1,7 @@
 /** Waits are remembered for this long, so the player expects about one hold per window. */
 const WINDOW_MS = 60_000;
+/** Waits this close together have one cause. It spans three of the longest parts. */
+const INCIDENT_MS = 4500;
 /** Covers the waits that the first few parts have not shown yet; shrinks with each part. */
 const START_MARGIN_MS = 400;
 
@@ -8,8 +10,8 @@ const START_MARGIN_MS = 400;
  *
  * A part's offset is its arrival time minus its position on the media timeline. Offsets are
  * comparable within a run of parts without a pause, and a part's wait is its offset above the
- * lowest of its run. The player allows for the second-longest wait: a single late part costs a
- * hold, and recurring ones enlarge the buffer.
+ * lowest before it in its run. One late part costs a hold. Several enlarge the buffer while the
+ * incident lasts, and a second incident enlarges it for the whole window.
  */
 export class LiveEdge {
   #arrivals = [];
@@ -18,18 +20,15 @@ export class LiveEdge {
 
   /** Records a part, as described by the phone, that became available at arrivalMs. */
   addArrival(part, arrivalMs) {
-    const previous = this.#arrivals.at(-1);
     if (part.resumed) this.#run++;
-    const offsetMs = arrivalMs - part.start_ms;
-    const predictive =
-      // No buffer would have saved a skipped part.
-      part.outcome !== 'skipped' &&
-      previous?.run === this.#run &&
-      // A part that was queued behind its predecessor only repeats that part's wait.
-      offsetMs > previous.offsetMs - part.duration_ms / 2;
     this.#arrivals = this.#arrivals.filter((other) => arrivalMs - other.arrivalMs < WINDOW_MS);
-    this.#arrivals.push({ run: this.#run, arrivalMs, offsetMs, predictive });
-    this.#offsetMs = this.#estimateOffsetMs();
+    const offsetMs = arrivalMs - part.start_ms;
+    const earlierMs = this.#arrivals.filter(({ run }) => run === this.#run).map((other) => other.offsetMs);
+    const lowestMs = Math.min(offsetMs, ...earlierMs);
+    // No buffer would have saved a skipped part, and a queued one repeats its predecessor's wait.
+    const predictive = part.outcome !== 'skipped' && offsetMs > earlierMs.at(-1) - part.duration_ms / 2;
+    this.#arrivals.push({ run: this.#run, arrivalMs, offsetMs, predictive, waitMs: offsetMs - lowestMs });
+    this.#offsetMs = lowestMs + this.#estimateWaitMs(arrivalMs);
   }
 
   /** Returns the position on the media timeline up to which parts are expected by nowMs. */
@@ -37,15 +36,12 @@ export class LiveEdge {
     return nowMs - this.#offsetMs;
   }
 
-  #estimateOffsetMs() {
-    const lowestByRun = new Map();
-    for (const { run, offsetMs } of this.#arrivals) {
-      lowestByRun.set(run, Math.min(offsetMs, lowestByRun.get(run) ?? Infinity));
-    }
-    const waitsMs = this.#arrivals
+  #estimateWaitMs(nowMs) {
+    const sorted = this.#arrivals
       .filter(({ predictive }) => predictive)
-      .map(({ run, offsetMs }) => offsetMs - lowestByRun.get(run))
-      .sort((first, second) => second - first);
-    return lowestByRun.get(this.#run) + (waitsMs[1] ?? 0) + START_MARGIN_MS / (waitsMs.length + 1);
+      .sort((first, second) => second.waitMs - first.waitMs);
+    const current = sorted.filter(({ arrivalMs }) => nowMs - arrivalMs < INCIDENT_MS)[1];
+    const recurring = sorted.find(({ arrivalMs }) => Math.abs(arrivalMs - sorted[0].arrivalMs) > INCIDENT_MS);
+    return Math.max(current?.waitMs ?? 0, recurring?.waitMs ?? 0) + START_MARGIN_MS / (sorted.length + 1);
   }
 }

@@ -9,7 +9,8 @@ const MIN_BUFFER_S = 0.08;
 const MARGIN_S = 0.07;
 /** Rate correction starts above this error, and stops when the error changes sign. */
 const DEAD_BAND_S = 0.025;
-const MIN_RATE_CORRECTION = 0.05;
+const RATE_STEP = 0.05;
+const LAG_PER_RATE_STEP_S = 0.1;
 const MAX_RATE_CORRECTION = 0.25;
 /** A larger lag takes too long to recover by playing faster. */
 const SEEK_THRESHOLD_S = 0.8;
@@ -127,13 +128,17 @@ export class Player {
     const targetS = expectedEndS - MIN_BUFFER_S - MARGIN_S;
     const reachableS = Math.max(startS, Math.min(targetS, endS - MIN_BUFFER_S - MARGIN_S));
     const lagS = targetS - currentTime;
-    if (currentTime < startS - DEAD_BAND_S || (!video.seeking && reachableS - currentTime > SEEK_THRESHOLD_S)) {
+    const bufferS = endS - currentTime;
+    const inGap = currentTime < startS - DEAD_BAND_S;
+    if (inGap || (!video.seeking && reachableS - currentTime > SEEK_THRESHOLD_S)) {
       video.currentTime = reachableS;
-    } else if (endS - currentTime < MIN_BUFFER_S) {
+    } else if (bufferS < MIN_BUFFER_S) {
       video.playbackRate = 0;
+    } else if (lagS > 0 && bufferS < MIN_BUFFER_S + MARGIN_S) {
+      video.playbackRate = 1; // Faster audio reads further ahead, and would underflow.
     } else if (Math.abs(lagS) > DEAD_BAND_S) {
-      const correction = Math.min(MAX_RATE_CORRECTION, MIN_RATE_CORRECTION * Math.ceil(Math.abs(lagS) * 10));
-      video.playbackRate = 1 + Math.sign(lagS) * correction;
+      const correction = RATE_STEP * Math.ceil(Math.abs(lagS) / LAG_PER_RATE_STEP_S);
+      video.playbackRate = 1 + Math.sign(lagS) * Math.min(MAX_RATE_CORRECTION, correction);
     } else if (video.playbackRate === 0 || lagS * (video.playbackRate - 1) < 0) {
       video.playbackRate = 1;
     }
