@@ -21,13 +21,12 @@ import org.slf4j.LoggerFactory;
 /**
  * A {@link Radio} on a LAN: one UDP multicast datagram per frame, with a TTL of 1. A socket cannot
  * select a modulation or measure a signal, so the rate only paces transmission, the power is
- * ignored, and every frame has the signal strength {@link #RSSI_DBM}.
+ * ignored, and frames arrive without a signal strength.
  */
 public final class MulticastRadio implements Radio {
-  public static final float RSSI_DBM = -55;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(MulticastRadio.class);
-  private static final RadioProfile PROFILE = new RadioProfile(20, Rate.MBPS_54, 15);
+  private static final RadioProfile PROFILE =
+      new RadioProfile(20, Rate.MBPS_54, 15, /* powerControl= */ false, /* rssi= */ false);
   private static final String INTERFACE_PARAMETER = "interface=";
   private static final int RECEIVE_BUFFER_BYTES = 1 << 20;
 
@@ -160,7 +159,8 @@ public final class MulticastRadio implements Radio {
         packet.setLength(buffer.length);
         receiveSocket.receive(packet);
         if (packet.getLength() <= RadioProfile.MAX_FRAME_BYTES && !isOwnPacket(packet)) {
-          receiver.onFrame(Arrays.copyOf(buffer, packet.getLength()), RSSI_DBM, System.nanoTime());
+          receiver.onFrame(
+              Arrays.copyOf(buffer, packet.getLength()), RadioProfile.NO_RSSI, System.nanoTime());
         }
       } catch (IOException e) {
         LOGGER.debug("multicast receive failed: {}", e.toString());

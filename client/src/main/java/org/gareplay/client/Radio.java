@@ -13,7 +13,10 @@ public interface Radio extends AutoCloseable {
 
   /** Accepts received frames on the radio's thread. */
   interface Receiver {
-    /** Handles a frame whose reception ended at {@code receivedAtNs} on {@link System#nanoTime}. */
+    /**
+     * Handles a frame whose reception ended at {@code receivedAtNs} on {@link System#nanoTime}.
+     * {@code rssiDbm} is {@link RadioProfile#NO_RSSI} if the radio cannot measure it.
+     */
     void onFrame(byte[] frame, float rssiDbm, long receivedAtNs);
   }
 

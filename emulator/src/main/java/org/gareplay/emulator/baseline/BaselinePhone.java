@@ -57,6 +57,10 @@ final class BaselinePhone implements PhoneNode {
   private long senderUntilUs = Long.MIN_VALUE;
   private long beaconDueUs = Long.MAX_VALUE;
   private long registrationDueUs;
+
+  /** An edge that has just started ignores phones, so an unanswered subscription is repeated. */
+  private long subscriptionDueUs = Long.MAX_VALUE;
+
   private long nextTimerUs = Long.MAX_VALUE;
 
   BaselinePhone(
@@ -98,6 +102,8 @@ final class BaselinePhone implements PhoneNode {
   public void subscribeStream(long nowUs, @Nullable String stream) {
     playout = new BaselinePlayout(table, listener, stream == null ? "" : stream);
     sendRegistration(nowUs);
+    subscriptionDueUs = nowUs + Registration.SENDER_INTERVAL_US;
+    nextTimerUs = nowUs;
   }
 
   @Override
@@ -213,6 +219,12 @@ final class BaselinePhone implements PhoneNode {
       beaconDueUs = Long.MAX_VALUE;
       radio.sendBeacon();
     }
+    if (nowUs >= subscriptionDueUs) {
+      subscriptionDueUs = Long.MAX_VALUE;
+      if (clockOffsetUs == Long.MAX_VALUE) {
+        sendRegistration(nowUs);
+      }
+    }
     if (nowUs >= registrationDueUs) {
       sendRegistration(nowUs);
       registrationDueUs = nowUs + getRegistrationIntervalUs(nowUs);
@@ -220,6 +232,7 @@ final class BaselinePhone implements PhoneNode {
     table.expireGenerations(nowUs);
     reporter.sendDueReport(nowUs);
     nextTimerUs = Math.min(Math.min(beaconDueUs, registrationDueUs), reporter.getReportDueUs());
+    nextTimerUs = Math.min(nextTimerUs, subscriptionDueUs);
     nextTimerUs = Math.min(nextTimerUs, playout.playSegments(nowUs, clockOffsetUs));
     nextTimerUs = Math.min(nextTimerUs, transmitter.sendFrames(nowUs, isSender(nowUs)));
   }

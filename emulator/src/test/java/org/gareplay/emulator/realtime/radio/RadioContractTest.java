@@ -74,13 +74,18 @@ abstract class RadioContractTest {
   }
 
   @Test
-  void receptionHasASignalStrengthAndTheTimeAtWhichTheFrameEnded() throws InterruptedException {
+  void receptionHasTheDeclaredSignalStrengthAndTheTimeAtWhichTheFrameEnded()
+      throws InterruptedException {
     long airtimeNs = 1000L * first.radio.getProfile().getAirtimeUs(Rate.MBPS_6, 1000);
     long sentAtNs = System.nanoTime();
     first.sendFrame(createFrame(1000, 1));
     Reception reception = second.receptions.take();
 
-    assertThat(reception.rssiDbm).isBetween(-82f, 0f);
+    if (second.radio.getProfile().rssi()) {
+      assertThat(reception.rssiDbm).isBetween(-82f, 0f);
+    } else {
+      assertThat(reception.rssiDbm).isNaN();
+    }
     assertThat(reception.receivedAtNs - sentAtNs)
         .isBetween(airtimeNs, System.nanoTime() - sentAtNs);
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.session.Downlink;
@@ -85,7 +86,11 @@ public final class RemoteSupply {
   }
 
   /** Dismisses the suppliers that are no longer needed, or that {@code spareMbps} cannot carry. */
-  public void reviewSuppliers(long nowUs, double spareMbps, Predicate<Session> isHead) {
+  public void reviewSuppliers(
+      long nowUs,
+      double spareMbps,
+      ToDoubleFunction<Session> streamMbps,
+      Predicate<Session> isHead) {
     streamIds.clear();
     int remoteCount = 0;
     double mbps = 0;
@@ -93,7 +98,7 @@ public final class RemoteSupply {
       if (session.isRemote()) {
         remoteCount++;
         int streamId = session.status.streamId();
-        mbps += streamIds.add(streamId) ? catalogue.getLoad(streamId).getCodedMbps() : 0;
+        mbps += streamIds.add(streamId) ? streamMbps.applyAsDouble(session) : 0;
       }
     }
     // One phone that reports a false placement must not obtain a copy from the tower.

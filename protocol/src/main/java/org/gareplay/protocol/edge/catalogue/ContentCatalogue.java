@@ -30,13 +30,17 @@ import org.jspecify.annotations.Nullable;
 
 /** An edge's cache of what the origin has sent: signed records and recently used generations. */
 public final class ContentCatalogue {
+  /** Six seconds of 16 streams of 8 Mbit/s. */
   private static final long MAX_CONTENT_BYTES = 96 << 20;
+
+  /** Content stays this long after its last use: the playout delay and two retries of a replay. */
   private static final long CONTENT_IDLE_TIMEOUT_US = 6_000_000;
 
   /** Bounds the load that phones can put on the origin. */
   private static final int MAX_PENDING_FETCH_COUNT = 16;
 
-  private static final long FETCH_RETRY_US = 300_000;
+  /** The origin's feed takes this long to move to another replica. */
+  private static final long FETCH_RETRY_US = 1000L * TimelineMonitor.STALE_AFTER_MS;
 
   /** A generation with its content, and the record that authenticates it. */
   public final class Entry {
@@ -79,10 +83,6 @@ public final class ContentCatalogue {
   private final Map<Long, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private final ManifestIndex manifests = new ManifestIndex();
   private final Map<Integer, Integer> latestNumbers = new HashMap<>();
-
-  /** By stream and rendition, with number 0. */
-  private final Map<SegmentId, StreamLoad> loads = new HashMap<>();
-
   private final Map<SegmentId, Long> fetchTimesUs = new HashMap<>();
   private final NavigableMap<Integer, SignedRecord> clipsBySequence = new TreeMap<>();
   private final Map<RecordKey, SignedRecord> clipsByName = new HashMap<>();
@@ -109,15 +109,6 @@ public final class ContentCatalogue {
 
   public TimelineMonitor getTimelines() {
     return timelines;
-  }
-
-  /** Returns the load of the top rendition. */
-  public StreamLoad getLoad(int streamId) {
-    return getLoad(streamId, 0);
-  }
-
-  public StreamLoad getLoad(int streamId, int rendition) {
-    return loads.getOrDefault(new SegmentId(streamId, 0, rendition), StreamLoad.UNKNOWN);
   }
 
   /** Returns false for a stopped live stream and for a withdrawn upload. */
@@ -233,18 +224,10 @@ public final class ContentCatalogue {
   }
 
   private boolean addManifest(Manifest manifest, SignedRecord record) {
-    if (!manifests.addManifest(manifest, record)) {
-      return false;
+    if (manifest.deadlineMs() != 0) {
+      latestNumbers.merge(manifest.segment().streamId(), manifest.segment().number(), Math::max);
     }
-    SegmentId segment = manifest.segment();
-    if (manifest.deadlineMs() != 0
-        && segment.number() >= latestNumbers.getOrDefault(segment.streamId(), -1)) {
-      latestNumbers.put(segment.streamId(), segment.number());
-      loads.put(
-          segment.withNumber(0),
-          getLoad(segment.streamId(), segment.rendition()).addSegment(manifest));
-    }
-    return true;
+    return manifests.addManifest(manifest, record);
   }
 
   /** Returns a cached record. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The newest timeline, and what the gaps between timelines imply. */
 public final class TimelineMonitor {
   /** The feed moves to a follower within 400 ms; the rest of a second is for the phones' move. */
-  private static final int STALE_AFTER_MS = 4 * Timeline.INTERVAL_MS + Timeline.INTERVAL_MS / 2;
+  static final int STALE_AFTER_MS = 4 * Timeline.INTERVAL_MS + Timeline.INTERVAL_MS / 2;
 
   /** Per stream, the number up to which phones skipped on schedule while the origin was silent. */
   private final Map<Integer, Integer> skippedNumbers = new HashMap<>();

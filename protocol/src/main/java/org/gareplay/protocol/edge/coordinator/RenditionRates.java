@@ -68,6 +68,14 @@ public final class RenditionRates {
     }
   }
 
+  /** Returns the bitrate of a rendition, or 0 if the directory lacks it. */
+  public double getMbps(Directory directory, int streamId, int rendition) {
+    Directory.Entry stream = directory.findStream(streamId);
+    return stream == null || rendition >= stream.format().getRenditionCount()
+        ? 0
+        : getRates(stream, rendition).kbps() / 1000;
+  }
+
   Bitrates getRates(Directory.Entry stream, int rendition) {
     int nominalKbps = stream.format().renditionKbps().get(rendition);
     Meter meter = meters.get(new SegmentId(stream.streamId(), 0, rendition));

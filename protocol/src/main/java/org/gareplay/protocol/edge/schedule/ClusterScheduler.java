@@ -241,8 +241,17 @@ public final class ClusterScheduler {
   public void reviewRemoteSupply(long nowUs) {
     if (part != null) {
       remoteSupply.reviewSuppliers(
-          nowUs, (getAllowanceKbps() - getStripedKbps(part)) / 1000, leases::isHead);
+          nowUs,
+          (getAllowanceKbps() - getStripedKbps(part)) / 1000,
+          this::getRelayedMbps,
+          leases::isHead);
     }
+  }
+
+  private double getRelayedMbps(Session session) {
+    int streamId = session.status.streamId();
+    int number = catalogue.getLatestNumber(streamId);
+    return sector.getMbps(streamId, sector.getRendition(session.status.block(), streamId, number));
   }
 
   /** Notes a direct request. One for a segment that the heads sent in full shows poor coverage. */
@@ -263,7 +272,7 @@ public final class ClusterScheduler {
   /** Returns the summed rate, in Mbit/s, of the stream that each phone watches. */
   public double getUnicastMbps() {
     return leases.getSessions().stream()
-        .mapToDouble(session -> catalogue.getLoad(session.status.streamId()).sourceMbps())
+        .mapToDouble(session -> sector.getMbps(session.status.streamId(), 0))
         .sum();
   }
 }

@@ -187,4 +187,8 @@ public final class SectorScheduler implements RenditionSelector {
               zone.onLiveGeneration(nowUs, entry, stream, keyFrame, agreed.zones().get(position)));
     }
   }
+
+  double getMbps(int streamId, int rendition) {
+    return rates.getMbps(catalogue.getDirectory(), streamId, rendition);
+  }
 }

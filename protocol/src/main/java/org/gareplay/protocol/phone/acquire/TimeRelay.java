@@ -21,13 +21,8 @@ import org.gareplay.protocol.wire.Counters;
  * withhold the answer but cannot change or replay it.
  */
 public final class TimeRelay {
-  /** The wait for an answer grows by this with each attempt, so a slow tower is waited for. */
-  private static final long TIMEOUT_STEP_US = RoundTripEstimator.INITIAL_TIMEOUT_US / 4;
-
-  /** The jitter of a retry grows with the square of the attempt count. */
-  private static final long BASE_JITTER_US = 10_000;
-
-  private static final long MAX_JITTER_US = 10_000_000;
+  /** The wait for an answer grows up to this, the interval at which a member reports. */
+  private static final long MAX_TIMEOUT_US = 10_000_000;
 
   /** Forwarding uses at most a tenth of a session's message allowance. */
   private static final long MIN_FORWARD_INTERVAL_US = 50_000;
@@ -45,7 +40,7 @@ public final class TimeRelay {
   /** The neighbour to ask next, or -1 if none has been heard since the last request. */
   private int relayId = -1;
 
-  private int attemptCount;
+  private long timeoutUs = RoundTripEstimator.INITIAL_TIMEOUT_US / 4;
   private long nonce;
   private long requestedAtUs = Times.NEVER_US;
   private long requestDueUs = Times.NEVER_US;
@@ -123,12 +118,8 @@ public final class TimeRelay {
     counters.increment("time_requests_sent");
     relayId = -1;
     requestedAtUs = timer.getNowUs();
-    attemptCount++;
-    requestDueUs =
-        requestedAtUs
-            + Math.min(TIMEOUT_STEP_US * attemptCount, RoundTripEstimator.INITIAL_TIMEOUT_US)
-            + Times.drawDelayUs(
-                random, Math.min(MAX_JITTER_US, BASE_JITTER_US * attemptCount * attemptCount));
+    requestDueUs = requestedAtUs + timeoutUs + Times.drawDelayUs(random, timeoutUs / 2);
+    timeoutUs = Math.min(MAX_TIMEOUT_US, 5 * timeoutUs / 4);
     timer.scheduleTimer(requestDueUs);
   }
 

@@ -8,11 +8,8 @@ import org.gareplay.protocol.time.RoundTripEstimator;
  * frames, within the lower half of the bounds.
  */
 public final class ProtocolClock {
-  /** Wider bounds come from a stall or a pause, and would move deadlines by half the delay. */
-  private static final long MAX_UNCERTAINTY_US = RoundTripEstimator.INITIAL_TIMEOUT_US;
-
-  /** Without such bounds, the freshest signed record is taken to be one slow downlink old. */
-  private static final long MAX_RECORD_AGE_US = MAX_UNCERTAINTY_US / 2;
+  /** One way on the slowest tower. Bounds over twice as wide come from a stall or a pause. */
+  private static final long MAX_RECORD_AGE_US = RoundTripEstimator.INITIAL_TIMEOUT_US / 2;
 
   /** Bounds widen at the largest drift of a phone's oscillator. */
   private static final double MAX_DRIFT = 100e-6;
@@ -101,7 +98,7 @@ public final class ProtocolClock {
   }
 
   private boolean hasRoundTrip() {
-    return upperOffsetUs - lowerOffsetUs <= MAX_UNCERTAINTY_US;
+    return upperOffsetUs - lowerOffsetUs <= 2 * MAX_RECORD_AGE_US;
   }
 
   private double getUncertaintyUs() {

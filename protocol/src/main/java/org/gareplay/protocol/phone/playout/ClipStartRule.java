@@ -17,12 +17,6 @@ final class ClipStartRule {
   /** The share of a segment that those rounds supply. */
   private static final double REPAIRED_SHARE = 0.03;
 
-  /** The rate is that of the generations whose first symbol arrived within this time. */
-  private static final long RATE_WINDOW_US = 6_000_000;
-
-  /** Live video interrupts replays, so a shorter sample would overestimate the rate. */
-  private static final long MIN_SAMPLE_US = 600_000;
-
   private ClipStartRule() {}
 
   /**
@@ -57,14 +51,15 @@ final class ClipStartRule {
   /** Includes what the phone overheard before its request, and excludes the request's latency. */
   private static double estimateSymbolsPerUs(long nowUs, List<@Nullable SegmentState> segments) {
     long symbolCount = 0;
-    long sampleUs = MIN_SAMPLE_US;
+    // Live video interrupts replays, so a shorter sample would overestimate the rate.
+    long sampleUs = REPAIR_ALLOWANCE_US;
     for (SegmentState segment : segments) {
       if (segment == null) {
         continue;
       }
       for (GenerationState generation : segment.generations) {
         long ageUs = nowUs - generation.firstSymbolAtUs;
-        if (ageUs < RATE_WINDOW_US) {
+        if (ageUs < 1000L * ReplayPlayout.FETCH_WINDOW_MS) {
           symbolCount += generation.symbolCount - generation.getDeficit();
           sampleUs = Math.max(sampleUs, ageUs);
         }

@@ -27,10 +27,7 @@ public final class ReplayPlayout {
   private static final long POLL_INTERVAL_US = StreamFormat.MIN_SEGMENT_MS * 1000L;
 
   /** The video that is fetched at once: enough to fill the channel during a request's retries. */
-  private static final int FETCH_WINDOW_MS = 8000;
-
-  /** A 60 s absence and its margin: kept and repaired beyond the window if others fetch it. */
-  private static final int RETAINED_WINDOW_MS = 80_000;
+  static final int FETCH_WINDOW_MS = 8000;
 
   /** A three-hour match in the shortest segments. */
   private static final int MAX_PENDING_COUNT = 3 * 3_600_000 / StreamFormat.MIN_SEGMENT_MS;
@@ -146,9 +143,10 @@ public final class ReplayPlayout {
   }
 
   private void serveMissedSegments() {
+    // What others fetch beyond the window is kept and repaired, for as long as the longest clip.
     int retainedMs = 0;
     for (Iterator<MissedSegment> iterator = missedSegments.iterator();
-        retainedMs < RETAINED_WINDOW_MS && iterator.hasNext(); ) {
+        retainedMs < ClipEntry.MAX_DURATION_MS && iterator.hasNext(); ) {
       MissedSegment missed = iterator.next();
       Directory.Entry stream = records.getDirectory().findStream(missed.stream);
       if (stream == null || stream.stopped()) {
