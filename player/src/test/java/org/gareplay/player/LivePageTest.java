@@ -99,7 +99,7 @@ class LivePageTest extends PageFixture {
           """
           one late part      | number === 245 ? 900 : 0                       | 0
           current incident   | number >= 240 ? 600 : 0                        | 600
-          past incident      | number >= 200 && number < 215 ? 600 : 0        | 0
+          past incident      | number >= 100 && number < 200 ? 600 : 0        | 0
           recurring waits    | [50, 100].includes(number) ? 300 : 0           | 300
           start-up backlog   | Math.max(0, 4000 - 50 * number)                | 0
           pause at part 240  | number >= 240 ? 10_000 : 0                     | 10000

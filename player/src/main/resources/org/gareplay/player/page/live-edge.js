@@ -2,6 +2,8 @@
 const WINDOW_MS = 60_000;
 /** Waits this close together have one cause. It spans three of the longest parts. */
 const INCIDENT_MS = 4500;
+/** Longer waits are not jitter, so a chain of them is one incident however long it lasts. */
+const MAX_JITTER_MS = 500;
 /** Covers the waits that the first few parts have not shown yet; shrinks with each part. */
 const START_MARGIN_MS = 400;
 
@@ -37,11 +39,19 @@ export class LiveEdge {
   }
 
   #estimateWaitMs(nowMs) {
-    const sorted = this.#arrivals
-      .filter(({ predictive }) => predictive)
-      .sort((first, second) => second.waitMs - first.waitMs);
+    const waits = this.#arrivals.filter(({ predictive }) => predictive);
+    const sorted = [...waits].sort((first, second) => second.waitMs - first.waitMs);
     const current = sorted.filter(({ arrivalMs }) => nowMs - arrivalMs < INCIDENT_MS)[1];
-    const recurring = sorted.find(({ arrivalMs }) => Math.abs(arrivalMs - sorted[0].arrivalMs) > INCIDENT_MS);
-    return Math.max(current?.waitMs ?? 0, recurring?.waitMs ?? 0) + START_MARGIN_MS / (sorted.length + 1);
+    let startMs = sorted[0]?.arrivalMs;
+    let endMs = startMs;
+    const isInWorstIncident = ({ arrivalMs }) => arrivalMs > startMs - INCIDENT_MS && arrivalMs < endMs + INCIDENT_MS;
+    const longWaits = waits.filter(({ waitMs }) => waitMs > MAX_JITTER_MS);
+    for (const wait of [...longWaits, ...[...longWaits].reverse()]) {
+      if (!isInWorstIncident(wait)) continue;
+      startMs = Math.min(startMs, wait.arrivalMs);
+      endMs = Math.max(endMs, wait.arrivalMs);
+    }
+    const recurring = sorted.find((wait) => !isInWorstIncident(wait));
+    return Math.max(current?.waitMs ?? 0, recurring?.waitMs ?? 0) + START_MARGIN_MS / (waits.length + 1);
   }
 }
