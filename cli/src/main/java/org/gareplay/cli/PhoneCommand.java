@@ -116,6 +116,7 @@ final class PhoneCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           switch (printer.failure.join()) {
             case TICKET_REJECTED -> "the edge rejected --ticket";
+            case UNSUPPORTED_VERSION -> "the edge uses another protocol version; upgrade gareplay";
             case WRONG_ORIGIN_KEY -> "signing.pub in --keys is not the key of this venue's origin";
           });
     }

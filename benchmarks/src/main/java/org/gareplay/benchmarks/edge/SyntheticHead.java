@@ -25,10 +25,14 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
   private static final byte STRIPE_TYPE_CODE =
       new DownlinkMessage.Stripe(0, 0, false, 0, List.of()).toBytes()[0];
   private static final byte ASSIGNMENT_TYPE_CODE = 4;
-  private static final byte DISMISSAL_TYPE_CODE =
-      new DownlinkMessage.MemberAssignment(false).toBytes()[0];
+  private static final byte DISMISSAL_TYPE_CODE = new DownlinkMessage.Dismissal().toBytes()[0];
   private static final byte STATUS_REQUEST_TYPE_CODE =
       new DownlinkMessage.StatusRequest(0).toBytes()[0];
+
+  private static final UplinkMessage.HeadClaim CLAIM = new UplinkMessage.HeadClaim(0, 0, -1, false);
+
+  /** About what a peer transmits in one heartbeat interval. */
+  private static final int REPORTED_FRAME_COUNT = 10;
 
   private final Ticket ticket;
   private final SyntheticOrigin origin;
@@ -59,7 +63,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
         context,
         peers.isEmpty()
             ? createStatus(nowUs)
-            : new UplinkMessage.Heartbeat(nowUs, nowUs, 0, -1, 0, peers));
+            : new UplinkMessage.Heartbeat(nowUs, nowUs, 0, 0, -1, 0, peers, CLAIM));
   }
 
   private UplinkMessage createStatus(long nowUs) {
@@ -98,7 +102,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
               DownlinkMessage.parseMessage(ByteBufUtil.getBytes(message));
       peers =
           assignment.headIds().stream()
-              .map(phoneId -> new UplinkMessage.PeerReport(phoneId, 0))
+              .map(phoneId -> new UplinkMessage.PeerReport(phoneId, 0, REPORTED_FRAME_COUNT))
               .toList();
     } else if (typeCode == DISMISSAL_TYPE_CODE && !peers.isEmpty()) {
       peers = List.of();

@@ -238,21 +238,29 @@ final class Adversary {
         status.versions(),
         radio,
         claimsLoss ? List.of(0, 0, 0, 255) : status.outcomeCounts(),
-        claimsHead ? new UplinkMessage.HeadClaim(protocolTimeUs, 0xffff) : status.claim());
+        claimsHead ? createClaim() : status.claim());
   }
 
   /** Accuses the other heads of silence and pollution. */
   private static UplinkMessage.Heartbeat falsifyHeartbeat(UplinkMessage.Heartbeat heartbeat) {
     List<UplinkMessage.PeerReport> peers =
         heartbeat.peers().stream()
-            .map(peer -> new UplinkMessage.PeerReport(peer.phoneId(), 60_000))
+            .map(peer -> new UplinkMessage.PeerReport(peer.phoneId(), 60_000, 0))
             .toList();
     return new UplinkMessage.Heartbeat(
         heartbeat.sentAtUs(),
         heartbeat.receivedUpToUs(),
+        heartbeat.holdMs(),
         0,
         peers.isEmpty() ? -1 : peers.get(0).phoneId(),
         heartbeat.silenceMs(),
-        peers);
+        peers,
+        heartbeat.claim());
+  }
+
+  /** Claims a previous edge's supply, and to have taken over from a head that is on the air. */
+  private UplinkMessage.HeadClaim createClaim() {
+    int replacedId = recentFrames.isEmpty() ? -1 : drawRecentFrame().senderId();
+    return new UplinkMessage.HeadClaim(protocolTimeUs, 0xffff, replacedId, true);
   }
 }

@@ -8,6 +8,7 @@ public interface PhoneListener {
   /** A condition that retries cannot resolve. */
   enum Failure {
     TICKET_REJECTED,
+    UNSUPPORTED_VERSION,
     WRONG_ORIGIN_KEY
   }
 

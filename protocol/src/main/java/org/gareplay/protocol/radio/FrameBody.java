@@ -47,6 +47,7 @@ public sealed interface FrameBody {
       case TimeRequest.TYPE_CODE ->
           new TimeRequest(reader.readInt32(), reader.readUint16(), reader.readInt64());
       case TimeProof.TYPE_CODE -> TimeProof.readFrom(reader);
+      case LeaseReport.TYPE_CODE -> LeaseReport.readFrom(reader);
       default -> throw new UnknownTypeException("frame", typeCode);
     };
   }
@@ -153,6 +154,53 @@ public sealed interface FrameBody {
           .writeInt64(directoryVersion)
           .writeInt32(clipSequence)
           .writeInt16(replayKbps);
+    }
+  }
+
+  /**
+   * What a head or a standby has heard of the others of its cluster.
+   *
+   * @param overdueMask bit {@code i} asks for the head at position {@code i}; 0 in an answer
+   * @param repeated whether the sender receives frames, but its previous query brought no renewal
+   * @param position the sender's position among the heads, or -1
+   * @param impairedMs for how long a head has received nothing from the radio, or from the tower
+   */
+  record LeaseReport(
+      int overdueMask, boolean repeated, int position, int impairedMs, List<Sighting> sightings)
+      implements FrameBody {
+    static final int TYPE_CODE = 16;
+    private static final int MAX_SIGHTING_COUNT = 15;
+
+    /** A peer that the sender heard {@code ageMs} ago, as the head at {@code position} or -1. */
+    public record Sighting(int phoneId, int position, int ageMs) {}
+
+    static LeaseReport readFrom(WireReader reader) {
+      return new LeaseReport(
+          reader.readUint8(),
+          reader.readBoolean(),
+          reader.readInt8(),
+          reader.readUint16(),
+          reader.readList(
+              MAX_SIGHTING_COUNT,
+              in -> new Sighting(in.readInt32(), in.readInt8(), in.readUint16())));
+    }
+
+    @Override
+    public int getTypeCode() {
+      return TYPE_CODE;
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer
+          .writeInt8(overdueMask)
+          .writeBoolean(repeated)
+          .writeInt8(position)
+          .writeInt16(impairedMs);
+      writer.writeList(
+          sightings,
+          (out, peer) ->
+              out.writeInt32(peer.phoneId).writeInt8(peer.position).writeInt16(peer.ageMs));
     }
   }
 

@@ -12,6 +12,11 @@ public final class Times {
 
   private Times() {}
 
+  /** Returns a duration in whole milliseconds, limited to the range of a 16-bit field. */
+  public static int toUint16Ms(long durationUs) {
+    return (int) Math.max(0, Math.min(0xffff, durationUs / 1000));
+  }
+
   /** Returns a uniformly distributed delay below {@code maximumUs}. */
   public static long drawDelayUs(SplittableRandom random, long maximumUs) {
     return (long) (random.nextDouble() * maximumUs);

@@ -22,16 +22,14 @@ public sealed interface DownlinkMessage {
     int typeCode = reader.readUint8();
     return switch (typeCode) {
       case TimeReply.TYPE_CODE -> TimeReply.readFrom(reader);
-      case TicketRejected.TYPE_CODE -> new TicketRejected();
-      case MemberAssignment.TYPE_CODE -> new MemberAssignment(reader.readBoolean());
+      case TicketRejected.TYPE_CODE -> new TicketRejected(reader.readUint8());
+      case Dismissal.TYPE_CODE -> new Dismissal();
       case HeadAssignment.TYPE_CODE -> HeadAssignment.readFrom(reader);
       case RecordDelivery.TYPE_CODE ->
           new RecordDelivery(SignedRecord.parseRecord(reader.readBlob()), reader.readUint8());
       case Stripe.TYPE_CODE -> Stripe.readFrom(reader);
-      case RadioCheckRequest.TYPE_CODE -> new RadioCheckRequest();
       case StatusRequest.TYPE_CODE -> new StatusRequest(reader.readInt64());
-      case Redirect.TYPE_CODE -> new Redirect();
-      case BeaconRequest.TYPE_CODE -> new BeaconRequest();
+      case Redirect.TYPE_CODE -> new Redirect(reader.readUint8());
       case Checksums.TYPE_CODE ->
           new Checksums(reader.readInt64(), reader.readInt64(), reader.readBlob());
       case TimeProofDelivery.TYPE_CODE ->
@@ -74,9 +72,19 @@ public sealed interface DownlinkMessage {
     }
   }
 
-  /** The ticket is not authentic. */
-  record TicketRejected() implements DownlinkMessage {
+  /** The phone's protocol version is not the edge's {@code version}, or its ticket is invalid. */
+  record TicketRejected(int version) implements DownlinkMessage {
     static final int TYPE_CODE = 2;
+
+    @Override
+    public byte[] toBytes() {
+      return new byte[] {TYPE_CODE, (byte) version};
+    }
+  }
+
+  /** Ends the phone's duty as a head or a standby. */
+  record Dismissal() implements DownlinkMessage {
+    static final int TYPE_CODE = 3;
 
     @Override
     public byte[] toBytes() {
@@ -84,30 +92,27 @@ public sealed interface DownlinkMessage {
     }
   }
 
-  /** Makes the phone a member. A standby reports often, so that the edge knows it is alive. */
-  record MemberAssignment(boolean standby) implements DownlinkMessage {
-    public static final long STANDBY_STATUS_INTERVAL_US = 250_000;
-    static final int TYPE_CODE = 3;
-
-    @Override
-    public byte[] toBytes() {
-      return new WireWriter().writeInt8(TYPE_CODE).writeBoolean(standby).toByteArray();
-    }
-  }
-
   /**
-   * Makes the phone a head, or updates its parameters.
+   * Makes the phone a head or a standby, or updates its parameters.
    *
-   * @param headIds the cluster's heads, in the order of their turns
+   * @param headIds the cluster's heads, or {@link #VACANT}, in the order of their turns
+   * @param standbyIds the cluster's standbys, in the order in which they take over
    */
-  record HeadAssignment(ClusterSchedule schedule, List<Integer> headIds)
+  record HeadAssignment(ClusterSchedule schedule, List<Integer> headIds, List<Integer> standbyIds)
       implements DownlinkMessage {
     public static final int MAX_HEAD_COUNT = 5;
+
+    /** Enough to replace all heads after a fault that also disables half of the other phones. */
+    public static final int MAX_STANDBY_COUNT = 2 * MAX_HEAD_COUNT;
+
+    public static final int VACANT = -1;
     static final int TYPE_CODE = 4;
 
     static HeadAssignment readFrom(WireReader reader) {
       return new HeadAssignment(
-          ClusterSchedule.readFrom(reader), reader.readList(MAX_HEAD_COUNT, WireReader::readInt32));
+          ClusterSchedule.readFrom(reader),
+          reader.readList(MAX_HEAD_COUNT, WireReader::readInt32),
+          reader.readList(MAX_STANDBY_COUNT, WireReader::readInt32));
     }
 
     @Override
@@ -115,6 +120,7 @@ public sealed interface DownlinkMessage {
       return schedule
           .writeTo(new WireWriter().writeInt8(TYPE_CODE))
           .writeList(headIds, WireWriter::writeInt32)
+          .writeList(standbyIds, WireWriter::writeInt32)
           .toByteArray();
     }
   }
@@ -217,33 +223,13 @@ public sealed interface DownlinkMessage {
     }
   }
 
-  /** Asks a phone to send beacons, and to report which phones it hears meanwhile. */
-  record RadioCheckRequest() implements DownlinkMessage {
-    static final int TYPE_CODE = 12;
-
-    @Override
-    public byte[] toBytes() {
-      return new byte[] {TYPE_CODE};
-    }
-  }
-
-  /** Asks a head that nobody has heard lately for a beacon now, outside its turn. */
-  record BeaconRequest() implements DownlinkMessage {
-    static final int TYPE_CODE = 10;
-
-    @Override
-    public byte[] toBytes() {
-      return new byte[] {TYPE_CODE};
-    }
-  }
-
-  /** The block's preferred edge works again; the phone selects its edge anew. */
-  record Redirect() implements DownlinkMessage {
+  /** The cluster's heads have moved to the edge that is the block's {@code choice}, from 0. */
+  record Redirect(int choice) implements DownlinkMessage {
     static final int TYPE_CODE = 9;
 
     @Override
     public byte[] toBytes() {
-      return new byte[] {TYPE_CODE};
+      return new byte[] {TYPE_CODE, (byte) choice};
     }
   }
 }

@@ -2,6 +2,7 @@ package org.gareplay.protocol.tower;
 
 import java.util.List;
 import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -25,7 +26,10 @@ public sealed interface UplinkMessage {
     int typeCode = reader.readUint8();
     return switch (typeCode) {
       case Ping.TYPE_CODE -> new Ping(reader.readInt64());
-      case Status.TYPE_CODE -> Status.readFrom(reader);
+      case Status.TYPE_CODE -> {
+        int version = reader.readUint8();
+        yield version == Frame.VERSION ? Status.readFrom(reader) : new ForeignStatus(version);
+      }
       case Heartbeat.TYPE_CODE -> Heartbeat.readFrom(reader);
       case RecordRequest.TYPE_CODE -> new RecordRequest(RecordKey.readFrom(reader));
       case SymbolRequest.TYPE_CODE ->
@@ -47,12 +51,7 @@ public sealed interface UplinkMessage {
               reader.readInt32(),
               reader.readList(DeliveryReport.EPOCH_COUNT, WireReader::readUint16),
               reader.readUint8());
-      case Witness.TYPE_CODE -> new Witness(reader.readInt32());
-      case RadioCheckReport.TYPE_CODE ->
-          new RadioCheckReport(
-              reader.readList(RadioCheckReport.MAX_PHONE_COUNT, WireReader::readInt32));
-
-      case Leave.TYPE_CODE -> new Leave(reader.readBoolean());
+      case Leave.TYPE_CODE -> new Leave(reader.readInt8());
       case ChecksumRequest.TYPE_CODE ->
           new ChecksumRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readBoolean());
       case TimeProofRequest.TYPE_CODE ->
@@ -103,11 +102,33 @@ public sealed interface UplinkMessage {
   record RadioReport(double spreadDb, List<Integer> successPercents, Placement placement) {}
 
   /**
-   * The role that a head held at its previous edge, so that the next edge continues without a gap.
+   * A phone's statement that it acts as a head, from which a new edge continues without a gap.
    *
-   * @param stripedAtUs edge time of the newest message that the head received
+   * @param stripedAtUs edge time of the newest tower symbols that it relays, or 0 if it got none
+   * @param replacedId the head whose lease it took over, until an edge confirms that; else -1
+   * @param acknowledged whether a peer heard it just before that takeover
    */
-  record HeadClaim(long stripedAtUs, int watchedMask) {}
+  record HeadClaim(long stripedAtUs, int watchedMask, int replacedId, boolean acknowledged) {
+    static @Nullable HeadClaim readFrom(WireReader reader) {
+      return reader.readBoolean()
+          ? new HeadClaim(
+              reader.readInt64(), reader.readUint16(), reader.readInt32(), reader.readBoolean())
+          : null;
+    }
+
+    static WireWriter writeTo(WireWriter writer, @Nullable HeadClaim claim) {
+      writer.writeBoolean(claim != null);
+      if (claim != null) {
+        writer.writeInt64(claim.stripedAtUs).writeInt16(claim.watchedMask);
+        writer.writeInt32(claim.replacedId).writeBoolean(claim.acknowledged);
+      }
+      return writer;
+    }
+
+    public boolean isTakeover() {
+      return replacedId >= 0;
+    }
+  }
 
   /**
    * Enrols a phone or refreshes its soft state.
@@ -155,9 +176,8 @@ public sealed interface UplinkMessage {
 
       List<Integer> successPercents = reader.readList(8, WireReader::readUint8);
       List<Integer> outcomeCounts = reader.readList(4, WireReader::readUint8);
-      HeadClaim claim =
-          reader.readBoolean() ? new HeadClaim(reader.readInt64(), reader.readUint16()) : null;
-      Placement placement = Placement.fromCode(reader.getRemaining() > 0 ? reader.readUint8() : 0);
+      HeadClaim claim = HeadClaim.readFrom(reader);
+      Placement placement = Placement.fromCode(reader.readUint8());
       return new Status(
           sentAtUs,
           requestedAtUs,
@@ -174,8 +194,8 @@ public sealed interface UplinkMessage {
 
     @Override
     public byte[] toBytes() {
-      WireWriter writer =
-          new WireWriter(128).writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeInt64(requestedAtUs);
+      WireWriter writer = new WireWriter(128).writeInt8(TYPE_CODE).writeInt8(Frame.VERSION);
+      writer.writeInt64(sentAtUs).writeInt64(requestedAtUs);
       writer
           .writeInt32(ticket.phoneId())
           .writeInt16(ticket.block())
@@ -190,37 +210,47 @@ public sealed interface UplinkMessage {
       writer.writeInt48(versions.timelineMs);
       writer.writeInt16((int) Math.round(100 * radio.spreadDb));
       writer.writeList(radio.successPercents, WireWriter::writeInt8);
-      writer.writeList(outcomeCounts, WireWriter::writeInt8).writeBoolean(claim != null);
-      if (claim != null) {
-        writer.writeInt64(claim.stripedAtUs).writeInt16(claim.watchedMask);
-      }
-      if (radio.placement != Placement.EXPECTED) {
-        writer.writeInt8(radio.placement.code);
-      }
-      return writer.toByteArray();
+      writer.writeList(outcomeCounts, WireWriter::writeInt8);
+      return HeadClaim.writeTo(writer, claim).writeInt8(radio.placement.code).toByteArray();
     }
   }
 
-  /** How long ago a head last heard another head of its cluster. */
-  record PeerReport(int phoneId, int ageMs) {}
+  /** A status of another protocol version. Version 1 began it with a byte of 0 or 255. */
+  record ForeignStatus(int version) implements UplinkMessage {
+    @Override
+    public byte[] toBytes() {
+      return new byte[] {Status.TYPE_CODE, (byte) version};
+    }
+  }
+
+  /** A head or standby of the own cluster that a phone heard since its previous heartbeat. */
+  record PeerReport(int phoneId, int ageMs, int dataFrameCount) {}
 
   /**
-   * A head's periodic report.
+   * The periodic report of a head or a standby.
    *
-   * @param receivedUpToUs edge time of the newest message received, which shows the downlink lag
+   * @param receivedUpToUs edge time of the newest time reply, received {@code holdMs} ago
    * @param backlogMs age of the oldest stripe that is not completely transmitted
    * @param polluterId a head whose symbols were repeatedly wrong, or -1
-   * @param silenceMs time since the head last heard any other head
+   * @param silenceMs for how long the radio has received nothing although there are standbys
+   * @param claim null for a standby
    */
   record Heartbeat(
       long sentAtUs,
       long receivedUpToUs,
+      int holdMs,
       int backlogMs,
       int polluterId,
       int silenceMs,
-      List<PeerReport> peers)
+      List<PeerReport> peers,
+      @Nullable HeadClaim claim)
       implements UplinkMessage {
+    /** A head's pace: three intervals and a fast round trip leave the median failover at 250 ms. */
     public static final long INTERVAL_US = 50_000;
+
+    /** All standbys together send less than half as often as the heads. */
+    public static final long STANDBY_INTERVAL_US = 5 * INTERVAL_US;
+
     static final int TYPE_CODE = 3;
 
     static Heartbeat readFrom(WireReader reader) {
@@ -228,48 +258,26 @@ public sealed interface UplinkMessage {
           reader.readInt64(),
           reader.readInt64(),
           reader.readUint16(),
+          reader.readUint16(),
           reader.readInt32(),
           reader.readUint16(),
           reader.readList(
-              DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
-              in -> new PeerReport(in.readInt32(), in.readUint16())));
+              DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT
+                  + DownlinkMessage.HeadAssignment.MAX_STANDBY_COUNT,
+              in -> new PeerReport(in.readInt32(), in.readUint16(), in.readUint16())),
+          HeadClaim.readFrom(reader));
     }
 
     @Override
     public byte[] toBytes() {
-      return new WireWriter()
-          .writeInt8(TYPE_CODE)
-          .writeInt64(sentAtUs)
-          .writeInt64(receivedUpToUs)
-          .writeInt16(backlogMs)
-          .writeInt32(polluterId)
-          .writeInt16(silenceMs)
-          .writeList(peers, (out, peer) -> out.writeInt32(peer.phoneId).writeInt16(peer.ageMs))
-          .toByteArray();
-    }
-  }
-
-  /** The phones of its own block that a phone heard during a radio check. */
-  record RadioCheckReport(List<Integer> heardIds) implements UplinkMessage {
-    public static final int MAX_PHONE_COUNT = 48;
-    static final int TYPE_CODE = 11;
-
-    @Override
-    public byte[] toBytes() {
-      return new WireWriter()
-          .writeInt8(TYPE_CODE)
-          .writeList(heardIds, WireWriter::writeInt32)
-          .toByteArray();
-    }
-  }
-
-  /** A standby has just heard {@code headId}, the only head of its cluster that it hears. */
-  record Witness(int headId) implements UplinkMessage {
-    static final int TYPE_CODE = 8;
-
-    @Override
-    public byte[] toBytes() {
-      return new WireWriter().writeInt8(TYPE_CODE).writeInt32(headId).toByteArray();
+      WireWriter writer =
+          new WireWriter(128).writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeInt64(receivedUpToUs);
+      writer.writeInt16(holdMs).writeInt16(backlogMs).writeInt32(polluterId).writeInt16(silenceMs);
+      writer.writeList(
+          peers,
+          (out, peer) ->
+              out.writeInt32(peer.phoneId).writeInt16(peer.ageMs).writeInt16(peer.dataFrameCount));
+      return HeadClaim.writeTo(writer, claim).toByteArray();
     }
   }
 
@@ -407,14 +415,15 @@ public sealed interface UplinkMessage {
   /**
    * Ends a phone's enrolment at this edge.
    *
-   * @param failback whether the phone left because its block's preferred edge answers again
+   * @param choice the next edge among its block's choices, from 0, or {@link #OTHER_BLOCK}
    */
-  record Leave(boolean failback) implements UplinkMessage {
+  record Leave(int choice) implements UplinkMessage {
+    public static final int OTHER_BLOCK = -1;
     static final int TYPE_CODE = 7;
 
     @Override
     public byte[] toBytes() {
-      return new WireWriter().writeInt8(TYPE_CODE).writeBoolean(failback).toByteArray();
+      return new WireWriter().writeInt8(TYPE_CODE).writeInt8(choice).toByteArray();
     }
   }
 }

@@ -69,7 +69,7 @@ class EdgeFailoverTest {
         status.versions(),
         status.radio(),
         status.outcomeCounts(),
-        new UplinkMessage.HeadClaim(stripedAtUs, 1));
+        new UplinkMessage.HeadClaim(stripedAtUs, 1, -1, false));
   }
 
   @Test
@@ -86,6 +86,36 @@ class EdgeFailoverTest {
         .map(phone -> phone.id)
         .hasSameElementsAs(preferred.listHeadIds());
     network.assertAllSegmentsFull(10);
+  }
+
+  @Test
+  void shouldLeaveStaleEdgeWithinOneSecondAndReturn() {
+    List<Integer> headIds = preferred.listHeadIds();
+    preferred.originConnected = false;
+    network.origin.publishSegment(network.origin.captureSegment());
+    network.runFor(SECOND_US);
+    assertThat(preferred.listClusters()).isEmpty();
+    assertThat(backup.listClusters()).map(EdgeStatus.Cluster::phoneCount).containsExactly(12);
+    assertThat(backup.listHeadIds()).hasSameElementsAs(headIds);
+
+    network.runFor(SECOND_US);
+    preferred.originConnected = true;
+    network.streamSegments(2);
+    assertThat(backup.listClusters()).isEmpty();
+    network.assertAllSegmentsFull(4);
+  }
+
+  @Test
+  void shouldStayWhileAllEdgesAreStale() {
+    network.edges.forEach(edge -> edge.originConnected = false);
+    network.runFor(SECOND_US);
+    backup.originConnected = true;
+    network.runFor(SECOND_US / 5);
+    preferred.originConnected = true;
+    network.repeatTask(10_000, () -> assertThat(backup.listClusters()).isEmpty());
+    network.runFor(2 * SECOND_US);
+
+    assertThat(preferred.removals).isEmpty();
   }
 
   @Test
@@ -120,7 +150,7 @@ class EdgeFailoverTest {
   void shouldExtendSilenceTimeoutByOwnInputLag() {
     TestPhone head = network.listHeads().get(0);
     preferred.inputLagUs = SECOND_US;
-    head.running = false;
+    head.uplinkFilter = HeartbeatEdits.replaceByPings();
     network.runFor(SECOND_US);
     assertThat(preferred.removals).isEmpty();
 

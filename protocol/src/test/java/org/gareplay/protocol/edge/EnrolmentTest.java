@@ -52,6 +52,23 @@ class EnrolmentTest {
   }
 
   @Test
+  void shouldRefuseOtherProtocolVersions() {
+    TestPhone phone = network.addViewer();
+    phone.uplinkFilter = message -> new UplinkMessage.ForeignStatus(0);
+    network.interceptor =
+        (link, bytes) ->
+            List.of(
+                link == TestNetwork.Link.DOWNLINK
+                    ? new byte[] {bytes[0], (byte) (bytes[1] + 1)}
+                    : bytes);
+    network.runFor(SECOND_US);
+
+    assertThat(edge.getCounter("versions_rejected")).isPositive();
+    assertThat(edge.listClusters()).isEmpty();
+    assertThat(phone.failures).containsExactly(PhoneListener.Failure.UNSUPPORTED_VERSION);
+  }
+
+  @Test
   void shouldExpireOnlySilentSessions() {
     network.enrolMembers(3).get(0).running = false;
     network.runFor(60 * SECOND_US);

@@ -3,6 +3,7 @@ package org.gareplay.protocol.edge;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
+import java.util.List;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
@@ -25,7 +26,7 @@ class FalseReportTest {
 
   @Test
   void shouldNotDissolveClusterOnFailbackFromPreferredEdge() {
-    head.sendToEdge(0, new UplinkMessage.Leave(true).toBytes());
+    head.sendToEdge(0, new UplinkMessage.Leave(0).toBytes());
     network.runFor(SECOND_US);
 
     assertThat(edge.removals).map(TestEdge.Removal::phoneId).containsExactly(head.id);
@@ -34,8 +35,8 @@ class FalseReportTest {
   @Test
   void shouldNotAcceptHeadAsItsOwnWitness() {
     head.transmitFilter = frame -> null;
-    network.repeatTask(
-        100_000, () -> head.sendToEdge(0, new UplinkMessage.Witness(head.id).toBytes()));
+    head.uplinkFilter =
+        HeartbeatEdits.replacePeers(List.of(new UplinkMessage.PeerReport(head.id, 0, 100)));
     network.runFor(SECOND_US);
 
     assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
@@ -62,9 +63,10 @@ class FalseReportTest {
                     status.versions(),
                     status.radio(),
                     status.outcomeCounts(),
-                    new UplinkMessage.HeadClaim(0, 0))
+                    new UplinkMessage.HeadClaim(0, 0, network.listHeads().get(0).id, true))
                 : message;
     network.runFor(5 * SECOND_US);
+    assertThat(edge.removals).allMatch(removal -> removal.phoneId() == forger.id);
     head.running = false;
     network.runFor(SECOND_US);
 
@@ -78,7 +80,7 @@ class FalseReportTest {
     head.transmitFilter = frame -> null;
     head.batteryLevel = 1;
     network.runFor(SECOND_US);
-    head.sendToEdge(0, new UplinkMessage.Leave(false).toBytes());
+    head.sendToEdge(0, new UplinkMessage.Leave(UplinkMessage.Leave.OTHER_BLOCK).toBytes());
     head.restartNode();
     network.runFor(2 * SECOND_US);
     head.clearTraffic();
@@ -86,6 +88,7 @@ class FalseReportTest {
     network.runFor(SECOND_US);
 
     assertThat(edge.removals).hasSize(2);
-    assertThat(head.listDownlink(DownlinkMessage.HeadAssignment.class)).isEmpty();
+    assertThat(head.listDownlink(DownlinkMessage.HeadAssignment.class))
+        .noneMatch(assignment -> assignment.headIds().contains(head.id));
   }
 }

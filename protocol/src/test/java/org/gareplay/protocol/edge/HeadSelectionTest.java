@@ -27,18 +27,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HeadSelectionTest {
   private static final int HEAD_COUNT = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
+  private static final int STANDBY_COUNT = DownlinkMessage.HeadAssignment.MAX_STANDBY_COUNT;
 
   private final TestNetwork network = new TestNetwork();
   private final TestEdge edge = network.edges.get(0);
   private List<TestPhone> initialHeads;
   private TestPhone head;
+  private int lastStandbyId;
 
   @BeforeEach
   void startStream() {
-    network.enrolViewers(12);
+    network.enrolViewers(HEAD_COUNT + STANDBY_COUNT + 2);
     network.streamSegments(1);
     initialHeads = network.listHeads();
     head = initialHeads.get(0);
+    List<DownlinkMessage.HeadAssignment> assignments =
+        head.listDownlink(DownlinkMessage.HeadAssignment.class);
+    lastStandbyId = assignments.get(assignments.size() - 1).standbyIds().get(STANDBY_COUNT - 1);
     network.phones.forEach(TestPhone::clearTraffic);
   }
 
@@ -54,12 +59,11 @@ class HeadSelectionTest {
 
   static Stream<Arguments> listFaults() {
     return Stream.of(
-        createCase("silent", phone -> phone.running = false),
-        createCase("silent", phone -> phone.towerConnected = false),
-        createCase("not_transmitting", phone -> phone.transmitFilter = frame -> null),
-        createCase("not_receiving", phone -> phone.receiveFilter = frame -> false),
-        createCase(
-            "slow", phone -> phone.uplinkFilter = HeadSelectionTest::removeDownlinkProgress));
+        createCase("crash", phone -> phone.running = false),
+        createCase("no tower link", phone -> phone.towerConnected = false),
+        createCase("no transmitter", phone -> phone.transmitFilter = frame -> null),
+        createCase("no receiver", phone -> phone.receiveFilter = frame -> false),
+        createCase("slow", phone -> phone.uplinkFilter = HeartbeatEdits.removeDownlinkProgress()));
   }
 
   @ParameterizedTest(name = "{index}: {0}")
@@ -70,8 +74,26 @@ class HeadSelectionTest {
     network.runFor(SECOND_US);
 
     assertThat(countTransmittingReplacements()).isOne();
+    assertThat(edge.removals).as(kind).containsExactly(new TestEdge.Removal(head.id, false));
+  }
+
+  @Test
+  void shouldReplaceHeadThatWithholdsVideoWithinTwoSeconds() {
+    head.transmitFilter = frame -> frame.body() instanceof FrameBody.Data ? null : frame;
+    network.streamSegments(1);
+
     assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
-    assertThat(edge.getCounter("head_failures_" + kind)).isOne();
+    assertThat(countTransmittingReplacements()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, 200_000, 400_000})
+  void shouldKeepHeadsWhenTowerDelayRises(long delayUs) {
+    network.phones.forEach(phone -> phone.setTowerDelayUs(delayUs));
+    network.streamSegments(4);
+
+    assertThat(edge.removals).isEmpty();
+    network.assertAllSegmentsFull(5);
   }
 
   @ParameterizedTest
@@ -89,11 +111,9 @@ class HeadSelectionTest {
   @Test
   void shouldRecruitMembersWhenHeadsAndStandbysCrashTogether() {
     network.runFor(SECOND_US);
-    List<TestPhone> standbys =
-        network.phones.stream()
-            .filter(phone -> phone.listUplink(UplinkMessage.Status.class).size() > 2)
-            .toList();
+    List<TestPhone> standbys = network.phones.stream().filter(TestPhone::isStandby).toList();
     assertThat(standbys).isNotEmpty();
+    network.startLiveSegment();
     Stream.concat(initialHeads.stream(), standbys.stream()).forEach(phone -> phone.running = false);
     network.runFor(SECOND_US);
 
@@ -102,13 +122,11 @@ class HeadSelectionTest {
 
   @Test
   void shouldNotSpendLastDownloaderSlotsOnDeadStandbys() {
-    edge.setCapacity(TestNetwork.RADIO, 100, 2 * HEAD_COUNT + 1);
+    edge.setCapacity(TestNetwork.RADIO, 100, 3 * HEAD_COUNT);
     network.runFor(SECOND_US);
-    List<TestPhone> standbys =
-        listMembers().stream()
-            .filter(phone -> phone.listUplink(UplinkMessage.Status.class).size() > 2)
-            .toList();
-    assertThat(standbys).hasSize(HEAD_COUNT);
+    List<TestPhone> standbys = listMembers().stream().filter(TestPhone::isStandby).toList();
+    assertThat(standbys).hasSize(STANDBY_COUNT);
+    network.startLiveSegment();
     Stream.concat(initialHeads.stream(), standbys.stream()).forEach(phone -> phone.running = false);
     network.runFor(SECOND_US);
 
@@ -118,49 +136,54 @@ class HeadSelectionTest {
 
   static Stream<Arguments> listRadioFaults() {
     return Stream.of(
-        createCase("mute", phone -> phone.transmitFilter = frame -> null),
-        createCase("deaf", phone -> phone.receiveFilter = frame -> false));
+        createCase("no transmitter", phone -> phone.transmitFilter = frame -> null),
+        createCase("no receiver", phone -> phone.receiveFilter = frame -> false));
   }
 
   @ParameterizedTest(name = "{0}")
   @MethodSource("listRadioFaults")
   void shouldAppointOnlyCandidateWithWorkingRadio(String name, Consumer<TestPhone> fault) {
-    List<TestPhone> members = listMembers();
-    TestPhone expected = members.get(0);
-    expected.batteryLevel = 0.3;
     network.streamSegments(2);
-    members.stream().skip(1).forEach(fault);
+    TestPhone expected = network.phones.get(lastStandbyId);
+    network.startLiveSegment();
+    listMembers().stream().filter(phone -> phone != expected).forEach(fault);
     fault.accept(head);
     network.runFor(SECOND_US);
 
-    assertThat(network.listHeads()).as(name).contains(expected);
-    assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
+    assertThat(expected.listBroadcasts(FrameBody.Data.class)).as(name).isNotEmpty();
+    assertThat(edge.listHeadIds()).contains(expected.id).doesNotContain(head.id);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {0, 100_000, 200_000})
-  void shouldNotRotateSuspectedHead(long reviewPhaseUs) {
+  void shouldNotReappointHeadThatLostReceiverBeforeHandover(long reviewPhaseUs) {
     listMembers().forEach(phone -> phone.batteryLevel = 1);
     network.runFor(15 * SECOND_US + reviewPhaseUs);
     head.receiveFilter = frame -> false;
     network.runFor(230_000);
     lowerHeadScore();
     network.runFor(SECOND_US);
+    assertThat(edge.removals).map(TestEdge.Removal::phoneId).containsExactly(head.id);
 
-    assertThat(edge.removals).containsExactly(new TestEdge.Removal(head.id, false));
+    head.batteryLevel = 1;
+    network.runFor(SECOND_US);
+    network.listHeads().forEach(phone -> phone.running = false);
+    network.runFor(SECOND_US);
+    assertThat(edge.listHeadIds()).hasSize(HEAD_COUNT).doesNotContain(head.id);
   }
 
   @Test
-  void shouldDelayRotationAfterFailure() {
+  void shouldRotateOnlyWhileSlotsForFailuresRemain() {
     listMembers().forEach(phone -> phone.batteryLevel = 1);
     network.runFor(15 * SECOND_US);
-    initialHeads.get(1).running = false;
+    edge.setCapacity(TestNetwork.RADIO, 100, 14);
+    initialHeads.subList(1, 4).forEach(phone -> phone.running = false);
     network.runFor(300_000);
     lowerHeadScore();
-    network.runFor(2 * SECOND_US);
+    network.runFor(3 * SECOND_US / 4);
     assertThat(edge.listHeadIds()).contains(head.id);
 
-    network.runFor(2 * SECOND_US);
+    network.runFor(3 * SECOND_US);
     assertThat(edge.removals).contains(new TestEdge.Removal(head.id, true));
   }
 
@@ -170,22 +193,25 @@ class HeadSelectionTest {
   }
 
   @Test
-  void shouldKeepHealthyHeadWhosePeersAreDeaf() {
+  void shouldKeepHealthyHeadWhosePeersReceiveNothing() {
     initialHeads.stream().skip(1).forEach(phone -> phone.receiveFilter = frame -> false);
     network.runFor(SECOND_US);
 
-    assertThat(edge.removals)
-        .map(TestEdge.Removal::phoneId)
-        .hasSize(HEAD_COUNT - 1)
-        .doesNotContain(head.id);
+    assertThat(edge.listFailedHeadIds()).hasSize(HEAD_COUNT - 1).doesNotContain(head.id);
   }
 
   @Test
-  void shouldLimitRadioChecksOnJammedChannel() {
+  void shouldBackOffOnJammedChannel() {
     network.radioLossShare = 1;
     network.runFor(10 * SECOND_US);
+    int earlyCount = edge.listFailedHeadIds().size();
+    network.phones.forEach(TestPhone::clearTraffic);
+    network.runFor(10 * SECOND_US);
 
-    assertThat(edge.getCounter("radio_checks")).isBetween(1L, 8L);
+    assertThat(earlyCount).isLessThanOrEqualTo(3 * HEAD_COUNT);
+    assertThat(edge.listFailedHeadIds()).hasSizeLessThanOrEqualTo(earlyCount + HEAD_COUNT);
+    assertThat(network.listBroadcasts(FrameBody.LeaseReport.class))
+        .hasSizeLessThan(10 * 5 * (HEAD_COUNT + STANDBY_COUNT));
   }
 
   @Test
@@ -234,17 +260,7 @@ class HeadSelectionTest {
 
   @Test
   void shouldNotRemoveHeadOnSingleAccusation() {
-    head.uplinkFilter =
-        message ->
-            message instanceof UplinkMessage.Heartbeat heartbeat
-                ? new UplinkMessage.Heartbeat(
-                    heartbeat.sentAtUs(),
-                    heartbeat.receivedUpToUs(),
-                    0,
-                    initialHeads.get(1).id,
-                    0,
-                    List.of())
-                : message;
+    head.uplinkFilter = HeartbeatEdits.accusePhone(initialHeads.get(1).id);
     network.streamSegments(2);
 
     assertThat(edge.removals).isEmpty();
@@ -299,13 +315,6 @@ class HeadSelectionTest {
     return arguments(name, change);
   }
 
-  static UplinkMessage removeDownlinkProgress(UplinkMessage message) {
-    return message instanceof UplinkMessage.Heartbeat heartbeat
-        ? new UplinkMessage.Heartbeat(
-            heartbeat.sentAtUs(), 0, 0, -1, heartbeat.silenceMs(), heartbeat.peers())
-        : message;
-  }
-
   @Test
   void shouldNotFindHeadsSlowBesideNewHeadWithoutQueue() {
     initialHeads.forEach(head -> head.downlinkDelayUs = 700_000);
@@ -316,7 +325,7 @@ class HeadSelectionTest {
 
     assertThat(network.edges)
         .anyMatch(edge -> edge.getCounter("head_failures_silent") > 0)
-        .allMatch(edge -> edge.getCounter("head_failures_slow") == 0);
+        .allMatch(edge -> edge.getCounter("head_failures_not_delivering") == 0);
   }
 
   private List<TestPhone> listMembers() {

@@ -8,7 +8,6 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
-import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.Test;
 
 /** Failover when downloader slots, charged batteries or working radios are scarce. */
@@ -39,7 +38,8 @@ class ScarceCandidateTest {
   @Test
   void shouldRelayOverheardVideoUntilDownloaderSlotIsFree() {
     startStream(11);
-    edge.setCapacity(TestNetwork.RADIO, 100, 11);
+    edge.setCapacity(TestNetwork.RADIO, 100, 14);
+    network.startLiveSegment();
     heads.subList(0, 3).forEach(phone -> phone.running = false);
     network.runUntil(() -> listTransmittingReplacements().size() == 3, SECOND_US);
     listTransmittingReplacements().forEach(phone -> phone.running = false);
@@ -48,9 +48,10 @@ class ScarceCandidateTest {
         .hasSize(3)
         .allMatch(phone -> phone.getTowerVideoBytes() == 0);
 
+    network.runFor(SECOND_US);
     network.streamSegments(2);
     assertThat(listTransmittingReplacements()).anyMatch(phone -> phone.getTowerVideoBytes() > 0);
-    network.assertAllSegmentsFull(3);
+    network.assertAllSegmentsFull(4);
   }
 
   @Test
@@ -58,6 +59,7 @@ class ScarceCandidateTest {
     startStream(6);
     members.get(0).batteryLevel = 0.05;
     network.runFor(SECOND_US);
+    network.startLiveSegment();
     heads.get(0).running = false;
     network.runFor(SECOND_US);
     assertThat(listTransmittingReplacements()).isEqualTo(members);
@@ -92,11 +94,7 @@ class ScarceCandidateTest {
   void shouldReappointHeadThatMissedItsDismissal() {
     startStream(2);
     network.runFor(30 * SECOND_US);
-    heads.get(0).uplinkFilter =
-        message ->
-            message instanceof UplinkMessage.Heartbeat heartbeat
-                ? new UplinkMessage.Ping(heartbeat.sentAtUs())
-                : message;
+    heads.get(0).uplinkFilter = HeartbeatEdits.replaceByPings();
     network.runUntil(() -> edge.getCounter("head_failures_silent") > 0, SECOND_US);
     heads.get(0).uplinkFilter = message -> message;
     heads.get(0).towerConnected = false;
@@ -108,17 +106,16 @@ class ScarceCandidateTest {
   }
 
   @Test
-  void shouldPreferCheckedRadioOverUncheckedOnes() {
+  void shouldFindOnlyWorkingRadioAmongStandbys() {
     startStream(12);
+    network.startLiveSegment();
     heads.get(0).transmitFilter = frame -> null;
     members.stream().skip(1).forEach(phone -> phone.transmitFilter = frame -> null);
-    network.runUntil(() -> edge.getCounter("radio_checks") > 0, SECOND_US);
     network.runFor(SECOND_US / 5);
-    TestPhone unchecked = network.addViewer();
-    unchecked.batteryLevel = 1;
-    unchecked.transmitFilter = frame -> null;
-    network.runUntil(() -> !edge.removals.isEmpty(), SECOND_US);
-    network.runFor(SECOND_US / 4);
+    TestPhone newcomer = network.addViewer();
+    newcomer.batteryLevel = 1;
+    newcomer.transmitFilter = frame -> null;
+    network.runFor(4 * SECOND_US / 5);
     assertThat(listTransmittingReplacements()).containsExactly(members.get(0));
   }
 
@@ -127,11 +124,11 @@ class ScarceCandidateTest {
     startStream(24);
     for (TestPhone phone : network.phones) {
       if (phone != heads.get(0)) {
-        phone.uplinkFilter = HeadSelectionTest::removeDownlinkProgress;
+        phone.uplinkFilter = HeartbeatEdits.removeDownlinkProgress();
       }
     }
     network.runFor(6 * SECOND_US);
-    assertThat(edge.getCounter("head_failures_slow")).isBetween(4L, 14L);
+    assertThat(edge.getCounter("head_failures_not_delivering")).isBetween(4L, 14L);
   }
 
   @Test
@@ -140,6 +137,9 @@ class ScarceCandidateTest {
     heads.get(0).transmitFilter = frame -> null;
     members.forEach(phone -> phone.transmitFilter = frame -> null);
     network.streamSegments(3);
-    assertThat(edge.removals).hasSameSizeAs(members);
+    assertThat(edge.listFailedHeadIds()).hasSizeBetween(members.size(), members.size() + 1);
+    edge.removals.clear();
+    network.streamSegments(3);
+    assertThat(edge.listFailedHeadIds()).isEmpty();
   }
 }

@@ -150,6 +150,8 @@ class TowerBudgetTest {
   void shouldServeContentUnlessStoppedOrWithdrawn(boolean removed) {
     TestPhone phone = network.enrolMembers(1).get(0);
     phone.subscribeStream(null);
+    network.runFor(
+        SECOND_US); // Until the cluster has been at the edge for 3 s, only heads download.
     List<TestSegment> upload = network.origin.uploadSegments(1);
     edge.node.onStoredSegment(network.getNowUs(), upload.get(0).record(), upload.get(0).contents());
     network.origin.publishClip("goal", upload);

@@ -66,6 +66,7 @@ class WalkingTest {
 
   @BeforeEach
   void startStream() {
+    network.edges.get(0).setCapacity(TestNetwork.RADIO, 100, 34);
     addViewers(1, 8);
     network.runFor(SEGMENT_US);
     streamSegments(1);

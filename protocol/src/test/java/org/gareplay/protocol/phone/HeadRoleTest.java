@@ -92,7 +92,9 @@ class HeadRoleTest {
     head.receiveTowerMessage(
         0,
         new DownlinkMessage.HeadAssignment(
-                new ClusterSchedule(8, 5000, List.of(2), Rate.MBPS_24, 15, 1, 0), List.of(head.id))
+                new ClusterSchedule(8, 5000, List.of(2), Rate.MBPS_24, 15, 1, 0),
+                List.of(head.id),
+                List.of())
             .toBytes());
     network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 200_000, false));
     network.runFor(SECOND_US / 4);

@@ -48,6 +48,11 @@ class FrameTest {
             new FrameBody.ReplayRequest(new SegmentId(77, 5), 6),
             "05",
             "0001 0000004d 00000005 0000000000000006"),
+        arguments(
+            new FrameBody.LeaseReport(
+                6, true, -1, 700, List.of(new FrameBody.LeaseReport.Sighting(9, 2, 5))),
+            "10",
+            "06 01 ff 02bc 0001 00000009 02 0005"),
         arguments(new FrameBody.Offer(List.of(9L)), "07", "0001 0000000000000009"),
         arguments(new FrameBody.TimeRequest(7, 3, 9), "08", "00000007 0003 0000000000000009"),
         arguments(

@@ -58,6 +58,11 @@ public final class TestEdge implements EdgeHost {
     return listClusters().stream().flatMap(cluster -> cluster.headPhoneIds().stream()).toList();
   }
 
+  /** Returns the heads that were removed as faulty, in order. */
+  public List<Integer> listFailedHeadIds() {
+    return removals.stream().filter(removal -> !removal.planned()).map(Removal::phoneId).toList();
+  }
+
   public long getCounter(String name) {
     return node.getStatus(network.getNowUs()).counters().getOrDefault(name, 0L);
   }

@@ -164,6 +164,12 @@ public final class TestNetwork {
     return segments;
   }
 
+  /** Publishes a segment, and runs until the phones hold it; it stays live for another 1.8 s. */
+  public void startLiveSegment() {
+    origin.publishSegment(origin.captureSegment());
+    runFor(SECOND_US / 5);
+  }
+
   /** Advances in steps of 1 ms until {@code condition} holds; fails after {@code timeoutUs}. */
   public void runUntil(BooleanSupplier condition, long timeoutUs) {
     long endUs = nowUs + timeoutUs;

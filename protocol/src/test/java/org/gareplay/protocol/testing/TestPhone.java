@@ -65,6 +65,7 @@ public final class TestPhone implements PhoneHost, RenditionListener {
 
   public boolean towerConnected = true;
   public long downlinkDelayUs = TestNetwork.TOWER_DELAY_US;
+  public long uplinkDelayUs = TestNetwork.TOWER_DELAY_US;
   public double batteryLevel = 0.8;
 
   /** Selects the frames of other phones that can reach this one. */
@@ -97,6 +98,18 @@ public final class TestPhone implements PhoneHost, RenditionListener {
     lastSegments.clear();
     node = new Phone(config, this, this, store, new RlncContentEngine());
     node.start(getLocalUs());
+  }
+
+  /** Sets the one-way tower delay of later messages in both directions. */
+  public void setTowerDelayUs(long delayUs) {
+    downlinkDelayUs = delayUs;
+    uplinkDelayUs = delayUs;
+  }
+
+  /** Returns whether the phone's newest recorded heartbeat is that of a standby. */
+  public boolean isStandby() {
+    List<UplinkMessage.Heartbeat> heartbeats = listUplink(UplinkMessage.Heartbeat.class);
+    return !heartbeats.isEmpty() && heartbeats.get(heartbeats.size() - 1).claim() == null;
   }
 
   public void subscribeStream(String stream) {
@@ -239,7 +252,7 @@ public final class TestPhone implements PhoneHost, RenditionListener {
     if (towerConnected) {
       network.sendMessage(
           TestNetwork.Link.UPLINK,
-          TestNetwork.TOWER_DELAY_US,
+          uplinkDelayUs,
           message.toBytes(),
           received -> network.edges.get(edgeId).receiveMessage(id, received));
     }

@@ -28,20 +28,21 @@ import org.junit.jupiter.params.provider.MethodSource;
 class TowerMessageTest {
   private static final SegmentId SEGMENT = new SegmentId(77, 5);
   private static final String STATUS_HEX =
-      "02 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
+      "02 02 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
           + "06 0000000000000007 00000008 ffffffff 00000000000a 1c52 0002 6463 0003 090100";
 
   static Stream<Arguments> listUplinkMessages() {
     return Stream.of(
         arguments(new UplinkMessage.Ping(9), "01 0000000000000009"),
-        arguments(createStatus(null), STATUS_HEX + "00"),
+        arguments(createStatus(null), STATUS_HEX + "00 00"),
         arguments(
-            createStatus(new UplinkMessage.HeadClaim(9, 0x8001)),
-            STATUS_HEX + "01 0000000000000009 8001"),
+            createStatus(new UplinkMessage.HeadClaim(9, 0x8001, 6, true)),
+            STATUS_HEX + "01 0000000000000009 8001 00000006 01 00"),
         arguments(
             new UplinkMessage.Heartbeat(
-                1, 2, 3, -1, 0xffff, List.of(new UplinkMessage.PeerReport(6, 7))),
-            "03 0000000000000001 0000000000000002 0003 ffffffff ffff 0001 00000006 0007"),
+                1, 2, 4, 3, -1, 0xffff, List.of(new UplinkMessage.PeerReport(6, 7, 8)), null),
+            "03 0000000000000001 0000000000000002 0004 0003 ffffffff ffff"
+                + "0001 00000006 0007 0008 00"),
         arguments(
             new UplinkMessage.RecordRequest(RecordKey.forManifest(SEGMENT)),
             "04 01 0000004d00000005"),
@@ -54,10 +55,9 @@ class TowerMessageTest {
         arguments(
             new UplinkMessage.ChecksumRequest(SEGMENT, 9, true),
             "0a 0000004d 00000005 0000000000000009 01"),
-        arguments(new UplinkMessage.Leave(true), "07 01"),
-        arguments(new UplinkMessage.RadioCheckReport(List.of(9)), "0b 0001 00000009"),
-        arguments(new UplinkMessage.TimeProofRequest(7, 3, 9), "0c 00000007 0003 0000000000000009"),
-        arguments(new UplinkMessage.Witness(9), "08 00000009"));
+        arguments(new UplinkMessage.Leave(1), "07 01"),
+        arguments(
+            new UplinkMessage.TimeProofRequest(7, 3, 9), "0c 00000007 0003 0000000000000009"));
   }
 
   static Stream<Arguments> listDownlinkMessages() {
@@ -66,13 +66,15 @@ class TowerMessageTest {
         arguments(
             new DownlinkMessage.TimeReply(1, 2, FeedState.STALE),
             "01 0000000000000001 0000000000000002 02"),
-        arguments(new DownlinkMessage.TicketRejected(), "02"),
-        arguments(new DownlinkMessage.MemberAssignment(true), "03 01"),
+        arguments(new DownlinkMessage.TicketRejected(2), "02 02"),
+        arguments(new DownlinkMessage.Dismissal(), "03"),
         arguments(
             new DownlinkMessage.HeadAssignment(
                 new ClusterSchedule(5, 0x1000, List.of(1, 3), Rate.MBPS_24, -3, 0x8001, 800),
-                List.of(9)),
-            "04 0005 00001000 0002 0001 0003 18 fd 8001 0320 0001 00000009"),
+                List.of(9, DownlinkMessage.HeadAssignment.VACANT),
+                List.of(7)),
+            "04 0005 00001000 0002 0001 0003 18 fd 8001 0320"
+                + "0002 00000009 ffffffff 0001 00000007"),
         arguments(
             new DownlinkMessage.RecordDelivery(record, 3),
             "05 0000005e" + Hex.toHexString(record.getBytes()) + "03"),
@@ -83,12 +85,10 @@ class TowerMessageTest {
         arguments(
             new DownlinkMessage.Checksums(1, 2, new byte[] {3, 4}),
             "0b 0000000000000001 0000000000000002 00000002 0304"),
-        arguments(new DownlinkMessage.RadioCheckRequest(), "0c"),
         arguments(
             new DownlinkMessage.TimeProofDelivery(new FrameBody.TimeProof(9, 5, 6)),
             "0d 0000000000000009 0000000000000005 0000000000000006"),
-        arguments(new DownlinkMessage.Redirect(), "09"),
-        arguments(new DownlinkMessage.BeaconRequest(), "0a"));
+        arguments(new DownlinkMessage.Redirect(1), "09 01"));
   }
 
   @ParameterizedTest
@@ -121,6 +121,7 @@ class TowerMessageTest {
     byte[] bytes =
         new DownlinkMessage.HeadAssignment(
                 new ClusterSchedule(slotCount, slotUs, List.of(slot), Rate.MBPS_24, 0, 0, 0),
+                List.of(),
                 List.of())
             .toBytes();
 
@@ -146,12 +147,11 @@ class TowerMessageTest {
   /** The parser must ignore appended fields and reject every proper prefix. */
   private static void checkParser(Function<byte[], Object> parser, String hex, Object expected) {
     byte[] bytes = Hex.decode(hex);
-    String optionalHex = expected instanceof UplinkMessage.Heartbeat ? "0000" : "";
     assertThat(parser.apply(bytes))
         .hasSameClassAs(expected)
         .usingRecursiveComparison()
         .isEqualTo(expected);
-    assertThat(parser.apply(Hex.decode(hex + optionalHex + "abcd")))
+    assertThat(parser.apply(Hex.decode(hex + "abcd")))
         .usingRecursiveComparison()
         .isEqualTo(expected);
     for (int length = 0; length < bytes.length; length++) {

@@ -1,129 +1,122 @@
 package org.gareplay.protocol.edge.admission;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.gareplay.protocol.tower.DownlinkMessage;
+import java.util.Objects;
+import org.gareplay.protocol.time.FailoverBudget;
+import org.gareplay.protocol.time.Times;
 
 /**
- * Keeps the number of phones that download video within this edge's share of the sector's limit.
+ * Keeps the number of phones that download video within this edge's share of the sector's limit. A
+ * phone holds a slot from its first video until the carrier has stopped counting it.
  */
 public final class DownloaderBudget {
-  private static final long WINDOW_US = 1_050_000;
+  /** The carrier counts the phones that received video within this time. */
+  private static final long WINDOW_US = 1_000_000;
 
-  /** How long a download may last if the phone never confirms its end. */
-  private static final long TRANSFER_TIMEOUT_US = 5_000_000;
+  /** The longest unconfirmed download: a stall, then 500 kB on a link of 1 Mbit/s. */
+  private static final long TRANSFER_TIMEOUT_US = FailoverBudget.LIMIT_US + 4_000_000;
 
-  private static final long PROMPT_ROUND_TRIP_US = 300_000;
+  /** The share of the limit that downloads that can wait leave to heads. */
+  private static final double RESERVED_SHARE = 1.0 / 6;
 
-  /** The last slots are kept for clusters that have lost all their supplied heads. */
-  private static final int MARGIN_SLOT_COUNT = 2;
+  private static final class Slot {
+    /** When the last video was queued, until the phone confirms it. */
+    long endedAtUs = Times.FOREVER_US;
 
-  private final Map<Integer, Long> expiryByPhoneId = new HashMap<>();
+    long expiresAtUs = Times.FOREVER_US;
 
-  /** When each head was removed for silence, until it answers or its slot is released. */
-  private final Map<Integer, Long> removedAtUsBySilentId = new HashMap<>();
+    /** For a silent phone, when it must have answered if it is alive and the tower works. */
+    long answerDueUs = Times.FOREVER_US;
+  }
 
-  /** When each slot that moved to another edge stops counting against downloads that can wait. */
-  private final List<Long> transferredExpiriesUs = new ArrayList<>();
+  private final Map<Integer, Slot> slotsByPhoneId = new HashMap<>();
+  private double limit;
+  private double settledLimit;
 
-  private int limit;
+  /** The edge time of the newest message that any phone confirmed within a stall's duration. */
+  private long responsiveAtUs = Times.NEVER_US;
 
-  private int optionalLimit;
-
-  /** Sets the limit, and the part of it from which downloads that can wait are admitted. */
-  public void setLimits(int limit, int settledLimit) {
+  /** Sets the limit, and the part of it that no other edge may be using or about to need. */
+  public void setLimits(double limit, double settledLimit) {
     this.limit = limit;
-    int failoverReserve =
-        Math.max(DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT, settledLimit / 12);
-    optionalLimit = settledLimit - failoverReserve;
+    this.settledLimit = settledLimit;
   }
 
   public void expireDownloaders(long nowUs) {
-    transferredExpiriesUs.removeIf(expiryUs -> expiryUs <= nowUs);
-    expiryByPhoneId.values().removeIf(expiryUs -> expiryUs <= nowUs);
-    removedAtUsBySilentId.keySet().retainAll(expiryByPhoneId.keySet());
+    slotsByPhoneId
+        .values()
+        .removeIf(
+            slot ->
+                slot.expiresAtUs <= nowUs
+                    || (slot.answerDueUs <= nowUs && responsiveAtUs >= slot.endedAtUs));
   }
 
-  /** Returns whether the phone may replace a failed head. */
+  private boolean fitsLimit(int phoneId, double slotCount) {
+    return slotsByPhoneId.size() + (slotsByPhoneId.containsKey(phoneId) ? 0 : 1) <= slotCount;
+  }
+
+  /** Returns whether the phone may download for a cluster that has no other supply. */
   public boolean canAdmit(int phoneId) {
-    return expiryByPhoneId.containsKey(phoneId) || expiryByPhoneId.size() < limit;
+    return slotsByPhoneId.containsKey(phoneId) || fitsLimit(phoneId, limit);
   }
 
   /** Returns whether the phone may download for a cluster that already has a supplied head. */
   public boolean canAdmitWithMargin(int phoneId) {
-    return expiryByPhoneId.containsKey(phoneId)
-        || expiryByPhoneId.size() + MARGIN_SLOT_COUNT < limit;
-  }
-
-  /** Frees the slot of a phone whose cluster has moved, with its limit, to another edge. */
-  public void transferDownload(long nowUs, int phoneId) {
-    Long expiryUs = expiryByPhoneId.remove(phoneId);
-    if (expiryUs != null) {
-      transferredExpiriesUs.add(Math.min(expiryUs, nowUs + 2 * WINDOW_US));
-    }
-  }
-
-  /** Returns whether appointing dead standbys could leave too few slots for live ones. */
-  public boolean isNearLimit() {
-    return limit - expiryByPhoneId.size() < 2 * DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
+    return slotsByPhoneId.containsKey(phoneId)
+        || fitsLimit(phoneId, limit - settledLimit * RESERVED_SHARE / 2);
   }
 
   /** Returns whether the phone may download directly or take over in a planned handover. */
   public boolean canAdmitOptional(int phoneId) {
-    return expiryByPhoneId.size() + transferredExpiriesUs.size()
-        < optionalLimit + (expiryByPhoneId.containsKey(phoneId) ? 1 : 0);
+    return fitsLimit(phoneId, settledLimit * (1 - RESERVED_SHARE));
   }
 
   /** Counts the phone until {@link #endDownload}. */
   public void beginDownload(int phoneId) {
-    expiryByPhoneId.put(phoneId, Long.MAX_VALUE);
-    removedAtUsBySilentId.remove(phoneId);
+    slotsByPhoneId.put(phoneId, new Slot());
   }
 
   /** Records that the last video for the phone has been queued. */
   public void endDownload(long nowUs, int phoneId) {
-    expiryByPhoneId.put(phoneId, nowUs + TRANSFER_TIMEOUT_US + WINDOW_US);
-    removedAtUsBySilentId.remove(phoneId);
-  }
-
-  /** Records that a phone whose download has ended is silent: gone, or behind a slow uplink. */
-  public void abandonDownload(long nowUs, int phoneId) {
-    removedAtUsBySilentId.put(phoneId, nowUs);
+    Slot slot = new Slot();
+    slot.endedAtUs = nowUs;
+    slot.expiresAtUs = nowUs + TRANSFER_TIMEOUT_US + WINDOW_US;
+    slotsByPhoneId.put(phoneId, slot);
   }
 
   /**
-   * Records an answer to what the edge sent at {@code requestedAtUs}. If it is prompt, neither the
-   * tower nor the edge is congested, so the phones that were silent before are presumed gone.
+   * Ends the download of a silent phone. If other phones answer, and this one does not although a
+   * stall would be over, its link has been down or its queue empty for a whole window.
+   *
+   * @param queueUs how long its messages may wait in the tower
    */
-  public void recordRoundTrip(long nowUs, long requestedAtUs) {
-    if (nowUs - requestedAtUs < PROMPT_ROUND_TRIP_US) {
-      removedAtUsBySilentId.forEach(
-          (phoneId, removedAtUs) -> {
-            if (removedAtUs <= requestedAtUs) {
-              expiryByPhoneId.replace(phoneId, removedAtUs + WINDOW_US);
-            }
-          });
-    }
+  public void abandonDownload(long nowUs, int phoneId, long queueUs) {
+    endDownload(nowUs, phoneId);
+    Objects.requireNonNull(slotsByPhoneId.get(phoneId)).answerDueUs = nowUs + WINDOW_US + queueUs;
   }
 
-  /** Holds the slot of an abandoned phone that proves to be alive; returns whether it was one. */
-  public boolean resumeDownload(long nowUs, int phoneId) {
-    boolean abandoned = removedAtUsBySilentId.containsKey(phoneId);
-    if (abandoned) {
-      endDownload(nowUs, phoneId);
-    }
-    return abandoned;
+  /** Frees the slot of a head that continues at another edge, which counts it from now on. */
+  public void transferDownload(int phoneId) {
+    slotsByPhoneId.remove(phoneId);
   }
 
-  /** Records that the phone has received everything that was queued up to {@code confirmedUs}. */
-  public void confirmDownload(long nowUs, int phoneId, long confirmedUs) {
-    expiryByPhoneId.computeIfPresent(
-        phoneId,
-        (unused, expiryUs) ->
-            confirmedUs < expiryUs - TRANSFER_TIMEOUT_US - WINDOW_US
-                ? expiryUs
-                : Math.min(expiryUs, nowUs + WINDOW_US));
+  /**
+   * Notes a message from a phone that has received everything up to {@code confirmedAtUs}. Returns
+   * whether its download has ended and may still be queued.
+   */
+  public boolean recordContact(long nowUs, int phoneId, long confirmedAtUs) {
+    if (nowUs - confirmedAtUs < FailoverBudget.LIMIT_US) {
+      responsiveAtUs = Math.max(responsiveAtUs, confirmedAtUs);
+    }
+    Slot slot = slotsByPhoneId.get(phoneId);
+    if (slot == null || slot.endedAtUs == Times.FOREVER_US) {
+      return false;
+    }
+    boolean pending = confirmedAtUs < slot.endedAtUs;
+    slot.endedAtUs = pending ? slot.endedAtUs : Times.FOREVER_US;
+    slot.expiresAtUs = nowUs + WINDOW_US + (pending ? TRANSFER_TIMEOUT_US : 0);
+    slot.answerDueUs = Times.FOREVER_US;
+    return pending;
   }
 }

@@ -2,47 +2,40 @@ package org.gareplay.protocol.edge.lease;
 
 import java.util.List;
 import org.gareplay.protocol.edge.session.Session;
-import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.tower.UplinkMessage;
-import org.jspecify.annotations.Nullable;
+import org.gareplay.protocol.time.Times;
 
-/** An appointed head, and the evidence about its health. */
+/** The holder of a lease, and what it and its peers have reported about it. */
 public final class Head {
-  private static final long MIN_SILENCE_TIMEOUT_US = 160_000;
-  private static final long MAX_SILENCE_TIMEOUT_US = 450_000;
-
   public final Session session;
   final long appointedAtUs;
-
-  /** The newest edge message that the head has confirmed. */
-  public long receivedUpToUs;
-
-  /** Stripes sent before this time have been transmitted. */
-  public long transmittedUpToUs;
-
-  /** When another head last heard this one. */
-  public long witnessedAtUs;
-
-  /** When this head last heard another one. */
-  long heardPeerAtUs;
 
   /** Whether it holds a downloader slot. Until then it relays only what it has overheard. */
   public boolean supplied;
 
+  /** Stripes sent before this time have been transmitted and heard. */
+  public long transmittedUpToUs;
+
+  /** Whether it has reported that it acts as a head. */
+  boolean confirmed;
+
+  /** Whether it was a downloader at the cluster's previous edge. */
+  boolean adopted;
+
+  /** For how long its radio had received nothing at its newest heartbeat. */
+  long silenceUs;
+
   int accusedPhoneId = -1;
 
-  public DownlinkMessage.@Nullable HeadAssignment assignment;
-  private long heartbeatAtUs;
-  private boolean answered;
+  /** Frames that peers must still hear for the symbols that it was sent, and since when. */
+  double owedFrameCount;
 
-  /** A slowly decaying maximum of the intervals between heartbeats. */
-  private double peakIntervalUs;
+  long owedSinceUs = Times.FOREVER_US;
 
   Head(Session session, long nowUs) {
     this.session = session;
     appointedAtUs = nowUs;
     transmittedUpToUs = nowUs;
-    resetEvidence(nowUs);
+    session.relayedSymbolCount = 0;
   }
 
   public static boolean isAnySupplied(List<Head> heads) {
@@ -62,41 +55,8 @@ public final class Head {
 
   /** Returns how far the downlink lags beyond the shortest round trip of the link. */
   public long getQueueDelayUs(long nowUs) {
-    return nowUs - receivedUpToUs - session.roundTrip.getMinimumUs();
-  }
-
-  /** Treats the head as healthy at {@code nowUs}. */
-  void resetEvidence(long nowUs) {
-    receivedUpToUs = nowUs;
-    witnessedAtUs = nowUs;
-    heardPeerAtUs = nowUs;
-    heartbeatAtUs = nowUs;
-  }
-
-  /** Shortens the radio timeout of an adopted head, which may have failed at its previous edge. */
-  void advanceRadioProbe() {
-    witnessedAtUs -= HeadHealth.MIN_SUSPICION_US;
-    heardPeerAtUs -= HeadHealth.MIN_SUSPICION_US;
-  }
-
-  void recordHeartbeat(long nowUs, UplinkMessage.Heartbeat heartbeat) {
-    peakIntervalUs =
-        answered ? Math.max(0.998 * peakIntervalUs, (double) (nowUs - heartbeatAtUs)) : 0;
-    answered = true;
-    heartbeatAtUs = nowUs;
-    receivedUpToUs = Math.min(nowUs, Math.max(receivedUpToUs, heartbeat.receivedUpToUs()));
-    transmittedUpToUs = receivedUpToUs - 1000L * heartbeat.backlogMs();
-    heardPeerAtUs = Math.max(heardPeerAtUs, nowUs - 1000L * heartbeat.silenceMs());
-    accusedPhoneId = heartbeat.polluterId();
-  }
-
-  /** Returns whether heartbeats have stopped. The timeout grows with the link's jitter. */
-  boolean isSilent(long nowUs) {
-    double timeoutUs =
-        Math.min(MAX_SILENCE_TIMEOUT_US, Math.max(MIN_SILENCE_TIMEOUT_US, 2 * peakIntervalUs));
-    return nowUs - heartbeatAtUs
-        > (answered
-            ? Math.max(timeoutUs, session.roundTrip.getMarginUs())
-            : Math.max(timeoutUs, session.roundTrip.getTimeoutUs()));
+    return nowUs
+        - Math.max(appointedAtUs, session.confirmedAtUs)
+        - session.roundTrip.getMinimumUs();
   }
 }

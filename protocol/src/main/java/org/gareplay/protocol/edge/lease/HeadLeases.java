@@ -7,29 +7,36 @@ import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.ClusterSchedule;
-import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
+import org.gareplay.protocol.tower.UplinkMessage.HeadClaim;
+import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
 
-/** The phones of one cluster, and which of them hold head duty. */
+/** The phones of one cluster and their roles: handles their claims, and sends their assignments. */
 public final class HeadLeases {
-  private static final long HALVED_SHARE_US = 2_000_000;
+  /** Another edge's downloads count for a stall, their transfer and the carrier's window. */
+  private static final long HANDOVER_US = 3 * FailoverBudget.LIMIT_US;
 
-  /** With more slots under spatial reuse, a radio check would exceed the cluster's whole turn. */
-  private static final int MAX_CHECKED_SLOT_COUNT = 16;
-
+  private final EdgeHost host;
   private final Downlink downlink;
+  private final Counters counters;
+  private final LeaseTable table;
   private final CandidatePool pool;
+  private final LeaseMonitor monitor;
   private final HeadSelector selector;
 
-  /** Appointments wait until this time for the other heads of a new cluster to enrol. */
-  private final long readyAtUs;
+  private final long createdAtUs;
 
-  private long shareHalvedAtUs = Times.NEVER_US;
+  /** When the cluster arrived at this edge, perhaps from another one. */
+  private long arrivedAtUs;
+
+  private long congestedAtUs = Times.NEVER_US;
   private long handedOverAtUs = Times.NEVER_US;
+  private int adoptedCount;
 
   public HeadLeases(
       EdgeHost host,
@@ -37,22 +44,48 @@ public final class HeadLeases {
       DownloaderBudget downloaders,
       Counters counters,
       long nowUs) {
+    this.host = host;
     this.downlink = downlink;
-    pool = new CandidatePool(downlink, downloaders);
-    selector = new HeadSelector(host, downlink, downloaders, counters, pool);
-    readyAtUs = nowUs + 80_000;
+    this.counters = counters;
+    table = new LeaseTable(host, downlink, downloaders, counters);
+    pool = new CandidatePool(downlink, this::isHead);
+    monitor = new LeaseMonitor(table.heads, pool.standbys);
+    selector = new HeadSelector(table, pool, monitor, downloaders, counters);
+    createdAtUs = nowUs;
+    arrivedAtUs = nowUs;
+  }
+
+  /** Sets the listener for heads that will not transmit what they were sent. */
+  public void setLossListener(Consumer<Head> listener) {
+    table.lossListener = listener;
+  }
+
+  public List<Session> getSessions() {
+    return pool.sessions;
   }
 
   public List<Head> getHeads() {
-    return selector.getHeads();
+    return table.heads;
   }
 
   public @Nullable Head findHead(int phoneId) {
-    return selector.findHead(phoneId);
+    Lease lease = table.findLease(phoneId);
+    return lease == null ? null : lease.head;
   }
 
+  public boolean isHead(Session session) {
+    return table.findLease(session.phoneId) != null;
+  }
+
+  public List<Integer> listHeadIds() {
+    List<Integer> headIds = new ArrayList<>();
+    table.heads.forEach(head -> headIds.add(head.session.phoneId));
+    return headIds;
+  }
+
+  /** Returns whether the heads of a previous edge have had the time to enrol. */
   public boolean isReady(long nowUs) {
-    return nowUs >= readyAtUs;
+    return nowUs - createdAtUs >= Heartbeat.STANDBY_INTERVAL_US;
   }
 
   /** Returns the time up to which live generations reached the heads from another edge. */
@@ -60,132 +93,187 @@ public final class HeadLeases {
     return handedOverAtUs;
   }
 
-  /** Removes a phone from the cluster, and passes its lease, if any, to {@code lossListener}. */
-  public void removeSession(
-      long nowUs, Session session, boolean planned, Consumer<Head> lossListener) {
-    Head head = selector.findHead(session.phoneId);
-    if (head != null) {
-      selector.removeHead(nowUs, head, planned);
-      lossListener.accept(head);
+  /**
+   * Returns whether the cluster's whole downloader share is this edge's. It is not while a previous
+   * edge's downloads count, or while this edge's would remain queued if another took over.
+   */
+  public boolean isSettled(long nowUs) {
+    return nowUs - Math.max(arrivedAtUs, congestedAtUs) >= HANDOVER_US;
+  }
+
+  /** Returns how many of the {@code share} of downloader slots the cluster may use now. */
+  public double getUsableShare(long nowUs, double share) {
+    if (nowUs - arrivedAtUs < HANDOVER_US && adoptedCount > 0) {
+      return Math.max(adoptedCount, Math.min(share, adoptedCount + 1));
     }
-    getSessions().remove(session);
+    return isSettled(nowUs) ? share : Math.min(share, Math.max(1, share / 2));
+  }
+
+  /** Restarts all timeouts, after a time in which the edge could not hear its phones. */
+  public void resetEvidence(long nowUs) {
+    monitor.resetEvidence(nowUs);
+  }
+
+  public void removeSession(long nowUs, Session session, boolean planned) {
+    Lease lease = table.findLease(session.phoneId);
+    if (lease != null && lease.head != null) {
+      table.expireLease(nowUs, lease, lease.head, planned);
+    }
+    pool.standbys.remove(session);
+    pool.sessions.remove(session);
   }
 
   /** Handles a status, and returns the claim of a head that this edge adopts from another one. */
-  public UplinkMessage.@Nullable HeadClaim onStatus(long nowUs, Session session) {
-    UplinkMessage.HeadClaim claim = session.status.claim();
-    Head head = selector.findHead(session.phoneId);
-    if (claim == null) {
-      if (head != null && nowUs - head.appointedAtUs > 200_000) {
-        head.assignment = null; // The phone restarted or stepped down: repeat the assignment.
+  public @Nullable HeadClaim onStatus(long nowUs, Session session) {
+    HeadClaim claim = session.status.claim();
+    boolean member = !isHead(session);
+    onReport(nowUs, session, claim, false);
+    return member && isHead(session) ? claim : null;
+  }
+
+  public void onHeartbeat(long nowUs, Session session, Heartbeat heartbeat) {
+    onReport(nowUs, session, heartbeat.claim(), true);
+    monitor.onHeartbeat(nowUs, session, heartbeat);
+  }
+
+  /** Compares the role that a phone reports with the one that it was assigned. */
+  private void onReport(long nowUs, Session session, @Nullable HeadClaim claim, boolean heartbeat) {
+    long heardAtUs = monitor.getHeardAtUs();
+    long reachableAtUs = session.confirmedAtUs > heardAtUs ? session.confirmedAtUs : nowUs;
+    if (!table.leases.isEmpty() && reachableAtUs - heardAtUs > FailoverBudget.LIMIT_US / 2) {
+      // The edge was paused or cut off, and another one may have served the cluster meanwhile.
+      arrivedAtUs = nowUs;
+      adoptedCount = 0;
+      handedOverAtUs = Times.NEVER_US;
+      monitor.resetEvidence(nowUs);
+    }
+    monitor.onMessage(nowUs);
+    Lease lease = table.findLease(session.phoneId);
+    boolean assignmentDue = nowUs - session.assignedAtUs > session.roundTrip.getTimeoutUs();
+    if (lease != null && lease.head != null) {
+      boolean first = claim != null && !lease.head.confirmed;
+      lease.head.confirmed |= first;
+      if (first && claim.isTakeover()) {
+        reconcileTakeover(nowUs, lease, session, claim);
+      } else if (claim == null && assignmentDue) {
+        session.assignment = null; // It has restarted, or missed the assignment.
       }
-    } else if (head == null
-        && nowUs < readyAtUs + 500_000
-        && selector.getHeads().size() < DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT
-        && nowUs >= session.penalisedUntilUs
-        && selector.canAddHead(session)) {
-      selector.addHead(nowUs, session).advanceRadioProbe();
-      shareHalvedAtUs = nowUs;
+    } else if (claim != null) {
+      boolean standby = pool.standbys.contains(session);
+      if (!acceptClaim(nowUs, session, claim, standby) && (standby || assignmentDue)) {
+        pool.standbys.remove(session);
+        table.rejectClaim(nowUs, session, standby && claim.isTakeover());
+      }
+    } else if (heartbeat && assignmentDue && isReady(nowUs) && !pool.standbys.contains(session)) {
+      downlink.sendDismissal(nowUs, session);
+    }
+  }
+
+  /** Handles an appointee that had taken over by itself, perhaps from another head. */
+  private void reconcileTakeover(long nowUs, Lease lease, Session session, HeadClaim claim) {
+    Lease named = table.findLease(claim.replacedId());
+    if (named != null
+        && named != lease
+        && named.head != null
+        && monitor.isSuspect(nowUs, named.head)) {
+      table.expireLease(nowUs, named, named.head, false);
+      lease.swapPredecessors(named);
+    }
+    table.reportSuccession(lease, session);
+  }
+
+  /** Grants a lease to a standby that has taken over, or to a head of the previous edge. */
+  private boolean acceptClaim(long nowUs, Session session, HeadClaim claim, boolean standby) {
+    boolean arriving =
+        nowUs - arrivedAtUs < HANDOVER_US
+            && session.assignedAtUs < arrivedAtUs
+            && session.status.headDutyAllowed();
+    Lease lease = (standby && claim.isTakeover()) || arriving ? findLease(nowUs, claim) : null;
+    if (lease == null && arriving) {
+      lease = findLeaseToAdopt(session);
+    }
+    if (lease == null) {
+      return false;
+    }
+    Head holder = lease.head;
+    if (holder != null) {
+      table.expireLease(nowUs, lease, holder, !lease.isHeldBy(claim.replacedId()));
+    }
+    counters.add("head_takeovers", claim.isTakeover() ? 1 : 0);
+    // The phone has named its predecessor itself, unless it gets another lease than it took.
+    lease.predecessorServed &= claim.isTakeover() && !lease.wasHeldBy(claim.replacedId());
+    lease.predecessorId = lease.predecessorId < 0 ? claim.replacedId() : lease.predecessorId;
+    Head head = selector.appointHead(nowUs, lease, session);
+    head.confirmed = true;
+    if (arriving && claim.stripedAtUs() > 0) {
+      head.adopted = true;
+      adoptedCount++;
       // Each head ignores the other edge once it has moved, so the earliest claim counts.
-      long claimedAtUs = Math.min(nowUs, claim.stripedAtUs()) - 50_000;
+      long stripedAtUs = Math.min(nowUs, claim.stripedAtUs()) - Heartbeat.INTERVAL_US;
       handedOverAtUs =
-          handedOverAtUs == Times.NEVER_US ? claimedAtUs : Math.min(handedOverAtUs, claimedAtUs);
-      return claim;
-    } else if (head == null) {
-      downlink.sendMessage(
-          session.connectionId,
-          new DownlinkMessage.MemberAssignment(session.standbySinceUs != Times.NEVER_US));
+          handedOverAtUs == Times.NEVER_US ? stripedAtUs : Math.min(handedOverAtUs, stripedAtUs);
     }
-    return null;
+    return true;
   }
 
-  public void onHeartbeat(long nowUs, Session session, UplinkMessage.Heartbeat heartbeat) {
-    Head head = selector.findHead(session.phoneId);
-    if (head == null) {
-      selector.onMemberHeartbeat(nowUs, session);
-      return;
-    }
-    head.recordHeartbeat(nowUs, heartbeat);
-    session.headDutyUs += UplinkMessage.Heartbeat.INTERVAL_US;
-    for (UplinkMessage.PeerReport report : heartbeat.peers()) {
-      long heardAtUs = nowUs - 1000L * report.ageMs();
-      Head peer = selector.findHead(report.phoneId());
-      if (peer != null && peer != head) {
-        peer.witnessedAtUs = Math.max(peer.witnessedAtUs, heardAtUs);
+  /** Returns the lease that a takeover names if the edge agrees, or else a vacant one. */
+  private @Nullable Lease findLease(long nowUs, HeadClaim claim) {
+    Lease vacant = null;
+    for (Lease lease : table.leases) {
+      Head head = lease.head;
+      if (lease.wasHeldBy(claim.replacedId())
+          && (head == null
+              || (monitor.isSuspect(nowUs, head)
+                  && (claim.acknowledged() || lease.tryReplacement(nowUs))))) {
+        return lease;
       }
+      vacant = head == null ? lease : vacant;
     }
+    return vacant;
   }
 
-  /** Sends each head its assignment if that has changed. */
-  public void sendAssignments(ClusterSchedule schedule) {
-    DownlinkMessage.HeadAssignment assignment =
-        new DownlinkMessage.HeadAssignment(schedule, listHeadIds());
-    for (Head head : getHeads()) {
-      if (!assignment.equals(head.assignment)) {
-        downlink.sendMessage(head.session.connectionId, assignment);
-
-        head.assignment = assignment;
-      }
+  /** Returns a new lease, or one whose holder would need a downloader slot of its own. */
+  private @Nullable Lease findLeaseToAdopt(Session session) {
+    if (table.leases.stream()
+        .anyMatch(lease -> lease.head != null && lease.predecessorId == session.phoneId)) {
+      return null;
     }
+    if (table.leases.size() < HeadAssignment.MAX_HEAD_COUNT) {
+      return table.addLease();
+    }
+    return table.leases.stream()
+        .filter(lease -> lease.head != null && !lease.head.adopted && !lease.head.supplied)
+        .findFirst()
+        .orElse(null);
   }
 
-  /** Replaces faulty heads, passing each to {@code lossListener}, and fills the vacancies. */
-  public void updateHeads(
-      long nowUs, int headCount, ClusterSchedule schedule, Consumer<Head> lossListener) {
-    if (Head.areMostLagging(nowUs, selector.getHeads(), HeadHealth.MAX_DOWNLINK_LAG_US)) {
-      shareHalvedAtUs = nowUs;
+  /** Replaces faulty heads, fills the vacancies, and rotates duty. */
+  public void updateHeads(long nowUs, int headCount, ClusterSchedule schedule) {
+    if (Head.areMostLagging(monitor.getHeardAtUs(), table.heads, LeaseMonitor.MAX_QUEUE_DELAY_US)) {
+      congestedAtUs = nowUs;
     }
+    monitor.setCycleUs(schedule.getCycleUs());
     if (isReady(nowUs)) {
-      selector.updateHeads(nowUs, headCount, schedule.getCycleUs(), lossListener);
-      if (schedule.slotCount() <= MAX_CHECKED_SLOT_COUNT) {
-        selector.checkCandidateRadios(nowUs, schedule);
+      // Heartbeats that an overloaded edge has not read yet must not count as missing.
+      selector.updateHeads(nowUs, nowUs - host.getInputLagUs(), headCount);
+      sendAssignments(nowUs, schedule);
+    }
+    table.supplyHeads();
+  }
+
+  private void sendAssignments(long nowUs, ClusterSchedule schedule) {
+    List<Integer> headIds = new ArrayList<>();
+    for (Lease lease : table.leases) {
+      if (lease.head != null) {
+        headIds.add(lease.head.session.phoneId);
+      } else if (!pool.standbys.isEmpty()) {
+        headIds.add(HeadAssignment.VACANT);
       }
     }
-  }
-
-  public List<Session> getSessions() {
-    return pool.getSessions();
-  }
-
-  public boolean isHead(Session session) {
-    return selector.findHead(session.phoneId) != null;
-  }
-
-  public void onWitness(long nowUs, UplinkMessage.Witness witness) {
-    Head head = selector.findHead(witness.headId());
-    if (head != null) {
-      head.witnessedAtUs = nowUs;
-    }
-  }
-
-  public void onRadioCheckReport(
-      long nowUs, Session session, UplinkMessage.RadioCheckReport report) {
-    selector.onRadioCheckReport(nowUs, session, report.heardIds());
-  }
-
-  /**
-   * Returns whether half of the cluster's downloader share must stay free: for a previous edge's
-   * downloads, or for a next edge's while this one's would remain queued in a congested tower.
-   */
-  public boolean isShareHalved(long nowUs) {
-    return nowUs - shareHalvedAtUs < HALVED_SHARE_US;
-  }
-
-  /**
-   * Discards evidence against heads after another edge served the cluster, or this one was paused.
-   */
-  public void onEdgeChanged(long nowUs) {
-    shareHalvedAtUs = nowUs;
-    resetEvidence(nowUs);
-  }
-
-  public void resetEvidence(long nowUs) {
-    selector.getHeads().forEach(head -> head.resetEvidence(nowUs));
-  }
-
-  public List<Integer> listHeadIds() {
-    List<Integer> headIds = new ArrayList<>();
-    selector.getHeads().forEach(head -> headIds.add(head.session.phoneId));
-    return headIds;
+    List<Integer> standbyIds = new ArrayList<>();
+    pool.standbys.forEach(standby -> standbyIds.add(standby.phoneId));
+    HeadAssignment assignment = new HeadAssignment(schedule, headIds, standbyIds);
+    pool.standbys.forEach(standby -> downlink.sendAssignment(nowUs, standby, assignment));
+    table.heads.forEach(head -> downlink.sendAssignment(nowUs, head.session, assignment));
   }
 }

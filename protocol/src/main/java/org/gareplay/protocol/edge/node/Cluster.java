@@ -22,10 +22,11 @@ public final class Cluster {
     this.block = block;
     this.leases = leases;
     this.scheduler = scheduler;
+    leases.setLossListener(scheduler::onHeadLost);
   }
 
   void removeSession(long nowUs, Session session, boolean planned) {
-    leases.removeSession(nowUs, session, planned, scheduler::onHeadLost);
+    leases.removeSession(nowUs, session, planned);
     scheduler.onSessionRemoved(nowUs, session);
   }
 
@@ -45,8 +46,7 @@ public final class Cluster {
     scheduler.updateDemand(nowUs);
     ClusterSchedule schedule = scheduler.getSchedule();
     if (schedule != null) {
-      leases.updateHeads(nowUs, headCount, schedule, scheduler::onHeadLost);
-      leases.sendAssignments(schedule);
+      leases.updateHeads(nowUs, headCount, schedule);
     }
   }
 

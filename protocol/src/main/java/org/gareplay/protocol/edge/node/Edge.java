@@ -1,7 +1,6 @@
 package org.gareplay.protocol.edge.node;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -21,6 +20,7 @@ import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.PlaybackLedger;
 import org.gareplay.protocol.edge.session.RecordService;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
@@ -30,6 +30,7 @@ import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.Counters;
@@ -46,11 +47,8 @@ public final class Edge implements EdgeNode {
   /** Older records are not broadcast: the feed repeats them after a reconnection. */
   private static final long MAX_RECORD_AGE_US = 10_000_000;
 
-  /** A timer this late means that the edge was paused, and not that its heads fell silent. */
+  /** A timer this late means that the edge was paused, and not that its heads stopped. */
   private static final long STALL_US = 50_000;
-
-  /** After a pause of this length, phones may have moved to another edge. */
-  private static final long EDGE_TIMEOUT_US = 250_000;
 
   private static final int MESSAGES_PER_SECOND = 200;
 
@@ -103,9 +101,6 @@ public final class Edge implements EdgeNode {
 
   @Override
   public void onPhoneMessage(long nowUs, int connectionId, byte[] bytes) {
-    if (nowUs - nextTickUs > EDGE_TIMEOUT_US) {
-      onTimer(nowUs); // Messages that queued during a pause must not meet the old budget.
-    }
     UplinkMessage message;
     try {
       message = UplinkMessage.parseMessage(bytes);
@@ -117,10 +112,15 @@ public final class Edge implements EdgeNode {
     if (session != null && !takeAllowance(nowUs, session, 1)) {
       counters.increment("messages_over_rate");
     } else if (message instanceof UplinkMessage.Ping ping) {
-      downlink.sendMessage(connectionId, createTimeReply(nowUs, ping.sentAtUs()));
-      resumeDownload(nowUs, session);
+      sendTimeReply(nowUs, connectionId, ping.sentAtUs());
+      if (session != null) {
+        recordContact(nowUs, session, session.confirmedAtUs - 1);
+      }
     } else if (message instanceof UplinkMessage.Status status) {
       onStatus(nowUs, connectionId, session, status);
+    } else if (message instanceof UplinkMessage.ForeignStatus) {
+      counters.increment("versions_rejected");
+      downlink.sendMessage(connectionId, new DownlinkMessage.TicketRejected(Frame.VERSION));
     } else if (session != null) {
       onSessionMessage(nowUs, session, message);
     } else if (!(message instanceof UplinkMessage.Leave)) {
@@ -128,14 +128,18 @@ public final class Edge implements EdgeNode {
     }
   }
 
-  private DownlinkMessage.TimeReply createTimeReply(long nowUs, long sentAtUs) {
-    return new DownlinkMessage.TimeReply(sentAtUs, nowUs, catalogue.getTimelines().getState(nowUs));
+  private void sendTimeReply(long nowUs, int connectionId, long requestSentAtUs) {
+    downlink.sendMessage(
+        connectionId,
+        new DownlinkMessage.TimeReply(
+            requestSentAtUs, nowUs, catalogue.getTimelines().getState(nowUs)));
   }
 
-  /** A removed head that still pings or sends heartbeats may have video queued in the tower. */
-  private void resumeDownload(long nowUs, @Nullable Session session) {
-    if (session != null && downloaders.resumeDownload(nowUs, session.phoneId)) {
-      downlink.sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
+  /** Updates the phone's downloader slot, and repeats a request that an outage may have lost. */
+  private void recordContact(long nowUs, Session session, long confirmedAtUs) {
+    if (downloaders.recordContact(nowUs, session.phoneId, Math.min(nowUs, confirmedAtUs))
+        && nowUs - session.statusRequestedAtUs > session.roundTrip.getTimeoutUs()) {
+      downlink.requestStatus(nowUs, session);
     }
   }
 
@@ -152,7 +156,7 @@ public final class Edge implements EdgeNode {
         || session.status.block() != status.block()) {
       if (!status.ticket().isAuthentic(ticketSecret) || !sector.containsBlock(status.block())) {
         counters.increment("tickets_rejected");
-        downlink.sendMessage(connectionId, new DownlinkMessage.TicketRejected());
+        downlink.sendMessage(connectionId, new DownlinkMessage.TicketRejected(Frame.VERSION));
         return;
       }
       if (session != null && session.phoneId != status.ticket().phoneId()) {
@@ -160,20 +164,15 @@ public final class Edge implements EdgeNode {
       }
       session = sector.addSession(nowUs, connectionId, status);
       sector.getCluster(session).scheduler.invalidateDemand();
-      if (status.claim() == null) {
-        downlink.sendMessage(connectionId, new DownlinkMessage.MemberAssignment(false));
-        downlink.sendMessage(connectionId, new DownlinkMessage.StatusRequest(nowUs));
-      }
     } else if (session.status.streamId() != status.streamId()) {
       sector.getCluster(session).scheduler.invalidateDemand();
     }
-    downloaders.recordRoundTrip(nowUs, status.requestedAtUs());
-    downloaders.confirmDownload(nowUs, session.phoneId, status.requestedAtUs());
     ledger.addReport(session.viewer, status.streamId(), status.outcomeCounts());
-    session.recordConfirmation(nowUs, status.requestedAtUs());
+    session.recordConfirmation(nowUs, status.requestedAtUs(), 0);
+    recordContact(nowUs, session, status.requestedAtUs());
     session.status = status;
     session.heardAtUs = nowUs;
-    downlink.sendMessage(connectionId, createTimeReply(nowUs, status.sentAtUs()));
+    sendTimeReply(nowUs, connectionId, status.sentAtUs());
     List<SignedRecord> updates = records.listUpdates(nowUs, status);
     if (takeAllowance(nowUs, session, updates.size())) {
       for (SignedRecord record : updates) {
@@ -186,11 +185,10 @@ public final class Edge implements EdgeNode {
   private void onSessionMessage(long nowUs, Session session, UplinkMessage message) {
     Cluster cluster = sector.getCluster(session);
     if (message instanceof UplinkMessage.Heartbeat heartbeat) {
-      session.heardAtUs = cluster.leases.isHead(session) ? nowUs : session.heardAtUs;
-      downlink.sendMessage(session.connectionId, createTimeReply(nowUs, heartbeat.sentAtUs()));
-      resumeDownload(nowUs, session);
-      downloaders.recordRoundTrip(nowUs, heartbeat.receivedUpToUs());
-      session.recordConfirmation(nowUs, heartbeat.receivedUpToUs());
+      sendTimeReply(nowUs, session.connectionId, heartbeat.sentAtUs());
+      session.recordConfirmation(nowUs, heartbeat.receivedUpToUs(), 1000L * heartbeat.holdMs());
+      // Video that was queued in the same microsecond as the time reply may follow it.
+      recordContact(nowUs, session, heartbeat.receivedUpToUs() - 1);
       cluster.leases.onHeartbeat(nowUs, session, heartbeat);
     } else if (message instanceof UplinkMessage.RelayReport report) {
       cluster.scheduler.onRelayReport(nowUs, session, report);
@@ -215,27 +213,11 @@ public final class Edge implements EdgeNode {
     } else if (message instanceof UplinkMessage.StripeRequest request
         && cluster.leases.isHead(session)) {
       cluster.scheduler.onStripeRequest(nowUs, session, request);
-    } else if (message instanceof UplinkMessage.Witness witness
-        && session.standbySinceUs != Times.NEVER_US) {
-      cluster.leases.onWitness(nowUs, witness);
-    } else if (message instanceof UplinkMessage.RadioCheckReport report) {
-      cluster.leases.onRadioCheckReport(nowUs, session, report);
     } else if (message instanceof UplinkMessage.DeliveryReport report) {
       scheduler.onDeliveryReport(session, report);
     } else if (message instanceof UplinkMessage.Leave leave) {
-      boolean wholeCluster =
-          leave.failback()
-              && cluster.leases.isHead(session)
-              && !sector.isPreferredEdge(session.status.block());
-      for (Session leaving :
-          wholeCluster
-              ? new ArrayList<>(cluster.leases.getSessions())
-              : Collections.singletonList(session)) {
-        if (leaving != session) {
-          downlink.sendMessage(leaving.connectionId, new DownlinkMessage.Redirect());
-        }
-        sector.removeSession(nowUs, leaving, true);
-      }
+      sector.onLeave(
+          nowUs, session, leave, catalogue.getTimelines().getState(nowUs) == FeedState.STALE);
     }
   }
 
@@ -322,9 +304,7 @@ public final class Edge implements EdgeNode {
     if (nowUs < nextTickUs) {
       return;
     }
-    if (nowUs - nextTickUs > EDGE_TIMEOUT_US) {
-      sector.getClusters().forEach(cluster -> cluster.leases.onEdgeChanged(nowUs));
-    } else if (nowUs - nextTickUs > STALL_US) {
+    if (nowUs - nextTickUs > STALL_US) {
       sector.getClusters().forEach(cluster -> cluster.leases.resetEvidence(nowUs));
     }
     nextTickUs = nowUs + TICK_US;

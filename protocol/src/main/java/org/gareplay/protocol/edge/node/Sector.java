@@ -2,6 +2,7 @@ package org.gareplay.protocol.edge.node;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DirectDownloads;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class Sector {
   private static final long SESSION_TIMEOUT_US = 30_000_000;
 
+  /** The declared downloader limit may be 1.3 times the true one. */
+  private static final double USABLE_DOWNLOADER_SHARE = 0.75;
+
   private static final double DIRECT_BANDWIDTH_SHARE = 0.3;
 
   private final EdgeHost host;
@@ -42,6 +47,7 @@ final class Sector {
   private final int edgeId;
   private final int sector;
   private final int blockCount;
+  private final long preferredBlockCount;
   private final DirectDownloads directDownloads;
   private final Map<Integer, Cluster> clusters = new TreeMap<>();
   private final SectorScheduler scheduler;
@@ -76,6 +82,8 @@ final class Sector {
         (int)
             Math.max(1, venue.blocks().stream().filter(block -> block.sector() == sector).count());
     this.scheduler = scheduler;
+    preferredBlockCount =
+        IntStream.range(0, venue.blocks().size()).filter(this::isPreferredEdge).count();
   }
 
   Collection<Cluster> getClusters() {
@@ -113,10 +121,6 @@ final class Sector {
         .leases
         .getSessions()
         .add(session);
-    // Even the preferred edge cannot tell whether another edge has served the block until now.
-    if (getCluster(session).leases.getSessions().size() == 1) {
-      getCluster(session).leases.onEdgeChanged(nowUs);
-    }
     updateBudgets(nowUs);
     return session;
   }
@@ -138,32 +142,39 @@ final class Sector {
     if (cluster.leases.getSessions().isEmpty()) {
       clusters.remove(session.status.block());
       scheduler.removeCluster(session.status.block());
-      for (Session ended : sessionsByPhoneId.values()) {
-        if (ended.status.block() == session.status.block()
-            && !isPreferredEdge(session.status.block())) {
-          downloaders.transferDownload(nowUs, ended.phoneId);
-        }
+    }
+  }
+
+  /** Ends an enrolment. A head that fails back or leaves a stale edge takes its cluster along. */
+  void onLeave(long nowUs, Session session, UplinkMessage.Leave leave, boolean stale) {
+    HeadLeases leases = getCluster(session).leases;
+    boolean wholeCluster =
+        leases.isHead(session)
+            && leave.choice() >= 0
+            && (stale || (leave.choice() == 0 && !isPreferredEdge(session.status.block())));
+    for (Session leaving :
+        wholeCluster ? new ArrayList<>(leases.getSessions()) : Collections.singletonList(session)) {
+      if (leaving != session) {
+        downlink.sendMessage(leaving.connectionId, new DownlinkMessage.Redirect(leave.choice()));
+      }
+      boolean transferred = wholeCluster && leases.isHead(leaving);
+      removeSession(nowUs, leaving, true);
+      if (transferred) {
+        downloaders.transferDownload(leaving.phoneId);
       }
     }
   }
 
-  /** Each edge takes the share of the sector's limits that matches the blocks that it serves. */
   private void updateBudgets(long nowUs) {
-    double limitPerBlock = 0.97 * capacity.get().sectorDownloaderLimit() / blockCount;
     double limit = 0;
     double settledLimit = 0;
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
-      Cluster cluster = entry.getValue();
-      limit += cluster.leases.isShareHalved(nowUs) ? limitPerBlock / 2 : limitPerBlock;
-      if (!cluster.leases.isShareHalved(nowUs)) {
-        // A few stray phones of another edge's block must not lend its share to this edge's blocks.
-        settledLimit +=
-            isPreferredEdge(entry.getKey())
-                ? limitPerBlock
-                : Math.min(limitPerBlock, 2.0 * cluster.leases.getSessions().size());
-      }
+      HeadLeases leases = entry.getValue().leases;
+      double share = getDownloaderShare(entry.getKey());
+      limit += leases.getUsableShare(nowUs, share);
+      settledLimit += leases.isSettled(nowUs) ? share : 0;
     }
-    downloaders.setLimits((int) limit, (int) settledLimit);
+    downloaders.setLimits(limit, settledLimit);
     directDownloads.setBudget(
         clusters.size(),
         DIRECT_BANDWIDTH_SHARE * clusters.size() / blockCount * capacity.get().sectorMbps());
@@ -172,16 +183,33 @@ final class Sector {
   void updateHeads(long nowUs) {
     updateBudgets(nowUs);
     downloaders.expireDownloaders(nowUs);
-    // Half of the downloader limit stays free for replacements and direct downloads.
-    int headCount =
-        Math.max(
-            1,
-            Math.min(
-                DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
-                capacity.get().sectorDownloaderLimit() * 48 / 100 / blockCount));
-    for (Cluster cluster : clusters.values()) {
-      cluster.updateHeads(nowUs, headCount);
+    for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
+      // Half of a share stays free for replacements and direct downloads.
+      int headCount =
+          (int)
+              Math.max(
+                  1,
+                  Math.min(
+                      DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
+                      getDownloaderShare(entry.getKey()) / 2));
+      entry.getValue().updateHeads(nowUs, headCount);
     }
+  }
+
+  /**
+   * Returns a served block's downloader slots. Each block of the sector has an equal share, and an
+   * edge divides those of its empty blocks among its others. A block of another edge brings no more
+   * than its phones here can use, because that edge may still serve the rest.
+   */
+  private double getDownloaderShare(int block) {
+    double share = USABLE_DOWNLOADER_SHARE * capacity.get().sectorDownloaderLimit() / blockCount;
+    if (!isPreferredEdge(block)) {
+      return Math.min(
+          share, 2.0 * Objects.requireNonNull(clusters.get(block)).leases.getSessions().size());
+    }
+    return share
+        * preferredBlockCount
+        / clusters.keySet().stream().filter(this::isPreferredEdge).count();
   }
 
   /** Expires silent sessions, and reviews the demand. */

@@ -147,7 +147,7 @@ public final class ClusterScheduler {
 
   public void onRelayReport(long nowUs, Session session, UplinkMessage.RelayReport report) {
     Head head = leases.findHead(session.phoneId);
-    if (head != null && head.assignment != null && part != null) {
+    if (head != null && session.assignment != null && part != null) {
       int frameCount = links.addReport(head, report);
       sector
           .getZone(session.status.block())
@@ -155,7 +155,7 @@ public final class ClusterScheduler {
               nowUs,
               report.epoch(),
               frameCount,
-              part.getSlotShare() / head.assignment.headIds().size());
+              part.getSlotShare() / session.assignment.headIds().size());
     }
   }
 

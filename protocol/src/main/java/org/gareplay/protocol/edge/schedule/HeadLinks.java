@@ -107,7 +107,7 @@ final class HeadLinks {
   /** Returns the supplied heads whose downlinks keep up with their peers'. */
   List<Head> listReceivers(long nowUs) {
     List<Head> receivers = new ArrayList<>(heads);
-    receivers.removeIf(head -> !head.supplied || head.assignment == null);
+    receivers.removeIf(head -> !head.supplied || head.session.assignment == null);
     double limitUs =
         STALL_US
             + Quantiles.getMedian(

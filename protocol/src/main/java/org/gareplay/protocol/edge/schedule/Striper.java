@@ -207,7 +207,7 @@ final class Striper {
     for (Delivery delivery : history) {
       if (delivery.head == head
           && delivery.share.live
-          && delivery.sentAtUs >= Math.min(head.transmittedUpToUs, head.witnessedAtUs)) {
+          && delivery.sentAtUs >= head.transmittedUpToUs) {
         lostShares.add(delivery.share);
       }
     }

@@ -3,6 +3,7 @@ package org.gareplay.protocol.edge.session;
 import java.util.List;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.wire.Counters;
 
@@ -31,6 +32,24 @@ public final class Downlink {
     sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
   }
 
+  /** Sends a head or a standby its assignment, unless it has been sent that one. */
+  public void sendAssignment(
+      long nowUs, Session session, DownlinkMessage.HeadAssignment assignment) {
+    if (!assignment.equals(session.assignment)) {
+      session.assignment = assignment;
+      session.assignedAtUs = nowUs;
+      sendMessage(session.connectionId, assignment);
+    }
+  }
+
+  /** Makes the phone a member. Its answer confirms the end of its download. */
+  public void sendDismissal(long nowUs, Session session) {
+    session.assignment = null;
+    session.assignedAtUs = nowUs;
+    sendMessage(session.connectionId, new DownlinkMessage.Dismissal());
+    requestStatus(nowUs, session);
+  }
+
   public void sendRecord(Session session, SignedRecord record, int broadcastCount) {
     sendMessage(session.connectionId, new DownlinkMessage.RecordDelivery(record, broadcastCount));
   }
@@ -38,10 +57,14 @@ public final class Downlink {
   /** Sends a stripe as several short messages; the last one carries the quota of recoded frames. */
   public void sendStripe(Session session, DownlinkMessage.Stripe stripe) {
     List<byte[]> symbols = stripe.symbols();
+    // Behind a queue, a long message would leave the phone without news for most of its lease.
+    long queueUs = session.roundTrip.getSmoothedUs() - session.roundTrip.getMinimumUs();
+    int partSize = queueUs > FailoverBudget.OVERDUE_US / 2 ? 1 : SYMBOLS_PER_MESSAGE;
     int start = 0;
     int quota = stripe.quota();
+    session.relayedSymbolCount += Math.min(quota, symbols.size());
     do {
-      int end = Math.min(symbols.size(), start + SYMBOLS_PER_MESSAGE);
+      int end = Math.min(symbols.size(), start + partSize);
       int partQuota = end == symbols.size() ? quota : Math.min(quota, end - start);
       DownlinkMessage.Stripe part =
           new DownlinkMessage.Stripe(

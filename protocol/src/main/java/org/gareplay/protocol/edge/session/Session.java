@@ -1,7 +1,9 @@
 package org.gareplay.protocol.edge.session;
 
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.jspecify.annotations.Nullable;
@@ -17,30 +19,40 @@ public final class Session {
   public final int phoneId;
   public final PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
   public UplinkMessage.Status status;
+
+  /** When the newest status or heartbeat arrived. */
   public long heardAtUs;
+
+  public long statusRequestedAtUs = Times.NEVER_US;
 
   /** The round trip to the phone, with the time that messages wait in its downlink queue. */
   public final RoundTripEstimator roundTrip = new RoundTripEstimator();
 
-  /** The edge time of the newest message that the phone has confirmed. */
-  private long confirmedAtUs;
+  /** The edge time up to which the phone has received all messages. */
+  public long confirmedAtUs;
 
-  public long statusRequestedAtUs = Times.NEVER_US;
-  public long dismissedAtUs = Times.NEVER_US;
+  /** What a head or a standby was last sent; null for a member. */
+  public DownlinkMessage.@Nullable HeadAssignment assignment;
 
-  /** When the phone became a standby, or {@link Times#NEVER_US} if it is none. */
-  public long standbySinceUs = Times.NEVER_US;
+  /** When the phone was last sent an assignment or a dismissal. */
+  public long assignedAtUs = Times.NEVER_US;
 
-  /** The phone failed as a head, and is a last resort until this time. */
-  public long penalisedUntilUs;
+  /** When the phone became a standby or a head, after being neither. */
+  public long dutySinceUs;
 
-  /**
-   * When the phone's radio last failed, or {@link Times#NEVER_US} if it has passed a check since.
-   */
-  public long radioFailedAtUs;
+  /** When another head or standby last heard this phone. */
+  public long witnessedAtUs = Times.NEVER_US;
 
-  public long radioPassedAtUs = Times.NEVER_US;
+  /** When this phone last heard another head or standby. */
+  public long heardPeerAtUs = Times.NEVER_US;
+
+  /** When the phone last failed as a head or a standby. */
+  public long failedAtUs;
+
   public long headDutyUs;
+
+  /** Tower symbols that the phone was sent for relaying. */
+  public long relayedSymbolCount;
 
   /** Whether the ticket is for another sector, to which the phone may still be attached. */
   public boolean visitor;
@@ -54,10 +66,12 @@ public final class Session {
   /** Limits the content bytes for which this phone receives checksums. */
   public final TokenBucket checksumAllowance;
 
+  /** Arrival time minus the phone's send time, for the fastest recent heartbeat. */
+  private long uplinkOffsetUs = Times.FOREVER_US;
+
   /** Creates a session that continues the limits and the record of the phone's previous one. */
   public Session(int connectionId, UplinkMessage.Status status, @Nullable Session previous) {
-    penalisedUntilUs = previous == null ? Times.NEVER_US : previous.penalisedUntilUs;
-    radioFailedAtUs = previous == null ? Times.NEVER_US : previous.radioFailedAtUs;
+    failedAtUs = previous == null ? Times.NEVER_US : previous.failedAtUs;
     headDutyUs = previous == null ? 0 : previous.headDutyUs;
     downloadAllowance = previous == null ? new TokenBucket() : previous.downloadAllowance;
     messageAllowance = previous == null ? new TokenBucket() : previous.messageAllowance;
@@ -67,12 +81,27 @@ public final class Session {
     phoneId = status.ticket().phoneId();
   }
 
-  /** Notes that the phone has received what the edge sent up to {@code edgeTimeUs}. */
-  public void recordConfirmation(long nowUs, long edgeTimeUs) {
-    if (edgeTimeUs > confirmedAtUs && edgeTimeUs <= nowUs) {
+  /**
+   * Notes that the phone received the message of {@code edgeTimeUs}, and answered {@code holdUs}
+   * later. Returns whether that is news.
+   */
+  public boolean recordConfirmation(long nowUs, long edgeTimeUs, long holdUs) {
+    boolean advanced = edgeTimeUs > confirmedAtUs && edgeTimeUs <= nowUs;
+    if (advanced) {
       confirmedAtUs = edgeTimeUs;
-      roundTrip.addSample(nowUs - edgeTimeUs);
+      roundTrip.addSample(nowUs - edgeTimeUs - holdUs);
     }
+    return advanced;
+  }
+
+  /** Notes a heartbeat, and returns how much longer it travelled than the fastest recent one. */
+  public long recordHeartbeat(long nowUs, long sentAtUs) {
+    heardAtUs = nowUs;
+    long delayUs = nowUs - sentAtUs - uplinkOffsetUs;
+    // More than a stall is a restarted clock. Otherwise the offset follows a slower path slowly.
+    boolean plausible = delayUs >= 0 && delayUs < 2 * FailoverBudget.LIMIT_US;
+    uplinkOffsetUs += plausible ? delayUs / 64 : delayUs;
+    return plausible ? delayUs : 0;
   }
 
   /** Returns whether the phone has not answered the latest request for proof of life. */

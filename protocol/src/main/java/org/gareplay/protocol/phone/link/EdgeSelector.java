@@ -3,21 +3,24 @@ package org.gareplay.protocol.phone.link;
 import java.util.SplittableRandom;
 import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
 
 /**
- * Chooses the edge that a phone talks to: its block's preferred edge whenever that answers. A
- * backup is used only after it answered a ping that the preferred edge did not, so a phone that
- * merely lost its own link never splits its cluster between edges.
+ * Chooses the edge that a phone talks to: its block's preferred edge whenever that answers and is
+ * fresh. It compares edges over the same link, and leaves one only for another that answered a
+ * later request, so neither a slow tower nor the phone's own link can split a cluster.
  */
 public final class EdgeSelector {
-  private static final long MIN_TIMEOUT_US = 200_000;
-  private static final long PREFERENCE_GRACE_US = 80_000;
-  private static final long MAX_PING_INTERVAL_US = 600_000;
+  /** Probes this far apart, and as much silence, fit twice into the failover limit. */
+  private static final long PROBE_INTERVAL_US = FailoverBudget.LIMIT_US / 5;
+
+  private static final int NONE = Integer.MAX_VALUE;
 
   private final PhoneHost host;
   private final LocalTimer timer;
@@ -26,15 +29,24 @@ public final class EdgeSelector {
   private final Locality locality;
   private final DutyBudget duty;
   private final Runnable selectionListener;
-  private int edgeId;
-  private long heardAtUs = Times.NEVER_US;
-  private long unansweredSinceUs = Times.FOREVER_US;
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
+  private int edgeId;
+  private boolean stale;
   private boolean searching;
-  private long pingDueUs = Times.FOREVER_US;
-  private long pingIntervalUs;
-  private int backupId;
-  private long backupDueUs = Times.FOREVER_US;
+  private long heardAtUs = Times.NEVER_US;
+  private long anyHeardAtUs = Times.NEVER_US;
+
+  /** The send times of the newest answered request, and of the first one after any message. */
+  private long answeredUpToUs = Times.NEVER_US;
+
+  private long unansweredSinceUs = Times.FOREVER_US;
+  private long probedAtUs = Times.NEVER_US;
+  private long searchIntervalUs = PROBE_INTERVAL_US;
+
+  /** The best other edge that has answered: its choice index, plus the edge count unless fresh. */
+  private int alternativeRank = NONE;
+
+  private long moveDueUs = Times.FOREVER_US;
 
   /** Creates a selector that runs {@code selectionListener} when the phone must enrol again. */
   public EdgeSelector(
@@ -52,11 +64,15 @@ public final class EdgeSelector {
     this.locality = locality;
     this.duty = duty;
     this.selectionListener = selectionListener;
-    edgeId = getPreferredId();
+    edgeId = getEdgeId(0);
   }
 
-  private int getPreferredId() {
-    return locality.getVenue().getEdgeId(locality.getBlock(), 0);
+  private int getEdgeCount() {
+    return locality.getVenue().edgesPerSector();
+  }
+
+  private int getEdgeId(int choice) {
+    return locality.getVenue().getEdgeId(locality.getBlock(), choice % getEdgeCount());
   }
 
   /** Returns the measured round trip to the edges; callers only read it. */
@@ -64,8 +80,9 @@ public final class EdgeSelector {
     return roundTrip;
   }
 
+  /** Returns when any edge last proved that the phone's tower link works. */
   public long getHeardAtUs() {
-    return heardAtUs;
+    return anyHeardAtUs;
   }
 
   public boolean isConnected() {
@@ -84,16 +101,38 @@ public final class EdgeSelector {
     }
   }
 
-  /** Sends a message that the edge must answer, and probes the preferred edge from a backup. */
+  /**
+   * Sends a message that the edge must answer. A head, a standby whose last heartbeat is unanswered
+   * and a phone at a backup also ping the other edges, which saves a round trip if they must move.
+   */
   public void sendRequest(UplinkMessage message) {
-    if (searching && message instanceof UplinkMessage.Heartbeat) {
-      sendTo(edgeId, message); // Only the downlink may be congested; the head is still alive.
-    } else if (!searching) {
-      sendTo(edgeId, message);
-      unansweredSinceUs = Math.min(unansweredSinceUs, timer.getNowUs());
-      timer.scheduleTimer(unansweredSinceUs + getTimeoutUs());
-      if (edgeId != getPreferredId()) {
-        sendTo(getPreferredId(), new UplinkMessage.Ping(timer.getNowUs()));
+    long nowUs = timer.getNowUs();
+    if (searching && !(message instanceof UplinkMessage.Heartbeat)) {
+      return; // Heartbeats continue, because only the downlink may be congested.
+    }
+    sendTo(edgeId, message);
+    unansweredSinceUs = Math.min(unansweredSinceUs, nowUs);
+    if (!searching) {
+      timer.scheduleTimer(getSearchDueUs());
+    }
+    boolean probing =
+        message instanceof UplinkMessage.Heartbeat heartbeat
+            && (heartbeat.claim() != null
+                || nowUs - heardAtUs > UplinkMessage.Heartbeat.STANDBY_INTERVAL_US);
+    if ((probing || edgeId != getEdgeId(0)) && nowUs - probedAtUs >= PROBE_INTERVAL_US) {
+      sendPings(false);
+    }
+  }
+
+  private long getSearchDueUs() {
+    return unansweredSinceUs + Math.max(PROBE_INTERVAL_US, roundTrip.getTimeoutUs());
+  }
+
+  private void sendPings(boolean selectedToo) {
+    probedAtUs = timer.getNowUs();
+    for (int choice = 0; choice < getEdgeCount(); choice++) {
+      if (selectedToo || getEdgeId(choice) != edgeId) {
+        sendTo(getEdgeId(choice), new UplinkMessage.Ping(timer.getNowUs()));
       }
     }
   }
@@ -104,72 +143,96 @@ public final class EdgeSelector {
     host.sendToEdge(targetId, bytes);
   }
 
-  private long getTimeoutUs() {
-    return Math.max(MIN_TIMEOUT_US, roundTrip.getTimeoutUs());
-  }
-
   /** Notes a message from an edge, and returns whether that is the selected one. */
   public boolean onMessage(int senderId, DownlinkMessage message) {
+    anyHeardAtUs = timer.getNowUs();
+    boolean selected = senderId == edgeId;
     if (message instanceof DownlinkMessage.TimeReply reply) {
       roundTrip.addSample(timer.getNowUs() - reply.requestSentAtUs());
-      if (senderId == getPreferredId() && senderId != edgeId) {
-        sendTo(edgeId, new UplinkMessage.Leave(true));
-        selectEdge(senderId);
-      } else if (searching && senderId == getPreferredId()) {
-        selectEdge(senderId);
-      } else if (searching && (backupDueUs == Times.FOREVER_US || senderId < backupId)) {
-        backupId = senderId;
-        backupDueUs =
-            Math.min(
-                backupDueUs,
-                timer.getNowUs() + Math.max(PREFERENCE_GRACE_US, roundTrip.getMarginUs()));
-        timer.scheduleTimer(backupDueUs);
+      if (selected) {
+        answeredUpToUs = reply.requestSentAtUs();
+        stale = reply.feed() == FeedState.STALE;
+        searchIntervalUs = stale ? searchIntervalUs : PROBE_INTERVAL_US;
+      } else {
+        onOtherReply(senderId, reply);
       }
     }
-    if (senderId == edgeId) {
+    if (selected) {
       heardAtUs = timer.getNowUs();
       unansweredSinceUs = Times.FOREVER_US;
+      alternativeRank = NONE;
+      moveDueUs = Times.FOREVER_US;
+      if (searching) {
+        selectEdge(edgeId);
+      }
     }
-    return senderId == edgeId;
+    return selected;
   }
 
-  /** Moves to the preferred edge of the phone's block, which may have changed. */
-  public void selectPreferredEdge() {
-    if (edgeId != getPreferredId()) {
-      sendTo(edgeId, new UplinkMessage.Leave(false));
+  private void onOtherReply(int senderId, DownlinkMessage.TimeReply reply) {
+    boolean fresh = reply.feed() == FeedState.FRESH;
+    for (int choice = 0; choice < getEdgeCount(); choice++) {
+      if (getEdgeId(choice) != senderId) {
+        continue;
+      }
+      if (fresh && (choice == 0 || stale)) {
+        moveToEdge(senderId);
+      } else if (reply.requestSentAtUs() > answeredUpToUs) {
+        alternativeRank = Math.min(alternativeRank, choice + (fresh ? 0 : getEdgeCount()));
+        long graceUs = Math.min(PROBE_INTERVAL_US, roundTrip.getMarginUs());
+        moveDueUs =
+            Math.min(
+                moveDueUs, Math.max(timer.getNowUs(), heardAtUs + PROBE_INTERVAL_US) + graceUs);
+      }
     }
-    selectEdge(getPreferredId());
+  }
+
+  /** Moves to the preferred edge of the phone's block, which has changed. */
+  public void selectPreferredEdge() {
+    if (edgeId != getEdgeId(0)) {
+      sendTo(edgeId, new UplinkMessage.Leave(UplinkMessage.Leave.OTHER_BLOCK));
+    }
+    selectEdge(getEdgeId(0));
+  }
+
+  /** Follows the cluster's heads to another edge of the sector. */
+  public void onRedirect(DownlinkMessage.Redirect redirect) {
+    moveToEdge(getEdgeId(redirect.choice()));
+  }
+
+  private void moveToEdge(int nextId) {
+    int choice = 0;
+    while (getEdgeId(choice) != nextId) {
+      choice++;
+    }
+    sendTo(edgeId, new UplinkMessage.Leave(choice));
+    selectEdge(nextId);
   }
 
   private void selectEdge(int selectedId) {
+    stale &= selectedId == edgeId;
     edgeId = selectedId;
     searching = false;
+    answeredUpToUs = timer.getNowUs();
     unansweredSinceUs = Times.FOREVER_US;
-    pingDueUs = Times.FOREVER_US;
-    backupDueUs = Times.FOREVER_US;
+    alternativeRank = NONE;
+    moveDueUs = Times.FOREVER_US;
     selectionListener.run();
   }
 
   public void onTimer() {
-    if (!searching && timer.pollDeadline(unansweredSinceUs + getTimeoutUs())) {
+    if (timer.pollDeadline(moveDueUs)) {
+      moveToEdge(getEdgeId(alternativeRank));
+    }
+    if (!searching && timer.pollDeadline(getSearchDueUs())) {
       counters.increment("edge_timeouts");
       searching = true;
-      pingIntervalUs = MIN_TIMEOUT_US;
-      pingDueUs = timer.getNowUs();
     }
-    if (timer.pollDeadline(backupDueUs)) {
-      selectEdge(backupId);
-    }
-    if (timer.pollDeadline(pingDueUs)) {
-      for (int index = 0; index < locality.getVenue().edgesPerSector(); index++) {
-        sendTo(
-            locality.getVenue().getEdgeId(locality.getBlock(), index),
-            new UplinkMessage.Ping(timer.getNowUs()));
-      }
-      pingDueUs =
-          timer.getNowUs() + pingIntervalUs / 2 + Times.drawDelayUs(random, pingIntervalUs / 2);
-      pingIntervalUs = Math.min(MAX_PING_INTERVAL_US, 3 * pingIntervalUs / 2);
-      timer.scheduleTimer(pingDueUs);
+    if ((searching || stale) && timer.pollDeadline(probedAtUs + searchIntervalUs)) {
+      sendPings(true);
+      // A phone whose link returns must be able to replace a head within the failover limit.
+      searchIntervalUs = PROBE_INTERVAL_US + Times.drawDelayUs(random, PROBE_INTERVAL_US);
+      timer.scheduleTimer(probedAtUs + searchIntervalUs);
     }
   }
 }

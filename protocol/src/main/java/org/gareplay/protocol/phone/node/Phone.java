@@ -34,7 +34,6 @@ import org.gareplay.protocol.phone.relay.HeadRelay;
 import org.gareplay.protocol.phone.relay.HeadRepair;
 import org.gareplay.protocol.phone.relay.MemberRelay;
 import org.gareplay.protocol.phone.session.HeadRole;
-import org.gareplay.protocol.phone.session.RadioCheckResponder;
 import org.gareplay.protocol.phone.session.StatusReporter;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
@@ -81,7 +80,6 @@ public final class Phone implements PhoneNode {
   private final ReplayPlayout replays;
   private final FeedbackSender feedback;
   private final StatusReporter reporter;
-  private final RadioCheckResponder radioCheck;
   private final TimeRelay timeRelay;
   private final DeliveryMeter deliveryMeter;
   private final DuplicateFilter answeredRequests = new DuplicateFilter();
@@ -140,7 +138,9 @@ public final class Phone implements PhoneNode {
             records,
             receiver,
             deliveryMeter);
-    head = new HeadRole(timer, locality, sender, edge, records, receiver, headRelay);
+    head =
+        new HeadRole(
+            listener, timer, clock, random, locality, sender, edge, cache, receiver, headRelay);
     relay =
         new MemberRelay(
             engine, timer, clock, random, counters, locality, sender, duty, ladder, cache, records,
@@ -177,9 +177,6 @@ public final class Phone implements PhoneNode {
         new StatusReporter(
             config, timer, random, locality, sender, duty, edge, records, survey, heads, live,
             head);
-    radioCheck =
-        new RadioCheckResponder(timer, clock, random, locality, sender, edge, records, reporter);
-
     timeRelay = new TimeRelay(config, timer, clock, random, counters, sender, duty, edge, heads);
   }
 
@@ -241,10 +238,11 @@ public final class Phone implements PhoneNode {
     if (sampled) {
       survey.onControlFrame(frame, snrDb);
     }
-    if (frame.fromHead()) {
-      onHeadFrame(frame, receivedAtUs);
+    // A delayed or replayed copy says nothing about its sender's clock.
+    if (frame.fromHead() && clock.checkFrameTime(receivedAtUs, frame.clockUs())) {
+      clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
     }
-    radioCheck.onFrame(frame, receivedAtUs);
+    head.onFrame(frame, receivedAtUs);
     timeRelay.onFrame(frame, receivedAtUs);
     if (frame.body() instanceof FrameBody.Data data) {
       if (data.proactive()) {
@@ -253,15 +251,6 @@ public final class Phone implements PhoneNode {
       onDataFrame(frame, data, snrDb);
     } else {
       onControlFrame(frame, snrDb);
-    }
-  }
-
-  private void onHeadFrame(Frame frame, long receivedAtUs) {
-    // A delayed or replayed copy says nothing about its sender's clock or health.
-    if (clock.checkFrameTime(receivedAtUs, frame.clockUs())) {
-      clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
-      head.onHeadFrame(frame, receivedAtUs);
-      reporter.onHeadFrame(frame);
     }
   }
 
@@ -339,11 +328,12 @@ public final class Phone implements PhoneNode {
 
   private void onEdgeMessage(DownlinkMessage message) {
     if (message instanceof DownlinkMessage.TimeReply reply) {
-      head.onEdgeTime(reply.edgeTimeUs());
+      head.onTimeReply(reply);
     } else if (message instanceof DownlinkMessage.Stripe stripe) {
       GenerationState generation = cache.findGeneration(stripe.generationId());
       if (generation != null) {
         stripe.symbols().forEach(symbol -> receiver.onTowerSymbol(generation, symbol));
+        head.onStripe(stripe);
         headRelay.onStripe(generation, stripe);
         if (stripe.quota() == 0 && !stripe.live()) {
           direct.onSymbols(generation);
@@ -355,25 +345,22 @@ public final class Phone implements PhoneNode {
       onRecord(delivery.record(), true);
       headRelay.onRecordDelivery(delivery);
     } else if (message instanceof DownlinkMessage.HeadAssignment assignment) {
-      reporter.setStandby(false);
       head.onAssignment(assignment);
       replays.setReplayKbps(assignment.schedule().replayKbps());
-    } else if (message instanceof DownlinkMessage.MemberAssignment assignment) {
-      reporter.setStandby(assignment.standby());
+    } else if (message instanceof DownlinkMessage.Dismissal) {
       head.onDismissed();
     } else if (message instanceof DownlinkMessage.TimeProofDelivery delivery) {
       timeRelay.broadcastProof(delivery.proof());
     } else if (message instanceof DownlinkMessage.StatusRequest request) {
       reporter.onStatusRequest(request);
-    } else if (message instanceof DownlinkMessage.BeaconRequest) {
-      head.sendProbeBeacon();
-    } else if (message instanceof DownlinkMessage.RadioCheckRequest) {
-      radioCheck.startCheck();
-    } else if (message instanceof DownlinkMessage.Redirect) {
-      edge.selectPreferredEdge();
-    } else if (message instanceof DownlinkMessage.TicketRejected && !ticketRejected) {
+    } else if (message instanceof DownlinkMessage.Redirect redirect) {
+      edge.onRedirect(redirect);
+    } else if (message instanceof DownlinkMessage.TicketRejected rejection && !ticketRejected) {
       ticketRejected = true;
-      listener.onFailure(PhoneListener.Failure.TICKET_REJECTED);
+      listener.onFailure(
+          rejection.version() == Frame.VERSION
+              ? PhoneListener.Failure.TICKET_REJECTED
+              : PhoneListener.Failure.UNSUPPORTED_VERSION);
     }
   }
 
@@ -391,7 +378,6 @@ public final class Phone implements PhoneNode {
     edge.onTimer();
     live.onTimer();
     replays.onTimer();
-    radioCheck.onTimer();
     timeRelay.sendDueRequest();
     reporter.onTimer();
     if (edge.isConnected()) {

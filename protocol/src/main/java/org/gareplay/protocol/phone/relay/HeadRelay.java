@@ -1,6 +1,7 @@
 package org.gareplay.protocol.phone.relay;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.gareplay.protocol.content.ContentEngine;
@@ -180,6 +181,19 @@ public final class HeadRelay {
               : timer.getNowUs();
       symbols.addStripe(generation, stripe);
     }
+  }
+
+  public boolean hasWork() {
+    return symbols.hasWork();
+  }
+
+  /** Queues frames that the head recodes from what it holds, without a stripe from the edge. */
+  public void addRecodingQuota(GenerationState generation, int frameCount) {
+    long timeUs = clock.getTowerTimeUs(timer.getNowUs());
+    symbols.addStripe(
+        generation,
+        new DownlinkMessage.Stripe(
+            generation.info.id(), timeUs, false, frameCount, Collections.emptyList()));
   }
 
   public void onRecordDelivery(DownlinkMessage.RecordDelivery delivery) {

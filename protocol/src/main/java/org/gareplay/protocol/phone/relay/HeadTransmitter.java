@@ -10,6 +10,7 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.DownlinkMessage;
 
 /** Fills a head's turns with records, video and beacons. */
@@ -53,7 +54,7 @@ final class HeadTransmitter {
     this.scheduler = scheduler;
   }
 
-  /** Lets the next video frame go out of turn: a failover cannot wait for a long cycle. */
+  /** Lets half a turn of video go out at once: a failover cannot wait for a long cycle. */
   void onAppointed() {
     firstFramePending = true;
   }
@@ -63,7 +64,11 @@ final class HeadTransmitter {
     int intervalUs = radio.getTransmissionIntervalUs(assignment.schedule().rate());
     if (firstFramePending && symbols.hasWork()) {
       firstFramePending = false;
-      sendAggregate(assignment);
+      ClusterSchedule schedule = assignment.schedule();
+      int turnUs = schedule.slotUs() / Math.max(1, assignment.headIds().size());
+      for (int sentUs = 0; sentUs <= turnUs / 2 && symbols.hasWork(); sentUs += intervalUs) {
+        sendAggregate(assignment);
+      }
     }
     // Copies of one record go in different turns, because losses come in bursts.
     if (recordQueue.getSize() > 0

@@ -2,136 +2,202 @@ package org.gareplay.protocol.phone.session;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.gareplay.protocol.phone.acquire.RecordStore;
+import java.util.SplittableRandom;
+import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.acquire.SymbolReceiver;
 import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.relay.HeadRelay;
+import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
+import org.gareplay.protocol.tower.UplinkMessage.HeadClaim;
+import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.jspecify.annotations.Nullable;
 
-/** A phone's side of its lease as a head: the assignment, heartbeats and stepping down. */
+/** A phone's duty as a head or a standby: its assignment, heartbeats, takeover and step-down. */
 public final class HeadRole {
-  /** A head that hears no edge for this long assumes that it has been replaced. */
-  private static final long STEP_DOWN_TIMEOUT_US = 1_000_000;
-
-  private static final int PROBE_MARGIN_DB = 3;
-
+  private final PhoneListener listener;
   private final LocalTimer timer;
+  private final ProtocolClock clock;
   private final Locality locality;
-  private final FrameSender sender;
   private final EdgeSelector edge;
-  private final RecordStore records;
   private final SymbolReceiver receiver;
   private final HeadRelay relay;
-  private final Map<Integer, Long> peerHeardAtUs = new TreeMap<>();
+  private final int phoneId;
+  private final LeaseView view = new LeaseView();
+  private final LeaseWatcher watcher;
+  private final ShareRecoder recoder;
+
+  /** Null for a member. */
+  private @Nullable HeadAssignment assignment;
+
+  /** The takeover that the edge has not confirmed yet. */
+  private LeaseWatcher.@Nullable Takeover takeover;
+
   private long headHeardAtUs = Times.NEVER_US;
+  private long heartbeatSentAtUs = Times.NEVER_US;
   private long heartbeatDueUs;
-  private long receivedUpToUs;
+  private long replyEdgeTimeUs;
+  private long replyAtUs;
+
+  /** The edge time of the newest tower symbols of this term, or 0. */
+  private long stripedAtUs;
 
   public HeadRole(
+      PhoneListener listener,
       LocalTimer timer,
+      ProtocolClock clock,
+      SplittableRandom random,
       Locality locality,
       FrameSender sender,
       EdgeSelector edge,
-      RecordStore records,
+      SegmentCache cache,
       SymbolReceiver receiver,
       HeadRelay relay) {
+    this.listener = listener;
     this.timer = timer;
+    this.clock = clock;
     this.locality = locality;
-    this.sender = sender;
     this.edge = edge;
-    this.records = records;
     this.receiver = receiver;
     this.relay = relay;
+    phoneId = sender.getPhoneId();
+    watcher = new LeaseWatcher(timer, random, sender, edge, view);
+    recoder = new ShareRecoder(timer, sender, cache, receiver, relay);
   }
 
   public boolean isActive() {
     return relay.isActive();
   }
 
-  UplinkMessage.@Nullable HeadClaim createClaim() {
-    DownlinkMessage.HeadAssignment assignment = relay.getAssignment();
+  @Nullable HeadClaim createClaim() {
     return isActive() && assignment != null
-        ? new UplinkMessage.HeadClaim(receivedUpToUs, assignment.schedule().watchedMask())
+        ? new HeadClaim(
+            stripedAtUs,
+            assignment.schedule().watchedMask(),
+            takeover == null ? HeadAssignment.VACANT : takeover.replacedId(),
+            takeover != null && takeover.acknowledged())
         : null;
   }
 
-  public void onAssignment(DownlinkMessage.HeadAssignment update) {
-    heartbeatDueUs = isActive() ? heartbeatDueUs : timer.getNowUs();
-    peerHeardAtUs.keySet().retainAll(update.headIds());
+  public void onAssignment(HeadAssignment update) {
+    boolean head = update.headIds().contains(phoneId);
+    if (takeover != null && !head) {
+      return; // The edge sent this before it knew of the takeover.
+    }
+    takeover = null;
+    heartbeatDueUs = assignment == null ? timer.getNowUs() : heartbeatDueUs;
+    watcher.onAssignment(update);
+    assignment = update;
+    if (head) {
+      actAsHead(update);
+    } else {
+      relay.drainQueue();
+    }
+  }
+
+  private void actAsHead(HeadAssignment update) {
+    if (!isActive()) {
+      heartbeatDueUs = timer.getNowUs();
+      stripedAtUs = 0;
+      recoder.setRunning(false);
+      recoder.setRunning(true);
+    }
     relay.onAssignment(update);
   }
 
   public void onDismissed() {
+    assignment = null;
+    takeover = null;
+    view.clear();
     relay.drainQueue();
   }
 
+  public void onStripe(DownlinkMessage.Stripe stripe) {
+    if (stripe.live() && stripe.quota() > 0) {
+      recoder.setRunning(false);
+      stripedAtUs = stripe.symbols().isEmpty() ? stripedAtUs : stripe.edgeTimeUs();
+    }
+  }
+
+  public void onTimeReply(DownlinkMessage.TimeReply reply) {
+    replyEdgeTimeUs = reply.edgeTimeUs();
+    replyAtUs = timer.getNowUs();
+  }
+
+  public void onFrame(Frame frame, long receivedAtUs) {
+    if (assignment != null) {
+      headHeardAtUs = frame.fromHead() ? receivedAtUs : headHeardAtUs;
+      // A delayed or replayed copy says nothing about its sender's health.
+      watcher.onFrame(
+          frame,
+          receivedAtUs,
+          frame.block() == locality.getBlock()
+              && frame.senderId() != phoneId
+              && clock.checkFrameTime(receivedAtUs, frame.clockUs()));
+    }
+  }
+
   public void onTimer() {
-    if (isActive()
+    // After more than a stall without any edge, the phone has been replaced.
+    if (assignment != null
         && timer.getNowUs() - edge.getHeardAtUs()
-            > STEP_DOWN_TIMEOUT_US + edge.getRoundTrip().getTimeoutUs()) {
+            > FailoverBudget.LIMIT_US + edge.getRoundTrip().getTimeoutUs()) {
+      onDismissed();
       relay.discardQueue();
     }
+    HeadAssignment current = assignment;
+    if (current != null) {
+      watcher.sendReports();
+      if (!isActive()) {
+        pollTakeover(current);
+      }
+      if (timer.pollDeadline(heartbeatDueUs)) {
+        sendHeartbeat(current);
+      }
+    }
     relay.onTimer();
-    if (isActive() && timer.pollDeadline(heartbeatDueUs)) {
-      sendHeartbeat();
+  }
+
+  private void pollTakeover(HeadAssignment current) {
+    takeover = watcher.pollTakeover();
+    if (takeover != null) {
+      List<Integer> headIds = new ArrayList<>(current.headIds());
+      headIds.set(takeover.position(), phoneId);
+      listener.onHeadReplaced(takeover.replacedId());
+      actAsHead(new HeadAssignment(current.schedule(), headIds, current.standbyIds()));
+    }
+  }
+
+  private void sendHeartbeat(HeadAssignment current) {
+    long nowUs = timer.getNowUs();
+    long intervalUs = isActive() ? Heartbeat.INTERVAL_US : Heartbeat.STANDBY_INTERVAL_US;
+    edge.sendRequest(
+        new Heartbeat(
+            nowUs,
+            replyEdgeTimeUs,
+            Times.toUint16Ms(nowUs - replyAtUs),
+            Times.toUint16Ms(relay.getBacklogUs()),
+            receiver.getPolluterId(),
+            Times.toUint16Ms(watcher.getSilenceUs()),
+            view.takeReports(nowUs, heartbeatSentAtUs),
+            createClaim()));
+    heartbeatSentAtUs = nowUs;
+    heartbeatDueUs = nowUs + intervalUs;
+    timer.scheduleTimer(heartbeatDueUs);
+    if (isActive()) {
+      if (nowUs - edge.getHeardAtUs() > FailoverBudget.OVERDUE_US / 2) {
+        recoder.setRunning(true);
+      }
+      recoder.queueFrames(current);
       relay.onHeartbeatSent(headHeardAtUs);
     }
-  }
-
-  private void sendHeartbeat() {
-    List<UplinkMessage.PeerReport> peers = new ArrayList<>();
-    peerHeardAtUs.forEach(
-        (phoneId, heardAtUs) ->
-            peers.add(
-                new UplinkMessage.PeerReport(phoneId, toUint16Ms(timer.getNowUs() - heardAtUs))));
-
-    edge.sendRequest(
-        new UplinkMessage.Heartbeat(
-            timer.getNowUs(),
-            receivedUpToUs,
-            toUint16Ms(relay.getBacklogUs()),
-            receiver.getPolluterId(),
-            toUint16Ms(timer.getNowUs() - headHeardAtUs),
-            peers));
-    heartbeatDueUs = timer.getNowUs() + UplinkMessage.Heartbeat.INTERVAL_US;
-    timer.scheduleTimer(heartbeatDueUs);
-  }
-
-  /** Notes the edge's timestamp of a received message. */
-  public void onEdgeTime(long edgeTimeUs) {
-    receivedUpToUs = edgeTimeUs;
-  }
-
-  public void sendProbeBeacon() {
-    if (isActive()) {
-      sender.sendFrame(
-          records.createBeacon(false),
-          true,
-          sender.getControlRate(),
-          sender.getLocalPowerDbm() + PROBE_MARGIN_DB);
-    }
-  }
-
-  public void onHeadFrame(Frame frame, long receivedAtUs) {
-    headHeardAtUs = receivedAtUs;
-    DownlinkMessage.HeadAssignment assignment = relay.getAssignment();
-    if (assignment != null
-        && frame.block() == locality.getBlock()
-        && assignment.headIds().contains(frame.senderId())) {
-      peerHeardAtUs.put(frame.senderId(), receivedAtUs);
-    }
-  }
-
-  private static int toUint16Ms(long durationUs) {
-    return (int) Math.min(0xffff, durationUs / 1000);
   }
 }

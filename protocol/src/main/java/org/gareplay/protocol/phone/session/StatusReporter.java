@@ -11,7 +11,7 @@ import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.link.RadioSurvey;
 import org.gareplay.protocol.phone.playout.LivePlayout;
-import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.Placement;
@@ -19,12 +19,13 @@ import org.gareplay.protocol.tower.UplinkMessage;
 
 /** Enrols the phone and keeps its soft state at the edge fresh. */
 public final class StatusReporter {
-  /** Phones that open the app together enrol spread over this time. */
-  private static final long START_JITTER_US = 1_000_000;
+  /** Phones that start together enrol over this time; one of them may have to replace a head. */
+  private static final long START_JITTER_US = FailoverBudget.LIMIT_US / 10;
 
-  private static final long START_JITTER_PER_BLOCK_US = 40_000;
-  private static final long WITNESS_INTERVAL_US = 100_000;
+  /** Reports begin this far apart while the radio estimates converge, and then slow down. */
   private static final long FIRST_INTERVAL_US = 1_500_000;
+
+  /** A third of the edge's session timeout. */
   private static final long MAX_INTERVAL_US = 10_000_000;
 
   private final PhoneConfig config;
@@ -44,9 +45,6 @@ public final class StatusReporter {
   private long intervalUs = FIRST_INTERVAL_US;
   private long beaconDueUs = Times.FOREVER_US;
   private long requestedAtEdgeUs;
-  private boolean standby;
-  private int witnessedHeadId = -1;
-  private long witnessDueUs;
   private boolean reportedDutyAllowed;
   private boolean reportedSpareBattery;
   private boolean reportedClaim;
@@ -81,36 +79,8 @@ public final class StatusReporter {
   }
 
   public void start() {
-    dueUs =
-        timer.getNowUs()
-            + Times.drawDelayUs(
-                random,
-                Math.min(
-                    START_JITTER_US,
-                    START_JITTER_PER_BLOCK_US * locality.getVenue().blocks().size()));
-    beaconDueUs = timer.getNowUs() + Times.drawDelayUs(random, START_JITTER_US);
-  }
-
-  /** Lets a standby vouch for a head that has no other head to do so. */
-  public void onHeadFrame(Frame frame) {
-    if (!standby || frame.block() != locality.getBlock()) {
-      return;
-    }
-    if (frame.senderId() != witnessedHeadId) {
-      witnessedHeadId = frame.senderId();
-      witnessDueUs = timer.getNowUs() + WITNESS_INTERVAL_US;
-    } else if (timer.getNowUs() >= witnessDueUs) {
-      witnessDueUs = timer.getNowUs() + WITNESS_INTERVAL_US;
-      edge.sendMessage(new UplinkMessage.Witness(witnessedHeadId));
-    }
-  }
-
-  public boolean isStandby() {
-    return standby;
-  }
-
-  public void setStandby(boolean standby) {
-    this.standby = standby;
+    dueUs = timer.getNowUs() + Times.drawDelayUs(random, START_JITTER_US);
+    beaconDueUs = timer.getNowUs() + Times.drawDelayUs(random, FailoverBudget.LIMIT_US);
   }
 
   public void onStatusRequest(DownlinkMessage.StatusRequest request) {
@@ -169,9 +139,6 @@ public final class StatusReporter {
   }
 
   private long getRoleIntervalUs() {
-    if (standby) {
-      return DownlinkMessage.MemberAssignment.STANDBY_STATUS_INTERVAL_US;
-    }
     if (playout.isAwaitingFeed() && !heads.isAudible()) {
       // Only the answer can tell this phone that a feed has started, and it must do so in time.
       return Math.max(400_000, 600L * records.getDirectory().playoutDelayMs());

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -141,6 +142,18 @@ public final class SegmentCache {
   /** Returns the generations with recent activity, oldest first. */
   public List<GenerationState> getActiveGenerations() {
     return activeGenerations;
+  }
+
+  /**
+   * Returns the generations that became active or progressed after {@code sinceUs}, newest first.
+   */
+  public List<GenerationState> listRecentGenerations(long sinceUs) {
+    List<GenerationState> recent = new ArrayList<>(generations.values());
+    recent.removeIf(generation -> generation.progressAtUs <= sinceUs);
+    recent.sort(
+        Comparator.comparingLong((GenerationState generation) -> -generation.activatedAtUs)
+            .thenComparingLong(generation -> generation.info.id()));
+    return recent;
   }
 
   /** Registers a generation from a verified record. */

@@ -9,36 +9,51 @@ import org.junit.jupiter.api.Test;
 class DownloaderBudgetTest {
   private static final int HEAD_ID = 1;
   private static final int OTHER_ID = 2;
-  private static final long REMOVED_AT_US = 10 * SECOND_US;
+  private static final long ENDED_AT_US = 10 * SECOND_US;
+  private static final long QUEUE_US = 100_000;
 
   private final DownloaderBudget budget = new DownloaderBudget();
 
   @BeforeEach
-  void removeSilentHead() {
+  void fillOnlySlot() {
     budget.setLimits(1, 1);
-    budget.endDownload(REMOVED_AT_US, HEAD_ID);
-    budget.abandonDownload(REMOVED_AT_US, HEAD_ID);
+    budget.beginDownload(HEAD_ID);
+  }
+
+  private boolean isSlotFree(long nowUs) {
+    budget.expireDownloaders(nowUs);
+    return budget.canAdmit(OTHER_ID);
   }
 
   @Test
-  void shouldReleaseSlotOnlyAfterPromptRoundTrip() {
-    long nowUs = REMOVED_AT_US + 2 * SECOND_US;
-    budget.recordRoundTrip(REMOVED_AT_US, REMOVED_AT_US - 1);
-    budget.recordRoundTrip(nowUs, REMOVED_AT_US);
-    budget.expireDownloaders(nowUs);
-    assertThat(budget.canAdmit(OTHER_ID)).isFalse();
+  void shouldReleaseSlotOneSecondAfterConfirmation() {
+    budget.endDownload(ENDED_AT_US, HEAD_ID);
+    assertThat(budget.recordContact(ENDED_AT_US + SECOND_US, HEAD_ID, ENDED_AT_US - 1)).isTrue();
+    assertThat(budget.recordContact(ENDED_AT_US + 3 * SECOND_US, HEAD_ID, ENDED_AT_US)).isFalse();
 
-    budget.recordRoundTrip(nowUs, nowUs - 50_000);
-    budget.expireDownloaders(nowUs);
-    assertThat(budget.canAdmit(OTHER_ID)).isTrue();
+    assertThat(isSlotFree(ENDED_AT_US + 4 * SECOND_US - 1)).isFalse();
+    assertThat(isSlotFree(ENDED_AT_US + 4 * SECOND_US)).isTrue();
   }
 
   @Test
-  void shouldKeepSlotOfHeadWhoseHeartbeatArrivesLate() {
-    budget.recordRoundTrip(REMOVED_AT_US + 50_000, REMOVED_AT_US);
-    assertThat(budget.resumeDownload(REMOVED_AT_US + 500_000, HEAD_ID)).isTrue();
-    budget.expireDownloaders(REMOVED_AT_US + 2 * SECOND_US);
+  void shouldReleaseSlotOfSilentHeadOnlyAfterPromptRoundTrip() {
+    long nowUs = ENDED_AT_US + 2 * SECOND_US;
+    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
+    budget.recordContact(ENDED_AT_US, OTHER_ID, ENDED_AT_US - 1);
+    budget.recordContact(nowUs, OTHER_ID, ENDED_AT_US);
+    assertThat(isSlotFree(nowUs)).isFalse();
 
-    assertThat(budget.canAdmit(OTHER_ID)).isFalse();
+    budget.recordContact(nowUs, OTHER_ID, nowUs - 50_000);
+    assertThat(isSlotFree(nowUs)).isTrue();
+  }
+
+  @Test
+  void shouldKeepSlotOfHeadThatAnswersAfterStall() {
+    budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
+    budget.recordContact(ENDED_AT_US + 50_000, OTHER_ID, ENDED_AT_US);
+    assertThat(isSlotFree(ENDED_AT_US + SECOND_US)).isFalse();
+
+    assertThat(budget.recordContact(ENDED_AT_US + SECOND_US, HEAD_ID, 0)).isTrue();
+    assertThat(isSlotFree(ENDED_AT_US + 3 * SECOND_US)).isFalse();
   }
 }

@@ -1,0 +1,261 @@
+package org.gareplay.protocol.phone.session;
+
+import static org.gareplay.protocol.time.FailoverBudget.EXPIRY_US;
+import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
+import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
+import static org.gareplay.protocol.time.FailoverBudget.QUERY_INTERVAL_US;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.link.EdgeSelector;
+import org.gareplay.protocol.phone.link.FrameSender;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody.LeaseReport;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
+import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The radio's failure detector. Heads and standbys ask each other about overdue heads, and a head
+ * says when it receives nothing. A standby takes over a lease that nobody renews.
+ */
+final class LeaseWatcher {
+  /**
+   * Standbys act this far apart, so that each has heard the one before despite 10 ms of send
+   * jitter. All ranks, and half as much again for those without proof, fit before the limit.
+   */
+  private static final long RANK_STEP_US = 12_000;
+
+  /** A query gets this many answers on average, so that one usually survives the loss. */
+  private static final double ANSWER_COUNT = 2;
+
+  /** A lease that a standby takes over, and whether a peer has just heard that standby. */
+  record Takeover(int position, int replacedId, boolean acknowledged) {}
+
+  private final LocalTimer timer;
+  private final SplittableRandom random;
+  private final FrameSender sender;
+  private final EdgeSelector edge;
+  private final LeaseView view;
+
+  /** The own index among the standbys; heads follow them. */
+  private int assignedRank;
+
+  /** Follows {@link #assignedRank} only between queries, so that no two standbys act at once. */
+  private int rank;
+
+  private boolean hasStandbys;
+
+  /** A head whose turns are too far apart renews its lease between them. */
+  private long renewalIntervalUs = Times.FOREVER_US;
+
+  private long receivedAtUs = Times.NEVER_US;
+  private long acknowledgedAtUs = Times.NEVER_US;
+  private long queriedAtUs = Times.NEVER_US;
+  private long sentAtUs = Times.NEVER_US;
+  private long answerDueUs = Times.FOREVER_US;
+  private int repeatCount;
+  private long reportedImpairedUs;
+
+  LeaseWatcher(
+      LocalTimer timer,
+      SplittableRandom random,
+      FrameSender sender,
+      EdgeSelector edge,
+      LeaseView view) {
+    this.timer = timer;
+    this.random = random;
+    this.sender = sender;
+    this.edge = edge;
+    this.view = view;
+  }
+
+  void onAssignment(HeadAssignment assignment) {
+    List<Integer> standbyIds = assignment.standbyIds();
+    int phoneId = sender.getPhoneId();
+    assignedRank =
+        standbyIds.contains(phoneId)
+            ? standbyIds.indexOf(phoneId)
+            : standbyIds.size() + assignment.headIds().indexOf(phoneId);
+    rank = view.leases.isEmpty() ? assignedRank : rank;
+    // Without standbys a head has had nobody to hear.
+    receivedAtUs = hasStandbys && !view.leases.isEmpty() ? receivedAtUs : timer.getNowUs();
+    hasStandbys = !standbyIds.isEmpty();
+    boolean rareTurns =
+        hasStandbys
+            && assignment.headIds().contains(phoneId)
+            && assignment.schedule().getCycleUs() > OVERDUE_US;
+    renewalIntervalUs = rareTurns ? OVERDUE_US - QUERY_INTERVAL_US : Times.FOREVER_US;
+    view.onAssignment(timer.getNowUs(), assignment);
+  }
+
+  /** Returns for how long the phone has received nothing from the radio, or from the tower. */
+  private long getImpairedUs() {
+    return hasStandbys ? timer.getNowUs() - Math.min(receivedAtUs, edge.getHeardAtUs()) : 0;
+  }
+
+  /** Returns for how long the radio has received nothing although there are standbys to hear. */
+  long getSilenceUs() {
+    return hasStandbys ? timer.getNowUs() - receivedAtUs : 0;
+  }
+
+  /** Notes any frame. Only a {@code current} one of the own cluster says something of a peer. */
+  void onFrame(Frame frame, long frameAtUs, boolean current) {
+    receivedAtUs = frameAtUs;
+    if (!current
+        || !view.onFrame(frame, frameAtUs)
+        || !(frame.body() instanceof LeaseReport report)) {
+      return;
+    }
+    int knownMask = 0;
+    for (LeaseReport.Sighting sighting : view.listSightings(frameAtUs)) {
+      knownMask |= sighting.position() >= 0 ? 1 << sighting.position() : 0;
+    }
+    for (LeaseReport.Sighting sighting : report.sightings()) {
+      if (sighting.phoneId() == sender.getPhoneId()) {
+        acknowledgedAtUs = Math.max(acknowledgedAtUs, frameAtUs - 1000L * sighting.ageMs());
+      }
+    }
+    if (report.overdueMask() != 0
+        && answerDueUs == Times.FOREVER_US
+        && frameAtUs - sentAtUs > QUERY_INTERVAL_US / 2
+        && random.nextDouble() < getAnswerProbability(report, knownMask)) {
+      answerDueUs = timer.getNowUs() + Times.drawDelayUs(random, RANK_STEP_US);
+    }
+    timer.scheduleTimer(timer.getNowUs());
+  }
+
+  /** A few peers answer a first query; all that know of an overdue head answer a repeated one. */
+  private double getAnswerProbability(LeaseReport query, int knownMask) {
+    int position = view.getPosition(sender.getPhoneId());
+    boolean asked = position >= 0 && (query.overdueMask() >> position & 1) != 0;
+    boolean informed = asked || (query.overdueMask() & knownMask) != 0;
+    // A head that has reported an impairment must report its recovery, which this query shows.
+    if ((informed && query.repeated()) || reportedImpairedUs > OVERDUE_US - QUERY_INTERVAL_US) {
+      return 1;
+    }
+    double probability = ANSWER_COUNT / Math.max(1, view.getPeerCount() - 1);
+    if (asked) {
+      return Math.max(probability, 1.0 / Integer.bitCount(query.overdueMask()));
+    }
+    return informed || query.repeated() || query.position() >= 0 ? probability : 0;
+  }
+
+  /** Sends the reports that are due. */
+  void sendReports() {
+    long nowUs = timer.getNowUs();
+    if (hasStandbys && timer.pollDeadline(getQueryDueUs())) {
+      boolean recent = nowUs - queriedAtUs < LIMIT_US - OVERDUE_US;
+      rank = recent ? rank : assignedRank;
+      int overdueMask = 0;
+      boolean repeated = false;
+      for (LeaseView.Lease lease : view.leases) {
+        long servedAtUs = getServedAtUs(lease);
+        if (nowUs >= getQueryStartUs(lease)) {
+          overdueMask |= 1 << view.leases.indexOf(lease);
+          boolean first = lease.queriedAtUs < servedAtUs + OVERDUE_US / 2;
+          repeated |= !first && receivedAtUs > queriedAtUs;
+          lease.queriedAtUs = first ? nowUs : lease.queriedAtUs;
+        }
+      }
+      queriedAtUs = nowUs;
+      sendReport(overdueMask, repeated);
+      timer.scheduleTimer(getQueryDueUs());
+    } else if (timer.pollDeadline(Math.min(answerDueUs, sentAtUs + renewalIntervalUs))) {
+      sendReport(0, false);
+    }
+  }
+
+  private long getServedAtUs(LeaseView.Lease lease) {
+    return lease.holderId == sender.getPhoneId()
+        ? timer.getNowUs() - getImpairedUs()
+        : lease.getServedAtUs(timer.getNowUs());
+  }
+
+  /** A lone head hears only answers, so it asks early. Ranks let one answer serve all peers. */
+  private long getQueryStartUs(LeaseView.Lease lease) {
+    boolean own = lease.holderId == sender.getPhoneId();
+    return getServedAtUs(lease) + (own ? OVERDUE_US / 2 : OVERDUE_US + rank * RANK_STEP_US / 2);
+  }
+
+  private long getQueryDueUs() {
+    long dueUs = Times.FOREVER_US;
+    for (LeaseView.Lease lease : view.leases) {
+      long startUs = getQueryStartUs(lease);
+      // Queries are densest around the expiry, and back off if nobody can take over.
+      long intervalUs = Math.abs(queriedAtUs - getServedAtUs(lease) - EXPIRY_US) / 4;
+      intervalUs = Math.max(QUERY_INTERVAL_US, Math.min(LIMIT_US / 2, intervalUs));
+      dueUs =
+          Math.min(
+              dueUs,
+              Math.max(
+                  startUs, queriedAtUs + (queriedAtUs < startUs ? QUERY_INTERVAL_US : intervalUs)));
+    }
+    return dueUs;
+  }
+
+  private void sendReport(int overdueMask, boolean repeated) {
+    long nowUs = timer.getNowUs();
+    sentAtUs = nowUs;
+    int position = view.getPosition(sender.getPhoneId());
+    reportedImpairedUs = position >= 0 ? getImpairedUs() : 0;
+    sender.sendFrame(
+        new LeaseReport(
+            overdueMask,
+            repeated,
+            position,
+            Times.toUint16Ms(reportedImpairedUs),
+            view.listSightings(nowUs)),
+        position >= 0,
+        sender.getControlRate(),
+        sender.getLocalPowerDbm());
+    answerDueUs = repeatCount > 0 ? nowUs + RANK_STEP_US : Times.FOREVER_US;
+    repeatCount = Math.max(0, repeatCount - 1);
+    timer.scheduleTimer(answerDueUs);
+  }
+
+  /** Takes over an expired lease if it is this standby's turn, and announces that. */
+  @Nullable Takeover pollTakeover() {
+    long nowUs = timer.getNowUs();
+    boolean acknowledged = nowUs - acknowledgedAtUs < LIMIT_US - OVERDUE_US;
+    boolean linked =
+        nowUs - edge.getHeardAtUs()
+            < Heartbeat.STANDBY_INTERVAL_US + edge.getRoundTrip().getMarginUs();
+    boolean receiving = nowUs - receivedAtUs < LIMIT_US - OVERDUE_US;
+    long delayUs =
+        acknowledged && linked
+            ? rank * RANK_STEP_US
+            : HeadAssignment.MAX_STANDBY_COUNT * RANK_STEP_US + rank * RANK_STEP_US / 2;
+    List<LeaseView.Lease> queried = new ArrayList<>(view.leases);
+    queried.removeIf(
+        lease ->
+            nowUs - lease.queriedAtUs > LIMIT_US
+                && nowUs - lease.getServedAtUs(nowUs) < OVERDUE_US);
+    // Ranks start at different leases, in case they miss each other's announcements.
+    Collections.rotate(queried, -rank);
+    for (LeaseView.Lease lease : queried) {
+      // A head without a tower link is no worse than a standby without one.
+      long servedAtUs = linked ? lease.getServedAtUs(nowUs) : lease.renewedAtUs;
+      // Total silence may be the phone's own. Two standbys act on it once, in case they are alone.
+      boolean credible =
+          acknowledged
+              || (lease.heard && (receiving || (rank < 2 && nowUs - servedAtUs < LIMIT_US)));
+      if (credible
+          && lease.heardHolderId != HeadAssignment.VACANT
+          && lease.queriedAtUs > servedAtUs + OVERDUE_US / 2
+          && timer.pollDeadline(
+              Math.max(
+                  servedAtUs + EXPIRY_US + delayUs, lease.queriedAtUs + 2 * QUERY_INTERVAL_US))) {
+        lease.holderId = sender.getPhoneId();
+        repeatCount = 2;
+        sendReport(0, false);
+        return new Takeover(view.leases.indexOf(lease), lease.heardHolderId, acknowledged);
+      }
+    }
+    return null;
+  }
+}
