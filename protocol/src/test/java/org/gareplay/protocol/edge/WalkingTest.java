@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
@@ -16,6 +17,8 @@ import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Phones move between sites that are out of each other's radio range. */
 class WalkingTest {
@@ -72,8 +75,10 @@ class WalkingTest {
     streamSegments(1);
   }
 
-  @Test
-  void shouldReplaceHeadsThatWalkToAnotherBlockTogether() {
+  @ParameterizedTest
+  @ValueSource(floats = {-60, RadioProfile.NO_RSSI})
+  void shouldReplaceHeadsThatWalkToAnotherBlockTogether(float rssiDbm) {
+    network.phones.forEach(phone -> phone.rssiDbm = rssiDbm);
     List<TestPhone> walkers = listHomePhones(true);
     movePhones(walkers, 1);
     streamSegments(6);
@@ -81,8 +86,10 @@ class WalkingTest {
     assertFullQuality();
   }
 
-  @Test
-  void shouldSupplyRemoteGroupOnceUntilItReturns() {
+  @ParameterizedTest
+  @ValueSource(floats = {-60, RadioProfile.NO_RSSI})
+  void shouldSupplyRemoteGroupOnceUntilItReturns(float rssiDbm) {
+    network.phones.forEach(phone -> phone.rssiDbm = rssiDbm);
     List<TestPhone> walkers = listHomePhones(false).subList(0, 5);
     movePhones(walkers, CONCOURSE);
     streamSegments(5);

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 
+import java.util.Comparator;
 import java.util.List;
+import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
@@ -93,11 +97,48 @@ class MemberRelayTest {
     assertThat(member.listBroadcasts(FrameBody.Data.class)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(floats = {-66, RadioProfile.NO_RSSI})
+  void shouldLowerRateWhileSymbolsDoNotArrive(float rssiDbm) {
+    member.rssiDbm = rssiDbm;
+    member.receiveSegment(segment, 0);
+    int symbolCount = segment.getGeneration(1).getSymbolCount();
+    for (int round = 0; round < 3; round++) {
+      member.receiveFromMember(segment.createFeedback(member.id, symbolCount));
+      network.runFor(SECOND_US / 5);
+    }
+
+    List<Rate> rates =
+        member.transmissions.stream()
+            .filter(sent -> sent.frame().body() instanceof FrameBody.Data)
+            .map(TestPhone.Transmission::rate)
+            .toList();
+    assertThat(rates).isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(rates.get(rates.size() - 1)).isLessThan(rates.get(0));
+  }
+
   @Test
-  void shouldSupplyPhoneThatHearsNoHead() {
+  void shouldAnswerWithPowerOfRequest() {
+    member.receiveSegment(segment, 0);
+    member.clearTraffic();
+    member.receiveBytes(
+        new Frame(TestPhone.NEIGHBOUR_ID, 0, false, 3, 0, segment.createFeedback(member.id, 10))
+            .toBytes());
+    network.runFor(SECOND_US / 5);
+
+    assertThat(member.transmissions)
+        .filteredOn(sent -> sent.frame().body() instanceof FrameBody.Data)
+        .isNotEmpty()
+        .allMatch(sent -> sent.frame().powerDbm() == 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(floats = {-60, RadioProfile.NO_RSSI})
+  void shouldSupplyPhoneThatHearsNoHead(float rssiDbm) {
     TestPhone shadowed = network.addMember();
     shadowed.receiveFilter = frame -> !frame.fromHead();
     network.enrolViewers(12);
+    network.phones.forEach(phone -> phone.rssiDbm = rssiDbm);
     network.runFor(SECOND_US);
     network.streamSegments(2);
     shadowed.playouts.clear();

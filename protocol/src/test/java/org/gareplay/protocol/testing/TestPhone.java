@@ -46,7 +46,7 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   public record Playout(String stream, int segment, Outcome outcome, int rendition, long timeUs) {}
 
   /** One queued frame, at a time on the network's clock. */
-  public record Transmission(Frame frame, long timeUs) {}
+  public record Transmission(Frame frame, Rate rate, long timeUs) {}
 
   public final int id;
   public final ContentStore store = new MemoryContentStore();
@@ -67,6 +67,8 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   public long downlinkDelayUs = TestNetwork.TOWER_DELAY_US;
   public long uplinkDelayUs = TestNetwork.TOWER_DELAY_US;
   public double batteryLevel = 0.8;
+  public float rssiDbm = -60;
+  public RadioProfile radio = TestNetwork.RADIO;
 
   /** Selects the frames of other phones that can reach this one. */
   public Predicate<Frame> receiveFilter = frame -> true;
@@ -142,7 +144,7 @@ public final class TestPhone implements PhoneHost, RenditionListener {
 
   public void receiveBytes(byte[] frame) {
     if (running) {
-      node.onRadioFrame(getLocalUs(), frame, -60);
+      node.onRadioFrame(getLocalUs(), frame, rssiDbm);
     }
   }
 
@@ -228,14 +230,14 @@ public final class TestPhone implements PhoneHost, RenditionListener {
 
   @Override
   public RadioProfile getRadioProfile() {
-    return TestNetwork.RADIO;
+    return radio;
   }
 
   @Override
   public void sendFrame(byte[] bytes, Rate rate, int powerDbm) {
     Frame frame = transmitFilter.apply(Frame.parseFrame(bytes));
     if (frame != null) {
-      transmissions.add(new Transmission(frame, network.getNowUs()));
+      transmissions.add(new Transmission(frame, rate, network.getNowUs()));
       network.broadcastFrame(this, frame);
     }
   }

@@ -1,12 +1,13 @@
 package org.gareplay.protocol.phone.acquire;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.DutyBudget;
 import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.store.GenerationState;
-import org.gareplay.protocol.phone.store.Need;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.time.Times;
@@ -32,23 +33,34 @@ public final class DirectRequests {
     this.edge = edge;
   }
 
-  /** Asks for the whole deficit of a live segment, in time for {@code deadlineUs}. */
+  /**
+   * Asks for the deficits of a live segment in time for {@code deadlineUs}. Generations that the
+   * radio has not been asked for are probably on their way, and wait until the last moment.
+   */
   void needSegment(SegmentState segment, long deadlineUs) {
-    int byteCount = 0;
+    int reportedBytes = 0;
     boolean stalled = false;
     for (GenerationState generation : segment.generations) {
-      byteCount += generation.getDeficit() * generation.symbolBytes;
+      reportedBytes +=
+          isReported(generation) ? generation.getDeficit() * generation.symbolBytes : 0;
       stalled |= !generation.complete && generation.need.stallCount > 0;
     }
-    long transferUs = getTransferUs(byteCount);
-    long startUs =
-        Math.max(
-            getIdleAtUs(segment.need),
-            ladder.scheduleTowerStep(segment.need, deadlineUs, transferUs, stalled));
-    if (duty.hasMobileData()
-        && ladder.pollTowerRequest(segment.need, startUs, deadlineUs, transferUs)) {
-      edge.sendMessage(new UplinkMessage.SymbolRequest(segment.id, segment.listDeficits()));
+    long transferUs = getTransferUs(reportedBytes);
+    List<Deficit> deficits = new ArrayList<>();
+    for (GenerationState generation : segment.generations) {
+      long startUs =
+          ladder.getTowerStepUs(deadlineUs, transferUs, stalled && isReported(generation));
+      if (!generation.complete && pollRequest(generation, startUs, deadlineUs, transferUs)) {
+        deficits.add(new Deficit(generation.info.id(), generation.getDeficit()));
+      }
     }
+    if (!deficits.isEmpty()) {
+      edge.sendMessage(new UplinkMessage.SymbolRequest(segment.id, deficits));
+    }
+  }
+
+  private static boolean isReported(GenerationState generation) {
+    return generation.need.requestedAtUs != Times.NEVER_US;
   }
 
   /** Keeps requests for the first missing generations pending, up to the size of the largest. */
@@ -73,16 +85,18 @@ public final class DirectRequests {
     generation.need.towerDueUs = receivingUntilUs;
   }
 
-  private long getIdleAtUs(Need need) {
-    return need.towerRequestCount == 0 ? Times.NEVER_US : receivingUntilUs;
+  private boolean pollRequest(
+      GenerationState generation, long startUs, long deadlineUs, long transferUs) {
+    long idleAtUs = generation.need.towerRequestCount == 0 ? startUs : receivingUntilUs;
+    return duty.hasMobileData()
+        && ladder.pollTowerRequest(
+            generation.need, Math.max(startUs, idleAtUs), deadlineUs, transferUs);
   }
 
   /** Asks for one generation now, unless the previous request for it may still be answered. */
   public void needGeneration(GenerationState generation) {
     long transferUs = getTransferUs(generation.getDeficit() * generation.symbolBytes);
-    if (duty.hasMobileData()
-        && ladder.pollTowerRequest(
-            generation.need, getIdleAtUs(generation.need), Times.FOREVER_US, transferUs)) {
+    if (pollRequest(generation, Times.NEVER_US, Times.FOREVER_US, transferUs)) {
       edge.sendMessage(
           new UplinkMessage.SymbolRequest(
               generation.segment.id,

@@ -87,12 +87,9 @@ public final class FeedbackSender {
       }
 
       int relayId = getRelayId(generation);
-      // Heads also answer a request for offers.
-      boolean sameRelay =
-          feedback.relayId() == relayId
-              || (relayId == FrameBody.Feedback.HEADS_ONLY && feedback.relayId() < 0);
+
       // A report that keeps stalling may be forged, or too weak for a head: a few phones ignore it.
-      if (sameRelay
+      if (feedback.relayId() == relayId
           && reported.symbolCount() >= SUPPRESSING_SHARE * generation.getDeficit()
           && (generation.need.stallCount < Ladder.ESCALATION_STALL_COUNT
               || random.nextInt(FrameBody.Feedback.MAX_ENTRY_COUNT) > 0)) {
@@ -107,7 +104,7 @@ public final class FeedbackSender {
       GenerationState generation = cache.findGeneration(generationId);
       if (generation != null && generation.active && !generation.complete) {
         if (getRelayId(generation) == FrameBody.Feedback.ANY_MEMBER && !heads.isCovering()) {
-          generation.need = new Need();
+          generation.need.resetRadioRequests();
         }
         generation.relay.onHolderHeard(senderId, snrDb, false);
         scanDueUs = timer.getNowUs();
@@ -151,6 +148,7 @@ public final class FeedbackSender {
         sender.getRequestPowerDbm(stallCount));
     ladder.countRequest(sender.getPhoneId(), true);
     counters.increment("feedback_frames_sent");
+
     scanDueUs = timer.getNowUs() + locality.getSymbolGapUs() / 2;
     timer.scheduleTimer(scanDueUs);
   }
@@ -159,12 +157,16 @@ public final class FeedbackSender {
   private @Nullable GenerationState scheduleReports() {
     GenerationState due = null;
     long nextUs = Times.FOREVER_US;
+    long queuedAtUs = Times.NEVER_US;
     for (GenerationState generation : cache.getActiveGenerations()) {
+      queuedAtUs = Math.max(queuedAtUs, generation.proactiveAtUs);
       if (!generation.complete) {
         int deficit = generation.getDeficit();
         long dueUs =
             ladder.scheduleRadioRequest(
-                generation.need, getReadyAtUs(generation), deficit * Math.sqrt(deficit));
+                generation.need,
+                getReadyAtUs(generation, queuedAtUs),
+                deficit * Math.sqrt(deficit));
         due = due == null && dueUs <= timer.getNowUs() ? generation : due;
         nextUs = Math.min(nextUs, dueUs);
       }
@@ -174,18 +176,27 @@ public final class FeedbackSender {
     return due;
   }
 
-  /** Returns when the missing symbols can no longer be expected without a report. */
-  private long getReadyAtUs(GenerationState generation) {
+  /**
+   * Returns when the missing symbols can no longer be expected without a report.
+   *
+   * @param queuedAtUs when heads last sent a proactive frame of this or an earlier generation
+   */
+  private long getReadyAtUs(GenerationState generation, long queuedAtUs) {
     long nowUs = timer.getNowUs();
     long gapUs = locality.getSymbolGapUs();
     boolean repairable = generation.isRepairable();
     boolean covered = heads.isCovering();
-    long silentAtUs =
-        generation.progressAtUs
-            + gapUs
-            + (covered && !repairable && generation.need.requestedAtUs == Times.NEVER_US
-                ? ladder.getTowerJitterUs()
-                : 0);
+    long silentAtUs = generation.progressAtUs + gapUs;
+    if (covered && !repairable) {
+      // Most of it may be on its way through the tower, or queued at the heads.
+      long arrivalUs = generation.activatedAtUs + ladder.getTowerJitterUs();
+      long queueEndUs = Math.min(queuedAtUs, generation.activatedAtUs + 2 * ladder.getMaxWaitUs());
+      silentAtUs = Math.max(silentAtUs, Math.max(arrivalUs, queueEndUs) + gapUs);
+    } else if (!covered
+        && heads.isRelayed()
+        && getRelayId(generation) == FrameBody.Feedback.ANY_MEMBER) {
+      silentAtUs = Math.max(silentAtUs, generation.activatedAtUs + ladder.getMaxWaitUs());
+    }
     if (silentAtUs > nowUs) {
       return silentAtUs;
     }

@@ -19,13 +19,11 @@ public final class HeadActivity {
   private final LocalTimer timer;
   private long heardAtUs = Times.NEVER_US;
   private long idleAtUs = Times.NEVER_US;
-  private long videoAtUs = Times.NEVER_US;
+  private long relayedAtUs = Times.NEVER_US;
+  private long startedAtUs;
 
   /** By {@link Urgency}, when heads were last heard sending video of it or of a lower one. */
   private final long[] sentAtUs = {Times.NEVER_US, Times.NEVER_US, Times.NEVER_US};
-
-  /** When the newest live generation that heads have begun to send became known. */
-  private long newestActivatedAtUs = Times.NEVER_US;
 
   /** Smoothed frames from heads per source symbol. */
   private double coverage = 1;
@@ -36,18 +34,16 @@ public final class HeadActivity {
 
   /** Starts the time without a source, which must not count from before the phone listened. */
   public void start() {
-    videoAtUs = timer.getNowUs();
+    startedAtUs = timer.getNowUs();
   }
 
   public void onDataFrame(GenerationState generation, boolean fromHead) {
-    videoAtUs = timer.getNowUs();
-    if (fromHead) {
+    if (!fromHead) {
+      relayedAtUs = timer.getNowUs();
+    } else {
       heardAtUs = timer.getNowUs();
       Urgency urgency = generation.getUrgency(timer.getNowUs());
       Arrays.fill(sentAtUs, 0, getIndex(urgency) + 1, timer.getNowUs());
-      if (urgency != Urgency.REPLAY) {
-        newestActivatedAtUs = Math.max(newestActivatedAtUs, generation.activatedAtUs);
-      }
     }
   }
 
@@ -85,7 +81,12 @@ public final class HeadActivity {
 
   /** Returns when the phone last heard a head, or video from a member. */
   long getSourceHeardAtUs() {
-    return Math.max(heardAtUs, videoAtUs);
+    return Math.max(startedAtUs, Math.max(heardAtUs, relayedAtUs));
+  }
+
+  /** Returns whether members are relaying to this phone; they offer what they complete unasked. */
+  boolean isRelayed() {
+    return timer.getNowUs() - relayedAtUs < HEAD_TIMEOUT_US;
   }
 
   /** Returns whether a head has said after {@code timeUs} that it has nothing to send. */
@@ -93,9 +94,10 @@ public final class HeadActivity {
     return idleAtUs > timeUs;
   }
 
-  /** Returns whether heads have begun {@code generation}, and sent no more urgent video instead. */
+  /**
+   * Returns whether heads have sent video after {@code timeUs} that is no more urgent than this.
+   */
   boolean hasMovedOn(GenerationState generation, long timeUs) {
-    return sentAtUs[getIndex(generation.getUrgency(timer.getNowUs()))] > timeUs
-        && (generation.isRepairable() || newestActivatedAtUs >= generation.activatedAtUs);
+    return sentAtUs[getIndex(generation.getUrgency(timer.getNowUs()))] > timeUs;
   }
 }

@@ -23,12 +23,15 @@ public final class Ladder {
   private static final double STAGGER_SHARE = 0.3;
 
   private final LocalTimer timer;
-  private final SplittableRandom random;
+
   private final Locality locality;
   private final HeadActivity heads;
   private final RoundTripEstimator towerRoundTrip;
   private final LongSupplier playoutDelayUs;
   private final FeedbackBackoff backoff;
+
+  /** This phone's position, between 0 and 1, among those that ask the edge. */
+  private final double stagger;
 
   public Ladder(
       LocalTimer timer,
@@ -38,12 +41,13 @@ public final class Ladder {
       RoundTripEstimator towerRoundTrip,
       LongSupplier playoutDelayUs) {
     this.timer = timer;
-    this.random = random;
+
     this.locality = locality;
     this.heads = heads;
     this.towerRoundTrip = towerRoundTrip;
     this.playoutDelayUs = playoutDelayUs;
     backoff = new FeedbackBackoff(random);
+    stagger = random.nextDouble();
   }
 
   /** Counts a request from any phone, this one included, as contention. */
@@ -122,14 +126,14 @@ public final class Ladder {
    * Returns when to ask the edge so that an answer that takes {@code transferUs} arrives by {@code
    * deadlineUs}. The radio keeps all the time that it can have, unless it has {@code stalled}.
    */
-  long scheduleTowerStep(Need need, long deadlineUs, long transferUs, boolean stalled) {
+  long getTowerStepUs(long deadlineUs, long transferUs, boolean stalled) {
     // Video that arrives in whole segments leaves a silence of up to one playout delay.
     if (timer.getNowUs() - heads.getSourceHeardAtUs() > 2 * playoutDelayUs.getAsLong()) {
       return Times.NEVER_US;
     }
-    need.stagger = Double.isNaN(need.stagger) ? random.nextDouble() : need.stagger;
+
     long windowUs = (long) (STAGGER_SHARE * playoutDelayUs.getAsLong());
-    long leadUs = stalled ? transferUs + (long) (need.stagger * windowUs) : 0;
+    long leadUs = stalled ? transferUs + (long) (stagger * windowUs) : 0;
     return deadlineUs - towerRoundTrip.getTimeoutUs() - windowUs / 3 - leadUs;
   }
 
@@ -148,8 +152,7 @@ public final class Ladder {
             timeoutUs,
             Math.min(
                 2 * getMaxWaitUs(), timeoutUs << Math.min(Byte.SIZE, need.towerRequestCount++)));
-    need.towerDueUs =
-        timer.getNowUs() + transferUs + retryUs + Times.drawDelayUs(random, retryUs / 2);
+    need.towerDueUs = timer.getNowUs() + transferUs + retryUs + (long) (stagger * retryUs / 2);
     timer.scheduleTimer(need.towerDueUs);
     return true;
   }

@@ -115,7 +115,7 @@ public final class RecordRequests {
     requests.forEach(
         (key, request) -> {
           if (ladder.pollTowerRequest(
-              request.need, scheduleTowerStep(request), request.deadlineUs, 0)) {
+              request.need, getTowerStepUs(request), request.deadlineUs, 0)) {
             edge.sendMessage(new UplinkMessage.RecordRequest(key));
           }
           if (timer.pollDeadline(ladder.scheduleRadioRequest(request.need, request.readyAtUs, 1))
@@ -127,15 +127,12 @@ public final class RecordRequests {
   }
 
   /** The symbols that a record describes must follow it, so it is due two steps early. */
-  private long scheduleTowerStep(Request request) {
+  private long getTowerStepUs(Request request) {
     return switch (request.route) {
       case RADIO_ONLY, INTEREST -> Times.FOREVER_US;
       case RADIO_FIRST ->
-          ladder.scheduleTowerStep(
-              request.need,
-              request.deadlineUs,
-              2 * ladder.getMaxWaitUs(),
-              request.need.stallCount > 0);
+          ladder.getTowerStepUs(
+              request.deadlineUs, 2 * ladder.getMaxWaitUs(), request.need.stallCount > 0);
       case TOWER_FIRST, TOWER_ONLY -> Times.NEVER_US;
     };
   }

@@ -118,6 +118,7 @@ public final class SymbolReceiver {
       if (generation.proactiveAtUs != Times.NEVER_US) {
         locality.addSymbolGap(timer.getNowUs() - generation.proactiveAtUs);
       }
+
       generation.proactiveAtUs = timer.getNowUs();
     } else if (!generation.complete && generation.progressAtUs < generation.need.requestedAtUs) {
       locality.addRepairDelay(timer.getNowUs() - generation.need.requestedAtUs);

@@ -11,7 +11,7 @@ import org.gareplay.protocol.radio.Rate;
 /** Stamps frames with the phone's identity and clock, and queues them on the radio. */
 public final class FrameSender {
   /** These blocks have enough turns to repair for a phone; farther ones reach it too seldom. */
-  private static final int LOCAL_BLOCK_COUNT = 12;
+  private static final int LOCAL_BLOCK_COUNT = 8;
 
   /** Halves the number of phones in range at a path-loss exponent of 3. */
   private static final double HALVING_DB = 4.5;

@@ -290,7 +290,7 @@ public final class Phone implements PhoneNode {
 
     } else if (body instanceof FrameBody.Offer offer && !receiver.isExcluded(frame)) {
       feedback.onOffer(frame.senderId(), offer, snrDb);
-      relay.onOfferOverheard(offer);
+      relay.onOfferOverheard(offer, snrDb);
     } else if (body instanceof FrameBody.ReplayRequest request) {
       ladder.countRequest(frame.senderId(), false);
       fetcher.onReplayRequest(request);

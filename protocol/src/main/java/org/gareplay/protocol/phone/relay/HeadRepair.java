@@ -19,8 +19,6 @@ import org.gareplay.protocol.tower.UplinkMessage;
 
 /** A head's part of the ladder: repairs, and obtains from the edge what it cannot repair. */
 public final class HeadRepair {
-  /** A head sends at most this multiple of an equal share of repair; some heads miss a request. */
-  private static final double SHARE_FACTOR = 1.6;
 
   /** Forwarded replay requests use at most half of a session's message allowance. */
   private static final long FORWARD_INTERVAL_US = 10_000;
@@ -60,29 +58,29 @@ public final class HeadRepair {
       return;
     }
     relay.onRecordRequests(feedback.records());
-    // Each stall shows that fewer heads reach the requester than this one assumed.
-    double share =
-        SHARE_FACTOR
-            * (1 + feedback.stallCount())
-            / Math.max(1, assignment.headIds().size())
-            / sender.getLocalBlockCount();
+    timer.scheduleTimer(timer.getNowUs());
+    // Few of a head's frames reach a phone that asks members, so it steps in only when they fail.
+    if (feedback.relayId() >= 0
+        || (feedback.relayId() == FrameBody.Feedback.ANY_MEMBER
+            && feedback.stallCount() < 2 * Ladder.ESCALATION_STALL_COUNT)) {
+      return;
+    }
+
     for (Deficit deficit : feedback.deficits()) {
       GenerationState generation = cache.findGeneration(deficit.generationId());
       if (generation == null
-          || feedback.relayId() >= 0
           || records.getDirectory().isStopped(generation.segment.id.streamId())) {
         continue;
       }
       // A partial holder helps if it holds more than the requester, or symbols that only it has.
       if (generation.striped || generation.getDeficit() < deficit.symbolCount()) {
-        relay.getSymbols().addRepair(generation, deficit.symbolCount(), Math.min(1, share));
+        relay.getSymbols().addRepair(generation, deficit.symbolCount());
       }
       if (!generation.complete && !relay.getSymbols().hasQuota(generation)) {
         escalateRequest(
             generation, feedback.stallCount(), assignment.headIds().indexOf(sender.getPhoneId()));
       }
     }
-    timer.scheduleTimer(timer.getNowUs());
   }
 
   private void escalateRequest(GenerationState generation, int stallCount, int headIndex) {

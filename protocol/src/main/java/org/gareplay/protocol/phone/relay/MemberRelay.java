@@ -168,7 +168,7 @@ public final class MemberRelay {
           && (generation.getUrgency(timer.getNowUs()) != Urgency.REPLAY
               || (!othersRelaying && !symbols.hasWork()))) {
         measureDelivery(generation, deficit.symbolCount());
-        symbols.addRepair(generation, deficit.symbolCount(), 1);
+        symbols.addRepair(generation, deficit.symbolCount());
       }
     }
     recordsDueUs = timer.getNowUs();
@@ -239,9 +239,9 @@ public final class MemberRelay {
     }
   }
 
-  /** A relay keeps its own offer, because its requesters may not hear the other one. */
-  public void onOfferOverheard(FrameBody.Offer offer) {
-    if (!isServing()) {
+  /** A relay withdraws its offer only if the other is so near that it has the same listeners. */
+  public void onOfferOverheard(FrameBody.Offer offer, float snrDb) {
+    if (!isServing() || snrDb > Rate.MBPS_54.getRequiredSnrDb() + 2 * MARGIN_DB) {
       offerChance /= OFFER_CHANCE_GROWTH;
       offeredIds.removeAll(offer.generationIds());
     }
@@ -298,9 +298,9 @@ public final class MemberRelay {
     while (!blocked && durationUs < BURST_US && symbols.hasWork()) {
       durationUs += symbols.sendAggregate(rate, powerDbm);
     }
-    // On a channel that others are using, a member takes at most a third of the airtime.
+    // On a channel that others are using, a member takes at most half of the airtime.
     boolean contended = timer.getNowUs() - channelBusyAtUs < 4 * BURST_US;
-    burstDueUs = timer.getNowUs() + Math.max(contended ? 3 * durationUs : durationUs, BURST_US / 2);
+    burstDueUs = timer.getNowUs() + Math.max(contended ? 2 * durationUs : durationUs, BURST_US / 2);
     timer.scheduleTimer(burstDueUs);
   }
 }

@@ -21,7 +21,7 @@ final class SendEntry {
 
   long repairExpiresAtUs;
   int repairCount;
-  int repairLimit;
+
   long sentSequence;
   @Nullable SymbolEncoder encoder;
   private final boolean asHead;
@@ -39,7 +39,7 @@ final class SendEntry {
     return (asHead || generation.complete)
         && getFrameCount() < targetFrameCount
         && nowUs < repairExpiresAtUs
-        && repairCount < Math.min(repairLimit, 4 * generation.symbolCount + 16);
+        && repairCount < 4 * generation.symbolCount + 16;
   }
 
   /**

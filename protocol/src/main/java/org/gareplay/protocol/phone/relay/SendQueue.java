@@ -94,11 +94,8 @@ final class SendQueue {
     entry.towerSymbols.addAll(stripe.symbols());
   }
 
-  /**
-   * Schedules repair; frames that other relays send for the generation count towards it, and this
-   * relay sends at most {@code maxShare} of it.
-   */
-  void addRepair(GenerationState generation, int deficit, double maxShare) {
+  /** Schedules repair; frames that other relays send for the generation count towards it. */
+  void addRepair(GenerationState generation, int deficit) {
     SendEntry entry = getOrAddEntry(generation);
     int frameCount =
         (int) (REPAIR_FACTOR * Math.min(deficit, generation.symbolCount) + REPAIR_EXTRA);
@@ -106,10 +103,7 @@ final class SendQueue {
         Math.max(
             entry.isRepairing(timer.getNowUs()) ? entry.targetFrameCount : 0,
             entry.getFrameCount() + frameCount);
-    entry.repairLimit =
-        Math.max(
-            entry.repairLimit,
-            entry.repairCount + (int) Math.ceil(maxShare * frameCount) - entry.quota);
+
     entry.repairExpiresAtUs = timer.getNowUs() + REPAIR_LIFETIME_US;
   }
 

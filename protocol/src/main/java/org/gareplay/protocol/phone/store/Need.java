@@ -20,6 +20,11 @@ public final class Need {
 
   public int towerRequestCount;
 
-  /** Uniform between 0 and 1 once drawn; orders the phones that ask the edge. */
-  public double stagger = Double.NaN;
+  /** Starts the radio steps anew, because a new source has appeared. */
+  public void resetRadioRequests() {
+    radioDueUs = Times.FOREVER_US;
+    requestedAtUs = Times.NEVER_US;
+    requestedDeficit = Integer.MAX_VALUE;
+    stallCount = 0;
+  }
 }

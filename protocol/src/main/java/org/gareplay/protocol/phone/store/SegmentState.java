@@ -3,7 +3,6 @@ package org.gareplay.protocol.phone.store;
 import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
-import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
@@ -21,9 +20,6 @@ public final class SegmentState {
 
   /** The local time of the playout deadline. */
   long liveUntilUs = Times.FOREVER_US;
-
-  /** The requests to the edge, which cover all generations. */
-  public final Need need = new Need();
 
   public SegmentState(SegmentId id) {
     this.id = id;
@@ -65,15 +61,5 @@ public final class SegmentState {
 
   public int getDeficit() {
     return generations.stream().mapToInt(GenerationState::getDeficit).sum();
-  }
-
-  public List<Deficit> listDeficits() {
-    List<Deficit> deficits = new ArrayList<>();
-    for (GenerationState generation : generations) {
-      if (!generation.complete) {
-        deficits.add(new Deficit(generation.info.id(), generation.getDeficit()));
-      }
-    }
-    return deficits;
   }
 }

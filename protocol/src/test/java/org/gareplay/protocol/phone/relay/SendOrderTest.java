@@ -102,7 +102,7 @@ class SendOrderTest {
   private SendEntry addRepairEntry(TestSegment segment) {
     SendEntry entry = addEntry(segment, 1, 0);
     entry.targetFrameCount = 100;
-    entry.repairLimit = 100;
+
     entry.repairExpiresAtUs = Times.FOREVER_US;
     return entry;
   }

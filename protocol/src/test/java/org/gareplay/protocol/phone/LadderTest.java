@@ -1,0 +1,191 @@
+package org.gareplay.protocol.phone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.VenueMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A member hears heads that never answer, so its needs take every step. */
+class LadderTest {
+  private static final int BLOCK_COUNT = 200;
+  private static final FrameBody.Beacon IDLE_BEACON = new FrameBody.Beacon(true, 0, 0);
+  private static final FrameBody.Beacon BUSY_BEACON = new FrameBody.Beacon(false, 0, 0);
+
+  private final TestNetwork network =
+      new TestNetwork(
+          new VenueMap(
+              IntStream.range(0, BLOCK_COUNT)
+                  .mapToObj(index -> new VenueMap.Block(0, 0, index))
+                  .toList(),
+              1));
+  private final TestPhone phone = network.addMember();
+
+  @Test
+  void shouldAskHeadsThenMembersThenTower() {
+    startHeads(1, IDLE_BEACON);
+    receiveNextSegment(3);
+    network.runFor(SECOND_US);
+    assertThat(listFeedback())
+        .map(FrameBody.Feedback::relayId)
+        .startsWith(FrameBody.Feedback.HEADS_ONLY, FrameBody.Feedback.HEADS_ONLY)
+        .endsWith(FrameBody.Feedback.ANY_MEMBER);
+    assertThat(listFeedback()).map(FrameBody.Feedback::stallCount).startsWith(0, 1, 2);
+    assertThat(phone.getTowerVideoBytes()).isZero();
+
+    network.runFor(SECOND_US);
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 275_000, 575_000})
+  void shouldDownloadOnceAndInTimeAtAnyRoundTrip(long downlinkDelayUs) {
+    phone.downlinkDelayUs = downlinkDelayUs;
+    startHeads(1, BUSY_BEACON);
+    network.runFor(5 * SEGMENT_US);
+    receiveNextSegment(3);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+    assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class)).hasSize(1);
+  }
+
+  @Test
+  void shouldNotAskMembersWhileHeadsAreBusy() {
+    startHeads(1, BUSY_BEACON);
+    receiveNextSegment(3);
+    network.runFor(SEGMENT_US);
+
+    assertThat(listFeedback())
+        .isNotEmpty()
+        .allMatch(report -> report.relayId() == FrameBody.Feedback.HEADS_ONLY);
+  }
+
+  @Test
+  void shouldNotReportDuringBurstOfLoss() {
+    receiveNextSegment(30);
+    network.runFor(400_000);
+    assertThat(listFeedback()).isEmpty();
+
+    phone.receiveFromHead(IDLE_BEACON);
+    network.runFor(50_000);
+    assertThat(listFeedback()).hasSize(1);
+  }
+
+  @Test
+  void shouldNotReportGenerationThatIsQueuedBehindEarlierOne() {
+    startHeads(1, IDLE_BEACON);
+    network.runFor(SEGMENT_US);
+    TestSegment segment = network.origin.captureSegment(LIVE_ID, 500_000, false);
+    phone.receiveRecord(segment.record());
+    segment.encodeSymbols(0, 0).forEach(phone::receiveFromHead);
+    for (FrameBody.Data data : segment.encodeSymbols(1, 0)) {
+      phone.receiveFromHead(
+          new FrameBody.Data(data.generationId(), data.bytes(), 0, data.length(), true));
+      network.runFor(3000);
+    }
+    assertThat(listFeedback()).isEmpty();
+
+    network.runFor(100_000);
+    assertThat(listFeedback().get(0).deficits())
+        .map(Deficit::generationId)
+        .containsExactly(segment.getGeneration(2).id());
+  }
+
+  @Test
+  void shouldLowerPowerAmongManyBlocksAndRaiseItWhileStalled() {
+    startHeads(BLOCK_COUNT, IDLE_BEACON);
+    receiveNextSegment(3);
+    network.runFor(SECOND_US);
+
+    assertThat(listFeedbackPowersDbm()).isSorted().endsWith(TestNetwork.RADIO.maxPowerDbm());
+    assertThat(listFeedbackPowersDbm().get(0)).isLessThan(TestNetwork.RADIO.maxPowerDbm() - 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "200, false"})
+  void shouldUseFullPowerUnlessManyBlocksAreHeardAndPowerIsAdjustable(
+      int blockCount, boolean powerControl) {
+    phone.radio = new RadioProfile(20, Rate.MBPS_54, 15, powerControl, true);
+    startHeads(blockCount, IDLE_BEACON);
+    receiveNextSegment(3);
+    network.runFor(SECOND_US);
+
+    assertThat(listFeedbackPowersDbm()).containsOnly(15);
+  }
+
+  @Test
+  void shouldDownloadSavedSegmentThatArrivesMoreSlowlyThanItPlays() {
+    phone.subscribeStream(null);
+    TestSegment segment =
+        network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 300_000, false));
+    network.runFor(2 * SEGMENT_US);
+    phone.requestSegments(0, 0);
+    Iterator<FrameBody.Data> symbols = segment.encodeSymbols(1, 0).iterator();
+    network.repeatTask(SECOND_US / 4, () -> phone.receiveFromHead(symbols.next()));
+    network.runFor(2 * SEGMENT_US);
+    assertThat(phone.getTowerVideoBytes()).isZero();
+
+    network.runFor(SEGMENT_US);
+    assertThat(phone.fetchedSegments).containsExactly(0);
+    assertThat(phone.getTowerVideoBytes()).isLessThan(320_000);
+  }
+
+  private void startHeads(int blockCount, FrameBody.Beacon beacon) {
+    network.repeatTask(
+        20_000,
+        () -> {
+          for (int block = 0; block < blockCount; block++) {
+            phone.receiveBytes(
+                new Frame(
+                        TestPhone.NEIGHBOUR_ID + block,
+                        block,
+                        true,
+                        15,
+                        (int) network.getNowUs(),
+                        beacon)
+                    .toBytes());
+          }
+        });
+  }
+
+  /** Publishes a segment, of which the radio delivers all but {@code omittedCount} symbols. */
+  private void receiveNextSegment(int omittedCount) {
+    network.runFor(SEGMENT_US);
+    phone.clearTraffic();
+    phone.receiveSegment(
+        network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 80_000, true)),
+        omittedCount);
+  }
+
+  private List<FrameBody.Feedback> listFeedback() {
+    return phone.listBroadcasts(FrameBody.Feedback.class).stream()
+        .filter(report -> !report.deficits().isEmpty())
+        .toList();
+  }
+
+  private List<Integer> listFeedbackPowersDbm() {
+    return phone.transmissions.stream()
+        .map(TestPhone.Transmission::frame)
+        .filter(frame -> frame.body() instanceof FrameBody.Feedback)
+        .map(Frame::powerDbm)
+        .toList();
+  }
+}
