@@ -31,9 +31,16 @@ public final class MatchClock {
     long sampleErrorUs = (receivedUs - sentUs) / 2;
     long sampleOffsetUs = matchUs - (receivedUs - sampleErrorUs);
     long currentErrorUs = errorUs + (receivedUs - sampledAtUs) / DRIFT_DIVISOR;
-    boolean contradictory = Math.abs(sampleOffsetUs - offsetUs) > sampleErrorUs + currentErrorUs;
-    if (sampleErrorUs >= 0 && (!running || contradictory || sampleErrorUs <= currentErrorUs)) {
+    long differenceUs = sampleOffsetUs - offsetUs;
+    if (sampleErrorUs < 0) {
+      return;
+    }
+    if (!running || sampleErrorUs <= currentErrorUs) {
       setTime(receivedUs, receivedUs + sampleOffsetUs, sampleErrorUs);
+    } else if (Math.abs(differenceUs) > sampleErrorUs + currentErrorUs) {
+      // The leader's clock has moved. Of the offsets that this sample allows, take the nearest.
+      long nearestOffsetUs = sampleOffsetUs - Long.signum(differenceUs) * sampleErrorUs;
+      setTime(receivedUs, receivedUs + nearestOffsetUs, 2 * sampleErrorUs);
     }
   }
 
