@@ -25,8 +25,11 @@ final class MatchTimeService {
   /** Exceeds a host's reboot, so that the time does not fall behind the clocks of the phones. */
   static final long HORIZON_MS = 600_000;
 
-  /** Covers the longest reconnection delay of a client, and one heartbeat. */
-  private static final long WITNESS_TIMEOUT_US = 1_000_000;
+  /**
+   * A leader without a clock waits for a witness during this many pings, which cover a client's
+   * longest reconnection delay. A timeout could expire while a long log blocks the replica.
+   */
+  private static final int WITNESS_PING_COUNT = 10;
 
   /** For this long after a leader starts, a witness that is ahead moves its clock forward. */
   private static final long CORRECTION_WINDOW_US = 5_000_000;
@@ -42,7 +45,6 @@ final class MatchTimeService {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final MatchState state;
-  private final long startUs;
   private final MatchClock clock = new MatchClock();
 
   /** The last known wall-clock time minus match time of each replica. */
@@ -53,6 +55,7 @@ final class MatchTimeService {
 
   private long correctionEndUs = Long.MAX_VALUE;
   private long nextPingUs;
+  private long pingCount;
 
   /** Earlier pings belong to another term or carry a time that has been corrected since. */
   private long firstPingUs;
@@ -67,7 +70,6 @@ final class MatchTimeService {
     context = replica.context();
     log = replica.log();
     state = replica.state();
-    startUs = context.getNowUs();
   }
 
   long getNowMs() {
@@ -145,6 +147,7 @@ final class MatchTimeService {
   }
 
   void onLeadershipChanged() {
+    pingCount = 0;
     restartConfirmation();
     wallOffsetsMs.clear();
     if (log.isLeader() && clock.isRunning()) {
@@ -162,6 +165,7 @@ final class MatchTimeService {
       return;
     }
     nextPingUs = nowUs + PING_INTERVAL_US;
+    pingCount++;
     long timeMs = clock.isRunning() ? getNowMs() : MatchClock.UNKNOWN;
     if (clock.isRunning()) {
       updateWallOffset(context.getConfig().replicaId(), getWallClockMs() - timeMs);
@@ -190,7 +194,7 @@ final class MatchTimeService {
     }
     if (state.getDirectoryRecord() == null) {
       setTime(context.getNowUs() + host.getWallClockOffsetUs());
-    } else if (clock.isRunning() || context.getNowUs() >= startUs + WITNESS_TIMEOUT_US) {
+    } else if (clock.isRunning() || pingCount > WITNESS_PING_COUNT) {
       logger.info("No running server knows the match time; resuming after the last log entry");
       setTime(lastEntryUs + 1000 * HORIZON_MS);
     }

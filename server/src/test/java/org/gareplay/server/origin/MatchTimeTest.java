@@ -73,6 +73,21 @@ class MatchTimeTest {
     cluster.assertConverged();
   }
 
+  @Test
+  void shouldWaitForAWitnessAlthoughLoadingTheLogTookLong() {
+    cluster.crashNode(PUBLISHER);
+    cluster.setIsolated(EDGE, true);
+    restartReplicas(0);
+    cluster.nodes.subList(0, 3).forEach(node -> node.pausedUntilUs = cluster.nowUs + 20_000_000);
+    cluster.advanceMs(20_600);
+    assertThat(cluster.getLeaderId()).isNotNegative();
+    cluster.setIsolated(EDGE, false);
+    cluster.advanceMs(1000);
+
+    assertThat(cluster.feed.isConnected(cluster.nowUs)).isTrue();
+    assertThat(cluster.nowUs / 1000 - cluster.getMatchTimeMs()).isBetween(0L, 2L);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 900_000})
   void shouldResumeAheadOfTrueTimeWithoutAWitness(int idleMs) {
