@@ -143,7 +143,7 @@ final class Adversary {
       return new UplinkMessage.DeliveryReport(
               report.lastEpoch(),
               report.frameCounts().stream().map(count -> 3 * count / 5).toList(),
-              255)
+              true)
           .toBytes();
     }
     return bytes;

@@ -22,6 +22,11 @@ public record AirtimePlan(
 
   private static final int MIN_CYCLE_US = 20_000;
 
+  private static final int LONG_TURN_FACTOR = 3;
+
+  /** Leaves several repair rounds before a deadline. */
+  private static final int MAX_LONG_CYCLE_US = 250_000;
+
   /** The symbol size of a generation that the origin closes at its target size. */
   private static final int TYPICAL_SYMBOL_BYTES = 1272;
 
@@ -38,6 +43,22 @@ public record AirtimePlan(
         spatialReuse,
         rate,
         powerDbm);
+  }
+
+  /**
+   * Returns this plan with turns that outlast a radio's send jitter. They collide less, but repair
+   * takes longer. Under spatial reuse the cycle has no room for them.
+   */
+  public AirtimePlan withLongTurns(RadioProfile radio) {
+    int shortUs = createPlan(radio, slotCount, spatialReuse, rate, powerDbm).slotUs;
+    return spatialReuse
+        ? this
+        : new AirtimePlan(
+            slotCount,
+            Math.max(shortUs, Math.min(LONG_TURN_FACTOR * shortUs, MAX_LONG_CYCLE_US / slotCount)),
+            false,
+            rate,
+            powerDbm);
   }
 
   public int getCycleUs() {

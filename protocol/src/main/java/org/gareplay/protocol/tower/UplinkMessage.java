@@ -50,7 +50,7 @@ public sealed interface UplinkMessage {
           new DeliveryReport(
               reader.readInt32(),
               reader.readList(DeliveryReport.EPOCH_COUNT, WireReader::readUint16),
-              reader.readUint8());
+              reader.readBoolean());
       case Leave.TYPE_CODE -> new Leave(reader.readInt8());
       case ChecksumRequest.TYPE_CODE ->
           new ChecksumRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readBoolean());
@@ -317,9 +317,9 @@ public sealed interface UplinkMessage {
   /**
    * The proactive frames that a phone has received in each epoch up to {@code lastEpoch}.
    *
-   * @param heardDistanceM the mean distance on the map of the heads that the phone hears
+   * @param missed whether a live segment since the previous report did not play whole
    */
-  record DeliveryReport(int lastEpoch, List<Integer> frameCounts, int heardDistanceM)
+  record DeliveryReport(int lastEpoch, List<Integer> frameCounts, boolean missed)
       implements UplinkMessage {
     /** Two groups of pictures: the time from the start of a segment's capture to its deadline. */
     public static final int EPOCH_COUNT = 16;
@@ -341,7 +341,7 @@ public sealed interface UplinkMessage {
           .writeInt8(TYPE_CODE)
           .writeInt32(lastEpoch)
           .writeList(frameCounts, WireWriter::writeInt16)
-          .writeInt8(heardDistanceM)
+          .writeBoolean(missed)
           .toByteArray();
     }
   }

@@ -6,7 +6,7 @@ import java.util.Deque;
 /** Follows a falling capacity at once, and a rising one only after it has lasted. */
 final class CapacityFilter {
   /** With the measurement's own delay, a recovered channel is used again within 10 s. */
-  private static final long HOLD_US = 6_000_000;
+  private static final long HOLD_US = 5_000_000;
 
   /** A smaller rise is noise, and would make a steady channel switch renditions. */
   private static final double RISE_FACTOR = 1.05;

@@ -25,8 +25,7 @@ record Delivery(
     double sheddingShare,
     double medianShare,
     double highShare,
-    double usableShare,
-    double heardDistanceM) {
+    double usableShare) {
   private static final double CAPACITY_QUANTILE = 0.02;
   private static final double PROACTIVE_QUANTILE = 0.1;
   private static final double SHEDDING_QUANTILE = 0.25;
@@ -34,13 +33,13 @@ record Delivery(
   /** A smaller change is within the step between two renditions. */
   private static final double MIN_CHANGE = 0.1;
 
-  /** Below this share of the median, heads do not reach a phone; members and the tower serve it. */
-  private static final double REACHED_SHARE = 0.5;
+  /** Twice the relative deviation of one phone's count in a second, with long bursts of loss. */
+  private static final double PHONE_NOISE = 0.6;
 
   /** The brief's worst loss is 30 %. Under spatial reuse, about 40 % of the slots are in range. */
   static Delivery assumeDelivery(AirtimePlan plan) {
     double share = plan.spatialReuse() ? 0.28 : 0.7;
-    return new Delivery(share, share, 1.05 * share, 1.15 * share, 1.25 * share, 0.95, 0);
+    return new Delivery(share, share, 1.05 * share, 1.15 * share, 1.25 * share, 0.95);
   }
 
   /**
@@ -50,13 +49,11 @@ record Delivery(
   static @Nullable Delivery measureDelivery(Collection<ZoneReport> reports, AirtimePlan plan) {
     List<Integer> permilles = new ArrayList<>();
     double usableSum = 0;
-    double distanceSum = 0;
+
     for (ZoneReport report : reports) {
       if (report.plan().equals(plan)) {
         permilles.addAll(report.deliveries().permilles());
         usableSum += report.deliveries().permilles().size() * report.usablePercent() / 100.0;
-        distanceSum +=
-            report.deliveries().permilles().size() * report.deliveries().heardDistanceM();
       }
     }
     int reportedCount = permilles.size();
@@ -65,7 +62,7 @@ record Delivery(
       return null;
     }
     Collections.sort(permilles);
-    double reachedPermille = REACHED_SHARE * permilles.get(permilles.size() / 2);
+    double reachedPermille = ZoneReport.REACHED_SHARE * permilles.get(permilles.size() / 2);
     permilles.removeIf(permille -> permille < reachedPermille);
     return new Delivery(
         getShare(permilles, CAPACITY_QUANTILE),
@@ -73,8 +70,7 @@ record Delivery(
         getShare(permilles, SHEDDING_QUANTILE),
         getShare(permilles, 0.5),
         getShare(permilles, 1 - PROACTIVE_QUANTILE),
-        usableSum / reportedCount,
-        distanceSum / reportedCount);
+        usableSum / reportedCount);
   }
 
   /**
@@ -86,8 +82,8 @@ record Delivery(
     double change =
         (1.0 + reports.stream().mapToInt(report -> report.deliveries().recentCount()).sum())
             / (1 + reports.stream().mapToInt(report -> report.deliveries().expectedCount()).sum());
-    // In one second, a single phone's count can halve or double.
-    return Math.abs(change - 1) > MIN_CHANGE + 1 / Math.sqrt(phoneCount) ? change : 1;
+
+    return Math.abs(change - 1) > MIN_CHANGE + PHONE_NOISE / Math.sqrt(phoneCount) ? change : 1;
   }
 
   Delivery scaleShares(double factor) {
@@ -98,8 +94,7 @@ record Delivery(
         limited * sheddingShare,
         limited * medianShare,
         limited * highShare,
-        usableShare,
-        heardDistanceM);
+        usableShare);
   }
 
   /** Returns a quantile. Among three phones or more it is never the lowest, which may be false. */

@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.gareplay.protocol.airtime.SlotAssigner;
 import org.gareplay.protocol.airtime.SlotInheritance;
 import org.gareplay.protocol.airtime.Zone;
 
@@ -21,7 +20,7 @@ final class Occupancy {
   private final long[] reportedAtUs;
   private final long[] staffedAtUs;
   private int[] homeSlots = new int[0];
-  private double reuseDistanceM;
+
   private List<ZoneSchedule.Block> blocks;
   private boolean changed;
 
@@ -40,12 +39,8 @@ final class Occupancy {
 
   void setHomeSlots(int[] homeSlots) {
     this.homeSlots = homeSlots;
-    reuseDistanceM = SlotAssigner.getReuseDistanceM(zone.blocks(), homeSlots);
-    changed = true;
-  }
 
-  double getReuseDistanceM() {
-    return reuseDistanceM;
+    changed = true;
   }
 
   List<ZoneSchedule.Block> getBlocks() {

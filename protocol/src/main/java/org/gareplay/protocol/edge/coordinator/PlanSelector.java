@@ -26,8 +26,8 @@ final class PlanSelector {
    */
   private static final double REUSE_SHARE = 0.36;
 
-  /** Phones that hear this share of the reuse distance also hear the next sender of a slot. */
-  private static final double MAX_HEARD_SHARE = 0.3;
+  /** With fewer slots, a cluster would download more than the budget of a quarter of a copy. */
+  private static final int MIN_REUSE_SLOT_COUNT = 20;
 
   /** A plan that promises or delivers less gain than this is not worth a change. */
   private static final double MIN_GAIN = 1.05;
@@ -41,14 +41,19 @@ final class PlanSelector {
   /** By this age of a plan, most phones have reported a second or more of it. */
   private static final long SETTLING_US = 2_500_000;
 
+  /** A plan that has sufficed is given up only after it has fallen short for this long. */
+  private static final long PASSING_US = 15_000_000;
+
   /** A plan that has lost against its predecessor is not tried again for this long. */
   private static final long REJECTION_US = 60_000_000;
 
-  private final Zone zone;
-  private final Occupancy occupancy;
+  private final int blockCount;
   private final RadioProfile radio;
   private final Map<AirtimePlan, Long> rejectedAtUsByPlan = new HashMap<>();
   private long changedAtUs = Times.FOREVER_US;
+  private long constrainedSinceUs = Times.FOREVER_US;
+  private boolean everSufficed;
+  private boolean rateSuggested;
   private long reuseRejectedAtUs = Times.NEVER_US;
 
   /** The plan to return to, until the current one has been judged. */
@@ -56,9 +61,8 @@ final class PlanSelector {
 
   private @Nullable Delivery previousDelivery;
 
-  PlanSelector(Zone zone, Occupancy occupancy, RadioProfile radio) {
-    this.zone = zone;
-    this.occupancy = occupancy;
+  PlanSelector(int blockCount, RadioProfile radio) {
+    this.blockCount = blockCount;
     this.radio = radio;
   }
 
@@ -86,9 +90,25 @@ final class PlanSelector {
       @Nullable Delivery delivery,
       double demand,
       Collection<ZoneReport> reports) {
-    // The first plan has no predecessor to be mistaken for, so it needs half the time.
-    changedAtUs = changedAtUs == Times.FOREVER_US ? nowUs - SETTLING_US / 2 : changedAtUs;
-    if (delivery == null || nowUs - changedAtUs < SETTLING_US) {
+    if (delivery == null) {
+      return plan;
+    }
+    constrainedSinceUs =
+        demand > TRIAL_DEMAND ? Math.min(constrainedSinceUs, nowUs) : Times.FOREVER_US;
+    // Trials would hinder the renditions in following a disturbance that passes.
+    boolean constrained = nowUs - constrainedSinceUs >= (everSufficed ? PASSING_US : 0);
+    everSufficed |=
+        changedAtUs != Times.FOREVER_US
+            && nowUs - changedAtUs > SETTLING_US
+            && demand < TRIAL_DEMAND / TRIAL_GAIN;
+    changedAtUs = Math.min(changedAtUs, nowUs);
+    if (!rateSuggested && !plan.spatialReuse() && getSuccessShare(plan.rate(), reports) > 0) {
+      // While heads and clocks settle, delivery says little; signal strengths do.
+      rateSuggested = true;
+      changedAtUs = nowUs;
+      return suggestRate(plan, delivery, false, reports);
+    }
+    if (nowUs - changedAtUs < SETTLING_US) {
       return plan;
     }
     AirtimePlan previous = previousPlan;
@@ -103,13 +123,17 @@ final class PlanSelector {
     }
     rejectedAtUsByPlan.values().removeIf(rejectedAtUs -> nowUs - rejectedAtUs > REJECTION_US);
     AirtimePlan next =
-        demand > TRIAL_DEMAND && nowUs - reuseRejectedAtUs > REJECTION_US
+        constrained && nowUs - reuseRejectedAtUs > REJECTION_US
             ? suggestReuse(plan, delivery)
             : plan;
     next =
         next.equals(plan) && !plan.spatialReuse()
-            ? suggestRate(plan, delivery, demand, reports)
+            ? suggestRate(plan, delivery, constrained, reports)
             : next;
+    AirtimePlan longer = plan.withLongTurns(radio);
+    if (next.equals(plan) && constrained && !rejectedAtUsByPlan.containsKey(longer)) {
+      next = longer;
+    }
     previousPlan = next.equals(plan) ? null : plan;
     previousDelivery = delivery;
     changedAtUs = next.equals(plan) ? changedAtUs : nowUs;
@@ -121,25 +145,22 @@ final class PlanSelector {
   }
 
   /**
-   * Phones that hear few of the slots need a shorter cycle; those that hear far need a longer one.
+   * Phones that hear few of the slots need a shorter cycle; heads that keep deferring, a longer
+   * one.
    */
   private AirtimePlan suggestReuse(AirtimePlan plan, Delivery delivery) {
-    int blockCount = zone.blocks().size();
     int slotCount = plan.slotCount();
-    double reuseDistanceM = occupancy.getReuseDistanceM();
-    if (plan.spatialReuse() && delivery.heardDistanceM() > MAX_HEARD_SHARE * reuseDistanceM) {
-      slotCount =
-          (int)
-              Math.min(
-                  blockCount,
-                  Math.ceil(
-                      TRIAL_GAIN
-                          * slotCount
-                          * delivery.heardDistanceM()
-                          / (MAX_HEARD_SHARE * reuseDistanceM)));
-    } else if (TRIAL_GAIN * delivery.medianShare() < REUSE_SHARE
+    if (TRIAL_GAIN * delivery.medianShare() < REUSE_SHARE
         && plan.rate().compareTo(AirtimePlan.BASE_RATE) <= 0) {
-      slotCount = (int) Math.ceil(slotCount * delivery.medianShare() / REUSE_SHARE);
+      slotCount =
+          Math.min(
+              slotCount,
+              Math.max(
+                  MIN_REUSE_SLOT_COUNT,
+                  (int) Math.ceil(slotCount * delivery.medianShare() / REUSE_SHARE)));
+    } else if (TRIAL_GAIN * delivery.usableShare() < 1 && delivery.medianShare() > REUSE_SHARE) {
+      slotCount =
+          (int) Math.min(blockCount, Math.ceil(TRIAL_GAIN * slotCount / delivery.usableShare()));
     }
     return slotCount == plan.slotCount()
         ? plan
@@ -156,23 +177,28 @@ final class PlanSelector {
    * because interference sets the rate.
    */
   private AirtimePlan suggestRate(
-      AirtimePlan plan, Delivery delivery, double demand, Collection<ZoneReport> reports) {
+      AirtimePlan plan, Delivery delivery, boolean constrained, Collection<ZoneReport> reports) {
     AirtimePlan best = plan;
+    boolean longTurns = plan.equals(plan.withLongTurns(radio));
     double bestKbps = MIN_GAIN * getKbps(plan, delivery);
     for (Rate rate : Rate.values()) {
       AirtimePlan candidate =
           AirtimePlan.createPlan(radio, plan.slotCount(), false, rate, plan.powerDbm());
+      candidate = longTurns ? candidate.withLongTurns(radio) : candidate;
       double kbps = getKbps(candidate, predictDelivery(plan, candidate, delivery, reports));
       int step =
           Arrays.asList(Rate.values()).indexOf(rate)
               - Arrays.asList(Rate.values()).indexOf(plan.rate());
-      if (demand > TRIAL_DEMAND && step == -1 && rate.compareTo(AirtimePlan.BASE_RATE) >= 0) {
+      if (constrained && step == -1 && rate.compareTo(AirtimePlan.BASE_RATE) >= 0) {
         // Readings may be too high, so a lower rate may deliver as much as in a good cluster.
         kbps = Math.max(kbps, getKbps(candidate, Delivery.assumeDelivery(candidate)) / TRIAL_GAIN);
       }
+      if (constrained && step == 1) {
+        // Repair makes up for part of what the weakest phones would lose.
+        kbps *= MIN_GAIN * MIN_GAIN;
+      }
       boolean known =
-          getSuccessShare(plan.rate(), reports) > 0
-              || (demand > TRIAL_DEMAND && Math.abs(step) == 1);
+          getSuccessShare(plan.rate(), reports) > 0 || (constrained && Math.abs(step) == 1);
       if (known
           && rate.compareTo(radio.maxRate()) <= 0
           && kbps > bestKbps

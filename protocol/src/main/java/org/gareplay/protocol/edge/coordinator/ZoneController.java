@@ -14,10 +14,6 @@ import org.gareplay.protocol.record.Directory;
 
 /** Turns the edges' reports on one zone into its schedule. */
 final class ZoneController {
-  /**
-   * The share of a phone's measured capacity that a rendition may take; the rest covers variation.
-   */
-  private static final double LOAD_SHARE = 0.92;
 
   /** The frames that a phone needs, over the mean that would just suffice. */
   private static final double REDUNDANCY_FACTOR = 1.05;
@@ -28,17 +24,25 @@ final class ZoneController {
   /** Redundancy that only shortens the wait must not build a queue. */
   private static final double OPTIONAL_AIRTIME_SHARE = 0.85;
 
+  /** Optional redundancy per second of cycle, which is what a repair round costs. */
+  private static final double REDUNDANCY_PER_CYCLE_SECOND = 1;
+
+  /** The frames of closing generations come all at once, so they leave this much more free. */
+  private static final double BURST_AIRTIME_SHARE = 0.15;
+
   /** A generation that closes its segment gets up to this much more, to save a repair round. */
-  private static final double CLOSING_SHARE = 0.4;
+  private static final double CLOSING_SHARE = 0.8;
 
   /** Without spatial reuse, heads recode from what they overhear once it has this much surplus. */
   private static final double OVERHEARD_SURPLUS = 1.15;
 
   /** Live renditions leave replays this share of the capacity while fans ask for them. */
-  private static final double REPLAY_SHARE = 0.2;
+  private static final double REPLAY_SHARE = 0.42;
 
-  /** A replay must arrive faster than it plays. */
-  private static final double REPLAY_SPEED = 1.35;
+  /**
+   * A replay starts once its first segment has arrived, and its short generations need more margin.
+   */
+  private static final double REPLAY_SPEED = 2.2;
 
   /** Blocks relay the streams that are watched within this many radio ranges. */
   private static final double DEMAND_RANGE_FACTOR = 2;
@@ -48,6 +52,7 @@ final class ZoneController {
   private final Occupancy occupancy;
   private final PlanSelector selector;
   private CapacityFilter capacity;
+  private LoadLimit loadLimit;
   private AirtimePlan plan;
 
   /** The latest measurement, without the correction for the last second; it outlasts an outage. */
@@ -63,8 +68,9 @@ final class ZoneController {
     occupancy =
         new Occupancy(
             nowUs, zone, DEMAND_RANGE_FACTOR * PlanningModel.getRangeM(radio), schedule.blocks());
-    selector = new PlanSelector(zone, occupancy, radio);
+    selector = new PlanSelector(zone.blocks().size(), radio);
     lasting = Delivery.assumeDelivery(plan);
+    loadLimit = new LoadLimit(nowUs);
     capacity = new CapacityFilter(nowUs, schedule.capacity().kbps());
   }
 
@@ -114,10 +120,10 @@ final class ZoneController {
                 ? 1 / delivery.proactiveShare()
                 : OVERHEARD_SURPLUS / delivery.highShare());
     capacity.addSample(
-        nowUs, Math.min(towerKbps, LOAD_SHARE * delivery.capacityShare() * airtimeKbps));
+        nowUs, Math.min(towerKbps, loadLimit.getShare() * delivery.capacityShare() * airtimeKbps));
     double sheddingKbps = Math.min(towerKbps, delivery.sheddingShare() * airtimeKbps);
     double topKbps = streams.stream().mapToDouble(stream -> rates.getRates(stream, 0).kbps()).sum();
-    demand = topKbps / (LOAD_SHARE * delivery.capacityShare() * airtimeKbps);
+    demand = topKbps / (loadLimit.getShare() * delivery.capacityShare() * airtimeKbps);
     boolean replaying = reports.stream().anyMatch(ZoneReport::replaying);
     double reservedKbps = REPLAY_SHARE * capacity.getKbps();
     StreamAllocator.Result besideReplays =
@@ -132,6 +138,8 @@ final class ZoneController {
             ? besideReplays
             : StreamAllocator.allocateStreams(
                 streams, rates, capacity.getKbps(), sheddingKbps, directory.playoutDelayMs());
+    loadLimit.addReports(
+        nowUs, reports, live.rates().kbps(), delivery.capacityShare() * airtimeKbps);
     ZoneSchedule schedule =
         new ZoneSchedule(
             plan,
@@ -184,15 +192,19 @@ final class ZoneController {
         live.shedding()
             ? Math.min(redundancy, REDUNDANCY_FACTOR / delivery.sheddingShare())
             : redundancy;
-    double spareKbps = OPTIONAL_AIRTIME_SHARE * airtimeKbps - redundancy * kbps;
-    double marginFactor =
-        Math.max(0, Math.min(needed, spareKbps / Math.max(1, rates.marginKbps())));
-    spareKbps -= marginFactor * rates.marginKbps();
+    double spareKbps = Math.max(0, OPTIONAL_AIRTIME_SHARE * airtimeKbps - redundancy * kbps);
+    double marginFactor = Math.min(needed, spareKbps / Math.max(1, rates.marginKbps()));
+    spareKbps = replaying || live.shedding() ? 0 : spareKbps - marginFactor * rates.marginKbps();
+    double optional =
+        Math.min(needed * REDUNDANCY_PER_CYCLE_SECOND * plan.getCycleUs() / 1e6, spareKbps / kbps);
+    redundancy += optional;
     double closingRedundancy =
-        replaying || live.shedding()
-            ? 0
-            : Math.max(
-                0, Math.min(CLOSING_SHARE * needed, spareKbps / Math.max(1, rates.closingKbps())));
+        Math.max(
+            0,
+            Math.min(
+                CLOSING_SHARE * needed,
+                (spareKbps - optional * kbps - BURST_AIRTIME_SHARE * airtimeKbps)
+                    / Math.max(1, rates.closingKbps())));
     double supplyRatio =
         plan.spatialReuse()
             ? redundancy

@@ -25,6 +25,9 @@ public record ZoneReport(
     List<Integer> successPercents,
     int usablePercent,
     int towerKbps) {
+  /** Below this share of the median, heads do not reach a phone; members and the tower serve it. */
+  public static final double REACHED_SHARE = 0.5;
+
   private static final int MAX_PHONE_COUNT = 0xffff;
 
   /**
@@ -39,14 +42,15 @@ public record ZoneReport(
    * @param permilles each phone's share over the last seconds
    * @param recentCount the frames that {@code recentPhoneCount} phones received in the last second
    * @param expectedCount the frames that their shares predict for that second
-   * @param heardDistanceM the mean distance on the map between a phone and the heads that it hears
+   * @param missedCount how many of those phones have just missed a segment, although heads reach
+   *     them
    */
   public record Deliveries(
       List<Integer> permilles,
       int recentPhoneCount,
       int recentCount,
       int expectedCount,
-      int heardDistanceM) {}
+      int missedCount) {}
 
   static ZoneReport readFrom(WireReader reader) {
     return new ZoneReport(
@@ -61,7 +65,7 @@ public record ZoneReport(
             reader.readUint16(),
             reader.readInt32(),
             reader.readInt32(),
-            reader.readUint8()),
+            reader.readUint16()),
         reader.readList(Rate.values().length, WireReader::readUint8),
         reader.readUint8(),
         reader.readInt32());
@@ -80,7 +84,7 @@ public record ZoneReport(
         .writeInt16(deliveries.recentPhoneCount)
         .writeInt32(deliveries.recentCount)
         .writeInt32(deliveries.expectedCount)
-        .writeInt8(deliveries.heardDistanceM)
+        .writeInt16(deliveries.missedCount)
         .writeList(successPercents, WireWriter::writeInt8)
         .writeInt8(usablePercent)
         .writeInt32(towerKbps);

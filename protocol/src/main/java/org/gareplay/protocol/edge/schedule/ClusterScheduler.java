@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.DoubleStream;
 import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
@@ -99,8 +100,8 @@ public final class ClusterScheduler {
     return demand.getWatchedMask() | links.getOverheardMask();
   }
 
-  double getUsablePercent() {
-    return links.getMedian(UplinkMessage.RelayReport::usablePercent);
+  DoubleStream streamUsableShares() {
+    return leases.getHeads().stream().mapToDouble(links::getUsableShare);
   }
 
   /**

@@ -69,40 +69,49 @@ final class DeliveryLedger {
   ZoneReport.Deliveries measureDeliveries() {
     int recentEpoch = newestEpoch - RECENT_EPOCH_COUNT + 1;
     List<Integer> permilles = new ArrayList<>();
+    List<Integer> missedPermilles = new ArrayList<>();
     int recentPhoneCount = 0;
     double recentCount = 0;
     double expectedCount = 0;
     for (UplinkMessage.DeliveryReport report : reportsByPhoneId.values()) {
       Counts whole = countFrames(report, report.lastEpoch() - EPOCH_COUNT);
-      if (whole.sent >= MIN_FRAME_COUNT && whole.epochCount >= RECENT_EPOCH_COUNT) {
+      if (whole.sent >= MIN_FRAME_COUNT && whole.busyEpochCount >= RECENT_EPOCH_COUNT) {
         double share = Math.min(1, whole.received / whole.sent);
         permilles.add((int) Math.round(1000 * share));
+
         Counts recent = countFrames(report, recentEpoch);
-        recentPhoneCount += recent.sent > 0 ? 1 : 0;
-        recentCount += Math.min(recent.sent, recent.received);
-        expectedCount += share * recent.sent;
+        // Where a burst begins or ends, the slots that a phone hears differ from this edge's.
+        if (recent.sent * whole.epochCount > whole.sent * recent.epochCount / 2) {
+          recentPhoneCount++;
+          if (report.missed()) {
+            missedPermilles.add((int) Math.round(1000 * share));
+          }
+          recentCount += Math.min(recent.sent, recent.received);
+          expectedCount += share * recent.sent;
+        }
       }
     }
+    double reachedPermille =
+        ZoneReport.REACHED_SHARE
+            * Quantiles.getMedian(permilles.stream().mapToDouble(Integer::doubleValue), 0);
+    missedPermilles.removeIf(permille -> permille < reachedPermille);
     return new ZoneReport.Deliveries(
         permilles,
         recentPhoneCount,
         (int) recentCount,
         (int) expectedCount,
-        (int)
-            Quantiles.getMedian(
-                reportsByPhoneId.values().stream()
-                    .mapToDouble(UplinkMessage.DeliveryReport::heardDistanceM),
-                0));
+        missedPermilles.size());
   }
 
   /** The frames that one phone has received, and that the whole zone has sent. */
-  private record Counts(double received, double sent, int epochCount) {}
+  private record Counts(double received, double sent, int epochCount, int busyEpochCount) {}
 
   private Counts countFrames(UplinkMessage.DeliveryReport report, int firstEpoch) {
     List<Integer> counts = report.frameCounts();
     double received = 0;
     double sent = 0;
     int epochCount = 0;
+    int busyEpochCount = 0;
     for (int index = 0; index < counts.size(); index++) {
       int epoch = report.lastEpoch() - (counts.size() - 1 - index);
       Transmissions transmissions = transmissionsByEpoch.get(epoch);
@@ -112,9 +121,10 @@ final class DeliveryLedger {
         received += counts.get(index);
         sent += transmissions.frameCount / transmissions.cycleShare;
         epochCount++;
+        busyEpochCount += transmissions.frameCount > 0 ? 1 : 0;
       }
     }
-    return new Counts(received, sent, epochCount);
+    return new Counts(received, sent, epochCount, busyEpochCount);
   }
 
   private static boolean isOutage(List<Integer> counts, int index) {

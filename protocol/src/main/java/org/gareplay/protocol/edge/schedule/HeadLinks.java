@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -22,6 +23,8 @@ final class HeadLinks {
 
   /** A head whose downlink lags this much more than its peers' is stalled or lost. */
   private static final long STALL_US = 400_000;
+
+  private static final double MIN_USABLE_SHARE = 0.2;
 
   private static final UplinkMessage.RelayReport NO_REPORT =
       new UplinkMessage.RelayReport(0, 0, 0, 0, 100, 0);
@@ -87,14 +90,22 @@ final class HeadLinks {
             Double.POSITIVE_INFINITY);
   }
 
+  /**
+   * Returns the share of its turns that the head can use. Even a blocked one keeps some work, which
+   * measures it.
+   */
+  double getUsableShare(Head head) {
+    return Math.max(MIN_USABLE_SHARE, Math.min(1, getReport(head).usablePercent() / 100.0));
+  }
+
   /** Returns the bitrate that the supplied heads can download together. */
   double getDownlinkKbps() {
     return DOWNLINK_LOAD_SHARE
         * heads.stream().filter(head -> head.supplied).mapToDouble(this::getKbps).sum();
   }
 
-  double getMedian(ToDoubleFunction<UplinkMessage.RelayReport> field) {
-    return Quantiles.getMedian(heads.stream().map(this::getReport).mapToDouble(field), 0);
+  DoubleStream streamReports(ToDoubleFunction<UplinkMessage.RelayReport> field) {
+    return heads.stream().map(this::getReport).mapToDouble(field);
   }
 
   /** Returns the streams that phones without a tower link have asked the heads for. */
@@ -134,7 +145,10 @@ final class HeadLinks {
     virtualTime = earliestTime;
     double sufficientKbps = SUFFICIENT_LOAD_FACTOR * loadKbps / receivers.size();
     openLink(receivers.get(selected)).virtualTime +=
-        symbolCount * Math.max(1, sufficientKbps / getKbps(receivers.get(selected)));
+        symbolCount
+            * Math.max(
+                1 / getUsableShare(receivers.get(selected)),
+                sufficientKbps / getKbps(receivers.get(selected)));
     return selected;
   }
 }

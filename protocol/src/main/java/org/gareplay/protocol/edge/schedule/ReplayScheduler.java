@@ -125,7 +125,8 @@ final class ReplayScheduler {
     double queueUs =
         8e3
             * heads.size()
-            * links.getMedian(UplinkMessage.RelayReport::queuedByteCount)
+            * Quantiles.getMedian(
+                links.streamReports(UplinkMessage.RelayReport::queuedByteCount), 0)
             / part.getAirtimeKbps();
     return !Head.areMostLagging(nowUs, heads, MAX_DOWNLINK_LAG_US)
         && Math.max(busyUntilUs, towerBusyUntilUs) - nowUs < LOOKAHEAD_US

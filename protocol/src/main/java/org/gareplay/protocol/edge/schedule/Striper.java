@@ -150,7 +150,9 @@ final class Striper {
       int position =
           IntStream.range(0, quotas.length)
               .mapToObj(index -> (index + rotation) % quotas.length)
-              .min(Comparator.comparingInt(index -> quotas[index]))
+              .min(
+                  Comparator.comparingDouble(
+                      index -> quotas[index] / links.getUsableShare(senders.get(index))))
               .orElse(0);
       quotas[position] += Math.min(unit, share.quota - start);
     }

@@ -34,6 +34,11 @@ final class ZoneScheduler {
   /** The rate serves the phone at this quantile; weaker phones rely on repair. */
   private static final double RATE_QUANTILE = 0.06;
 
+  /**
+   * Each weaker phone causes repair for all, so an edge leaves at most this many below the rate.
+   */
+  private static final double MAX_WEAKER_PHONE_COUNT = 6;
+
   private final Zone zone;
   private final Counters counters;
   private final Map<Integer, ClusterScheduler> clustersByIndex = new TreeMap<>();
@@ -170,8 +175,9 @@ final class ZoneScheduler {
         ledger.measureDeliveries(),
         listSuccessPercents(),
         (int)
-            Quantiles.getMedian(
-                supplied.stream().mapToDouble(ClusterScheduler::getUsablePercent), 100),
+            (100
+                * Quantiles.getTrimmedMean(
+                    supplied.stream().flatMapToDouble(ClusterScheduler::streamUsableShares), 1)),
         (int) supplied.stream().mapToDouble(ClusterScheduler::getTowerKbps).sum());
   }
 
@@ -189,7 +195,7 @@ final class ZoneScheduler {
                 (int)
                     Quantiles.getQuantile(
                         reports.stream().mapToDouble(percents -> percents.get(index)),
-                        RATE_QUANTILE,
+                        Math.min(RATE_QUANTILE, MAX_WEAKER_PHONE_COUNT / reports.size()),
                         0))
         .collect(Collectors.toList());
   }

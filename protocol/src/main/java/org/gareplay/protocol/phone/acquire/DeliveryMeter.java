@@ -20,6 +20,7 @@ public final class DeliveryMeter {
   private final SplittableRandom random;
   private final EdgeSelector edge;
   private final EpochCounter received = new EpochCounter();
+  private int reportedMissedCount;
   private long reportDueUs = Times.FOREVER_US;
 
   public DeliveryMeter(
@@ -39,8 +40,12 @@ public final class DeliveryMeter {
     }
   }
 
-  /** Sends a report if one is due. A phone that has received nothing since the last sends none. */
-  public void onTimer(int heardDistanceM) {
+  /**
+   * Sends a report if one is due. A phone that has received nothing since the last sends none.
+   *
+   * @param missedCount the live segments so far that did not play whole
+   */
+  public void onTimer(int missedCount) {
     if (timer.pollDeadline(reportDueUs)) {
       reportDueUs = Times.FOREVER_US;
       int lastEpoch = UplinkMessage.DeliveryReport.getEpoch(clock.getTimeUs(timer.getNowUs())) - 1;
@@ -48,7 +53,10 @@ public final class DeliveryMeter {
       for (int age = UplinkMessage.DeliveryReport.EPOCH_COUNT - 1; age >= 0; age--) {
         frameCounts.add(received.getCount(lastEpoch - age));
       }
-      edge.sendMessage(new UplinkMessage.DeliveryReport(lastEpoch, frameCounts, heardDistanceM));
+      edge.sendMessage(
+          new UplinkMessage.DeliveryReport(
+              lastEpoch, frameCounts, missedCount != reportedMissedCount));
+      reportedMissedCount = missedCount;
     }
   }
 }

@@ -52,7 +52,7 @@ public final class RadioSurvey {
   private final Locality locality;
   private final FrameSender sender;
   private final Mean squaredDistance = new Mean();
-  private final Mean heardDistanceM = new Mean();
+
   private final float[] successShares = new float[RATES.length];
   private int rateSampleCount;
   private final Map<Integer, Mean> lossDbByBlock = new HashMap<>();
@@ -68,9 +68,7 @@ public final class RadioSurvey {
 
   /** Samples a control frame. Data frames would bias the sample: weak ones do not decode. */
   public void onControlFrame(Frame frame, float snrDb) {
-    if (frame.fromHead() && frame.block() < locality.getVenue().blocks().size()) {
-      heardDistanceM.addSample(getDistanceM(frame.block()), MAX_RATE_SAMPLE_COUNT);
-    }
+
     epochFrameCount++;
     if (Float.isNaN(snrDb)) {
       // Any head that is heard may be near, which contradicts the map only for a distant block.
@@ -116,11 +114,6 @@ public final class RadioSurvey {
     double spreadDb =
         squaredDistance.count < MIN_SAMPLE_COUNT ? 0 : 15 * StrictMath.log10(squaredDistance.value);
     return new UplinkMessage.RadioReport(spreadDb, successPercents, placement);
-  }
-
-  /** Returns the mean distance on the map of the heads that the phone hears, at most 255 m. */
-  public int getHeardDistanceM() {
-    return (int) Math.min(255, Math.round(heardDistanceM.value));
   }
 
   public Placement getPlacement() {

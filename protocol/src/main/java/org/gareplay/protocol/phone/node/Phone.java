@@ -388,7 +388,7 @@ public final class Phone implements PhoneNode {
     relay.onTimer();
     receiver.onTimer(edge::sendMessage);
     assessGenerations();
-    deliveryMeter.onTimer(survey.getHeardDistanceM());
+    deliveryMeter.onTimer(live.getMissedCount());
     cache.expireGenerations();
   }
 

@@ -37,6 +37,7 @@ public final class LivePlayout {
   private @Nullable String streamName;
   private long watchedSinceUs;
   private boolean stopped;
+  private int missedCount;
   private @Nullable LiveCursor cursor;
 
   public LivePlayout(
@@ -66,6 +67,11 @@ public final class LivePlayout {
 
   public boolean isNeeded(SegmentId segment) {
     return cursor != null && cursor.isNeeded(segment);
+  }
+
+  /** Returns the number of segments so far that did not play whole. */
+  public int getMissedCount() {
+    return missedCount;
   }
 
   /** Returns and resets the count of each {@link Outcome}. */
@@ -123,6 +129,7 @@ public final class LivePlayout {
 
   private void reportOutcome(PlayedSegment played) {
     resumeNumbers.put(getStreamId(), played.number() + 1);
+    missedCount += played.outcome().isWhole() ? 0 : 1;
     outcomeCounts.merge(played.outcome(), 1, Integer::sum);
     listener.onSegmentPlayed(played);
   }

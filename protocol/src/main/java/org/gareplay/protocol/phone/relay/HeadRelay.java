@@ -78,10 +78,13 @@ public final class HeadRelay {
         new SendQueue(
             engine, timer, clock, random, counters, locality, sender, cache, records, receiver,
             true);
-    symbols.setProactiveListener(
+    symbols.setProactiveCounter(
         () -> {
-          sentFrames.countFrame(clock.getTimeUs(timer.getNowUs()));
-          deliveryMeter.countFrame(timer.getNowUs());
+          if (active) {
+            sentFrames.countFrame(clock.getTimeUs(timer.getNowUs()));
+            deliveryMeter.countFrame(timer.getNowUs());
+          }
+          return active;
         });
     Arrays.fill(requestedAtUsByRank, Times.NEVER_US);
     scheduler = new TurnScheduler(timer, clock, sender);

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.acquire.SymbolReceiver;
@@ -46,7 +47,7 @@ final class SendQueue {
   private final SymbolReceiver receiver;
   private final List<SendEntry> entries = new ArrayList<>();
   private final boolean asHead;
-  private Runnable proactiveListener = () -> {};
+  private BooleanSupplier proactiveCounter = () -> false;
   private final SendOrder order;
 
   SendQueue(
@@ -73,9 +74,12 @@ final class SendQueue {
     order = new SendOrder(timer, random, locality, records::getDirectory, entries);
   }
 
-  /** Sets what runs for each frame of a live quota. */
-  void setProactiveListener(Runnable listener) {
-    proactiveListener = listener;
+  /**
+   * Sets what runs for each frame of a live quota; it returns whether the edge will learn of the
+   * frame.
+   */
+  void setProactiveCounter(BooleanSupplier counter) {
+    proactiveCounter = counter;
   }
 
   void clear() {
@@ -176,16 +180,14 @@ final class SendQueue {
               ? "proactive_frames_sent"
               : asHead ? "repair_frames_sent" : "member_frames_sent");
       order.recordFrame(entry);
-      boolean proactive = entry.live && entry.quota > 0;
+      boolean proactive = entry.live && entry.quota > 0 && proactiveCounter.getAsBoolean();
       if (entry.quota > 0) {
         entry.quota--;
       } else {
         entry.repairCount++;
       }
       entry.generation.countFrame(asHead);
-      if (proactive) {
-        proactiveListener.run();
-      }
+
       return new FrameBody.Data(entry.generation.info.id(), symbol, 0, symbol.length, proactive);
     }
     return null;

@@ -1,0 +1,167 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.protocol.airtime.Zone;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.venue.VenueMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CoordinatorTest {
+  private static final VenueMap VENUE =
+      new VenueMap(
+          List.of(
+              new VenueMap.Block(0, 0, 0),
+              new VenueMap.Block(8, 0, 0),
+              new VenueMap.Block(16, 0, 0)),
+          3);
+
+  private final List<Member> members = new ArrayList<>();
+  private final Deque<Runnable> messages = new ArrayDeque<>();
+  private RadioProfile radio = new RadioProfile(20, Rate.MBPS_54, 15);
+  private long nowUs;
+
+  /** An edge that serves the block with its own index, unless that is empty. */
+  private final class Member implements EdgeHost {
+    final int id;
+    Coordinator coordinator;
+    boolean connected = true;
+    int headCount = 5;
+
+    Member(int id) {
+      this.id = id;
+      restart();
+    }
+
+    void restart() {
+      coordinator = new Coordinator(id, this, Zone.listZones(VENUE), new RenditionRates());
+    }
+
+    ZoneSchedule getZone() {
+      return coordinator.getSchedule().zones().get(0);
+    }
+
+    List<ZoneReport> listReports() {
+      return List.of(
+          new ZoneReport(
+              0,
+              getZone().plan(),
+              List.of(new ZoneReport.Block(id, headCount, 0)),
+              false,
+              new ZoneReport.Deliveries(List.of(), 0, 0, 0, 0),
+              List.of(),
+              100,
+              1000));
+    }
+
+    @Override
+    public void sendToEdges(int edgeId, byte[] message) {
+      for (Member member : members) {
+        if (connected && member.connected && (edgeId == ALL_EDGES || edgeId == member.id)) {
+          messages.add(() -> member.coordinator.onEdgeMessage(nowUs, message));
+        }
+      }
+    }
+
+    @Override
+    public void sendToPhone(int connectionId, byte[] message) {}
+
+    @Override
+    public void fetchSegment(SegmentId segment) {}
+  }
+
+  @BeforeEach
+  void startEdges() {
+    IntStream.range(0, 3).forEach(id -> members.add(new Member(id)));
+    members.get(2).headCount = 0;
+    runFor(2_000_000);
+  }
+
+  @Test
+  void shouldAgreeOnOneScheduleThatUsesEverySlot() {
+    assertThat(members)
+        .map(member -> member.coordinator.getSchedule())
+        .containsOnly(members.get(0).coordinator.getSchedule());
+    assertThat(listUsedSlots(members.get(1))).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @Test
+  void shouldTakeOverFromLostCoordinatorAndPassOnItsSlots() {
+    members.get(0).connected = false;
+    runFor(4_000_000);
+
+    assertThat(members.get(2).coordinator.getSchedule().coordinatorId()).isEqualTo(1);
+    assertThat(members.get(2).getZone().blocks().get(1).slots()).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotLetReturningEdgeDisplaceTheSchedule(boolean restarted) {
+    members.get(0).connected = false;
+    if (restarted) {
+      members.get(0).restart();
+    }
+    runFor(4_000_000);
+    members.get(0).connected = true;
+    runFor(1_000_000);
+
+    assertThat(members)
+        .map(member -> member.coordinator.getSchedule().coordinatorId())
+        .containsOnly(1);
+    assertThat(listUsedSlots(members.get(0))).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @Test
+  void shouldKeepSlotsThroughOutageOfTheOrigin() {
+    List<ZoneSchedule.Block> expected = members.get(0).getZone().blocks();
+    members.forEach(member -> member.connected = false);
+    runFor(10_000_000);
+    members.forEach(member -> member.connected = true);
+
+    for (int step = 0; step < 100; step++) {
+      runFor(20_000);
+      assertThat(members).map(member -> member.getZone().blocks()).containsOnly(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, MBPS_6, 0", "80, MBPS_12, 20"})
+  void shouldPlanWithinNewRadioLimits(int widthMhz, Rate maxRate, int maxPowerDbm) {
+    radio = new RadioProfile(widthMhz, maxRate, maxPowerDbm);
+    runFor(400_000);
+
+    assertThat(members.get(1).getZone().plan().rate()).isEqualTo(maxRate);
+    assertThat(members.get(1).getZone().plan().powerDbm()).isEqualTo(maxPowerDbm);
+  }
+
+  private static List<Integer> listUsedSlots(Member member) {
+    return member.getZone().blocks().stream()
+        .filter(block -> block.headCount() > 0)
+        .flatMap(block -> block.slots().stream())
+        .toList();
+  }
+
+  private void runFor(long durationUs) {
+    for (long endUs = nowUs + durationUs; nowUs < endUs; nowUs += 20_000) {
+      for (Member member : members) {
+        member.coordinator.onTimer(nowUs, radio, Directory.EMPTY, member::listReports);
+        while (!messages.isEmpty()) {
+          messages.removeFirst().run();
+        }
+      }
+    }
+  }
+}
