@@ -64,8 +64,8 @@ tighter bounds, but a phone that hears nothing would accumulate the shifts. The 
 times to match time itself; with ages, a paused leader would have seen a late camera and left a gap.
 
 A camera that is early moves the grid earlier. Extending deadlines instead would keep every old bound,
-but a file published faster than real time would get deadlines hours away. Only a segment that is cut
-short gets such an extension, of at most one segment.
+but a file published faster than real time would get deadlines hours away. A segment that a failing camera
+cuts short is held until its interval ends instead, which delays only that segment.
 
 ## Reaching the leader through a follower
 

@@ -69,6 +69,24 @@ class TimelineTest {
     assertThat(cluster.edge.fetchedHashes).containsOnlyKeys(resumed.segment());
   }
 
+  @Test
+  void shouldKeepTheScheduleWhenACameraCrashCutsASegmentShort() {
+    try (VirtualCluster longSegments = new VirtualCluster(3, 1)) {
+      longSegments.advanceMs(4250);
+      longSegments.crashNode(PUBLISHER);
+      longSegments.capturing = false;
+      longSegments.startNode(PUBLISHER);
+      longSegments.assertConverged();
+
+      Timeline before = longSegments.edge.timelinesByArrivalUs.floorEntry(4_250_000L).getValue();
+      Manifest interrupted = longSegments.acknowledged.get(2);
+      assertThat(interrupted.durationMs()).isEqualTo(200);
+      assertThat(
+              interrupted.deadlineMs() - before.getEarliestDeadlineMs(before.streams().get(0), 2))
+          .isBetween(0L, 100L);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void shouldSignNothingOnceCutFromTheFollowersOrPaused(boolean paused) {
