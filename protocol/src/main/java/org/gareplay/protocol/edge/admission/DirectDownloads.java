@@ -106,7 +106,11 @@ public final class DirectDownloads {
       boolean keyLayer) {
     Manifest manifest = catalogue.findManifestFor(request.segment());
     boolean live = manifest == null || 1000 * manifest.deadlineMs() > nowUs;
-    // A long download would hold up the stripes that the phone relays.
+    // A long download, or any on a link with a queue, would hold up the stripes that it relays.
+    long queueUs = session.roundTrip.getSmoothedUs() - session.roundTrip.getMinimumUs();
+    if (supplied && session.roundTrip.hasSample() && queueUs > Session.CONGESTION_LAG_US / 3) {
+      return -1;
+    }
     int maxBytes = UplinkMessage.SymbolRequest.MAX_LAYER_BYTES / (supplied ? 4 : 1);
     Map<ContentCatalogue.Entry, Integer> counts = new LinkedHashMap<>();
     int bytes = 0;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.DutyBudget;
 import org.gareplay.protocol.phone.link.EdgeSelector;
@@ -13,44 +14,59 @@ import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 
-/** The last step of the ladder for symbols: asks the edge for what a segment lacks. */
+/** The last step of the ladder for symbols: asks the edge for what can still arrive in time. */
 public final class DirectRequests {
-  /** 4 Mbit/s: a downlink that is slower than the stream cannot replace the radio anyway. */
-  private static final int TRANSFER_US_PER_BYTE = 2;
+  /** Until it is measured, the downlink is assumed to carry one stream. */
+  private static final int ASSUMED_KBPS = 4000;
 
   private final LocalTimer timer;
   private final Ladder ladder;
   private final DutyBudget duty;
   private final EdgeSelector edge;
+  private final IntSupplier downlinkKbps;
 
   /** Until then, a repeated request could duplicate symbols that are still in the downlink. */
   private long receivingUntilUs = Times.NEVER_US;
 
-  public DirectRequests(LocalTimer timer, Ladder ladder, DutyBudget duty, EdgeSelector edge) {
+  /** Creates the step; {@code downlinkKbps} returns the measured rate, or 0. */
+  public DirectRequests(
+      LocalTimer timer,
+      Ladder ladder,
+      DutyBudget duty,
+      EdgeSelector edge,
+      IntSupplier downlinkKbps) {
     this.timer = timer;
     this.ladder = ladder;
     this.duty = duty;
     this.edge = edge;
+    this.downlinkKbps = downlinkKbps;
   }
 
   /**
-   * Asks for the deficits of a live segment in time for {@code deadlineUs}. Generations that the
-   * radio has not been asked for are probably on their way, and wait until the last moment.
+   * Asks for the deficits of a live segment. Generations that the radio has not been asked for are
+   * probably on their way, and wait until the last moment.
    */
   void needSegment(SegmentState segment, long deadlineUs) {
+    int missingBytes = 0;
     int reportedBytes = 0;
     boolean stalled = false;
     for (GenerationState generation : segment.generations) {
-      reportedBytes +=
-          isReported(generation) ? generation.getDeficit() * generation.symbolBytes : 0;
+      missingBytes += getMissingBytes(generation);
+      reportedBytes += isReported(generation) ? getMissingBytes(generation) : 0;
       stalled |= !generation.complete && generation.need.stallCount > 0;
     }
-    long transferUs = getTransferUs(reportedBytes);
+    long leadUs =
+        getTransferUs(Math.min(reportedBytes, UplinkMessage.SymbolRequest.MAX_LAYER_BYTES));
     List<Deficit> deficits = new ArrayList<>();
     for (GenerationState generation : segment.generations) {
-      long startUs =
-          ladder.getTowerStepUs(deadlineUs, transferUs, stalled && isReported(generation));
-      if (!generation.complete && pollRequest(generation, startUs, deadlineUs, transferUs)) {
+      boolean reported = isReported(generation);
+      long startUs = ladder.getTowerStepUs(deadlineUs, reported ? leadUs : 0, stalled && reported);
+      // The key layer plays alone; a dependent generation is of use only with all the others.
+      int byteCount =
+          generation.info.keyLayer()
+              ? getMissingBytes(generation)
+              : reported ? reportedBytes : missingBytes;
+      if (!generation.complete && pollRequest(generation, startUs, deadlineUs, byteCount)) {
         deficits.add(new Deficit(generation.info.id(), generation.getDeficit()));
       }
     }
@@ -59,22 +75,29 @@ public final class DirectRequests {
     }
   }
 
-  private static boolean isReported(GenerationState generation) {
-    return generation.need.requestedAtUs != Times.NEVER_US;
-  }
-
-  /** Keeps requests for the first missing generations pending, up to the size of the largest. */
+  /** Keeps requests pending for as much of the first missing generations as fills the downlink. */
   void needSavedSegments(Iterator<SegmentState> segments) {
-    int byteCount = 0;
-    while (segments.hasNext()) {
+    int remainingBytes = getWindowBytes();
+    while (remainingBytes > 0 && segments.hasNext()) {
       for (GenerationState generation : segments.next().generations) {
-        byteCount += generation.getDeficit() * generation.symbolBytes;
-        if (byteCount > UplinkMessage.SymbolRequest.MAX_LAYER_BYTES) {
-          return;
-        } else if (!generation.complete) {
+        if (remainingBytes > 0 && !generation.complete) {
           needGeneration(generation);
+          remainingBytes -= getMissingBytes(generation);
         }
       }
+    }
+  }
+
+  /** Asks for one generation now, unless the previous request for it may still be answered. */
+  public void needGeneration(GenerationState generation) {
+    int symbolCount =
+        Math.min(generation.getDeficit(), 1 + getWindowBytes() / generation.symbolBytes);
+    if (pollRequest(
+        generation, Times.NEVER_US, Times.FOREVER_US, symbolCount * generation.symbolBytes)) {
+      edge.sendMessage(
+          new UplinkMessage.SymbolRequest(
+              generation.segment.id,
+              Collections.singletonList(new Deficit(generation.info.id(), symbolCount))));
     }
   }
 
@@ -86,27 +109,35 @@ public final class DirectRequests {
   }
 
   private boolean pollRequest(
-      GenerationState generation, long startUs, long deadlineUs, long transferUs) {
+      GenerationState generation, long startUs, long deadlineUs, int byteCount) {
     long idleAtUs = generation.need.towerRequestCount == 0 ? startUs : receivingUntilUs;
     return duty.hasMobileData()
         && ladder.pollTowerRequest(
-            generation.need, Math.max(startUs, idleAtUs), deadlineUs, transferUs);
+            generation.need, Math.max(startUs, idleAtUs), deadlineUs, getTransferUs(byteCount));
   }
 
-  /** Asks for one generation now, unless the previous request for it may still be answered. */
-  public void needGeneration(GenerationState generation) {
-    long transferUs = getTransferUs(generation.getDeficit() * generation.symbolBytes);
-    if (pollRequest(generation, Times.NEVER_US, Times.FOREVER_US, transferUs)) {
-      edge.sendMessage(
-          new UplinkMessage.SymbolRequest(
-              generation.segment.id,
-              Collections.singletonList(
-                  new Deficit(generation.info.id(), generation.getDeficit()))));
-    }
+  /**
+   * Returns what the downlink carries in a round trip and one step, so live video waits no more.
+   */
+  private int getWindowBytes() {
+    long windowUs = edge.getRoundTrip().getMinimumUs() + ladder.getMaxWaitUs();
+    return (int) Math.min(UplinkMessage.SymbolRequest.MAX_LAYER_BYTES, windowUs * getKbps() / 8000);
   }
 
-  private static long getTransferUs(int byteCount) {
-    return (long) TRANSFER_US_PER_BYTE
-        * Math.min(byteCount, UplinkMessage.SymbolRequest.MAX_LAYER_BYTES);
+  private long getTransferUs(int byteCount) {
+    return 8000L * byteCount / getKbps();
+  }
+
+  private int getKbps() {
+    int measuredKbps = downlinkKbps.getAsInt();
+    return measuredKbps == 0 ? ASSUMED_KBPS : measuredKbps;
+  }
+
+  private static boolean isReported(GenerationState generation) {
+    return generation.need.requestedAtUs != Times.NEVER_US;
+  }
+
+  private static int getMissingBytes(GenerationState generation) {
+    return generation.getDeficit() * generation.symbolBytes;
   }
 }

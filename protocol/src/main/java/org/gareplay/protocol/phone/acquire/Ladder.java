@@ -133,7 +133,7 @@ public final class Ladder {
     }
 
     long windowUs = (long) (STAGGER_SHARE * playoutDelayUs.getAsLong());
-    long leadUs = stalled ? transferUs + (long) (stagger * windowUs) : 0;
+    long leadUs = transferUs + (stalled ? (long) (stagger * windowUs) : 0);
     return deadlineUs - towerRoundTrip.getTimeoutUs() - windowUs / 3 - leadUs;
   }
 
@@ -143,7 +143,7 @@ public final class Ladder {
    */
   boolean pollTowerRequest(Need need, long startUs, long deadlineUs, long transferUs) {
     if (!timer.pollDeadline(Math.max(startUs, need.towerDueUs))
-        || timer.getNowUs() + towerRoundTrip.getMinimumUs() > deadlineUs) {
+        || timer.getNowUs() + towerRoundTrip.getMinimumUs() + transferUs > deadlineUs) {
       return false;
     }
     long timeoutUs = towerRoundTrip.getTimeoutUs();

@@ -132,7 +132,9 @@ public final class RecordRequests {
       case RADIO_ONLY, INTEREST -> Times.FOREVER_US;
       case RADIO_FIRST ->
           ladder.getTowerStepUs(
-              request.deadlineUs, 2 * ladder.getMaxWaitUs(), request.need.stallCount > 0);
+              request.deadlineUs,
+              request.need.stallCount > 0 ? 2 * ladder.getMaxWaitUs() : 0,
+              request.need.stallCount > 0);
       case TOWER_FIRST, TOWER_ONLY -> Times.NEVER_US;
     };
   }

@@ -104,7 +104,7 @@ public final class Phone implements PhoneNode {
     heads = new HeadActivity(timer);
     ladder =
         new Ladder(timer, random, locality, heads, edge.getRoundTrip(), this::getPlayoutDelayUs);
-    direct = new DirectRequests(timer, ladder, duty, edge);
+    direct = new DirectRequests(timer, ladder, duty, edge, this::getDownlinkKbps);
     cache =
         new SegmentCache(config, engine, timer, clock, counters, locality, store, this::isNeeded);
     requests = new RecordRequests(timer, locality, ladder, edge);
@@ -182,6 +182,10 @@ public final class Phone implements PhoneNode {
 
   private long getPlayoutDelayUs() {
     return 1000L * records.getDirectory().playoutDelayMs();
+  }
+
+  private int getDownlinkKbps() {
+    return headRelay.getDownlinkKbps();
   }
 
   private boolean isNeeded(SegmentId segment) {

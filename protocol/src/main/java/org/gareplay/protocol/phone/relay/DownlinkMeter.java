@@ -13,6 +13,7 @@ final class DownlinkMeter {
   private static final int MIN_BURST_BYTES = 12_000;
 
   private final Deque<Integer> samplesKbps = new ArrayDeque<>();
+  private int kbps;
   private long burstEdgeTimeUs;
   private long startedAtUs;
   private long endedAtUs;
@@ -30,6 +31,7 @@ final class DownlinkMeter {
       if (samplesKbps.size() > SAMPLE_COUNT) {
         samplesKbps.removeFirst();
       }
+      kbps = samplesKbps.stream().sorted().skip(samplesKbps.size() / 2).findFirst().orElse(0);
     }
     burstEdgeTimeUs = stripe.edgeTimeUs();
     startedAtUs = nowUs;
@@ -38,6 +40,6 @@ final class DownlinkMeter {
 
   /** Returns the rate, or 0 if it is unknown. */
   int getKbps() {
-    return samplesKbps.stream().sorted().skip(samplesKbps.size() / 2).findFirst().orElse(0);
+    return kbps;
   }
 }

@@ -209,6 +209,11 @@ public final class HeadRelay {
     recordQueue.onRecordOverheard(record);
   }
 
+  /** Returns the rate at which symbols arrive from the edge, in any role, or 0 if unknown. */
+  public int getDownlinkKbps() {
+    return downlinkMeter.getKbps();
+  }
+
   SendQueue getSymbols() {
     return symbols;
   }
