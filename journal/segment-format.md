@@ -33,3 +33,11 @@ An independent review of that test agreed that the loss is the player's, but the
 ## The built-in video
 
 The demo must run without ffmpeg. A Maven artifact with ffmpeg binaries is about 30 MB per platform. Two committed 16 s clips are 1.3 MB. 16 s is a whole number of both segments and AAC frames, so the loop only shifts timestamps. The clips have about 0.3 Mbit/s, which would put almost no load on the channel, so frames are padded with filler NAL units.
+
+## Short segments and renditions
+
+Repeating the init segment every 200 ms would cost about 44 kbit/s, 11 % of the lowest rendition. A segment without a key frame needs its predecessor anyway, so only segments with a key frame carry it.
+
+Repeating the key frame for a missing 200 ms would move the picture back by up to 2 s. A substitute now consists of skip frames. The source uses CABAC, so they bring a second picture parameter set that selects CAVLC, which avoids an arithmetic coder. ffmpeg decodes them without error, also across a wrap of `frame_num`.
+
+The built-in video now has three sizes, sound, and a key frame every second: 2.9 MB in all.

@@ -28,3 +28,5 @@ Six public recordings from the androidx/media test data, ffmpeg 5.1, on a loaded
 | sowt-with-video.mov | 2,000 ms | 2,000 ms | 1.1 s |
 
 Time grows linearly: 1.9 s for 6 s of 1080p50 and 17.8 s for 60 s. Codecs are limited to four threads each, because the origin publishes live segments on the same host.
+
+Uploads now share the live path, which replaced the filters above; see `ingest-pipeline.md`.

@@ -38,10 +38,12 @@ final class AudioAligner {
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   private record Block(long timestampUs, long arrivalUs, byte[] samples) {}
 
-  private final long timeoutUs;
+  private final long minTimeoutUs;
+  private final long maxTimeoutUs;
   private final Deque<Block> pending = new ArrayDeque<>();
   private long nextTimestampUs;
   private long latestArrivalUs;
+  private long longestIntervalUs;
   private long writtenBytes;
   private boolean started;
 
@@ -54,9 +56,13 @@ final class AudioAligner {
   /** The offset of audio whose timestamps have jumped apart from the video's. */
   private @Nullable Long detachedOffsetUs;
 
-  /** {@code timeoutUs} is how long video waits for absent audio before silence replaces it. */
-  AudioAligner(long timeoutUs) {
-    this.timeoutUs = timeoutUs;
+  /**
+   * Video waits for absent audio for twice the longest interval between two arrivals, within these
+   * limits, before silence replaces it.
+   */
+  AudioAligner(long minTimeoutUs, long maxTimeoutUs) {
+    this.minTimeoutUs = minTimeoutUs;
+    this.maxTimeoutUs = maxTimeoutUs;
   }
 
   void addAudio(long timestampUs, byte[] samples, long videoEndUs) {
@@ -70,6 +76,9 @@ final class AudioAligner {
       if (pending.size() > MAX_PENDING_COUNT) {
         pending.remove();
       }
+    }
+    if (started && videoEndUs - latestArrivalUs < maxTimeoutUs) {
+      longestIntervalUs = Math.max(longestIntervalUs, videoEndUs - latestArrivalUs);
     }
     latestArrivalUs = videoEndUs;
     started = true;
@@ -102,11 +111,11 @@ final class AudioAligner {
   void writeAudio(VideoTimeline video, OutputStream output) throws IOException {
     writePendingBlocks(video, output);
     long endUs = video.getEndUs();
-    while (!pending.isEmpty() && endUs - getWaitStartUs() > timeoutUs) {
+    while (!pending.isEmpty() && endUs - getWaitStartUs() > maxTimeoutUs) {
       Block block = pending.element();
       long blockUs = block.timestampUs() + getNearestOffsetUs(block, video);
-      if (Math.abs(blockUs - endUs) > timeoutUs + MAX_SKEW_US) {
-        detachedOffsetUs = Math.max(soundEndUs, endUs - 2 * timeoutUs) - block.timestampUs();
+      if (Math.abs(blockUs - endUs) > maxTimeoutUs + MAX_SKEW_US) {
+        detachedOffsetUs = Math.max(soundEndUs, endUs - 2 * maxTimeoutUs) - block.timestampUs();
         writePendingBlocks(video, output);
       } else if (blockUs < getWrittenUs()) {
         pending.remove();
@@ -115,9 +124,9 @@ final class AudioAligner {
       }
     }
     writeSilence(
-        endUs - getWaitStartUs() > timeoutUs
+        endUs - getWaitStartUs() > getSilenceTimeoutUs()
             ? endUs + LOOKAHEAD_US
-            : endUs - timeoutUs - MAX_SKEW_US,
+            : endUs - maxTimeoutUs - MAX_SKEW_US,
         output);
   }
 
@@ -186,6 +195,12 @@ final class AudioAligner {
   private long getWaitStartUs() {
     return Math.max(
         soundEndUs, pending.isEmpty() ? latestArrivalUs : pending.element().arrivalUs());
+  }
+
+  private long getSilenceTimeoutUs() {
+    return pending.isEmpty() && longestIntervalUs > 0
+        ? Math.max(minTimeoutUs, Math.min(maxTimeoutUs, 2 * longestIntervalUs))
+        : maxTimeoutUs;
   }
 
   private boolean isCurrentOffset(long offsetUs) {

@@ -1,8 +1,11 @@
 package org.gareplay.server.ingest;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.gareplay.media.CaptureChunk;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +16,20 @@ import org.jspecify.annotations.Nullable;
  * thread may close it.
  */
 final class Pipeline implements AutoCloseable {
+  /** A short probe may not find the frame rate, which these pictures' timestamps then give. */
+  private static final int RATE_SAMPLE_PICTURE_COUNT = 5;
+
+  @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
+  private record HeldPicture(DecoderLog.Picture event, byte[] bytes) {}
+
   private final Input input;
   private final VideoFormat format;
   private final Decoder decoder;
   private final Synchroniser synchroniser;
   private final Map<ColourSpace, ColourConverter> converters = new HashMap<>();
+  private final Deque<HeldPicture> pictures = new ArrayDeque<>();
 
-  /** Starts with the first picture, which gives the frame rate; null if there was none. */
+  /** Starts once the frame rate is known; null if there was no picture. */
   private final CompletableFuture<@Nullable EncoderLadder> ladder = new CompletableFuture<>();
 
   private final CompletableFuture<@Nullable IOException> failure = new CompletableFuture<>();
@@ -72,6 +82,7 @@ final class Pipeline implements AutoCloseable {
       try {
         copyFrames();
       } finally {
+        writePictures();
         synchroniser.finishOutput();
       }
       failure.complete(
@@ -94,23 +105,42 @@ final class Pipeline implements AutoCloseable {
   private void copyFrames() throws IOException {
     for (Decoder.Frame frame = decoder.readFrame(); frame != null; frame = decoder.readFrame()) {
       if (frame.event() instanceof DecoderLog.Picture picture) {
-        addPicture(picture, frame.bytes());
+        converters
+            .computeIfAbsent(picture.colours(), ColourConverter::new)
+            .convertPicture(frame.bytes(), format.width(), format.height());
+        pictures.add(new HeldPicture(picture, frame.bytes()));
+        if (ladder.isDone()
+            || findDeclaredRate().isPresent()
+            || pictures.size() == RATE_SAMPLE_PICTURE_COUNT) {
+          writePictures();
+        }
       } else if (frame.event() instanceof DecoderLog.Sound sound) {
         synchroniser.addAudio(sound.timestampUs(), frame.bytes());
       }
     }
   }
 
-  private void addPicture(DecoderLog.Picture picture, byte[] bytes) throws IOException {
-    if (!ladder.isDone()) {
-      int framesPerSecond = format.chooseFramesPerSecond(picture.framesPerSecond());
+  private void writePictures() throws IOException {
+    if (!ladder.isDone() && !pictures.isEmpty()) {
+      int framesPerSecond = findDeclaredRate().orElseGet(this::measureRate);
       EncoderLadder encoders = new EncoderLadder(format, framesPerSecond, input.live());
       ladder.complete(encoders);
       synchroniser.startOutput(framesPerSecond, encoders::writePicture, encoders.getAudioInput());
     }
-    converters
-        .computeIfAbsent(picture.colours(), ColourConverter::new)
-        .convertPicture(bytes, format.width(), format.height());
-    synchroniser.addPicture(picture.timestampUs(), bytes);
+    for (HeldPicture picture = pictures.poll(); picture != null; picture = pictures.poll()) {
+      synchroniser.addPicture(picture.event().timestampUs(), picture.bytes());
+    }
+  }
+
+  private OptionalInt findDeclaredRate() {
+    return format.chooseFramesPerSecond(pictures.getFirst().event().framesPerSecond());
+  }
+
+  private int measureRate() {
+    double durationUs =
+        pictures.getLast().event().timestampUs() - pictures.getFirst().event().timestampUs();
+    return format
+        .chooseFramesPerSecond((pictures.size() - 1) * 1e6 / durationUs)
+        .orElse(VideoFormat.BASE_FRAMES_PER_SECOND);
   }
 }

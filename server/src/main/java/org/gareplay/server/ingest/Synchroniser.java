@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Synchroniser {
   /** Longer than the 350 ms of audio that an MPEG-TS muxer may collect in one packet. */
-  private static final long LIVE_AUDIO_TIMEOUT_US = 500_000;
+  private static final long MAX_LIVE_AUDIO_TIMEOUT_US = 500_000;
+
+  /** Covers the scheduling of ffmpeg's audio and video threads. */
+  private static final long MIN_LIVE_AUDIO_TIMEOUT_US = 150_000;
 
   /** Files interleave their tracks in pieces of about a second, and a wait costs nothing. */
   private static final long RECORDED_AUDIO_TIMEOUT_US = 3_000_000;
@@ -44,7 +47,10 @@ final class Synchroniser {
 
   Synchroniser(boolean live) {
     this.live = live;
-    audio = new AudioAligner(live ? LIVE_AUDIO_TIMEOUT_US : RECORDED_AUDIO_TIMEOUT_US);
+    audio =
+        live
+            ? new AudioAligner(MIN_LIVE_AUDIO_TIMEOUT_US, MAX_LIVE_AUDIO_TIMEOUT_US)
+            : new AudioAligner(RECORDED_AUDIO_TIMEOUT_US, RECORDED_AUDIO_TIMEOUT_US);
   }
 
   /** Must precede the first picture; audio may come earlier. */

@@ -2,6 +2,7 @@ package org.gareplay.server.ingest;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.gareplay.media.Packager;
 import org.gareplay.media.StreamFormat;
 
@@ -89,18 +90,18 @@ public record VideoFormat(int width, int height, StreamFormat stream, int maxFra
     return renditionKbps - audioKbps - CONTAINER_KBPS;
   }
 
-  /** Keeps 25, 30, 50 and 60, or else halves or doubles them. Any other rate becomes 30. */
-  int chooseFramesPerSecond(double sourceRate) {
+  /** Keeps 25, 30, 50 and 60, or else halves or doubles them. Empty for any other rate. */
+  OptionalInt chooseFramesPerSecond(double sourceRate) {
     for (double factor : new double[] {1, 0.5, 2}) {
       for (int rate : new int[] {25, 30, 50, 60}) {
-        if (Math.abs(factor * sourceRate - rate) < 0.02 * rate
+        if (Math.abs(factor * sourceRate - rate) < 0.03 * rate
             && rate <= maxFramesPerSecond
             && Packager.hasWholeFrames(stream, rate)) {
-          return rate;
+          return OptionalInt.of(rate);
         }
       }
     }
-    return BASE_FRAMES_PER_SECOND;
+    return OptionalInt.empty();
   }
 
   /** Keeps the bits per pixel of a rendition near those of the top rendition. */

@@ -91,6 +91,16 @@ class CameraTest {
     }
   }
 
+  @Test
+  void measuresFrameRateThatSourceDoesNotDeclare() throws IOException {
+    CameraInput input =
+        new CameraInput("color=s=64x36:r=1000,select=not(mod(n\\,40))", "lavfi", false);
+    try (Camera camera = FfmpegCamera.open(input, FORMAT)) {
+      Recording recording = Recording.readSegments(FORMAT.stream(), camera::readChunk, 1);
+      assertThat(readBrightnesses(recording.toMp4())).hasSize(2 * 25);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"1,#.", "2,.#", "0,.."})
   void selectsAudioTrack(int track, String expectedSound) throws IOException {

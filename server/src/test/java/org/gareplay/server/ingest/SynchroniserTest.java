@@ -32,6 +32,7 @@ class SynchroniserTest {
   private LongUnaryOperator audioClock = timeUs -> timeUs;
   private LongPredicate audioPresent = timeUs -> true;
   private long audioDelayUs;
+  private int picturesPerAudioPacket = 1;
   private ByteBuffer audioOutput = ByteBuffer.allocate(0);
 
   @ParameterizedTest
@@ -41,7 +42,7 @@ class SynchroniserTest {
     audioPresent = timeUs -> timeUs < fromSecond * SECOND_US || timeUs >= toSecond * SECOND_US;
     playSource();
     assertEveryPictureOnce();
-    assertThat(audioLagsMs).allMatch(lagMs -> lagMs < 600);
+    assertThat(audioLagsMs).allMatch(lagMs -> lagMs < (fromSecond == 0 ? 600 : 200));
     assertThat(audioLagsMs.subList(30 * fromSecond + 20, FRAME_COUNT))
         .allMatch(lagMs -> lagMs < 50);
     for (long timeMs = 250; timeMs < 29_800; timeMs += 500) {
@@ -90,6 +91,15 @@ class SynchroniserTest {
   }
 
   @Test
+  void waitsForAudioThatArrivesInLargePackets() throws IOException {
+    picturesPerAudioPacket = 11;
+    playSource();
+    for (long timeMs = 0; timeMs < 29_500; timeMs += 20) {
+      assertSoundInSync(timeMs, 15);
+    }
+  }
+
+  @Test
   void jitterNeitherRepeatsPicturesNorBreaksSound() throws IOException {
     Random random = new Random(1);
     videoClock = timeUs -> timeUs + random.nextInt(15_000);
@@ -110,7 +120,8 @@ class SynchroniserTest {
     for (int index = 0; index < FRAME_COUNT; index++) {
       long nowUs = index * SECOND_US / 30;
       long blockUs;
-      while ((blockUs = sampleCount * SECOND_US / SAMPLE_RATE) + audioDelayUs <= nowUs) {
+      while (index % picturesPerAudioPacket == 0
+          && (blockUs = sampleCount * SECOND_US / SAMPLE_RATE) + audioDelayUs <= nowUs) {
         if (audioPresent.test(blockUs)) {
           synchroniser.addAudio(audioClock.applyAsLong(blockUs), createBlock(blockUs));
         }
