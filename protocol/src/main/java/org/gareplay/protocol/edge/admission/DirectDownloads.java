@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.admission;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
@@ -42,6 +44,10 @@ public final class DirectDownloads {
   private final TokenBucket visitorAllowance = new TokenBucket();
   private final TokenBucket liveAllowance = new TokenBucket();
   private final TokenBucket totalAllowance = new TokenBucket();
+
+  /** The phones that are asking for missed live segments, and when each last did. */
+  private final Map<Integer, Long> recoveryTimesUs = new HashMap<>();
+
   private double liveBytesPerSecond;
   private double totalBytesPerSecond;
 
@@ -67,7 +73,7 @@ public final class DirectDownloads {
   public void serveRequest(
       long nowUs, Session session, boolean supplied, UplinkMessage.SymbolRequest request) {
     int sentBytes = 0;
-    if (isAdmitted(nowUs, session, supplied)) {
+    if (isAdmitted(nowUs, session, supplied, request.segment())) {
       int keyBytes = serveLayer(nowUs, session, supplied, request, true);
       sentBytes =
           keyBytes < 0
@@ -82,19 +88,37 @@ public final class DirectDownloads {
     }
   }
 
-  private boolean isAdmitted(long nowUs, Session session, boolean supplied) {
+  private boolean isAdmitted(long nowUs, Session session, boolean supplied, SegmentId segment) {
+    boolean recovery =
+        segment.rendition() == 0
+            && catalogue.getDirectory().getRank(segment.streamId()) >= 0
+            && !isLive(nowUs, segment);
+    recoveryTimesUs.values().removeIf(atUs -> nowUs - atUs > 1e6 * BURST_SECONDS);
+    if (recovery) {
+      recoveryTimesUs.put(session.phoneId, nowUs);
+    }
+    // Many small live downloads would otherwise hold every slot, and recovery is a promise.
+    double awaitedCount =
+        recoveryTimesUs.containsKey(session.phoneId)
+            ? 0
+            : downloaders.countAwaitedSlots(recoveryTimesUs.keySet());
     boolean overdue =
         session.isStatusPending()
             && nowUs - session.statusRequestedAtUs > session.roundTrip.getTimeoutUs();
     return supplied
         || (!overdue
-            && downloaders.canAdmitOptional(session.phoneId)
+            && downloaders.canAdmitOptional(session.phoneId, awaitedCount)
             && (!session.visitor
                 || visitorAllowance.tryTake(
                     nowUs,
                     1,
                     VISITOR_DOWNLOADS_PER_SECOND,
                     BURST_SECONDS * VISITOR_DOWNLOADS_PER_SECOND)));
+  }
+
+  private boolean isLive(long nowUs, SegmentId segment) {
+    Manifest manifest = catalogue.findManifestFor(segment);
+    return manifest == null || 1000 * manifest.deadlineMs() > nowUs;
   }
 
   /** Returns the bytes sent, or -1 for a refusal. Part of a live layer would be of no use. */
@@ -104,8 +128,7 @@ public final class DirectDownloads {
       boolean supplied,
       UplinkMessage.SymbolRequest request,
       boolean keyLayer) {
-    Manifest manifest = catalogue.findManifestFor(request.segment());
-    boolean live = manifest == null || 1000 * manifest.deadlineMs() > nowUs;
+    boolean live = isLive(nowUs, request.segment());
     // A long download, or any on a link with a queue, would hold up the stripes that it relays.
     long queueUs = session.roundTrip.getSmoothedUs() - session.roundTrip.getMinimumUs();
     if (supplied && session.roundTrip.hasSample() && queueUs > Session.CONGESTION_LAG_US / 3) {

@@ -3,6 +3,7 @@ package org.gareplay.protocol.edge.admission;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 
@@ -69,7 +70,18 @@ public final class DownloaderBudget {
 
   /** Returns whether the phone may download directly or take over in a planned handover. */
   public boolean canAdmitOptional(int phoneId) {
-    return fitsLimit(phoneId, settledLimit * (1 - RESERVED_SHARE));
+    return canAdmitOptional(phoneId, 0);
+  }
+
+  /** Like {@link #canAdmitOptional(int)}, but leaves {@code awaitedCount} slots to others. */
+  boolean canAdmitOptional(int phoneId, double awaitedCount) {
+    return fitsLimit(phoneId, settledLimit * (1 - RESERVED_SHARE) - awaitedCount);
+  }
+
+  /** Returns how many of {@code phoneIds} lack a slot, as far as half of the limit holds them. */
+  double countAwaitedSlots(Set<Integer> phoneIds) {
+    long heldCount = phoneIds.stream().filter(slotsByPhoneId::containsKey).count();
+    return Math.max(0, Math.min(phoneIds.size(), settledLimit / 2) - heldCount);
   }
 
   /** Counts the phone until {@link #endDownload}. */

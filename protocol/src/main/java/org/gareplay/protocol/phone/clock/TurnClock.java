@@ -34,8 +34,9 @@ final class TurnClock {
     return Math.max(provenUs, decay(nowUs, secondUs));
   }
 
-  /** Returns the offset that all listeners find; before two senders are heard, the proven one. */
+  /** Returns the offset that all listeners find: the second highest, or else the only sender's. */
   double getAgreedOffsetUs(long nowUs, double provenUs) {
-    return Double.isInfinite(secondUs) ? provenUs : decay(nowUs, secondUs);
+    double agreedUs = Double.isInfinite(secondUs) ? firstUs : secondUs;
+    return Double.isInfinite(agreedUs) ? provenUs : decay(nowUs, agreedUs);
   }
 }

@@ -114,6 +114,10 @@ public final class SegmentCache {
 
   /** Returns any rendition's manifest that {@linkplain Manifest#covers covers} the number. */
   public @Nullable Manifest findManifestFor(SegmentId id) {
+    SegmentState exact = segments.get(id);
+    if (exact != null && exact.manifestRecord != null) {
+      return exact.getManifest();
+    }
     for (SegmentState segment : listSegmentsFrom(id)) {
       Manifest manifest = segment.getManifest();
       if (manifest != null) {

@@ -116,6 +116,14 @@ class ProtocolClockTest {
   }
 
   @Test
+  void shouldFollowOnlyHeadInRange() {
+    addRoundTrip(150_000, 150_000, OFFSET_US);
+    overhearClocks(1, -110_000);
+
+    assertThat(getTurnErrorUs()).isCloseTo(-110_000, within(100L));
+  }
+
+  @Test
   void shouldPassOnOnlyClockThatTwoSendersShow() {
     addRoundTrip(25_000, 25_000, OFFSET_US);
     overhearClocks(1, -1000, -22_000);
