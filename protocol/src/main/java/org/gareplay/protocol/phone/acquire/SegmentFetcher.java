@@ -96,6 +96,11 @@ public final class SegmentFetcher {
     return request != null && timer.getNowUs() - request.heardAtUs < 4 * RENEWAL_US;
   }
 
+  /** Returns whether the segments arrive more slowly than they play. */
+  public boolean isLate() {
+    return late;
+  }
+
   public long getRequestDueUs() {
     return Math.min(need.radioDueUs, copyDueUs);
   }

@@ -25,7 +25,7 @@ final class ClipRequest {
     this.isRequested = isRequested;
   }
 
-  /** Delivers what is ready, and returns the remaining segments in their selected renditions. */
+  /** Delivers what is ready, and returns the remaining segments in their selected renditions. A {@code replayKbps} of 0 selects the lowest one of what is not cached. */
   List<SegmentId> deliverSegments(
       long nowUs, ClipEntry clip, int replayKbps, PhoneListener listener) {
     List<SegmentId> ids = listRemaining(clip, replayKbps);
@@ -71,7 +71,7 @@ final class ClipRequest {
     }
     int fitting = format.getRenditionCount() - 1;
     for (int rendition = fitting; rendition >= 0; rendition--) {
-      if (isRequested.test(id.withRendition(rendition))) {
+      if (replayKbps > 0 && isRequested.test(id.withRendition(rendition))) {
         return rendition;
       }
       fitting = format.renditionKbps().get(rendition) <= replayKbps ? rendition : fitting;

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone.playout;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -115,9 +116,14 @@ public final class ReplayPlayout {
     fetches.clear();
     fetchedMs = 0;
     clipRequests.entrySet().removeIf(entry -> serveClip(entry.getKey(), entry.getValue()));
+    int clipFetchCount = fetches.size();
     // Recovery keeps a quarter of the window while clips are loading.
     fetchedMs = fetches.isEmpty() ? FETCH_WINDOW_MS / 4 : 3 * FETCH_WINDOW_MS / 4;
     serveMissedSegments();
+    if (fetcher.isLate() && timer.getNowUs() / 1000 / StreamFormat.MAX_SEGMENT_MS % 2 == 0) {
+      // Members and the edge serve only the front of the list, so clips and recovery alternate.
+      Collections.rotate(fetches, -clipFetchCount);
+    }
     fetcher.fetchSegments(new ArrayList<>(fetches));
     pollDueUs =
         clipRequests.isEmpty() && missedSegments.isEmpty()
@@ -137,7 +143,7 @@ public final class ReplayPlayout {
       return true;
     }
     List<SegmentId> remaining =
-        request.deliverSegments(timer.getNowUs(), clip, replayKbps, listener);
+        request.deliverSegments(timer.getNowUs(), clip, fetcher.isLate() ? 0 : replayKbps, listener);
     remaining.forEach(id -> needSegment(id, clip.format()));
     return remaining.isEmpty();
   }
