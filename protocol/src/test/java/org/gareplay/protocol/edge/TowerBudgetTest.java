@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.radio.Deficit;
@@ -70,6 +71,25 @@ class TowerBudgetTest {
                 assertThat(phone.playouts)
                     .map(TestPhone.Playout::segment)
                     .containsExactly(0, 1, 2, 3, 4));
+  }
+
+  @Test
+  void shouldAdmitRecoveryWhileLiveDownloadsCompeteForSlots() {
+    edge.setCapacity(TestNetwork.RADIO, 100, 8);
+    network.origin.format = new StreamFormat(200, 200, List.of(4000));
+    network.origin.publishDirectory(false);
+    network.enrolMembers(40);
+    network.streamSegments(20);
+    TestPhone returning = network.addPhone(network.createConfig(0, 16 << 20));
+    returning.setDutyLimits(TestPhone.NO_HEAD_DUTY);
+    network.repeatTask(
+        200_000, () -> network.origin.publishSegment(network.origin.captureSegment()));
+    network.runFor(4 * SECOND_US);
+
+    returning.requestSegments(0, 19);
+    network.runFor(10 * SECOND_US);
+
+    assertThat(returning.fetchedSegments).hasSize(20);
   }
 
   @Test

@@ -181,7 +181,7 @@ class LivePlayoutTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"400, 200", "600, 400", "2000, 600"})
+  @CsvSource({"400, 200", "400, 280", "600, 400", "600, 450", "2000, 600"})
   void shouldNotSkipUnpublishedSegmentOnSlowLink(int playoutDelayMs, int roundTripMs) {
     origin.playoutDelayMs = playoutDelayMs;
     phone.receiveRecord(origin.publishDirectory(false));

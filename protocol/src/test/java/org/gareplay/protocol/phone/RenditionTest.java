@@ -17,6 +17,8 @@ import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A stream of three renditions, with a key frame in every third segment of 200 ms. */
 class RenditionTest {
@@ -123,6 +125,29 @@ class RenditionTest {
     network.runFor(3 * SECOND_US);
 
     assertThat(phone.fetchedClipRenditions).containsExactly(2, 2, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 0", "2500, 1", "100, 2"})
+  void shouldRequestBestRenditionWithinAdvertisedBitrate(int replayKbps, int expectedRendition) {
+    phone.receiveRecord(origin.publishClip("goal", origin.uploadSegments(3)));
+    phone.receiveFromHead(new FrameBody.Beacon(true, 0, 0, replayKbps));
+    phone.requestClip("goal");
+    network.runFor(SECOND_US);
+
+    assertThat(phone.listBroadcasts(FrameBody.ReplayRequest.class))
+        .flatMap(FrameBody.ReplayRequest::parts)
+        .map(part -> part.segment().rendition())
+        .containsOnly(expectedRendition);
+  }
+
+  @Test
+  void shouldFallBackToLowestRenditionOfClipThatArrivesLate() {
+    phone.receiveRecord(origin.publishClip("goal", origin.uploadSegments(60)));
+    phone.requestClip("goal");
+    network.runFor(30 * SECOND_US);
+
+    assertThat(phone.fetchedClipRenditions).hasSize(60).contains(2);
   }
 
   @Test

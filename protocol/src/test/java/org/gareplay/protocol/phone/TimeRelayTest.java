@@ -96,6 +96,24 @@ class TimeRelayTest {
         .isCloseTo(defect.equals("none") ? 0 : -RECORD_AGE_US, within(5000L));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {400, 900, 1500})
+  void shouldNotPlayLateAfterDelayedProof(int delayMs) {
+    Ticket ticket = network.createConfig(0, 1).ticket();
+    TestPhone phone = startUncoveredPhone();
+    long nonce = phone.listBroadcasts(FrameBody.TimeRequest.class).get(0).nonce();
+    long timeUs = network.getNowUs();
+    TestSegment segment = network.origin.captureSegment();
+    network.runFor(1000L * delayMs);
+    phone.receiveFromMember(
+        new FrameBody.TimeProof(nonce, timeUs, ticket.computeTimeMac(nonce, timeUs)));
+    network.runFor(SEGMENT_US + SECOND_US / 10 - 1000L * delayMs);
+    phone.receiveSegment(segment, 0);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsOnly(Outcome.SKIPPED);
+  }
+
   @Test
   void shouldSetClockThroughHeadOnSlowTower() {
     network.enrolViewers(5).forEach(head -> head.downlinkDelayUs = 400_000);

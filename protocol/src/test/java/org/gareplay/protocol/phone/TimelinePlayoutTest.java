@@ -67,6 +67,16 @@ class TimelinePlayoutTest {
   }
 
   @Test
+  void shouldReportNothingAfterLastSegmentWithoutTowerLink() {
+    startStream(2000);
+    phone.towerConnected = false;
+    origin.publishSegment(origin.captureSegment(LIVE_ID, 12_000, true));
+    network.runFor(10 * SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
   void shouldSkipUnheardBacklogByDeadline() {
     startStream(2000);
     network.runFor(40 * SECOND_US);

@@ -25,7 +25,10 @@ final class ClipRequest {
     this.isRequested = isRequested;
   }
 
-  /** Delivers what is ready, and returns the remaining segments in their selected renditions. A {@code replayKbps} of 0 selects the lowest one of what is not cached. */
+  /**
+   * Delivers what is ready, and returns the remaining segments in their selected renditions. A
+   * {@code replayKbps} of 0 selects the lowest one of what is not cached.
+   */
   List<SegmentId> deliverSegments(
       long nowUs, ClipEntry clip, int replayKbps, PhoneListener listener) {
     List<SegmentId> ids = listRemaining(clip, replayKbps);

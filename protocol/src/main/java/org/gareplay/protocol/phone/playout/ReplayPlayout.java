@@ -1,7 +1,7 @@
 package org.gareplay.protocol.phone.playout;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -143,7 +143,8 @@ public final class ReplayPlayout {
       return true;
     }
     List<SegmentId> remaining =
-        request.deliverSegments(timer.getNowUs(), clip, fetcher.isLate() ? 0 : replayKbps, listener);
+        request.deliverSegments(
+            timer.getNowUs(), clip, fetcher.isLate() ? 0 : replayKbps, listener);
     remaining.forEach(id -> needSegment(id, clip.format()));
     return remaining.isEmpty();
   }
