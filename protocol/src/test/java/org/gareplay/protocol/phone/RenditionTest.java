@@ -143,11 +143,12 @@ class RenditionTest {
 
   @Test
   void shouldFallBackToLowestRenditionOfClipThatArrivesLate() {
+    network.edges.get(0).setCapacity(TestNetwork.RADIO, 1, 25);
     phone.receiveRecord(origin.publishClip("goal", origin.uploadSegments(60)));
     phone.requestClip("goal");
-    network.runFor(30 * SECOND_US);
+    network.runFor(60 * SECOND_US);
 
-    assertThat(phone.fetchedClipRenditions).hasSize(60).contains(2);
+    assertThat(phone.fetchedClipRenditions).hasSize(60).endsWith(2, 2, 2);
   }
 
   @Test
