@@ -16,22 +16,23 @@ import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.MulticastRadio;
 import org.gareplay.client.Radio;
 import org.gareplay.client.VenueProfile;
-import org.gareplay.protocol.phone.Outcome;
-import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PlayedSegment;
+import org.gareplay.protocol.phone.RenditionListener;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.ClipEntry;
 
 /**
  * An application on the public client API that prints each callback as a JSON line. Arguments:
- * PROFILE_FILE TICKET RADIO_URI CACHE_DIRECTORY. Input lines: "clip NAME" or "segment NUMBER".
+ * PROFILE_FILE TICKET RADIO_URI CACHE_DIRECTORY. Input lines: "clip NAME", "segment NUMBER", or
+ * "cut DURATION_MS", which discards the frames that the phone sends.
  */
-final class PhoneProbe implements PhoneListener {
+final class PhoneProbe implements RenditionListener {
   private static final String STREAM = "live";
 
   public static void main(String[] arguments) throws IOException {
     VenueProfile venue = VenueProfile.parseProfile(Files.readString(Path.of(arguments[0])));
-    Radio radio = new LossyRadio(MulticastRadio.openRadio(URI.create(arguments[2])));
+    LossyRadio radio = new LossyRadio(MulticastRadio.openRadio(URI.create(arguments[2])));
     Thread stallMonitor = new Thread(PhoneProbe::monitorStalls);
     stallMonitor.setDaemon(true);
     stallMonitor.start();
@@ -42,13 +43,15 @@ final class PhoneProbe implements PhoneListener {
       printEvent("subscribed", "\"stream\":\"%s\"", STREAM);
       new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
           .lines()
-          .forEach(line -> submitRequest(client, line.split(" ", 2)));
+          .forEach(line -> executeCommand(client, radio, line.split(" ", 2)));
     }
   }
 
-  private static void submitRequest(GaReplayClient client, String[] words) {
+  private static void executeCommand(GaReplayClient client, LossyRadio radio, String[] words) {
     if (words[0].equals("clip")) {
       client.requestClip(words[1]);
+    } else if (words[0].equals("cut")) {
+      radio.cutUntilMs = System.currentTimeMillis() + Long.parseLong(words[1]);
     } else {
       int segment = Integer.parseInt(words[1]);
       client.requestSegments(STREAM, segment, segment);
@@ -88,15 +91,20 @@ final class PhoneProbe implements PhoneListener {
   }
 
   @Override
-  public void onSegmentPlayed(
-      String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+  public void onSegmentPlayed(PlayedSegment played) {
     printEvent(
         "played",
-        "\"stream\":\"%s\",\"segment\":%d,\"outcome\":\"%s\",\"sha256\":\"%s\"",
-        stream,
-        segment,
-        outcome.name().toLowerCase(Locale.ROOT),
-        bytes);
+        "\"stream\":\"%s\",\"segment\":%d,\"outcome\":\"%s\",\"rendition\":%d,\"sha256\":\"%s\"",
+        played.stream(),
+        played.number(),
+        played.outcome().name().toLowerCase(Locale.ROOT),
+        played.rendition(),
+        played.bytes());
+  }
+
+  @Override
+  public void onSegmentUnused(String stream, int segment) {
+    printEvent("unused", "\"stream\":\"%s\",\"segment\":%d", stream, segment);
   }
 
   @Override
@@ -106,9 +114,9 @@ final class PhoneProbe implements PhoneListener {
   }
 
   @Override
-  public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
-    String format = "\"clip\":\"%s\",\"segment\":%d,\"sha256\":\"%s\"";
-    printEvent("fetched", format, clip.name(), index, bytes);
+  public void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
+    String format = "\"clip\":\"%s\",\"segment\":%d,\"rendition\":%d,\"sha256\":\"%s\"";
+    printEvent("fetched", format, clip.name(), index, rendition, bytes);
   }
 
   @Override
@@ -121,13 +129,15 @@ final class PhoneProbe implements PhoneListener {
     printEvent("failed", "\"cause\":\"%s\"", failure);
   }
 
-  /** Drops 20 % of the received frames, and reports when the phone sends video as a head. */
+  /** Drops 20 % of the received frames, and reports the video that the phone sends as a head. */
   private static final class LossyRadio implements Radio {
     /** The second byte of a frame: the head flag and the type of video data. */
     private static final byte HEAD_VIDEO = (byte) 0x81;
 
     private final Radio radio;
     private long reportedAtMs;
+    private long headByteCount;
+    volatile long cutUntilMs;
 
     LossyRadio(Radio radio) {
       this.radio = radio;
@@ -145,10 +155,18 @@ final class PhoneProbe implements PhoneListener {
 
     @Override
     public void sendFrame(byte[] frame, Rate rate, int powerDbm) {
+      long nowMs = System.currentTimeMillis();
+      if (nowMs < cutUntilMs) {
+        return;
+      }
       radio.sendFrame(frame, rate, powerDbm);
-      if (frame[1] == HEAD_VIDEO && System.currentTimeMillis() - reportedAtMs >= 200) {
-        reportedAtMs = System.currentTimeMillis();
-        printEvent("transmitted", "\"bytes\":%d", frame.length);
+      if (frame[1] != HEAD_VIDEO) {
+        return;
+      }
+      headByteCount += frame.length;
+      if (nowMs - reportedAtMs >= 100) {
+        reportedAtMs = nowMs;
+        printEvent("transmitted", "\"total_bytes\":%d", headByteCount);
       }
     }
 

@@ -1,11 +1,21 @@
 // Usage: node check-processes.js RECORD_FILE. Checks the record, then corrupted copies of it.
 import process from "node:process";
-import { checkMutations, groupItems, printViolations, readJsonLines, removeEvents, selectEvents } from "./common.js";
+import {
+  checkMutations,
+  findEvent,
+  groupItems,
+  hasMotion,
+  printViolations,
+  readJsonLines,
+  removeEvents,
+  selectEvents,
+} from "./common.js";
 import { checkRecord, listFailovers, listScoredSegments } from "./process-rules.js";
 
-/** Returns the last event that has all of `fields`. */
-function findEvent(events, fields) {
-  return events.findLast((event) => Object.entries(fields).every(([name, value]) => event[name] === value)) ?? {};
+/** Returns the events of `type` in the first fault that must cost no video. */
+function selectToleratedEvents(events, type) {
+  const [{ start_ms: startMs, t_ms: endMs } = {}] = selectEvents(events, "tolerated");
+  return selectEvents(events, type).filter(({ t_ms }) => t_ms > startMs && t_ms < endMs);
 }
 
 const FULL = { outcome: "full" };
@@ -15,8 +25,8 @@ const MUTATIONS = [
   ["integrity", (events) => (findEvent(events, { event: "fetched" }).sha256 = "00")],
   ["integrity", (events) => (findEvent(events, { final: true }).sha256 = "00")],
   ["lost-segment", (events) => (findEvent(events, { final: true }).status = 404)],
-  ["continuity", (events) => findEvent(events, { final: true }).sequences?.shift()],
-  ["stale-read", (events) => (findEvent(events, { event: "listed" }).count = 1)],
+  ["continuity", (events) => (findEvent(events, { final: true }).sequences = [-1])],
+  ["stale-read", (events) => (findEvent(events, { event: "listed" }).segment = 1)],
   ["read-own-write", (events) => (findEvent(events, { event: "cut", status: 200 }).read_status = 404)],
   ["lost-clip", (events) => (findEvent(events, { state: "withdrawn" }).state = "published")],
   [
@@ -36,6 +46,24 @@ const MUTATIONS = [
   ["order", (events) => events.push({ ...findEvent(events, FULL) })],
   ["late-outcome", (events) => (findEvent(events, FULL).t_ms += 5000)],
   ["failover", (events) => removeEvents(events, ({ event }) => event === "transmitted")],
+  ["failover", (events) => selectEvents(events, "transmitted").forEach((event) => (event.total_bytes = -event.t_ms))],
+  ["integrity", (events) => Object.assign(findEvent(events, FULL), { outcome: "reduced", rendition: 1 })],
+  ["integrity", (events) => (findEvent(events, { event: "manifest", rendition: 3 }).sha256 = "00")],
+  ["rendition", (events) => (findEvent(events, FULL).outcome = "reduced")],
+  ["lost-segment", (events) => (findEvent(events, { final: true, rendition: 5 }).event = "removed")],
+  ["false-gap", (events) => events.push({ ...findEvent(events, FULL), event: "unused" })],
+  ["lost-future", (events) => Object.assign(findEvent(events, FULL), { outcome: "skipped", t_ms: events[0].t_ms })],
+  ["match-time", (events) => selectToleratedEvents(events, "saved").forEach((event) => (event.deadline_ms += 3000))],
+  ["match-time", (events) => selectEvents(events, "saved").forEach((event) => (event.deadline_ms -= 3000))],
+  ["publish-lag", (events) => selectToleratedEvents(events, "saved").forEach((event) => (event.t_ms += 1000))],
+  ["stall", (events) => selectToleratedEvents(events, "played").forEach((event) => (event.outcome = "skipped"))],
+  ["skew", (events) => (findEvent(events, { event: "skew_queried" }).status_output = "")],
+  ["reconnect", (events) => removeEvents(events, ({ event }) => event === "relayed")],
+  ["failure", (events) => events.push({ ...events.at(-1), event: "failed" })],
+];
+const SHORT_SEGMENT_MUTATION = [
+  "reference",
+  (events) => removeEvents(events, (event) => hasMotion(event) && event.segment % 7 === 0),
 ];
 
 function formatCounts(items, getKey) {
@@ -53,9 +81,10 @@ const operations = selectEvents(
   "rotated",
   "requested",
   "fetched",
+  "unused",
 );
 console.log(
-  `processes: ${formatCounts(operations, ({ event, status }) => (status === undefined ? event : `${event} (${status})`))}`,
+  `${formatCounts(operations, ({ event, status }) => (status === undefined ? event : `${event} (${status})`))}`,
 );
 console.log(`  scored: ${formatCounts(listScoredSegments(events), ({ play }) => play?.outcome ?? "missing")}`);
 console.log(
@@ -67,6 +96,8 @@ const peakLoad = Math.max(0, ...selectEvents(events, "load").map((event) => even
 const drainMs = findEvent(events, { event: "fetched" }).t_ms - findEvent(events, { event: "faults_ended" }).t_ms;
 console.log(`  last request served ${drainMs} ms after the faults; peak load ${peakLoad.toFixed(1)} per core`);
 if (peakLoad > 1) console.log("  The host was overloaded; repeat late-outcome and failover violations on an idle one.");
-const violations = [...checkRecord(events), ...checkMutations(events, MUTATIONS, checkRecord)];
+const hasShortSegments = findEvent(events, { event: "configured" }).segment_ms < 2000;
+const mutations = hasShortSegments ? [...MUTATIONS, SHORT_SEGMENT_MUTATION] : MUTATIONS;
+const violations = checkRecord(events).concat(checkMutations(events, mutations, checkRecord));
 printViolations(violations);
 process.exitCode = violations.length ? 1 : 0;

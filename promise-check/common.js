@@ -3,6 +3,8 @@ import { readFileSync } from "node:fs";
 
 export const DEADLINE_TOLERANCE_MS = 100;
 export const FAILOVER_LIMIT_MS = 1000;
+/** The lowest share of the lost head's rate that docs/emulator.md accepts from a replacement. */
+export const MIN_HEAD_SHARE = 1 / 16;
 
 export function readJson(path) {
   return JSON.parse(readFileSync(path, "utf8"));
@@ -13,6 +15,11 @@ export function readJsonLines(path) {
     .split("\n")
     .filter(Boolean)
     .map((line) => JSON.parse(line));
+}
+
+/** Returns the last event that has all of `fields`, or an object that is not in `events`. */
+export function findEvent(events, fields) {
+  return events.findLast((event) => Object.entries(fields).every(([name, value]) => event[name] === value)) ?? {};
 }
 
 export function selectEvents(events, ...types) {
@@ -34,6 +41,40 @@ export function getSegmentKey(event) {
   return `${event.clip === undefined ? event.stream : `clip:${event.clip}`}/${event.segment}`;
 }
 
+export function hasMotion(play) {
+  return play?.outcome === "full" || play?.outcome === "reduced";
+}
+
+/** `full` and recovery mean rendition 0, and `reduced` means any other. */
+export function hasWrongRendition({ event, stream, outcome, rendition }) {
+  if (outcome === "reduced") return !rendition;
+  return rendition > 0 && (outcome === "full" || (event === "fetched" && stream !== undefined));
+}
+
+/** Selects a cut from one stream's `segments`: it starts at a key frame and omits unused numbers. */
+export function listClipSegments(segments, first, last) {
+  const candidates = segments.filter(({ segment }) => segment <= last);
+  const firstIndex = candidates.findIndex(({ segment }) => segment >= first);
+  return candidates.slice(candidates.findLastIndex(({ key_frame }, index) => key_frame && index <= firstIndex));
+}
+
+/** Returns whether `play` may follow `previous` although its segment has no key frame. */
+export function hasReferenceFrames(play, previous) {
+  return hasMotion(previous) && previous.segment === play.segment - 1 && previous.rendition === play.rendition;
+}
+
+/**
+ * Returns whether a phone had to skip a segment that was not published yet. No phone can tell a silent origin from
+ * one that it does not reach, so it skips on schedule while a fault of the origin has stopped all publication.
+ */
+export function isForcedSkip(skipMs, capturedMs, playoutDelayMs, originFaultsMs, publicationsMs) {
+  const silenceStartMs = publicationsMs.findLast((timeMs) => timeMs < skipMs - playoutDelayMs) ?? 0;
+  return (
+    skipMs >= capturedMs + playoutDelayMs - 2 * DEADLINE_TOLERANCE_MS &&
+    originFaultsMs.some((faultMs) => faultMs <= skipMs && faultMs >= silenceStartMs - DEADLINE_TOLERANCE_MS)
+  );
+}
+
 /** Maps each segment key to the first event of `type` for that segment. */
 export function indexSegments(events, type) {
   return new Map(
@@ -52,14 +93,14 @@ export function printViolations(violations) {
 }
 
 /**
- * Applies each of `mutations`, a list of [rule, mutateEvents], to a copy of `events`. Returns a
+ * Applies each of `mutations`, a list of [rule, mutateEvents], to shallow copies of `events`. Returns a
  * violation for each mutation after which `checkEvents` reports no additional violation of its rule.
  */
 export function checkMutations(events, mutations, checkEvents) {
   const baseline = checkEvents(events);
   const countRule = (violations, rule) => violations.filter(([name]) => name === rule).length;
   const undetected = mutations.filter(([rule, mutateEvents]) => {
-    const copy = structuredClone(events);
+    const copy = events.map((event) => ({ ...event }));
     mutateEvents(copy);
     copy.sort((left, right) => left.t_ms - right.t_ms);
     return countRule(checkEvents(copy), rule) <= countRule(baseline, rule);

@@ -2,24 +2,25 @@
 // The harness's own judgements (head_lost, failover_clock) are ignored.
 import {
   DEADLINE_TOLERANCE_MS,
-  FAILOVER_LIMIT_MS,
   getSegmentKey,
   groupItems,
+  hasMotion,
+  hasReferenceFrames,
+  hasWrongRendition,
   indexSegments,
+  isForcedSkip,
+  listClipSegments,
   selectEvents,
 } from "./common.js";
-
+import { checkFailover } from "./failover-rules.js";
 
 /** A request has no promised duration; it must be served if the run continues for this long. */
 const REQUEST_TIMEOUT_MS = 25_000;
 const STEADY_STATE_MS = 16_000;
+const PUBLISH_LAG_LIMIT_MS = 100;
 
 function getCaptureStartMs(capture) {
   return capture.t_ms - capture.duration_ms;
-}
-
-function hasMotion(play) {
-  return play?.outcome === "full" || play?.outcome === "reduced";
 }
 
 function getDeliveryKey(event) {
@@ -67,17 +68,25 @@ export function listScoredSegments(events, scenario) {
   });
 }
 
+function listClipSources(events, { from }, { segment_sha256: hashes, renditions }) {
+  if (!from) {
+    return hashes.map((sha256, index) => ({
+      sha256,
+      renditions: renditions.map((rendition) => ({ sha256: rendition.segment_sha256[index] })),
+    }));
+  }
+  const captures = selectEvents(events, "captured").filter(({ stream }) => stream === from.stream);
+  return listClipSegments(captures, from.first, from.last);
+}
+
 function* checkIntegrity(events, scenario) {
   const sources = indexSegments(events, "captured");
   const publications = indexSegments(events, "published");
-  for (const { clip, segment_sha256: hashes, renditions } of selectEvents(events, "clip_published")) {
-    const { from } = scenario.clips.find(({ name }) => name === clip);
-    hashes.forEach((sha256, segment) => {
-      const source = from
-        ? [...sources.values()].find((capture) => capture?.stream === from.stream && capture.sha256 === sha256)
-        : { sha256, renditions: renditions.map((rendition) => ({ sha256: rendition.segment_sha256[segment] })) };
-      sources.set(getSegmentKey({ clip, segment }), source);
-    });
+  for (const event of selectEvents(events, "clip_published")) {
+    const settings = scenario.clips.find(({ name }) => name === event.clip);
+    listClipSources(events, settings, event).forEach((source, segment) =>
+      sources.set(getSegmentKey({ clip: event.clip, segment }), source),
+    );
   }
   for (const event of selectEvents(events, "published", "played", "fetched")) {
     if (event.outcome === "skipped") continue;
@@ -87,6 +96,9 @@ function* checkIntegrity(events, scenario) {
     if (!expected || event.sha256 !== expected) {
       yield ["integrity", `${event.event} ${getDeliveryKey(event)} has sha256 ${event.sha256}, expected ${expected}`];
     }
+    if (hasWrongRendition(event)) {
+      yield ["rendition", `${event.outcome ?? event.event} ${getDeliveryKey(event)} has rendition ${event.rendition}`];
+    }
     if (event.stream && !(publications.get(getSegmentKey(event))?.t_ms <= event.t_ms)) {
       yield ["unpublished", `${getDeliveryKey(event)} was delivered before its publication`];
     }
@@ -94,6 +106,11 @@ function* checkIntegrity(events, scenario) {
 }
 
 function* checkPlayout(events, scenario) {
+  const playoutDelayMs = scenario.playout_delay_ms ?? 2000;
+  const publicationsMs = selectEvents(events, "published").map(({ t_ms }) => t_ms);
+  const originFaultsMs = selectEvents(events, "fault")
+    .filter(({ action, nodes }) => ["crash", "pause", "cut"].includes(action) && /origin/.test(nodes))
+    .map(({ t_ms }) => t_ms);
   // Only a phone that can reach an edge can learn that a segment is not published yet.
   const alwaysConnected = !/tower|edge|downlink/.test(JSON.stringify(scenario.events ?? []));
   for (const { key, publication, play, deadlineMs } of listScoredSegments(events, scenario)) {
@@ -110,17 +127,24 @@ function* checkPlayout(events, scenario) {
     if (previous?.stream === event.stream && previous.segment >= event.segment) {
       yield ["order", `${getDeliveryKey(event)} follows segment ${previous.segment}`];
     }
-    const hasReference =
-      hasMotion(previous) && previous.segment === event.segment - 1 && previous.rendition === event.rendition;
-    if (hasMotion(event) && captures.get(getSegmentKey(event))?.key_frame === false && !hasReference) {
+    const capture = captures.get(getSegmentKey(event));
+    if (hasMotion(event) && capture?.key_frame === false && !hasReferenceFrames(event, previous)) {
       yield ["reference", `${getDeliveryKey(event)} played without its reference frames`];
     }
     lastPlays.set(event.phone, event);
     const publishedMs = publications.get(getSegmentKey(event))?.t_ms;
-    if (alwaysConnected && event.outcome === "skipped" && event.t_ms < publishedMs) {
+    if (
+      alwaysConnected &&
+      event.outcome === "skipped" &&
+      event.t_ms < publishedMs &&
+      !isForcedSkip(event.t_ms, capture?.t_ms, playoutDelayMs, originFaultsMs, publicationsMs)
+    ) {
       yield ["premature-skip", `${getDeliveryKey(event)} was skipped at ${event.t_ms} ms, before its publication`];
     }
-    const deadlineMs = publishedMs + (scenario.playout_delay_ms ?? 2000);
+    if (event.outcome === "skipped" && event.t_ms < capture?.t_ms) {
+      yield ["lost-future", `${getDeliveryKey(event)} was skipped at ${event.t_ms} ms, before its capture ended`];
+    }
+    const deadlineMs = publishedMs + playoutDelayMs;
     if (event.outcome !== "skipped" && event.t_ms > deadlineMs + DEADLINE_TOLERANCE_MS) {
       const latenessMs = Math.round(event.t_ms - deadlineMs);
       yield ["late-play", `${getDeliveryKey(event)} played ${latenessMs} ms after its deadline`];
@@ -150,6 +174,13 @@ function isCancelledByCrash(request, events, scenario) {
 
 function* checkDurability(events, scenario) {
   const publications = indexSegments(events, "published");
+  for (const settings of scenario.clips ?? []) {
+    const publication = selectEvents(events, "clip_published").find(({ clip }) => clip === settings.name);
+    const count = publication?.segment_sha256.length;
+    if (!publication || count !== listClipSources(events, settings, publication).length) {
+      yield ["lost-clip", `clip ${settings.name} was published with ${count ?? "no"} segments`];
+    }
+  }
   for (const key of indexSegments(events, "captured").keys()) {
     if (!publications.has(key)) yield ["lost-capture", `${key} was never published`];
   }
@@ -161,63 +192,44 @@ function* checkDurability(events, scenario) {
   }
 }
 
-/** Pairs each head that the scenario disables with the head_started that replaces it. */
-function listFailovers(events, scenario) {
-  const headFaults = (scenario.events ?? []).filter(
-    ({ action, target }) => target?.role === "head" && ["crash", "pause", "cut"].includes(action),
-  );
-  const headClusters = new Map();
-  const failovers = [];
-  for (const event of selectEvents(events, "fault", "head_started")) {
-    if (event.event === "head_started") {
-      headClusters.set(event.phone, event.cluster);
-      const failover = failovers.find(
-        ({ phone, durationMs }) => phone === event.replaces && durationMs === Infinity,
-      );
-      if (failover) failover.durationMs = event.t_ms - failover.fault.t_ms;
-    } else if (
-      headFaults.some(({ at_s, action }) => action === event.action && Math.abs(1000 * at_s - event.t_ms) < 100)
-    ) {
-      for (const phone of event.nodes.filter((node) => headClusters.has(node))) {
-        failovers.push({ phone, cluster: headClusters.get(phone), fault: event, durationMs: Infinity });
-        headClusters.delete(phone);
-      }
-    }
-  }
-  return failovers;
-}
-
-function* checkFailover(events, scenario) {
-  for (const { phone, fault, durationMs } of listFailovers(events, scenario)) {
-    if (durationMs > FAILOVER_LIMIT_MS) {
-      const cause = [fault.action, ...(fault.links ?? [])].join(" ");
-      yield [
-        "failover",
-        `head ${phone} (${cause} at ${fault.t_ms} ms) was replaced after ${Math.round(durationMs)} ms`,
-      ];
-    }
-  }
-}
-
-/** Requires full playback of the segments that were captured in the last STEADY_STATE_MS of the feed. */
+/** Requires whole segments for those that were captured in the last STEADY_STATE_MS of the feed. */
 export function* checkSteadyState(events, scenario) {
   const startMs = selectEvents(events, "captured").at(-1).t_ms - STEADY_STATE_MS;
   for (const { key, capture, play } of listScoredSegments(events, scenario)) {
-    if (capture.t_ms > startMs && play?.outcome !== "full") {
-      yield ["steady-state", `${key} has outcome ${play?.outcome}, expected full`];
+    if (capture.t_ms > startMs && !hasMotion(play)) {
+      yield ["steady-state", `${key} has outcome ${play?.outcome}, expected full or reduced`];
     }
   }
 }
 
-/** Rejects every skip, because one frame ends a failover even if the cluster receives no video. */
+/** Rejects every skip, for faults that leave a path from the camera to each phone. */
 export function* checkStalls(events, scenario) {
   for (const { key, play } of listScoredSegments(events, scenario)) {
-    if (play?.outcome === "skipped") yield ["stall", `${key} was skipped, expected full or key_only`];
+    if (play?.outcome === "skipped") yield ["stall", `${key} was skipped, expected a picture`];
   }
 }
 
-export function getMaxFailoverMs(events, scenario) {
-  return Math.max(0, ...listFailovers(events, scenario).map(({ durationMs }) => durationMs));
+/** Requires that a clip's segments arrive in order, and that its rendition changes only at a key frame. */
+function* checkClipOrder(events, scenario) {
+  const lastFetches = new Map();
+  for (const event of selectEvents(events, "fetched").filter(({ clip }) => clip)) {
+    const previous = lastFetches.get(`${event.phone} ${event.clip}`);
+    lastFetches.set(`${event.phone} ${event.clip}`, event);
+    if (event.segment === 0) continue;
+    const { from, segment_ms: uploadSegmentMs } = scenario.clips.find(({ name }) => name === event.clip);
+    const isDependent = from
+      ? listClipSources(events, { from }, {})[event.segment]?.key_frame === false
+      : (event.segment * (uploadSegmentMs ?? 2000)) % 2000 !== 0;
+    if (previous?.segment !== event.segment - 1 || (isDependent && previous.rendition !== event.rendition)) {
+      yield ["clip-order", `${getDeliveryKey(event)} follows ${previous?.segment} in rendition ${previous?.rendition}`];
+    }
+  }
+}
+
+function getPlayedMbps({ capture, play }) {
+  if (!hasMotion(play)) return 0;
+  const { bytes } = play.rendition ? capture.renditions[play.rendition - 1] : capture;
+  return (8 * bytes) / (1000 * capture.duration_ms);
 }
 
 export function computeFigures(events, scenario) {
@@ -237,6 +249,8 @@ export function computeFigures(events, scenario) {
     motion_share: getShare(scored, ({ play }) => hasMotion(play)),
     key_share: getShare(scored, ({ play }) => play && play.outcome !== "skipped"),
     worst_cluster_full_share: Math.min(...clusters.map((items) => getShare(items, isFull))),
+    worst_cluster_motion_share: Math.min(...clusters.map((items) => getShare(items, ({ play }) => hasMotion(play)))),
+    played_mbps: scored.reduce((sum, item) => sum + getPlayedMbps(item), 0) / scored.length,
     wait_p50_ms: getPercentile(waitsMs, 0.5),
     wait_p99_ms: getPercentile(waitsMs, 0.99),
     publish_lag_p99_ms: getPercentile(lagsMs, 0.99),
@@ -260,12 +274,16 @@ function* checkReport(events, scenario, report) {
       yield ["report", `${name} is ${actual}, expected ${expected}`];
     }
   }
+  const hasOriginFault = /origin|camera/.test(JSON.stringify([scenario.origin, scenario.events]));
+  if (!hasOriginFault && !(report.publish_lag_p99_ms <= PUBLISH_LAG_LIMIT_MS)) {
+    yield ["publish-lag", `publish_lag_p99_ms is ${report.publish_lag_p99_ms}, expected at most 100`];
+  }
   if (report.tower_collapses !== 0) yield ["tower", `tower_collapses is ${report.tower_collapses}, expected 0`];
 }
 
 /** Returns all violations as [rule, message]. */
 export function checkHistory(events, scenario, report) {
-  return [checkIntegrity, checkPlayout, checkDurability, checkFailover, checkReport].flatMap((checkRule) => [
-    ...checkRule(events, scenario, report),
-  ]);
+  return [checkIntegrity, checkPlayout, checkClipOrder, checkDurability, checkFailover, checkReport].flatMap(
+    (checkRule) => [...checkRule(events, scenario, report)],
+  );
 }

@@ -2,15 +2,25 @@
 import {
   DEADLINE_TOLERANCE_MS,
   FAILOVER_LIMIT_MS,
+  findEvent,
   getSegmentKey,
   groupItems,
+  hasMotion,
+  hasReferenceFrames,
+  hasWrongRendition,
   indexSegments,
+  isForcedSkip,
+  listClipSegments,
+  MIN_HEAD_SHARE,
   selectEvents,
 } from "./common.js";
 
 const PLAYOUT_DELAY_MS = 2000;
 /** As in docs/results.md, deadlines do not apply to the first 6 s. */
-const WARMUP_SEGMENT_COUNT = 3;
+const WARMUP_MS = 6000;
+/** A publisher is served through a follower within this time. */
+const REROUTE_LIMIT_MS = 1000;
+const CAMERA_RETURN_LIMIT_MS = 5000;
 /** The documents promise no duration for these, so the values are this checker's own. */
 const WITHDRAWAL_TIMEOUT_MS = 20_000;
 const RECONNECT_TIMEOUT_MS = 10_000;
@@ -35,20 +45,62 @@ function* checkCompletion(events) {
   for (const { node, cause } of selectEvents(events, "failed")) yield ["failure", `${node}: ${cause}`];
 }
 
-function* checkIntegrity(events) {
+/**
+ * Returns a function that converts match time to the host's clock. The two are equal until all servers
+ * restart; the offset after that follows from the fastest of the last acknowledgements.
+ */
+function createTimeConverter(events) {
+  const stoppedMs = findEvent(events, { event: "servers_stopped" }).t_ms ?? Infinity;
+  const saved = selectEvents(events, "saved").filter(({ t_ms }) => t_ms > stoppedMs);
+  const offsetMs = Math.max(...saved.slice(-8).map(({ t_ms, deadline_ms }) => deadline_ms - PLAYOUT_DELAY_MS - t_ms));
+  return (matchMs) => (saved.length && matchMs - offsetMs >= stoppedMs ? matchMs - offsetMs : matchMs);
+}
+
+/** Lists the stream's segments in order, with their times on the host's clock. */
+function listSegments(events) {
+  const convertTime = createTimeConverter(events);
   const saved = indexSegments(events, "saved");
-  // A killed publisher may miss an acknowledgement; then the first download is the reference.
-  const served = indexSegments(selectAcknowledged(events, "served"), "served");
-  const cuts = new Map(selectEvents(events, "cut").map((cut) => [cut.clip, cut]));
-  for (const event of [
-    ...selectEvents(events, "saved", "played", "fetched"),
-    ...selectAcknowledged(events, "served"),
-  ]) {
-    const key = `live/${event.segment + (event.clip ? cuts.get(event.clip).first : 0)}`;
-    if (event.outcome === "skipped" || (event.outcome === "key_only" && !saved.has(key) && served.has(key))) continue;
-    const expected = (saved.get(key) ?? served.get(key))?.[event.outcome === "key_only" ? "key_sha256" : "sha256"];
-    if (event.sha256 !== expected)
+  const listed = indexSegments(events, "manifest");
+  const downloads = indexSegments(selectAcknowledged(events, "served"), "served");
+  let groupStartMs;
+  // A killed publisher may miss an acknowledgement; then only the replicas list the segment.
+  return [...new Map([...listed, ...saved])]
+    .sort(([, left], [, right]) => left.segment - right.segment)
+    .map(([key, { segment, captured_at_ms, duration_ms, deadline_ms }]) => {
+      const capturedMs = convertTime(captured_at_ms);
+      const keyFrame = downloads.get(key)?.key_frame ?? true;
+      if (keyFrame) groupStartMs = capturedMs - duration_ms;
+      const times = { capturedMs, groupStartMs, deadlineMs: convertTime(deadline_ms), savedMs: saved.get(key)?.t_ms };
+      return { stream: "live", segment, key_frame: keyFrame, ...times };
+    });
+}
+
+/** Maps each clip's name to its segments. */
+function indexClips(events) {
+  const segments = listSegments(events);
+  return new Map(selectEvents(events, "cut").map(({ clip, first, last }) => [clip, listClipSegments(segments, first, last)]));
+}
+
+function* checkIntegrity(events) {
+  // The publisher prints only the top rendition's hashes. For the others, the first listing is the reference.
+  const references = groupItems(
+    selectEvents(events, "saved", "manifest"),
+    ({ segment, rendition }) => `${segment}/${rendition ?? 0}`,
+  );
+  const clips = indexClips(events);
+  const deliveries = selectEvents(events, "saved", "manifest", "played", "fetched");
+  for (const event of deliveries.concat(selectAcknowledged(events, "served"))) {
+    if (event.outcome === "skipped") continue;
+    const segment = event.clip ? clips.get(event.clip)[event.segment]?.segment : event.segment;
+    const reference = references.get(`${segment}/${event.rendition ?? 0}`)?.[0];
+    const expected = reference?.[event.outcome === "key_only" ? "key_sha256" : "sha256"];
+    if (event.sha256 !== expected) {
       yield ["integrity", `${describeDelivery(event)}: sha256 ${event.sha256}, expected ${expected}`];
+    }
+    if (hasWrongRendition(event)) yield ["rendition", `${describeDelivery(event)} has rendition ${event.rendition}`];
+  }
+  for (const event of selectEvents(events, "unused").filter(({ segment }) => references.has(`${segment}/0`))) {
+    yield ["false-gap", `${describeDelivery(event)}, but that segment is saved`];
   }
 }
 
@@ -57,15 +109,17 @@ function* checkSegmentDurability(events) {
   for (const event of downloads.filter(({ status }) => status !== 200)) {
     yield ["lost-segment", `${describeDelivery(event)}: status ${event.status}`];
   }
-  // Each camera process numbers its fragments consecutively, so a jump is lost or repeated video.
-  for (const [first, ...rest] of groupItems(downloads, ({ node }) => node).values()) {
-    let expected = first.sequences.at(-1) + 1;
-    for (const event of rest) {
-      if (![expected, first.sequences[0]].includes(event.sequences[0])) {
-        yield [
-          "continuity",
-          `${describeDelivery(event)} starts with fragment ${event.sequences[0]}, expected ${expected}`,
-        ];
+  const copies = [...groupItems(downloads, ({ node, rendition }) => `${node} rendition ${rendition}`)];
+  const describeCopy = (copy) => copy.map(({ segment, sequences }) => `${segment}:${sequences}`).join();
+  for (const [name, copy] of copies) {
+    if (describeCopy(copy) !== describeCopy(copies[0][1])) {
+      yield ["lost-segment", `${name} has other segments or fragments than ${copies[0][0]}`];
+    }
+    // Each camera process numbers its fragments consecutively, so a jump is lost or repeated video.
+    let expected = copy[0].sequences[0];
+    for (const event of copy) {
+      if (![expected, copy[0].sequences[0]].includes(event.sequences[0])) {
+        yield ["continuity", `${describeDelivery(event)} starts with fragment ${event.sequences[0]}, expected ${expected}`];
       }
       expected = event.sequences.at(-1) + 1;
     }
@@ -75,10 +129,53 @@ function* checkSegmentDurability(events) {
 function* checkCatchUp(events) {
   const starts = selectEvents(events, "started");
   const saved = selectEvents(events, "saved");
-  for (const { node, count, t_ms, sent_ms } of selectEvents(events, "listed")) {
+  for (const { node, segment, t_ms, sent_ms } of selectEvents(events, "listed")) {
     const start = starts.findLast((event) => event.node === node && event.t_ms < sent_ms);
-    const missing = saved.find((event) => event.t_ms < start.t_ms && event.segment >= count);
+    const missing = saved.find((event) => event.t_ms < start.t_ms && event.segment > segment);
     if (missing) yield ["stale-read", `${node} (${start.disk} disk) lacked segment ${missing.segment} at ${t_ms}`];
+  }
+}
+
+/** Requires that match time neither runs ahead of the host's clock nor falls behind it, and that skew is reported. */
+function* checkMatchTime(events) {
+  const segments = listSegments(events).filter(({ savedMs }) => savedMs);
+  const getAcknowledgementLagMs = ({ savedMs, deadlineMs }) => savedMs - (deadlineMs - PLAYOUT_DELAY_MS);
+  for (const item of segments.filter((segment) => getAcknowledgementLagMs(segment) < -DEADLINE_TOLERANCE_MS)) {
+    yield ["match-time", `segment ${item.segment} has a deadline ${-getAcknowledgementLagMs(item)} ms too late`];
+  }
+  const stoppedMs = findEvent(events, { event: "servers_stopped" }).t_ms;
+  const lastSegments = segments.filter(({ savedMs }) => savedMs < stoppedMs).slice(-8);
+  const { t_ms: endMs, deadline_ms: lastDeadlineMs } = findEvent(events, { event: "saved" });
+  const lagMs = Math.min(...lastSegments.map(getAcknowledgementLagMs));
+  if (lagMs > DEADLINE_TOLERANCE_MS || lastDeadlineMs < endMs) yield ["match-time", "match time fell behind"];
+  for (const { node, status_output: output } of selectEvents(events, "skew_queried")) {
+    if (!new RegExp(`${node.replace("-", ".?")}.*clock`, "i").test(output)) {
+      yield ["skew", `status did not report the clock of ${node}`];
+    }
+  }
+}
+
+/** Requires publication and playback to continue during the faults that leave a healthy path. */
+function* checkToleratedFaults(events) {
+  const segments = listSegments(events);
+  const scored = listScoredSegments(events);
+  const { segment_ms: segmentMs } = findEvent(events, { event: "configured" });
+  for (const { start_ms: startMs, t_ms: endMs, step } of selectEvents(events, "tolerated")) {
+    const isAffected = ({ capturedMs }) => capturedMs >= startMs && capturedMs <= endMs;
+    const savedCount = segments.filter((item) => isAffected(item) && item.savedMs - item.capturedMs <= REROUTE_LIMIT_MS).length;
+    const expectedCount = Math.max(segments.filter(isAffected).length, Math.floor((endMs - startMs) / segmentMs) - 1);
+    if (savedCount < expectedCount) {
+      yield ["publish-lag", `${savedCount} of ${expectedCount} segments were saved in time during ${step}`];
+    }
+    for (const { node, item } of scored.filter(({ item, play }) => isAffected(item) && play?.outcome === "skipped")) {
+      yield ["stall", `${node} skipped segment ${item.segment} during ${step}`];
+    }
+  }
+  for (const start of selectEvents(events, "started").filter(({ node }) => node === "camera").slice(1)) {
+    const segment = selectEvents(events, "relayed").find(({ captured_at_ms }) => captured_at_ms > start.t_ms);
+    if (!(segment?.t_ms - start.t_ms <= CAMERA_RETURN_LIMIT_MS + segmentMs)) {
+      yield ["reconnect", `the first segment came ${segment?.t_ms - start.t_ms} ms after the camera's return`];
+    }
   }
 }
 
@@ -133,14 +230,16 @@ function* checkCatalogues(events) {
 /** Lists the unserved requests that no later SIGKILL of the phone and no withdrawal has cancelled. */
 export function listPendingRequests(events) {
   const withdrawnClips = new Set(selectEvents(events, "withdrawn").map(({ clip }) => clip));
-  const fetches = groupItems(selectEvents(events, "fetched"), getSegmentKey);
+  const fetches = groupItems(selectEvents(events, "fetched", "unused"), getSegmentKey);
+  const clips = indexClips(events);
   const kills = events.filter(({ signal }) => signal === "SIGKILL");
   return selectEvents(events, "requested").filter((request) => {
+    const key = getSegmentKey(request.clip ? { ...request, segment: clips.get(request.clip).length - 1 } : request);
     const followsRequest = ({ node, t_ms }) => node === request.node && t_ms >= request.t_ms;
     return (
       !withdrawnClips.has(request.clip) &&
       !kills.some(followsRequest) &&
-      !fetches.get(getSegmentKey(request))?.some(followsRequest)
+      !fetches.get(key)?.some(followsRequest)
     );
   });
 }
@@ -150,22 +249,22 @@ function* checkRecovery(events) {
     yield ["recovery", `${describeDelivery(request)} was never served`];
 }
 
-/** Lists the segments from whose capture start to whose deadline a phone ran without a fault. */
+/** Lists the segments from the start of whose group of pictures to whose deadline a phone ran without a fault. */
 export function listScoredSegments(events) {
   const plays = groupItems(selectEvents(events, "played"), getSegmentKey);
-  const segments = [...indexSegments(events, "saved").values()];
+  const segments = listSegments(events);
   return selectEvents(events, "subscribed", "resumed")
     .filter(({ node }) => node.startsWith("phone"))
     .flatMap(({ node, t_ms }) => {
       const endMs = getNextFaultMs(events, node, t_ms) - DEADLINE_TOLERANCE_MS;
       return segments
-        .filter((saved) => saved.captured_at_ms - saved.duration_ms >= t_ms && saved.deadline_ms <= endMs)
-        .map((saved) => ({ node, saved, play: plays.get(getSegmentKey(saved))?.find((play) => play.node === node) }));
+        .filter(({ groupStartMs, deadlineMs }) => groupStartMs >= t_ms && deadlineMs <= endMs)
+        .map((item) => ({ node, item, play: plays.get(getSegmentKey(item))?.find((play) => play.node === node) }));
     });
 }
 
 function* checkPlayout(events) {
-  const saved = indexSegments(events, "saved");
+  const segments = new Map(listSegments(events).map((item) => [item.segment, item]));
   const stalls = groupItems(selectEvents(events, "stalled"), ({ node }) => node);
   // Time after the deadline in which the operating system did not run the phone is not counted.
   const getLatenessMs = (play, deadlineMs) =>
@@ -177,42 +276,61 @@ function* checkPlayout(events) {
   const scored = listScoredSegments(events);
   const scoredPlays = new Set(scored.map(({ play }) => play));
   const steadyMs = selectEvents(events, "faults_ended")[0]?.t_ms + RECONNECT_TIMEOUT_MS;
-  for (const {
-    node,
-    saved: { segment, t_ms },
-    play,
-  } of scored) {
-    if (!play) yield ["missing-outcome", `${node} has no outcome for segment ${segment}`];
-    if (t_ms > steadyMs && play?.outcome !== "full")
-      yield ["steady-state", `${node} segment ${segment} is ${play?.outcome} without a fault`];
-  }
-  const lastSegments = new Map();
-  for (const event of selectEvents(events, "started", "played")) {
-    if (lastSegments.get(event.node) >= event.segment)
-      yield ["order", `${describeDelivery(event)} follows ${lastSegments.get(event.node)}`];
-    lastSegments.set(event.node, event.segment);
-    if (event.outcome === "skipped" && event.t_ms < saved.get(getSegmentKey(event))?.deadline_ms - PLAYOUT_DELAY_MS) {
-      yield ["premature-skip", `${describeDelivery(event)}: skipped before its publication`];
+  for (const { node, item, play } of scored) {
+    if (!play) yield ["missing-outcome", `${node} has no outcome for segment ${item.segment}`];
+    if (item.capturedMs > steadyMs && play?.outcome !== "full") {
+      yield ["steady-state", `${node} segment ${item.segment} is ${play?.outcome} without a fault`];
     }
-    if (event.event === "started" || (event.outcome === "skipped" && !scoredPlays.has(event))) continue;
-    const latenessMs = getLatenessMs(event, saved.get(getSegmentKey(event))?.deadline_ms);
-    if (event.segment >= WARMUP_SEGMENT_COUNT && latenessMs > DEADLINE_TOLERANCE_MS)
+  }
+  const warmupEndMs = segments.get(0)?.groupStartMs + WARMUP_MS;
+  const publicationsMs = [...segments.values()].map(({ deadlineMs }) => deadlineMs - PLAYOUT_DELAY_MS);
+  const originFaultsMs = selectEvents(events, "fault")
+    .filter(({ node }) => node.startsWith("origin"))
+    .map(({ t_ms }) => t_ms);
+  const lastPlays = new Map();
+  for (const event of selectEvents(events, "started", "played")) {
+    const previous = lastPlays.get(event.node);
+    lastPlays.set(event.node, event);
+    if (previous?.segment >= event.segment) yield ["order", `${describeDelivery(event)} follows ${previous.segment}`];
+    const item = segments.get(event.segment);
+    if (!item) continue;
+    if (hasMotion(event) && !item.key_frame && !hasReferenceFrames(event, previous)) {
+      yield ["reference", `${describeDelivery(event)} lacks its reference frames`];
+    }
+    if (event.outcome === "skipped") {
+      if (event.t_ms < item.capturedMs) yield ["lost-future", `${describeDelivery(event)}: skipped before its capture`];
+      if (
+        event.t_ms < item.deadlineMs - PLAYOUT_DELAY_MS &&
+        !isForcedSkip(event.t_ms, item.capturedMs, PLAYOUT_DELAY_MS, originFaultsMs, publicationsMs)
+      ) {
+        yield ["premature-skip", `${describeDelivery(event)}: skipped before its publication`];
+      }
+      if (!scoredPlays.has(event)) continue;
+    }
+    const latenessMs = getLatenessMs(event, item.deadlineMs);
+    if (item.groupStartMs >= warmupEndMs && latenessMs > DEADLINE_TOLERANCE_MS) {
       yield ["late-outcome", `${describeDelivery(event)}: ${event.outcome}, ${latenessMs} ms late`];
+    }
   }
 }
 
-/** Returns each timed head fault, with the time until as many other phones began to send as heads. */
+/** Returns each timed head fault, with the time until as many other phones began to send a head's share. */
 export function listFailovers(events) {
-  const transmissions = selectEvents(events, "transmitted");
+  const reportsByNode = groupItems(selectEvents(events, "transmitted"), ({ node }) => node);
+  const selectReports = (node, startMs, durationMs) =>
+    reportsByNode.get(node).filter(({ t_ms }) => t_ms >= startMs && t_ms <= startMs + durationMs);
+  const countBytes = (reports) => reports.at(-1).total_bytes - reports[0].total_bytes;
   return selectEvents(events, "heads_interrupted").map((fault) => {
-    const oldHeads = new Set(
-      transmissions.filter(({ t_ms }) => t_ms > fault.t_ms - 1000 && t_ms <= fault.t_ms).map(({ node }) => node),
-    );
-    const replacements = groupItems(
-      transmissions.filter(({ node, t_ms }) => t_ms > fault.t_ms && !oldHeads.has(node)),
-      ({ node }) => node,
-    );
-    return { ...fault, durationMs: ([...replacements.values()][fault.count - 1]?.[0].t_ms ?? Infinity) - fault.t_ms };
+    const listReportsBefore = (node) => selectReports(node, fault.t_ms - 1000, 1000);
+    const oldHeads = [...reportsByNode.keys()].filter((node) => listReportsBefore(node).length);
+    const meanBytes = oldHeads.reduce((sum, node) => sum + countBytes(listReportsBefore(node)), 0) / oldHeads.length;
+    const startsShare = ({ node, t_ms }) =>
+      t_ms > fault.t_ms && countBytes(selectReports(node, t_ms, 1000)) >= MIN_HEAD_SHARE * meanBytes;
+    const startsMs = [...reportsByNode]
+      .filter(([node]) => !oldHeads.includes(node))
+      .map(([, reports]) => reports.find(startsShare)?.t_ms ?? Infinity)
+      .sort((left, right) => left - right);
+    return { ...fault, durationMs: (startsMs[fault.count - 1] ?? Infinity) - fault.t_ms };
   });
 }
 
@@ -230,6 +348,8 @@ export function checkRecord(events) {
     checkIntegrity,
     checkSegmentDurability,
     checkCatchUp,
+    checkMatchTime,
+    checkToleratedFaults,
     checkClips,
     checkCatalogues,
     checkRecovery,

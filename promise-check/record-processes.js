@@ -1,15 +1,29 @@
-// Runs a venue as real processes under load and faults, and writes record.jsonl. Started by ./run,
-// which provides the private network namespace and an empty working directory.
+// Runs a venue as real processes under load and faults, and writes record.jsonl. Started by
+// ./record-processes, which provides the LAN and the keys.
 import { randomInt } from "node:crypto";
 import { availableParallelism, loadavg } from "node:os";
 import process from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
-import { callApi, edges, events, origins, phones, publisher, recordEvent } from "./deployment.js";
+import {
+  callApi,
+  camera,
+  cameraPublisher,
+  clientHost,
+  cutLinks,
+  edges,
+  events,
+  origins,
+  phones,
+  publisher,
+  readStatus,
+  recordEvent,
+  SEGMENT_MS,
+} from "./deployment.js";
 import { listPendingRequests } from "./process-rules.js";
 import {
   auditReplica,
   cutClip,
-  getSavedCount,
+  listSavedNumbers,
   pickRandom,
   readReplica,
   requestClip,
@@ -38,8 +52,8 @@ function startLoop(intervalMs, runStep) {
 
 /** Waits for three healthy replicas and a new saved segment. Returns the replicas, leader first. */
 async function waitForOrigin() {
-  const savedCount = getSavedCount();
-  await waitUntil("a new saved segment", () => getSavedCount() > savedCount);
+  const savedCount = listSavedNumbers().length;
+  await waitUntil("a new saved segment", () => listSavedNumbers().length > savedCount);
   return waitUntil("one leader and two followers", async () => {
     const roles = await Promise.all(
       origins.map(async (origin) => (await callApi(origin, "status")).json.replica?.role),
@@ -57,7 +71,7 @@ async function waitForOrigin() {
 /** Sleeps until shortly before the next acknowledgement is due, so that a fault interrupts a commit. */
 function waitForCommit() {
   const elapsedMs = Date.now() - events.findLast(({ event }) => event === "saved").t_ms;
-  return sleep(Math.max(0, 2000 - (elapsedMs % 2000) - randomInt(50)));
+  return sleep(Math.max(0, SEGMENT_MS - (elapsedMs % SEGMENT_MS) - randomInt(50)));
 }
 
 async function restartOriginAndPublisher() {
@@ -70,6 +84,30 @@ async function restartOriginAndPublisher() {
   }
 }
 
+/** Leaves a majority without acknowledged data until the only replica that has it returns. */
+async function restartMajorityOnOldData([leader, follower, otherFollower]) {
+  await otherFollower.killProcess();
+  const pause = follower.pauseProcess(0);
+  follower.backUpDisk();
+  await pause;
+  await sleep(6000);
+  await Promise.all([leader.killProcess(), follower.killProcess()]);
+  otherFollower.startProcess();
+  follower.startProcess("old");
+  await sleep(9000);
+  leader.startProcess();
+}
+
+/** Leaves no server that knows the match time, and no correct wall clock. */
+async function restartAllServers() {
+  const servers = [...origins, ...edges, publisher];
+  await Promise.all(servers.map((server) => server.killProcess()));
+  recordEvent("servers_stopped");
+  servers.forEach((server, index) => server.setClockOffset(-3600 - 600 * index));
+  await sleep(2000);
+  for (const server of servers) server.startProcess();
+}
+
 async function rotateKey(origin) {
   recordEvent("rotated", { status: (await callApi(origin, "keys/rotate", {})).status });
 }
@@ -80,14 +118,59 @@ const SERVER_STEPS = [
   ([leader]) => [leader.pauseProcess(3000), edges[0].restartProcess(500)],
   ([leader]) => [leader.restartProcess(0, "empty")],
   ([leader]) => [rotateKey(leader).then(() => leader.restartProcess(0, "same")), edges[1].pauseProcess(3000)],
-  ([leader, follower]) => [follower.restartProcess(0, "old", ["--restored"]), leader.pauseProcess(5000)],
+  ([leader, follower]) => [follower.restartProcess(0, "old"), leader.pauseProcess(5000)],
   ([leader]) => [leader.restartProcess(0, "old"), edges[0].pauseProcess(3000)],
   ([leader, follower]) => [follower.restartProcess(0, "empty"), leader.restartProcess(2000, "same")],
   () => [publisher.restartProcess(0, "old")],
   ([, follower]) => [follower.restartProcess(0, "old"), publisher.pauseProcess(2500)],
   () => [publisher.restartProcess(0, "empty")],
   ([, follower]) => [follower.pauseProcess(3000), ...edges.map((edge) => edge.restartProcess(0))],
+  ([leader, ...followers]) => [cutLinks(leader, followers, 4000), cutLinks(edges[0], [clientHost], 3000)],
+  ([leader]) => [cutLinks(publisher, origins, 3000), leader.restartProcess(1000, "same")],
+  (replicas) => [restartMajorityOnOldData(replicas)],
 ];
+
+async function stepClock(node, offsetSeconds) {
+  node.setClockOffset(offsetSeconds);
+  await sleep(2500);
+  recordEvent("skew_queried", { node: node.name, status_output: await readStatus() });
+  node.setClockOffset(0);
+  await sleep(1000);
+}
+
+/** Faults that leave a path from the camera to each phone, in the form of SERVER_STEPS. */
+const TOLERATED_STEPS = [
+  () => [cutLinks(edges[0], origins, 20_000)],
+  ([leader]) => [cutLinks(leader, edges, 6000)],
+  ([leader]) => [cutLinks(leader, [publisher], 6000)],
+  ([leader]) => [stepClock(leader, 600)],
+  () => [stepClock(edges[0], 600)],
+  ([leader]) => [stepClock(leader, -3)],
+];
+
+async function injectToleratedFaults() {
+  for (const startStep of TOLERATED_STEPS) {
+    const replicas = await waitForOrigin();
+    const startMs = Date.now();
+    await Promise.all(startStep(replicas));
+    recordEvent("tolerated", { start_ms: startMs, step: `${startStep}` });
+    // TCP resends a cut connection's data only after its backoff.
+    await sleep(3000);
+  }
+}
+
+/** Ends the network camera's connection, then leaves it open and silent. */
+async function interruptCamera() {
+  camera.startProcess();
+  cameraPublisher.startProcess();
+  await waitUntil("a segment of the network camera", () => events.some(({ event }) => event === "relayed"));
+  await camera.restartProcess(4000);
+  await sleep(12_000);
+  await camera.pauseProcess(10_000);
+  await camera.restartProcess(0);
+  await sleep(12_000);
+  await Promise.all([camera.killProcess(), cameraPublisher.killProcess()]);
+}
 
 function listPhones(head) {
   const isHead = ({ name }) =>
@@ -95,10 +178,13 @@ function listPhones(head) {
   return phones.filter((phone) => phone.state === "running" && isHead(phone) === head);
 }
 
-/** `mode` is "pause", or the disk to restart with. */
+/** `mode` is "pause", "cut", or the disk to restart with. */
 async function interruptPhone(phone, mode, durationMs) {
   if (mode === "pause") {
     await phone.pauseProcess(durationMs);
+  } else if (mode === "cut") {
+    phone.child.stdin.write(`cut ${durationMs}\n`);
+    await sleep(durationMs);
   } else {
     await phone.killProcess();
     if (!phone.hasBackup) phone.backUpDisk();
@@ -139,6 +225,7 @@ async function injectFaults() {
     [5, "pause"],
     [1, "pause"],
     [3, "same"],
+    [2, "cut"],
   ]) {
     await interruptHeads(count, mode, 2500);
     await sleep(randomInt(2500, 3500));
@@ -150,8 +237,13 @@ async function injectFaults() {
     await Promise.all(startStep(replicas));
   }
   await Promise.all([stopPhoneFaults(), ...rejoins, waitForOrigin()]);
+  await sleep(10_000);
+  await Promise.all([injectToleratedFaults(), interruptCamera()]);
+  await restartAllServers();
+  await waitForOrigin();
 }
 
+recordEvent("configured", { segment_ms: SEGMENT_MS });
 for (const node of [...origins, ...edges, ...phones, publisher]) node.startProcess();
 startLoop(5000, () => recordEvent("load", { load_per_core: loadavg()[0] / availableParallelism() }));
 await waitForOrigin();

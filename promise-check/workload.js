@@ -1,53 +1,62 @@
 // The clients of the recorded run: HTTP readers and writers, and the applications on the phones.
 import { createHash, randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { selectEvents } from "./common.js";
-import { callApi, events, origins, phones, recordEvent } from "./deployment.js";
+import { findEvent, listClipSegments, selectEvents } from "./common.js";
+import { callApi, events, origins, phones, recordEvent, SEGMENT_MS } from "./deployment.js";
 
+/** The default ladder of `publish`. */
+const RENDITION_COUNT = 6;
+const SEGMENTS_PER_GROUP = 2000 / SEGMENT_MS;
 let clipCount = 0;
 
 export function pickRandom(items) {
   return items.length ? items[randomInt(items.length)] : undefined;
 }
 
-export function getSavedCount() {
-  return 1 + Math.max(-1, ...selectEvents(events, "saved").map(({ segment }) => segment));
+/** Lists the acknowledged segment numbers in ascending order. */
+export function listSavedNumbers(beforeMs = Infinity) {
+  const saved = selectEvents(events, "saved").filter(({ t_ms }) => t_ms < beforeMs);
+  return [...new Set(saved.map(({ segment }) => segment))].sort((left, right) => left - right);
 }
 
-/** Lists the offset and the mfhd sequence number of each moof box of an fMP4 file. */
-function listFragments(bytes) {
-  const fragments = [];
-  for (let offset = 0; offset + 24 <= bytes.length; offset += Math.max(8, bytes.readUInt32BE(offset))) {
-    if (bytes.toString("latin1", offset + 4, offset + 8) === "moof") {
-      fragments.push({ offset, sequence: bytes.readUInt32BE(offset + 20) });
-    }
+function hashBytes(bytes) {
+  return createHash("sha256").update(bytes).digest("hex");
+}
+
+/** Lists the top-level boxes of `type` in an fMP4 file. */
+function listBoxes(bytes, type) {
+  const boxes = [];
+  for (let offset = 0; offset + 8 <= bytes.length; ) {
+    const endOffset = offset + Math.max(8, bytes.readUInt32BE(offset));
+    if (bytes.toString("latin1", offset + 4, offset + 8) === type) boxes.push(bytes.subarray(offset, endOffset));
+    offset = endOffset;
   }
-  return fragments;
+  return boxes;
 }
 
-/** Records one download, and returns its bytes without the init segment. */
-async function readSegment(origin, segment, final) {
-  const { status, bytes } = await callApi(origin, `streams/live/segments/${segment}`);
-  const fragments = listFragments(bytes);
-  recordEvent("served", {
-    node: origin.name,
-    stream: "live",
-    segment,
-    status,
-    final,
-    sha256: createHash("sha256").update(bytes).digest("hex"),
-    sequences: fragments.map(({ sequence }) => sequence),
-  });
-  return bytes.subarray(fragments[0]?.offset);
+/** Hashes the samples of each fragment. Unlike the timestamps, a clip's preview leaves them unchanged. */
+function hashSamples(bytes) {
+  return listBoxes(bytes, "mdat").map(hashBytes);
 }
 
+/** Records one download. Only a segment that starts with a key frame has an init segment. */
+async function readSegment(origin, segment, rendition, final) {
+  const { status, bytes } = await callApi(origin, `streams/live/segments/${segment}?rendition=${rendition}`);
+  const fields = { node: origin.name, stream: "live", segment, rendition, status, final };
+  const keyFrame = listBoxes(bytes, "moov").length > 0;
+  const sequences = listBoxes(bytes, "moof").map((box) => box.readUInt32BE(20));
+  recordEvent("served", { ...fields, sha256: hashBytes(bytes), key_frame: keyFrame, sequences });
+  return { segment, key_frame: keyFrame, sampleHashes: hashSamples(bytes) };
+}
+
+/** Asks for the newest segment that was saved before `origin` started, then downloads a random older one. */
 export async function readReplica(origin) {
   const sentMs = Date.now();
-  const { status, json } = await callApi(origin, "streams");
-  if (status !== 200) return;
-  const count = json.streams[0]?.segment_count ?? 0;
-  recordEvent("listed", { node: origin.name, sent_ms: sentMs, count });
-  if (count > 0) await readSegment(origin, randomInt(count), false);
+  const first = listSavedNumbers(findEvent(events, { event: "started", node: origin.name }).t_ms).at(-1) ?? 0;
+  const { status, json } = await callApi(origin, `streams/live/segments?first=${first}&limit=1`);
+  if (status !== 200 && status !== 404) return;
+  recordEvent("listed", { node: origin.name, sent_ms: sentMs, segment: json.segments?.[0]?.segment ?? -1 });
+  await readSegment(origin, pickRandom(listSavedNumbers()), randomInt(RENDITION_COUNT), false);
 }
 
 async function writeClip(event, origin, path, body, fields) {
@@ -67,8 +76,9 @@ async function writeClip(event, origin, path, body, fields) {
 
 /** Cuts a clip on a random replica, and withdraws every third clip on another random one. */
 export async function cutClip() {
-  const last = Math.max(0, getSavedCount() - 1 - randomInt(6));
-  const range = { first: Math.max(0, last - randomInt(2)), last };
+  const numbers = listSavedNumbers();
+  const lastIndex = Math.max(0, numbers.length - 1 - randomInt(6 * SEGMENTS_PER_GROUP));
+  const range = { first: numbers[Math.max(0, lastIndex - randomInt(2 * SEGMENTS_PER_GROUP))], last: numbers[lastIndex] };
   const clip = `clip-${clipCount++}`;
   const status = await writeClip(
     "cut",
@@ -88,35 +98,57 @@ export function requestClip() {
   const phone = pickRandom(phones.filter(({ state }) => state === "running"));
   const cut = pickRandom(selectEvents(events, "cut").filter(({ status }) => status === 200));
   if (!phone || !cut) return;
-  recordEvent("requested", { node: phone.name, clip: cut.clip, segment: cut.last - cut.first });
+  recordEvent("requested", { node: phone.name, clip: cut.clip });
   phone.child.stdin.write(`clip ${cut.clip}\n`);
 }
 
-/** Requests each segment of the last 60 s that `phone` has not received in full. */
+/** Requests each number of the last 60 s that `phone` has not received in full, and the first of each gap. */
 export function requestMissedSegments(phone) {
   const receivedSegments = new Set(
     selectEvents(events, "played", "fetched")
       .filter(({ node, stream, outcome }) => node === phone.name && stream && (outcome ?? "full") === "full")
       .map(({ segment }) => segment),
   );
-  for (const { stream, segment, t_ms } of selectEvents(events, "saved")) {
-    if (receivedSegments.has(segment) || t_ms < Date.now() - 60_000) continue;
-    recordEvent("requested", { node: phone.name, stream, segment });
+  const saved = selectEvents(events, "saved").filter(({ t_ms }) => t_ms >= Date.now() - 60_000);
+  const newestSegment = listSavedNumbers().at(-1);
+  for (const segment of new Set(saved.flatMap((event) => [event.segment, event.segment + 1]))) {
+    if (receivedSegments.has(segment) || segment > newestSegment) continue;
+    recordEvent("requested", { node: phone.name, stream: "live", segment });
     phone.child.stdin.write(`segment ${segment}\n`);
   }
 }
 
-/** Downloads every acknowledged segment and clip from `origin`. */
+/** Records the manifests of one rendition, and returns their numbers. */
+async function readManifests(origin, rendition) {
+  const numbers = [];
+  for (;;) {
+    const query = `first=${(numbers.at(-1) ?? -1) + 1}&limit=500&rendition=${rendition}`;
+    const { segments } = (await callApi(origin, `streams/live/segments?${query}`)).json;
+    if (!segments?.length) return numbers;
+    for (const manifest of segments) recordEvent("manifest", { node: origin.name, rendition, ...manifest });
+    numbers.push(...segments.map(({ segment }) => segment));
+  }
+}
+
+/** Downloads every rendition of every acknowledged or listed segment, and every clip, from `origin`. */
 export async function auditReplica(origin) {
-  const segments = [];
-  for (let segment = 0; segment < getSavedCount(); segment++) segments.push(await readSegment(origin, segment, true));
+  const downloadRendition = async (rendition) => {
+    const numbers = new Set([...listSavedNumbers(), ...(await readManifests(origin, rendition))]);
+    const downloads = [];
+    for (const segment of [...numbers].sort((left, right) => left - right)) {
+      downloads.push(await readSegment(origin, segment, rendition, true));
+    }
+    return downloads;
+  };
+  const [segments] = await Promise.all([...Array(RENDITION_COUNT).keys()].map(downloadRendition));
   for (const { clip, first, last } of selectEvents(events, "cut")) {
     const {
       status,
       json: { state },
     } = await callApi(origin, `clips/${clip}`);
     const preview = state === "published" ? await callApi(origin, `clips/${clip}/preview`) : undefined;
-    const intact = preview && segments.slice(first, last + 1).every((media) => preview.bytes.includes(media));
+    const expectedHashes = listClipSegments(segments, first, last).flatMap(({ sampleHashes }) => sampleHashes);
+    const intact = preview && hashSamples(preview.bytes).join() === expectedHashes.join();
     recordEvent("audited", { node: origin.name, clip, status, state, intact });
   }
 }
