@@ -4,7 +4,6 @@ import org.gareplay.cli.demo.DemoCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
-import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code gareplay} command. */
@@ -12,7 +11,7 @@ import picocli.CommandLine.ScopeType;
     name = "gareplay",
     description = "Shares live video and replays phone-to-phone in an arena.",
     mixinStandardHelpOptions = true,
-    versionProvider = Main.VersionProvider.class,
+    versionProvider = VersionProvider.class,
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
@@ -55,12 +54,5 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(errorHandler)
         .setExecutionExceptionHandler(errorHandler);
-  }
-
-  static final class VersionProvider implements IVersionProvider {
-    @Override
-    public String[] getVersion() {
-      return new String[] {"gareplay " + Main.class.getPackage().getImplementationVersion()};
-    }
   }
 }
