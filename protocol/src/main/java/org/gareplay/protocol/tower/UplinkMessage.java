@@ -25,7 +25,7 @@ public sealed interface UplinkMessage {
     WireReader reader = new WireReader(bytes);
     int typeCode = reader.readUint8();
     return switch (typeCode) {
-      case Ping.TYPE_CODE -> new Ping(reader.readInt64());
+      case Ping.TYPE_CODE -> new Ping(reader.readInt64(), reader.readBoolean());
       case Status.TYPE_CODE -> {
         int version = reader.readUint8();
         yield version == Frame.VERSION ? Status.readFrom(reader) : new ForeignStatus(version);
@@ -60,13 +60,21 @@ public sealed interface UplinkMessage {
     };
   }
 
-  /** Asks for the edge's time without enrolling; phones use it to find a working edge. */
-  record Ping(long sentAtUs) implements UplinkMessage {
+  /**
+   * Asks for the edge's time without enrolling; phones use it to find a working edge.
+   *
+   * @param selected whether the phone accepts duty from this edge
+   */
+  record Ping(long sentAtUs, boolean selected) implements UplinkMessage {
     static final int TYPE_CODE = 1;
+
+    public Ping(long sentAtUs) {
+      this(sentAtUs, false);
+    }
 
     @Override
     public byte[] toBytes() {
-      return new WireWriter().writeInt8(TYPE_CODE).writeInt64(sentAtUs).toByteArray();
+      return new WireWriter().writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeBoolean(selected).toByteArray();
     }
   }
 

@@ -33,7 +33,7 @@ class TowerMessageTest {
 
   static Stream<Arguments> listUplinkMessages() {
     return Stream.of(
-        arguments(new UplinkMessage.Ping(9), "01 0000000000000009"),
+        arguments(new UplinkMessage.Ping(9, true), "01 0000000000000009 01"),
         arguments(createStatus(null), STATUS_HEX + "00 00"),
         arguments(
             createStatus(new UplinkMessage.HeadClaim(9, 0x8001, 6, true)),

@@ -197,7 +197,9 @@ public final class HeadLeases {
     }
     Head holder = lease.head;
     if (holder != null) {
-      table.expireLease(nowUs, lease, holder, !lease.isHeldBy(claim.replacedId()));
+      boolean failed = lease.isHeldBy(claim.replacedId()) || monitor.isOverdue(nowUs, holder);
+      table.expireLease(nowUs, lease, holder, !failed);
+      lease.predecessorServed |= failed;
     }
     counters.add("head_takeovers", claim.isTakeover() ? 1 : 0);
     // The phone has named its predecessor itself, unless it gets another lease than it took.
@@ -216,7 +218,7 @@ public final class HeadLeases {
     return true;
   }
 
-  /** Returns the lease that a takeover names if the edge agrees, or else a vacant one. */
+  /** Returns the lease that a takeover names if the edge agrees, or else a vacant or overdue one. */
   private @Nullable Lease findLease(long nowUs, HeadClaim claim) {
     Lease vacant = null;
     for (Lease lease : table.leases) {
@@ -227,7 +229,9 @@ public final class HeadLeases {
                   && (claim.acknowledged() || lease.tryReplacement(nowUs))))) {
         return lease;
       }
-      vacant = head == null ? lease : vacant;
+      if (head == null || (vacant == null && claim.acknowledged() && monitor.isOverdue(nowUs, head))) {
+        vacant = lease;
+      }
     }
     return vacant;
   }
@@ -251,6 +255,7 @@ public final class HeadLeases {
   public void updateHeads(long nowUs, int headCount, ClusterSchedule schedule) {
     if (Head.areMostLagging(monitor.getHeardAtUs(), table.heads, LeaseMonitor.MAX_QUEUE_DELAY_US)) {
       congestedAtUs = nowUs;
+      monitor.resetDebts();
     }
     monitor.setCycleUs(schedule.getCycleUs());
     if (isReady(nowUs)) {

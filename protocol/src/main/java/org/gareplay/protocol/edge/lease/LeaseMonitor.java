@@ -77,6 +77,11 @@ final class LeaseMonitor {
     resetAtUs = nowUs;
   }
 
+  /** Forgets what heads owe, because stripes expire in the queue of a congested tower. */
+  void resetDebts() {
+    heads.forEach(head -> head.owedFrameCount = 0);
+  }
+
   void onHeartbeat(long nowUs, Session session, Heartbeat heartbeat) {
     long delayUs = session.recordHeartbeat(nowUs, heartbeat.sentAtUs());
     peakDelayUs = Math.max(peakDelayUs, (double) delayUs);
@@ -198,6 +203,13 @@ final class LeaseMonitor {
                 heardAtUs - standby.heardAtUs < 2 * Heartbeat.STANDBY_INTERVAL_US
                     && standby.heardAtUs - standby.dutySinceUs
                         > durationUs + standby.roundTrip.getSmoothedUs());
+  }
+
+  /** Returns whether a head has served, and the standbys must be querying it by now. */
+  boolean isOverdue(long nowUs, Head head) {
+    long sinceUs = Math.max(resetAtUs, head.session.witnessedAtUs);
+    return sinceUs > head.appointedAtUs
+        && Math.max(head.silenceUs, nowUs - sinceUs - cycleUs / 2) > FailoverBudget.OVERDUE_US;
   }
 
   /** Returns whether the edge's own evidence, which is older, fits a standby's takeover. */

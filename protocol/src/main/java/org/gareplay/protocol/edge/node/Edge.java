@@ -114,6 +114,8 @@ public final class Edge implements EdgeNode {
     } else if (message instanceof UplinkMessage.Ping ping) {
       sendTimeReply(nowUs, connectionId, ping.sentAtUs());
       if (session != null) {
+        // A member whose link has returned can fill a vacancy a round trip before its status.
+        session.heardAtUs = ping.selected() && session.assignment == null ? nowUs : session.heardAtUs;
         recordContact(nowUs, session, session.confirmedAtUs - 1);
       }
     } else if (message instanceof UplinkMessage.Status status) {

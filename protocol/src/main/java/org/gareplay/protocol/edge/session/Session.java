@@ -20,7 +20,7 @@ public final class Session {
   public final PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
   public UplinkMessage.Status status;
 
-  /** When the newest status or heartbeat arrived. */
+  /** When the newest status, heartbeat or member's ping arrived. */
   public long heardAtUs;
 
   public long statusRequestedAtUs = Times.NEVER_US;

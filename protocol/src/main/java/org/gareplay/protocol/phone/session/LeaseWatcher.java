@@ -6,7 +6,6 @@ import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
 import static org.gareplay.protocol.time.FailoverBudget.QUERY_INTERVAL_US;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.gareplay.protocol.phone.clock.LocalTimer;
@@ -230,14 +229,9 @@ final class LeaseWatcher {
         acknowledged && linked
             ? rank * RANK_STEP_US
             : HeadAssignment.MAX_STANDBY_COUNT * RANK_STEP_US + rank * RANK_STEP_US / 2;
-    List<LeaseView.Lease> queried = new ArrayList<>(view.leases);
-    queried.removeIf(
-        lease ->
-            nowUs - lease.queriedAtUs > LIMIT_US
-                && nowUs - lease.getServedAtUs(nowUs) < OVERDUE_US);
-    // Ranks start at different leases, in case they miss each other's announcements.
-    Collections.rotate(queried, -rank);
-    for (LeaseView.Lease lease : queried) {
+    List<LeaseView.Lease> overdue = new ArrayList<>();
+    boolean expired = false;
+    for (LeaseView.Lease lease : view.leases) {
       // A head without a tower link is no worse than a standby without one.
       long servedAtUs = linked ? lease.getServedAtUs(nowUs) : lease.renewedAtUs;
       // Total silence may be the phone's own. Two standbys act on it once, in case they are alone.
@@ -247,15 +241,22 @@ final class LeaseWatcher {
       if (credible
           && lease.heardHolderId != HeadAssignment.VACANT
           && lease.queriedAtUs > servedAtUs + OVERDUE_US / 2
-          && timer.pollDeadline(
-              Math.max(
-                  servedAtUs + EXPIRY_US + delayUs, lease.queriedAtUs + 2 * QUERY_INTERVAL_US))) {
-        lease.holderId = sender.getPhoneId();
-        repeatCount = 2;
-        sendReport(0, false);
-        return new Takeover(view.leases.indexOf(lease), lease.heardHolderId, acknowledged);
+          && timer.pollDeadline(lease.queriedAtUs + QUERY_INTERVAL_US)) {
+        overdue.add(lease);
+        expired |=
+            timer.pollDeadline(
+                Math.max(
+                    servedAtUs + EXPIRY_US + delayUs, lease.queriedAtUs + 2 * QUERY_INTERVAL_US));
       }
     }
-    return null;
+    if (!expired) {
+      return null;
+    }
+    // Ranks choose different leases, in case they miss each other's announcements.
+    LeaseView.Lease lease = overdue.get(rank % overdue.size());
+    lease.holderId = sender.getPhoneId();
+    repeatCount = 2;
+    sendReport(0, false);
+    return new Takeover(view.leases.indexOf(lease), lease.heardHolderId, acknowledged);
   }
 }
