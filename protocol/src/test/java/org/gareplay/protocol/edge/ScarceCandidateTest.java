@@ -128,7 +128,7 @@ class ScarceCandidateTest {
       }
     }
     network.runFor(6 * SECOND_US);
-    assertThat(edge.getCounter("head_failures_not_delivering")).isBetween(4L, 14L);
+    assertThat(edge.getCounter("head_failures_not_delivering")).isZero();
   }
 
   @Test

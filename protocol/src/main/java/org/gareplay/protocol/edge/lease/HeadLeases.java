@@ -255,7 +255,6 @@ public final class HeadLeases {
   public void updateHeads(long nowUs, int headCount, ClusterSchedule schedule) {
     if (Head.areMostLagging(monitor.getHeardAtUs(), table.heads, LeaseMonitor.MAX_QUEUE_DELAY_US)) {
       congestedAtUs = nowUs;
-      monitor.resetDebts();
     }
     monitor.setCycleUs(schedule.getCycleUs());
     if (isReady(nowUs)) {

@@ -77,11 +77,6 @@ final class LeaseMonitor {
     resetAtUs = nowUs;
   }
 
-  /** Forgets what heads owe, because stripes expire in the queue of a congested tower. */
-  void resetDebts() {
-    heads.forEach(head -> head.owedFrameCount = 0);
-  }
-
   void onHeartbeat(long nowUs, Session session, Heartbeat heartbeat) {
     long delayUs = session.recordHeartbeat(nowUs, heartbeat.sentAtUs());
     peakDelayUs = Math.max(peakDelayUs, (double) delayUs);
@@ -134,7 +129,9 @@ final class LeaseMonitor {
       }
     }
     // A head has at least one frame per cycle, so it can pay any debt within the timeout.
-    double maxDebt = MIN_DELIVERED_SHARE * 2 * getTurnGapUs() / cycleUs;
+    // Stripes that wait in the tower may expire there.
+    boolean queued = head.getQueueDelayUs(nowUs) > MAX_QUEUE_DELAY_US;
+    double maxDebt = queued ? 0 : MIN_DELIVERED_SHARE * 2 * getTurnGapUs() / cycleUs;
     head.owedFrameCount = Math.max(0, Math.min(maxDebt, head.owedFrameCount));
     head.owedSinceUs =
         head.owedFrameCount == 0 ? Times.FOREVER_US : Math.min(head.owedSinceUs, nowUs);
@@ -175,17 +172,18 @@ final class LeaseMonitor {
     if (head.silenceUs > FailoverBudget.EXPIRY_US + 2 * Heartbeat.INTERVAL_US) {
       return Fault.NOT_RECEIVING;
     }
-    boolean slow = false;
     int accuserCount = 0;
-    long queueDelayUs = head.getQueueDelayUs(session.heardAtUs);
+    long peerLagUs = -1;
     for (Head peer : heads) {
-      // A new head has no queue yet, and would make all others look slow on a congested tower.
-      slow |=
-          peer.supplied
-              && nowUs - peer.appointedAtUs > 2 * FailoverBudget.LIMIT_US
-              && queueDelayUs > Math.max(MAX_QUEUE_DELAY_US, 3 * peer.getQueueDelayUs(nowUs));
+      if (peer != head && peer.supplied) {
+        peerLagUs = Math.max(peerLagUs, peer.session.roundTrip.getTimeoutUs());
+        peerLagUs = Math.max(peerLagUs, nowUs - peer.session.confirmedAtUs);
+      }
       accuserCount += peer != head && peer.accusedPhoneId == session.phoneId ? 1 : 0;
     }
+    // The scheduler gives less to slow links. Only one that is far behind all others is worth a slot.
+    long lagUs = session.heardAtUs - Math.max(startedAtUs, session.confirmedAtUs);
+    boolean slow = peerLagUs >= 0 && lagUs > Math.max(MAX_QUEUE_DELAY_US, 4 * peerLagUs);
     boolean withholding =
         session.confirmedAtUs - Math.max(resetAtUs, head.owedSinceUs) > 2 * turnGapUs
             && hasWitness(2 * turnGapUs);

@@ -179,7 +179,8 @@ public final class EdgeSelector {
         moveToEdge(senderId);
       } else if (reply.requestSentAtUs() > answeredUpToUs) {
         alternativeRank = Math.min(alternativeRank, choice + (fresh ? 0 : getEdgeCount()));
-        long graceUs = Math.min(PROBE_INTERVAL_US, roundTrip.getMarginUs());
+        // Two edges' answers can pass each other by up to the delay of one direction.
+        long graceUs = Math.min(2 * PROBE_INTERVAL_US, roundTrip.getTimeoutUs() / 2);
         moveDueUs =
             Math.min(
                 moveDueUs, Math.max(timer.getNowUs(), heardAtUs + PROBE_INTERVAL_US) + graceUs);
