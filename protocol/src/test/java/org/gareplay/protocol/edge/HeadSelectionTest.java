@@ -151,7 +151,8 @@ class HeadSelectionTest {
     network.runFor(SECOND_US);
 
     assertThat(expected.listBroadcasts(FrameBody.Data.class)).as(name).isNotEmpty();
-    assertThat(edge.listHeadIds()).contains(expected.id).doesNotContain(head.id);
+    assertThat(edge.listHeadIds()).contains(expected.id);
+    assertThat(edge.listFailedHeadIds()).containsExactly(head.id);
   }
 
   @ParameterizedTest

@@ -151,8 +151,19 @@ final class CandidatePool {
       best.dutySinceUs = nowUs;
       standbys.add(best);
     }
-    // The sort is stable, so assignments change only with the tiers.
-    standbys.sort(Comparator.comparingInt(session -> getTier(nowUs, session)));
+    // The sort is stable, so assignments change only with the tiers and failures.
+    standbys.sort(Comparator.<Session>comparingInt(session -> getTier(nowUs, session)).thenComparingLong(session -> session.failedAtUs));
+  }
+
+  /** Makes a dismissed head a standby at once, if the cluster has too few phones to wait. */
+  void restoreStandby(long nowUs, Session session) {
+    if (sessions.size() <= HeadAssignment.MAX_STANDBY_COUNT
+        && isWilling(session)
+        && !session.isDisplaced()
+        && !standbys.contains(session)) {
+      session.dutySinceUs = nowUs;
+      standbys.add(session);
+    }
   }
 
   private void removeStandby(long nowUs, Session standby) {

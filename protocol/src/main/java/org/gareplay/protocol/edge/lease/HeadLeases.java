@@ -158,6 +158,10 @@ public final class HeadLeases {
       } else if (claim == null && assignmentDue) {
         session.assignment = null; // It has restarted, or missed the assignment.
       }
+    } else if (nowUs - session.dismissedAtUs < session.roundTrip.getTimeoutUs()) {
+      if (heartbeat && claim != null) {
+        pool.restoreStandby(nowUs, session); // It is alive, and has not received its dismissal yet.
+      }
     } else if (claim != null) {
       boolean standby = pool.standbys.contains(session);
       if (!acceptClaim(nowUs, session, claim, standby) && (standby || assignmentDue)) {

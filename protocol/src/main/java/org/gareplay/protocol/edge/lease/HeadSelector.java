@@ -71,9 +71,10 @@ final class HeadSelector {
     return pool.findCandidate(nowUs, nowUs - 2 * Heartbeat.STANDBY_INTERVAL_US, false, condition);
   }
 
-  /** Returns whether a standby has heard a peer, until at most a lease and a detection ago. */
-  private static boolean isReceiving(long nowUs, Session standby) {
-    return nowUs - standby.heardPeerAtUs < 2 * FailoverBudget.EXPIRY_US;
+  /** Returns whether a standby hears its peers, and has no queue left from an earlier term. */
+  private static boolean isReady(long nowUs, Session standby) {
+    return nowUs - standby.heardPeerAtUs < 2 * FailoverBudget.EXPIRY_US
+ && nowUs - standby.dismissedAtUs > 2 * FailoverBudget.LIMIT_US;
   }
 
   private boolean canAddHead(Session session) {
@@ -91,12 +92,12 @@ final class HeadSelector {
       long recentUs = nowUs - FailoverBudget.EXPIRY_US;
       Predicate<Session> receiving = standby -> standby.heardPeerAtUs > recentUs;
       successor = findStandby(nowUs, receiving.and(standby -> standby.witnessedAtUs > recentUs));
-      boolean proven =
-          successor != null && (fault == Fault.NOT_TRANSMITTING || fault == Fault.NOT_RECEIVING);
+      boolean radioFault = fault == Fault.NOT_TRANSMITTING || fault == Fault.NOT_RECEIVING;
+      boolean proven = successor != null && radioFault;
       if (successor == null) {
         successor = findStandby(nowUs, receiving);
       }
-      if (successor == null && fault == Fault.NOT_TRANSMITTING) {
+      if (successor == null && radioFault) {
         successor = findStandby(nowUs, standby -> true); // It may have nobody else to hear.
       }
       if (successor == null || (!proven && !lease.tryReplacement(nowUs))) {
@@ -124,7 +125,7 @@ final class HeadSelector {
     boolean urgent = vacantUs > Heartbeat.STANDBY_INTERVAL_US - 2 * Heartbeat.INTERVAL_US;
     Session candidate =
         pool.findCandidate(
-            nowUs, heardAfterUs, urgent, session -> urgent || isReceiving(nowUs, session));
+            nowUs, heardAfterUs, urgent, session -> urgent || isReady(nowUs, session));
     if (candidate != null) {
       appointHead(nowUs, lease, candidate);
     } else {
@@ -189,6 +190,6 @@ final class HeadSelector {
     // The phones that a displaced head left behind take all optional slots with direct downloads.
     return head.session.isDisplaced()
         ? downloaders.canAdmitWithMargin(standby.phoneId)
-        : downloaders.canAdmitOptional(standby.phoneId) && isReceiving(nowUs, standby);
+        : downloaders.canAdmitOptional(standby.phoneId) && isReady(nowUs, standby);
   }
 }

@@ -107,6 +107,7 @@ final class LeaseTable {
     downlink.sendDismissal(nowUs, session);
     if (takeover) {
       counters.increment("head_takeovers_rejected");
+      session.failedAtUs = nowUs;
       host.onHeadRemoved(session.phoneId, true);
     }
   }

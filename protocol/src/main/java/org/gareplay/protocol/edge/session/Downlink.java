@@ -45,6 +45,7 @@ public final class Downlink {
   /** Makes the phone a member. Its answer confirms the end of its download. */
   public void sendDismissal(long nowUs, Session session) {
     session.assignment = null;
+    session.dismissedAtUs = nowUs;
     session.assignedAtUs = nowUs;
     sendMessage(session.connectionId, new DownlinkMessage.Dismissal());
     requestStatus(nowUs, session);

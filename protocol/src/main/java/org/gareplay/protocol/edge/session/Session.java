@@ -37,6 +37,8 @@ public final class Session {
   /** When the phone was last sent an assignment or a dismissal. */
   public long assignedAtUs = Times.NEVER_US;
 
+  public long dismissedAtUs = Times.NEVER_US;
+
   /** When the phone became a standby or a head, after being neither. */
   public long dutySinceUs;
 

@@ -58,6 +58,10 @@ final class LeaseWatcher {
   private long sentAtUs = Times.NEVER_US;
   private long answerDueUs = Times.FOREVER_US;
   private int repeatCount;
+
+  /** When a first, local query last proved insufficient; reports then use full power. */
+  private long escalatedAtUs = Times.NEVER_US;
+
   private long reportedImpairedUs;
 
   LeaseWatcher(
@@ -110,6 +114,7 @@ final class LeaseWatcher {
         || !(frame.body() instanceof LeaseReport report)) {
       return;
     }
+    escalatedAtUs = report.repeated() ? frameAtUs : escalatedAtUs;
     int knownMask = 0;
     for (LeaseReport.Sighting sighting : view.listSightings(frameAtUs)) {
       knownMask |= sighting.position() >= 0 ? 1 << sighting.position() : 0;
@@ -202,6 +207,11 @@ final class LeaseWatcher {
     sentAtUs = nowUs;
     int position = view.getPosition(sender.getPhoneId());
     reportedImpairedUs = position >= 0 ? getImpairedUs() : 0;
+    boolean urgent =
+        repeated
+            || repeatCount > 0
+            || reportedImpairedUs > OVERDUE_US - QUERY_INTERVAL_US
+            || nowUs - escalatedAtUs < QUERY_INTERVAL_US;
     sender.sendFrame(
         new LeaseReport(
             overdueMask,
@@ -211,7 +221,7 @@ final class LeaseWatcher {
             view.listSightings(nowUs)),
         position >= 0,
         sender.getControlRate(),
-        sender.getLocalPowerDbm());
+        urgent ? sender.getProfile().maxPowerDbm() : sender.getLocalPowerDbm());
     answerDueUs = repeatCount > 0 ? nowUs + RANK_STEP_US : Times.FOREVER_US;
     repeatCount = Math.max(0, repeatCount - 1);
     timer.scheduleTimer(answerDueUs);
