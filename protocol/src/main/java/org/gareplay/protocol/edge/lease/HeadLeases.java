@@ -175,13 +175,18 @@ public final class HeadLeases {
 
   /** Handles an appointee that had taken over by itself, perhaps from another head. */
   private void reconcileTakeover(long nowUs, Lease lease, Session session, HeadClaim claim) {
-    Lease named = table.findLease(claim.replacedId());
-    if (named != null
-        && named != lease
-        && named.head != null
-        && monitor.isSuspect(nowUs, named.head)) {
-      table.expireLease(nowUs, named, named.head, false);
-      lease.swapPredecessors(named);
+    for (Lease named : table.leases) {
+      Head holder = named.head;
+      if (holder != null && named.isHeldBy(claim.replacedId()) && monitor.isSuspect(nowUs, holder)) {
+        table.expireLease(nowUs, named, holder, false);
+      }
+      if (named.predecessorId == claim.replacedId() && (named.head == null || !named.head.confirmed)) {
+        lease.swapPredecessors(named);
+        if (named.head != null) {
+          table.reportSuccession(named, named.head.session);
+        }
+        break;
+      }
     }
     table.reportSuccession(lease, session);
   }

@@ -131,7 +131,7 @@ final class LeaseMonitor {
     // A head has at least one frame per cycle, so it can pay any debt within the timeout.
     // Stripes that wait in the tower may expire there.
     boolean queued = head.getQueueDelayUs(nowUs) > MAX_QUEUE_DELAY_US;
-    double maxDebt = queued ? 0 : MIN_DELIVERED_SHARE * 2 * getTurnGapUs() / cycleUs;
+    double maxDebt = queued ? 0 : MIN_DELIVERED_SHARE * (1.0 + getTurnGapUs() / (double) cycleUs);
     head.owedFrameCount = Math.max(0, Math.min(maxDebt, head.owedFrameCount));
     head.owedSinceUs =
         head.owedFrameCount == 0 ? Times.FOREVER_US : Math.min(head.owedSinceUs, nowUs);
@@ -185,8 +185,8 @@ final class LeaseMonitor {
     long lagUs = session.heardAtUs - Math.max(startedAtUs, session.confirmedAtUs);
     boolean slow = peerLagUs >= 0 && lagUs > Math.max(MAX_QUEUE_DELAY_US, 4 * peerLagUs);
     boolean withholding =
-        session.confirmedAtUs - Math.max(resetAtUs, head.owedSinceUs) > 2 * turnGapUs
-            && hasWitness(2 * turnGapUs);
+        session.confirmedAtUs - Math.max(resetAtUs, head.owedSinceUs) > turnGapUs + cycleUs
+            && hasWitness(turnGapUs + cycleUs);
     if (slow || withholding) {
       return Fault.NOT_DELIVERING;
     }

@@ -97,8 +97,9 @@ final class LeaseTable {
   void expireLease(long nowUs, Lease lease, Head head, boolean planned) {
     revokeLease(nowUs, lease, planned);
     head.session.failedAtUs = planned ? head.session.failedAtUs : nowUs;
-    head.transmittedUpToUs =
-        Math.min(Math.min(head.transmittedUpToUs, head.owedSinceUs), head.session.witnessedAtUs);
+    // A stripe is reported as heard one round trip after it was sent.
+    long heardUpToUs = head.session.witnessedAtUs - head.session.roundTrip.getMinimumUs();
+    head.transmittedUpToUs = Math.min(Math.min(head.transmittedUpToUs, head.owedSinceUs), heardUpToUs);
     lossListener.accept(head);
   }
 
