@@ -74,7 +74,11 @@ public sealed interface UplinkMessage {
 
     @Override
     public byte[] toBytes() {
-      return new WireWriter().writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeBoolean(selected).toByteArray();
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeInt64(sentAtUs)
+          .writeBoolean(selected)
+          .toByteArray();
     }
   }
 

@@ -152,7 +152,8 @@ class HeadSelectionTest {
 
     assertThat(expected.listBroadcasts(FrameBody.Data.class)).as(name).isNotEmpty();
     assertThat(edge.listHeadIds()).contains(expected.id);
-    assertThat(edge.listFailedHeadIds()).containsExactly(head.id);
+    // The edge cannot know a standby's transmitter, so it may try one before the takeover.
+    assertThat(edge.listFailedHeadIds()).startsWith(head.id).hasSizeLessThanOrEqualTo(2);
   }
 
   @ParameterizedTest

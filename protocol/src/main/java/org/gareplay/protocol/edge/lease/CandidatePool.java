@@ -152,7 +152,9 @@ final class CandidatePool {
       standbys.add(best);
     }
     // The sort is stable, so assignments change only with the tiers and failures.
-    standbys.sort(Comparator.<Session>comparingInt(session -> getTier(nowUs, session)).thenComparingLong(session -> session.failedAtUs));
+    standbys.sort(
+        Comparator.<Session>comparingInt(session -> getTier(nowUs, session))
+            .thenComparingLong(session -> session.failedAtUs));
   }
 
   /** Makes a dismissed head a standby at once, if the cluster has too few phones to wait. */

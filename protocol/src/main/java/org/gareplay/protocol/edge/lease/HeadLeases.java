@@ -177,10 +177,13 @@ public final class HeadLeases {
   private void reconcileTakeover(long nowUs, Lease lease, Session session, HeadClaim claim) {
     for (Lease named : table.leases) {
       Head holder = named.head;
-      if (holder != null && named.isHeldBy(claim.replacedId()) && monitor.isSuspect(nowUs, holder)) {
+      if (holder != null
+          && named.isHeldBy(claim.replacedId())
+          && monitor.isSuspect(nowUs, holder)) {
         table.expireLease(nowUs, named, holder, false);
       }
-      if (named.predecessorId == claim.replacedId() && (named.head == null || !named.head.confirmed)) {
+      if (named.predecessorId == claim.replacedId()
+          && (named.head == null || !named.head.confirmed)) {
         lease.swapPredecessors(named);
         if (named.head != null) {
           table.reportSuccession(named, named.head.session);
@@ -227,7 +230,9 @@ public final class HeadLeases {
     return true;
   }
 
-  /** Returns the lease that a takeover names if the edge agrees, or else a vacant or overdue one. */
+  /**
+   * Returns the lease that a takeover names if the edge agrees, or else a vacant or overdue one.
+   */
   private @Nullable Lease findLease(long nowUs, HeadClaim claim) {
     Lease vacant = null;
     for (Lease lease : table.leases) {
@@ -238,7 +243,8 @@ public final class HeadLeases {
                   && (claim.acknowledged() || lease.tryReplacement(nowUs))))) {
         return lease;
       }
-      if (head == null || (vacant == null && claim.acknowledged() && monitor.isOverdue(nowUs, head))) {
+      if (head == null
+          || (vacant == null && claim.acknowledged() && monitor.isOverdue(nowUs, head))) {
         vacant = lease;
       }
     }

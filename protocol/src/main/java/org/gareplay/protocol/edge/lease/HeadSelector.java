@@ -74,7 +74,7 @@ final class HeadSelector {
   /** Returns whether a standby hears its peers, and has no queue left from an earlier term. */
   private static boolean isReady(long nowUs, Session standby) {
     return nowUs - standby.heardPeerAtUs < 2 * FailoverBudget.EXPIRY_US
- && nowUs - standby.dismissedAtUs > 2 * FailoverBudget.LIMIT_US;
+        && nowUs - standby.dismissedAtUs > 2 * FailoverBudget.LIMIT_US;
   }
 
   private boolean canAddHead(Session session) {

@@ -181,7 +181,8 @@ final class LeaseMonitor {
       }
       accuserCount += peer != head && peer.accusedPhoneId == session.phoneId ? 1 : 0;
     }
-    // The scheduler gives less to slow links. Only one that is far behind all others is worth a slot.
+    // The scheduler gives less to slow links. Only one that is far behind all others is worth a
+    // slot.
     long lagUs = session.heardAtUs - Math.max(startedAtUs, session.confirmedAtUs);
     boolean slow = peerLagUs >= 0 && lagUs > Math.max(MAX_QUEUE_DELAY_US, 4 * peerLagUs);
     boolean withholding =

@@ -99,7 +99,8 @@ final class LeaseTable {
     head.session.failedAtUs = planned ? head.session.failedAtUs : nowUs;
     // A stripe is reported as heard one round trip after it was sent.
     long heardUpToUs = head.session.witnessedAtUs - head.session.roundTrip.getMinimumUs();
-    head.transmittedUpToUs = Math.min(Math.min(head.transmittedUpToUs, head.owedSinceUs), heardUpToUs);
+    head.transmittedUpToUs =
+        Math.min(Math.min(head.transmittedUpToUs, head.owedSinceUs), heardUpToUs);
     lossListener.accept(head);
   }
 

@@ -115,7 +115,8 @@ public final class Edge implements EdgeNode {
       sendTimeReply(nowUs, connectionId, ping.sentAtUs());
       if (session != null) {
         // A member whose link has returned can fill a vacancy a round trip before its status.
-        session.heardAtUs = ping.selected() && session.assignment == null ? nowUs : session.heardAtUs;
+        session.heardAtUs =
+            ping.selected() && session.assignment == null ? nowUs : session.heardAtUs;
         recordContact(nowUs, session, session.confirmedAtUs - 1);
       }
     } else if (message instanceof UplinkMessage.Status status) {

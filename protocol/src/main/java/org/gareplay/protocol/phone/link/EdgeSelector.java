@@ -132,7 +132,9 @@ public final class EdgeSelector {
     probedAtUs = timer.getNowUs();
     for (int choice = 0; choice < getEdgeCount(); choice++) {
       if (selectedToo || getEdgeId(choice) != edgeId) {
-        sendTo(getEdgeId(choice), new UplinkMessage.Ping(timer.getNowUs(), getEdgeId(choice) == edgeId));
+        sendTo(
+            getEdgeId(choice),
+            new UplinkMessage.Ping(timer.getNowUs(), getEdgeId(choice) == edgeId));
       }
     }
   }
