@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       PublishCommand.class,
       ClipCommand.class,
       StreamCommand.class,
+      ExportCommand.class,
       RotateKeyCommand.class,
       EmulateCommand.class,
       MediumCommand.class,

@@ -1,5 +1,8 @@
 package org.gareplay.media;
 
+import java.io.ByteArrayOutputStream;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,25 @@ final class InitSegment {
 
   long convertToAudioTicks(long videoTicks) {
     return Math.round((double) videoTicks * audio.timescale() / video.timescale());
+  }
+
+  /** Returns the sequence and picture parameter sets as NAL units that can precede a frame. */
+  byte[] getParameterSetUnits() {
+    ByteArrayOutputStream units = new ByteArrayOutputStream();
+    ByteBuffer config = ByteBuffer.wrap(decoderConfig, 5, decoderConfig.length - 5);
+    try {
+      for (int countMask : new int[] {0x1f, 0xff}) {
+        for (int count = config.get() & countMask; count > 0; count--) {
+          int length = config.getChar();
+          byte[] unit = ByteBuffer.allocate(NalUnits.LENGTH_BYTES + length).putInt(length).array();
+          config.get(unit, NalUnits.LENGTH_BYTES, length);
+          units.write(unit, 0, unit.length);
+        }
+      }
+    } catch (BufferUnderflowException e) {
+      throw new MalformedMediaException("the avcC box ends within its parameter sets");
+    }
+    return units.toByteArray();
   }
 
   private static Box findTrack(Box movie, int handler, String name) {

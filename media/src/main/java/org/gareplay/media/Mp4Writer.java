@@ -6,11 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins segments into one fragmented MP4 file, holding one segment at a time. The file starts at
- * time 0 and has no gap, also if the segments span a camera restart.
+ * time 0 and has no gap, also if the segments span a camera restart. If the restart changes the
+ * encoder's parameters, such as the picture size, every later key frame carries its own.
  */
 public final class Mp4Writer {
   private final OutputStream output;
   private @Nullable Segment previous;
+  private boolean parametersChanged;
 
   public Mp4Writer(OutputStream output) {
     this.output = output;
@@ -25,8 +27,19 @@ public final class Mp4Writer {
     Segment segment = Segment.parse(sourceBytes, previous);
     if (previous == null) {
       output.write(segment.getInitBytes());
+    } else if (!segment.hasSameInit(previous)) {
+      checkSameTrack(previous.getInit().video, segment.getInit().video);
+      checkSameTrack(previous.getInit().audio, segment.getInit().audio);
+      parametersChanged = true;
     }
     previous = segment.moveAfter(previous);
-    output.write(previous.getMediaBytes());
+    boolean needsParameters = parametersChanged && previous.startsWithKeyFrame();
+    output.write((needsParameters ? previous.inlineParameterSets() : previous).getMediaBytes());
+  }
+
+  private static void checkSameTrack(Track expected, Track actual) {
+    if (actual.id() != expected.id() || actual.timescale() != expected.timescale()) {
+      throw new MalformedMediaException("cannot append " + actual + " to " + expected);
+    }
   }
 }

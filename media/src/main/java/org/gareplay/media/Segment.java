@@ -191,6 +191,22 @@ public final class Segment {
     return Arrays.equals(init.bytes, other.init.bytes);
   }
 
+  InitSegment getInit() {
+    return init;
+  }
+
+  /** Returns this segment with the parameter sets in its first frame, which is a key frame. */
+  Segment inlineParameterSets() {
+    ByteRange range = keyFrame.range();
+    byte[] payload =
+        ByteArrays.concatenateBytes(
+            init.getParameterSetUnits(),
+            Arrays.copyOfRange(keyFrame.buffer(), range.offset(), range.getEnd()));
+    List<Sample> video = new ArrayList<>(samples.video());
+    video.set(0, new Sample(payload, keyFrame.decodeTime(), keyFrame.duration(), keyFrame.flags()));
+    return createSuccessor(video, samples.audio());
+  }
+
   Samples getSamples() {
     return samples;
   }

@@ -2,6 +2,7 @@ package org.gareplay.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -91,6 +92,17 @@ public final class OriginApiClient {
     return readResponse(connection);
   }
 
+  /** Copies the response to a GET of {@code path} to {@code output}, and fails if it ends early. */
+  void downloadBody(String path, OutputStream output) throws IOException {
+    HttpURLConnection connection = openConnection(baseUri, path, REQUEST_TIMEOUT_MS);
+    try (InputStream body = openResponse(connection)) {
+      // The JDK reports a truncated body only if it is chunked.
+      if (body.transferTo(output) < connection.getContentLengthLong()) {
+        throw new EOFException("the response to GET " + path + " is incomplete");
+      }
+    }
+  }
+
   private HttpURLConnection openConnection(URI replica, String path, int timeoutMs)
       throws IOException {
     HttpURLConnection connection =
@@ -121,15 +133,20 @@ public final class OriginApiClient {
   }
 
   private static JsonNode readResponse(HttpURLConnection connection) throws IOException {
+    try (InputStream body = openResponse(connection)) {
+      return Json.MAPPER.readTree(body);
+    }
+  }
+
+  /** Returns the body of a successful response, and throws the error of any other. */
+  private static InputStream openResponse(HttpURLConnection connection) throws IOException {
     int status = connection.getResponseCode();
-    try (InputStream stream =
-        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+    if (status < 300) {
+      return connection.getInputStream();
+    }
+    try (InputStream stream = connection.getErrorStream()) {
       JsonNode body = stream == null ? Json.MAPPER.missingNode() : Json.MAPPER.readTree(stream);
-      if (status >= 300) {
-        throw new IOException(
-            body.path("error").asText("request failed") + " (HTTP " + status + ")");
-      }
-      return body;
+      throw new IOException(body.path("error").asText("request failed") + " (HTTP " + status + ")");
     }
   }
 }

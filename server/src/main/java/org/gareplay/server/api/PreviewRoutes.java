@@ -91,7 +91,10 @@ final class PreviewRoutes {
     if (clip.kind() == Clip.Kind.FAN_FEED) {
       writer.writeSegment(feeds.getLatestSegment(clip.name()));
     } else {
-      downloads.readSegments(clip.listSegments(), writer::writeSegment);
+      int rendition = StreamRoutes.readRendition(context);
+      downloads.readSegments(
+          clip.listSegments().stream().map(segment -> segment.withRendition(rendition)).toList(),
+          writer::writeSegment);
     }
   }
 }

@@ -56,7 +56,9 @@ final class SegmentReader {
           replica.queryMatch(
               match -> {
                 if (!match.isSaved(segment)) {
-                  throw new NotFoundResponse("segment " + segment.number() + " is not stored");
+                  throw new NotFoundResponse(
+                      "segment %d is not stored in rendition %d"
+                          .formatted(segment.number(), segment.rendition()));
                 }
                 return Optional.ofNullable(match.readSegment(segment));
               });

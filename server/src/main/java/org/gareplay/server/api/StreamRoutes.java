@@ -104,7 +104,7 @@ final class StreamRoutes {
     context.json(Map.of("segments", segments));
   }
 
-  private static int readRendition(Context context) {
+  static int readRendition(Context context) {
     return Requests.readQueryInteger(
         context, "rendition", 0, StreamFormat.MAX_RENDITION_COUNT - 1, 0);
   }

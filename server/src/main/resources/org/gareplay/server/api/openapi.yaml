@@ -173,6 +173,8 @@ paths:
     get:
       operationId: getPreview
       summary: Download a whole clip, or the latest segment of a fan's live feed.
+      parameters:
+        - {name: rendition, in: query, schema: {type: integer, minimum: 0, maximum: 7, default: 0}}
       responses:
         "200": {$ref: "#/components/responses/Video"}
         default: {$ref: "#/components/responses/Error"}

@@ -1,0 +1,64 @@
+package org.gareplay.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.gareplay.server.api.VideoDownloader;
+import org.gareplay.server.ingest.Remuxer;
+import org.gareplay.server.storage.StagedPath;
+import org.gareplay.server.transport.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code export} command. */
+@Command(
+    name = "export",
+    description = {
+      "Write a whole stream or a clip to a new MP4 file, without re-encoding.",
+      "Camera pauses are left out. Needs ffmpeg."
+    })
+final class ExportCommand implements Callable<Integer> {
+  @Mixin private OriginApiOptions api;
+
+  @Option(names = "--stream", paramLabel = "NAME", description = "Stream name (default: live).")
+  private @Nullable String stream;
+
+  @Option(names = "--clip", paramLabel = "NAME", description = "Export this clip instead.")
+  private @Nullable String clip;
+
+  @Option(
+      names = "--rendition",
+      paramLabel = "INDEX",
+      description = "Index in the stream's renditions (default: 0, the top one).")
+  private int rendition;
+
+  @Parameters(paramLabel = "FILE", description = "The MP4 file, which must not exist.")
+  private Path file;
+
+  @Override
+  public Integer call() throws IOException {
+    if (stream != null && clip != null) {
+      throw new IllegalArgumentException("expected at most one of --stream and --clip");
+    }
+    try (StagedPath staged = new StagedPath(file)) {
+      VideoDownloader downloader = new VideoDownloader(api.connect(), rendition);
+      Remuxer.writeMp4(
+          output -> {
+            if (clip != null) {
+              downloader.downloadClip(clip, output);
+            } else {
+              downloader.downloadStream(stream == null ? "live" : stream, output);
+            }
+          },
+          staged.getPath());
+      staged.commitContent();
+    }
+    api.printJson(
+        Json.MAPPER.createObjectNode().put("file", file.toString()).put("bytes", Files.size(file)));
+    return 0;
+  }
+}

@@ -1,0 +1,128 @@
+package org.gareplay.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.gareplay.cli.TestDeployment.Result;
+import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.transport.Json;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Exports a stream whose camera paused and restarted twice, once with another picture size. */
+class ExportCommandTest {
+  @TempDir static Path directory;
+  private static TestDeployment deployment;
+  private static OriginServer server;
+
+  @TempDir Path outputDirectory;
+
+  @BeforeAll
+  static void publishMatch() throws Exception {
+    deployment = new TestDeployment(directory);
+    server = deployment.startOrigin(directory.resolve("data"));
+    Path camera = directory.resolve("camera.mp4");
+    runProgram(
+        "ffmpeg -v error -f lavfi -i testsrc=s=320x180:r=30:d=2 -f lavfi -i sine=d=2", camera);
+    publishSecond(camera, "--width=320", "--renditions-mbps=0.2");
+    assertThat(deployment.runCommand("clip", "cut", "--name=goal").error()).isEmpty();
+    publishSecond(camera, "--width=160", "--renditions-mbps=0.3");
+    publishSecond(camera, "--width=320", "--renditions-mbps=0.2");
+  }
+
+  private static void publishSecond(Path camera, String width, String renditions) {
+    Result result =
+        deployment.runCommand(
+            "publish",
+            camera.toString(),
+            width,
+            renditions,
+            "--mbps=0.4",
+            "--segment-ms=200",
+            "--gop-ms=1000",
+            "--segments=5",
+            "--spool=" + directory.resolve("spool"));
+    assertThat(result.output()).as(result.error()).hasLineCount(5);
+  }
+
+  @AfterAll
+  static void stopOrigin() {
+    server.close();
+  }
+
+  @Test
+  void shouldExportEveryFrameOfAStreamWithoutGaps() throws Exception {
+    Path file = outputDirectory.resolve("match 1: 100%.mp4");
+    assertThat(deployment.runCommand("export", file.toString()).error()).isEmpty();
+
+    JsonNode probe = probeFile(file);
+    List<String> widths = probe.path("frames").findValuesAsText("width");
+    assertThat(widths).hasSize(90);
+    assertThat(widths.subList(30, 60)).containsOnly("160");
+    assertThat(widths.subList(60, 90)).containsOnly("320");
+    assertThat(probe.path("streams").findValuesAsText("codec_name")).containsExactly("h264", "aac");
+    assertThat(probe.path("streams"))
+        .allSatisfy(
+            track -> assertThat(track.path("duration").asDouble()).isCloseTo(3, within(0.03)));
+    assertThat(outputDirectory.toFile().list()).hasSize(1);
+  }
+
+  @Test
+  void shouldExportEachRenditionOfAClip() throws Exception {
+    Path top = outputDirectory.resolve("top.mp4");
+    Path lower = outputDirectory.resolve("lower.mp4");
+    deployment.runCommand("export", "--clip=goal", top.toString());
+    deployment.runCommand("export", "--clip=goal", "--rendition=1", lower.toString());
+    assertThat(probeFile(top).path("frames").findValuesAsText("width")).hasSize(30);
+    assertThat(probeFile(lower).path("frames").findValuesAsText("width")).hasSize(30);
+    assertThat(Files.size(lower)).isLessThan(Files.size(top));
+  }
+
+  @Test
+  void shouldNotOverwriteAFile() throws IOException {
+    Path file = Files.writeString(outputDirectory.resolve("match.mp4"), "earlier export");
+    assertThat(deployment.runCommand("export", file.toString()).error()).contains("already exists");
+    assertThat(file).hasContent("earlier export");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--stream=absent, does not exist",
+    "--clip=absent, does not exist",
+    "--rendition=2, segment 0 is not stored in rendition 2",
+    "--rendition=-1, rendition must be"
+  })
+  void shouldLeaveNoFileAfterAFailure(String option, String expectedError) {
+    Result result = deployment.runCommand("export", option, outputDirectory + "/match.mp4");
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.error()).hasLineCount(1).contains(expectedError);
+    assertThat(outputDirectory).isEmptyDirectory();
+  }
+
+  /** Decodes every frame. An error message would make the JSON invalid. */
+  private static JsonNode probeFile(Path file) throws Exception {
+    return Json.MAPPER.readTree(
+        runProgram(
+            "ffprobe -v error -of json -show_entries frame=width:stream=codec_name,duration",
+            file));
+  }
+
+  private static String runProgram(String command, Path file) throws Exception {
+    ProcessBuilder builder = new ProcessBuilder(command.split(" ")).redirectErrorStream(true);
+    builder.command().add("file:" + file);
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+}

@@ -1,0 +1,62 @@
+package org.gareplay.server.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import org.gareplay.media.MalformedMediaException;
+import org.gareplay.media.Mp4Writer;
+import org.gareplay.server.origin.Names;
+
+/** Downloads one rendition of a clip or a stream as fragmented MP4, one segment at a time. */
+public final class VideoDownloader {
+  private static final int PAGE_SIZE = 500;
+
+  private final OriginApiClient client;
+  private final int rendition;
+
+  public VideoDownloader(OriginApiClient client, int rendition) {
+    this.client = client;
+    this.rendition = rendition;
+  }
+
+  public void downloadClip(String name, OutputStream output) throws IOException {
+    String path = "clips/" + Names.checkClipName(name);
+    if (client.sendRequest("GET", path, null).path("kind").asText().equals("fan_feed")) {
+      throw new IllegalArgumentException(
+          "\"" + name + "\" is a live feed; once approved, it is the stream of that name");
+    }
+    client.downloadBody(path + "/preview?rendition=" + rendition, output);
+  }
+
+  /** Writes all segments that are saved when the download reaches the stream's end. */
+  public void downloadStream(String name, OutputStream output) throws IOException {
+    String path = "streams/" + Names.checkStreamName(name) + "/segments";
+    Mp4Writer writer = new Mp4Writer(output);
+    int nextNumber = 0;
+    JsonNode page;
+    do {
+      // The list is that of the top rendition, so a segment that lacks this one is an error.
+      String query = "?limit=" + PAGE_SIZE + "&first=" + nextNumber;
+      page = client.sendRequest("GET", path + query, null).path("segments");
+      for (JsonNode segment : page) {
+        int number = segment.path("segment").asInt();
+        copySegment(path + "/" + number, writer);
+        nextNumber = number + 1;
+      }
+    } while (page.size() == PAGE_SIZE);
+    if (nextNumber == 0) {
+      throw new IOException("stream \"" + name + "\" has no saved segment");
+    }
+  }
+
+  private void copySegment(String path, Mp4Writer writer) throws IOException {
+    ByteArrayOutputStream source = new ByteArrayOutputStream();
+    client.downloadBody(path + "?rendition=" + rendition, source);
+    try {
+      writer.writeSegment(source.toByteArray());
+    } catch (MalformedMediaException e) {
+      throw new IOException(path + ": " + e.getMessage(), e);
+    }
+  }
+}
