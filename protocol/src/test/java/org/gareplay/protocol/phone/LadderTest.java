@@ -68,6 +68,19 @@ class LadderTest {
   }
 
   @Test
+  void shouldLeaveNewSegmentToRadioHoweverSlowTowerIs() {
+    phone.downlinkDelayUs = 775_000;
+    startHeads(1, IDLE_BEACON);
+    network.runFor(5 * SEGMENT_US);
+    TestSegment segment = network.origin.publishSegment(network.origin.captureSegment());
+    network.runFor(SECOND_US / 2);
+    phone.receiveRecord(segment.record());
+    network.runFor(SECOND_US / 3);
+
+    assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class)).isEmpty();
+  }
+
+  @Test
   void shouldNotAskMembersWhileHeadsAreBusy() {
     startHeads(1, BUSY_BEACON);
     receiveNextSegment(3);

@@ -13,10 +13,25 @@ import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StalledRecoveryTest {
+  @Test
+  void shouldRecoverThroughHeadsWithoutTowerLinkOrManifestInRange() {
+    TestNetwork network = new TestNetwork();
+    network.streamSegments(4);
+    network.enrolViewers(6);
+    TestPhone phone = network.addMember();
+    phone.towerConnected = false;
+    network.runFor(2 * SECOND_US);
+    phone.requestSegments(0, 0);
+    network.runFor(5 * SECOND_US);
+
+    assertThat(phone.fetchedSegments).containsExactly(0);
+  }
+
   /** The deficit is too small for a replay request, and too large for a head's direct download. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

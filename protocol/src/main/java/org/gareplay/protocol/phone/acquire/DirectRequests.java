@@ -61,6 +61,11 @@ public final class DirectRequests {
     for (GenerationState generation : segment.generations) {
       boolean reported = isReported(generation);
       long startUs = ladder.getTowerStepUs(deadlineUs, reported ? leadUs : 0, stalled && reported);
+      // However slow the tower is, a radio that works gets one step.
+      startUs =
+          startUs == Times.NEVER_US
+              ? startUs
+              : Math.max(startUs, generation.activatedAtUs + ladder.getMaxWaitUs());
       // The key layer plays alone; a dependent generation is of use only with all the others.
       int byteCount =
           generation.info.keyLayer()

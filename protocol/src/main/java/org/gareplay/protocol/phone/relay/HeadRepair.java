@@ -13,6 +13,7 @@ import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -20,7 +21,7 @@ import org.gareplay.protocol.tower.UplinkMessage;
 /** A head's part of the ladder: repairs, and obtains from the edge what it cannot repair. */
 public final class HeadRepair {
 
-  /** Forwarded replay requests use at most half of a session's message allowance. */
+  /** Forwarded requests use at most half of a session's message allowance. */
   private static final long FORWARD_INTERVAL_US = 10_000;
 
   private final LocalTimer timer;
@@ -58,6 +59,9 @@ public final class HeadRepair {
       return;
     }
     relay.onRecordRequests(feedback.records());
+    if (feedback.stallCount() >= Ladder.ESCALATION_STALL_COUNT) {
+      feedback.records().forEach(this::forwardManifestRequest);
+    }
     timer.scheduleTimer(timer.getNowUs());
     // Few of a head's frames reach a phone that asks members, so it steps in only when they fail.
     if (feedback.relayId() >= 0
@@ -103,16 +107,30 @@ public final class HeadRepair {
 
   /** Forwards a request to the edge, which merges it and divides the work among the heads. */
   public void onReplayRequest(FrameBody.ReplayRequest request) {
+    for (FrameBody.ReplayRequest.Part part : request.parts()) {
+      if (takeForwardAllowance()) {
+        forwardPart(part);
+      }
+    }
+  }
+
+  /** A phone without a tower link has no other way to a manifest that no neighbour holds. */
+  private void forwardManifestRequest(RecordKey key) {
+    if (key.kind() == RecordKey.Kind.MANIFEST
+        && records.findRecords(Collections.singletonList(key)).isEmpty()
+        && takeForwardAllowance()) {
+      edge.sendMessage(new UplinkMessage.RecordRequest(key));
+    }
+  }
+
+  private boolean takeForwardAllowance() {
     forwardedUntilUs =
         Math.max(
             forwardedUntilUs,
             timer.getNowUs() - FrameBody.ReplayRequest.MAX_PART_COUNT * FORWARD_INTERVAL_US);
-    for (FrameBody.ReplayRequest.Part part : request.parts()) {
-      if (relay.isActive() && forwardedUntilUs <= timer.getNowUs()) {
-        forwardedUntilUs += FORWARD_INTERVAL_US;
-        forwardPart(part);
-      }
-    }
+    boolean allowed = relay.isActive() && forwardedUntilUs <= timer.getNowUs();
+    forwardedUntilUs += allowed ? FORWARD_INTERVAL_US : 0;
+    return allowed;
   }
 
   private void forwardPart(FrameBody.ReplayRequest.Part part) {

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.gareplay.protocol.content.SymbolEncoder;
 import org.gareplay.protocol.phone.store.GenerationState;
+import org.gareplay.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
 
 /** The frames that a relay still has to transmit for one generation: its quota, then repair. */
@@ -22,6 +23,9 @@ final class SendEntry {
   long repairExpiresAtUs;
   int repairCount;
 
+  /** Until then, frames that other heads are sending make this one's unnecessary or better. */
+  long heldUntilUs = Times.NEVER_US;
+
   long sentSequence;
   @Nullable SymbolEncoder encoder;
   private final boolean asHead;
@@ -32,7 +36,7 @@ final class SendEntry {
   }
 
   boolean hasWork(long nowUs) {
-    return quota > 0 || isRepairing(nowUs);
+    return nowUs >= heldUntilUs && (quota > 0 || isRepairing(nowUs));
   }
 
   boolean isRepairing(long nowUs) {

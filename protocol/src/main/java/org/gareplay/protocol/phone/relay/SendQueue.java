@@ -21,6 +21,7 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,9 @@ final class SendQueue {
   private static final int MAX_ENTRY_COUNT = 128;
 
   private final ContentEngine engine;
+
   private final LocalTimer timer;
+  private final Locality locality;
   private final ProtocolClock clock;
   private final SplittableRandom random;
   private final Counters counters;
@@ -64,6 +67,7 @@ final class SendQueue {
       boolean asHead) {
     this.engine = engine;
     this.timer = timer;
+    this.locality = locality;
     this.clock = clock;
     this.random = random;
     this.counters = counters;
@@ -146,12 +150,30 @@ final class SendQueue {
         entry ->
             entry.expiresAtUs <= timer.getNowUs()
                 || (entry.live && entry.generation.getUrgency(timer.getNowUs()) == Urgency.REPLAY));
+    boolean found = false;
     for (SendEntry entry : entries) {
-      if (entry.hasWork(timer.getNowUs())) {
-        return true;
-      }
+      entry.heldUntilUs = getHoldEndUs(entry);
+      found |=
+          (entry.quota > 0 || entry.isRepairing(timer.getNowUs()))
+              && timer.pollDeadline(entry.heldUntilUs);
     }
-    return false;
+    return found;
+  }
+
+  /**
+   * Repair waits while other heads still send their quotas, which count towards it. Recoding waits
+   * while a head's rank grows, because it would repeat the few symbols that it has just sent.
+   */
+  private long getHoldEndUs(SendEntry entry) {
+    GenerationState generation = entry.generation;
+    if (!asHead || !entry.live || !entry.towerSymbols.isEmpty()) {
+      return Times.NEVER_US;
+    } else if (entry.quota == 0) {
+      return generation.proactiveAtUs + locality.getSymbolGapUs();
+    }
+    return generation.complete
+        ? Times.NEVER_US
+        : generation.progressAtUs + locality.getSymbolGapUs() / 4;
   }
 
   /** Queues the most urgent frames as one transmission, and returns the airtime that it takes. */
