@@ -100,6 +100,23 @@ class RenditionTest {
   }
 
   @Test
+  void shouldGiveOutcomesToWholeGroupAfterSkippingItsKeyFrameOnUnconfirmedClock() {
+    phone.towerConnected = false;
+    phone.restartNode();
+    phone.subscribeStream("live");
+    network.runFor(SHORT_SEGMENT_US);
+    phone.receiveRecord(origin.publishDirectory(false));
+    phone.receiveRecord(origin.captureSegment().record());
+    for (int count = 0; count < 2; count++) {
+      network.runFor(SHORT_SEGMENT_US);
+      phone.receiveRecord(origin.captureSegment().record());
+    }
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).startsWith(0, 1, 2);
+  }
+
+  @Test
   void shouldPlayCachedCutInCachedRenditionsAndRecoverTopRendition() {
     List<TestSegment> segments = receiveSegments(1, 1, 1, 2, 2, 2);
     segments.forEach(origin::publishSegment);

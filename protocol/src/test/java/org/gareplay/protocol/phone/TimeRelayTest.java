@@ -115,6 +115,22 @@ class TimeRelayTest {
   }
 
   @Test
+  void shouldPlayAtShortPlayoutDelayWithoutAnyRoundTrip() {
+    network.origin.playoutDelayMs = 400;
+    TestPhone phone = network.addMember();
+    phone.towerConnected = false;
+    phone.receiveRecord(network.origin.publishDirectory(false));
+    network.repeatTask(100_000, phone::receiveTimeline);
+    for (int count = 0; count < 3; count++) {
+      network.runFor(SEGMENT_US);
+      phone.receiveSegment(network.origin.captureSegment(), 0);
+    }
+    network.runFor(1000);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
   void shouldSetClockThroughHeadOnSlowTower() {
     network.enrolViewers(5).forEach(head -> head.downlinkDelayUs = 400_000);
     network.runFor(10 * SECOND_US);

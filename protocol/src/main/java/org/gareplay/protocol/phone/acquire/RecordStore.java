@@ -186,6 +186,7 @@ public final class RecordStore {
         catalogue.clear();
       }
       directory = update;
+      clock.setPlayoutDelayMs(update.playoutDelayMs());
       directoryRecord = record;
       listener.onDirectoryChanged(update);
     } else if (body instanceof ClipEntry clip) {

@@ -17,12 +17,18 @@ public final class ProtocolClock {
   private double lowerOffsetUs = Double.NEGATIVE_INFINITY;
   private double upperOffsetUs = Double.POSITIVE_INFINITY;
   private long updatedAtUs;
+  private long assumedRecordAgeUs = MAX_RECORD_AGE_US;
   private TurnClock turns = new TurnClock();
 
   /** When a record last advanced the clock by more than {@link #MAX_RECORD_AGE_US}. */
   private long agreementStartUs;
 
   private boolean recordsAgree;
+
+  /** A venue with a short playout delay must have a fast tower, so its records are fresher. */
+  public void setPlayoutDelayMs(int playoutDelayMs) {
+    assumedRecordAgeUs = Math.min(MAX_RECORD_AGE_US, 1000L * playoutDelayMs / 4);
+  }
 
   /** Forgets the time of an earlier match. */
   public void reset() {
@@ -94,7 +100,7 @@ public final class ProtocolClock {
 
   /** Returns whether another round trip could give deadlines more time. */
   public boolean needsRoundTrip() {
-    return isSet() && upperOffsetUs - lowerOffsetUs > MAX_RECORD_AGE_US;
+    return isSet() && upperOffsetUs - lowerOffsetUs > assumedRecordAgeUs;
   }
 
   private boolean hasRoundTrip() {
@@ -102,7 +108,7 @@ public final class ProtocolClock {
   }
 
   private double getUncertaintyUs() {
-    return hasRoundTrip() ? upperOffsetUs - lowerOffsetUs : MAX_RECORD_AGE_US;
+    return hasRoundTrip() ? upperOffsetUs - lowerOffsetUs : assumedRecordAgeUs;
   }
 
   private double getMiddleOffsetUs() {

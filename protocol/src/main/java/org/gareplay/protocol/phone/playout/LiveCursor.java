@@ -37,13 +37,15 @@ final class LiveCursor {
   private final RecordStore records;
   private final StreamSchedule schedule;
 
-  /** No number below this gets an outcome, because it or a later one has had one. */
-  private int minNumber;
+  /** No number below this gets an outcome, because an earlier subscription passed it. */
+  private final int minNumber;
 
   private int nextNumber;
 
-  /** Whether the first number is final, because an outcome was decided on a confirmed clock. */
+  /** Whether there has been an outcome, and one on a confirmed clock. */
   private boolean started;
+
+  private boolean confirmed;
 
   /** The rendition in which the previous segment played whole. */
   private int referenceRendition = NO_RENDITION;
@@ -99,12 +101,17 @@ final class LiveCursor {
 
   /** Reports every outcome that is decided, and sets a timer for the next one. */
   void advance(Consumer<PlayedSegment> listener) {
-    nextNumber = started ? nextNumber : findFirstNumber();
+    if (!started) {
+      nextNumber = findFirstNumber();
+    } else if (!confirmed) {
+      // The outcomes so far may have followed old records.
+      nextNumber = Math.max(nextNumber, schedule.getNumberAt(getWatchedSinceMs()));
+    }
     for (PlayedSegment played = decideOutcome(); played != null; played = decideOutcome()) {
       referenceRendition = played.outcome().isWhole() ? played.rendition() : NO_RENDITION;
       nextNumber = played.number() + 1;
-      minNumber = nextNumber;
-      started |= clock.isConfirmed();
+      started = true;
+      confirmed |= clock.isConfirmed();
       listener.accept(played);
     }
     schedule.discardBefore(nextNumber);
@@ -112,7 +119,7 @@ final class LiveCursor {
 
   /** Returns the first key-frame segment that the phone has watched or mostly holds, or may. */
   private int findFirstNumber() {
-    long watchedSinceMs = clock.getEarliestTimeUs(watchedSinceUs) / 1000;
+    long watchedSinceMs = getWatchedSinceMs();
     int first = Math.max(minNumber, schedule.getNumberAt(watchedSinceMs));
     int from = Math.min(nextNumber, first - schedule.countNumbersIn(getPlayoutDelayMs()));
     for (SegmentState segment : cache.listSegmentsFrom(getId(Math.max(minNumber, from)))) {
@@ -216,6 +223,10 @@ final class LiveCursor {
     long deadlineUs = Math.max(getEarliestDeadlineUs(unpublished), watchedSinceUs + delayUs);
     requests.needTimeline(
         stream.streamId(), schedule.getKnownAtMs(), deadlineUs - delayUs, deadlineUs);
+  }
+
+  private long getWatchedSinceMs() {
+    return clock.getEarliestTimeUs(watchedSinceUs) / 1000;
   }
 
   private SegmentId getId(int number) {
