@@ -212,13 +212,11 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
 
   @Override
   public void addChunk(int streamIndex, CaptureChunk chunk, boolean endOfFeed, long capturedAtUs) {
-    backbone
-        .publishers
-        .get(streamIndex)
-        .addInput(
-            getNowUs(),
-            (publisher, nowUs) ->
-                publisher.addChunk(nowUs, chunk, endOfFeed, VirtualServer.EPOCH_US + capturedAtUs));
+    VirtualPublisher camera = backbone.publishers.get(streamIndex);
+    camera.addInput(
+        getNowUs(),
+        (publisher, nowUs) ->
+            publisher.addChunk(nowUs, chunk, endOfFeed, camera.toServerTimeUs(capturedAtUs)));
   }
 
   @Override

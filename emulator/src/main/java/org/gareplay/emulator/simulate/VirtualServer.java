@@ -68,7 +68,11 @@ abstract class VirtualServer<P> extends WindowTask {
   }
 
   final long getServerTimeUs() {
-    return epochUs + nowUs;
+    return toServerTimeUs(nowUs);
+  }
+
+  final long toServerTimeUs(long timeUs) {
+    return epochUs + timeUs;
   }
 
   final void setWallClockError(long errorUs) {

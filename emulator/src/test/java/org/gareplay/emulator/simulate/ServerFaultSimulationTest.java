@@ -68,6 +68,21 @@ class ServerFaultSimulationTest extends SimulationFixture {
   }
 
   @Test
+  void cameraThatStartsWithWrongWallClock_keepsTheNumberingAcrossFailover() throws IOException {
+    Report report =
+        runScenario(
+            createSmallScenario(
+                "layout.0.phones=3",
+                "duration_s=14",
+                "streams.0.segment_ms=200",
+                """
+      events=[{'at_s':0,'action':'clock_step','offset_ms':-600000,'target':{'role':'camera'}},
+              {'at_s':7.9,'action':'crash','target':{'role':'origin_leader'}}]"""));
+
+    assertAtLeast(report, "full_share", 1);
+  }
+
+  @Test
   void oldDiskOfTheOnlyReplica_losesPublishedSegments() throws IOException {
     Scenario scenario =
         createSmallScenario(

@@ -132,6 +132,22 @@ class RenditionTest {
   }
 
   @Test
+  void shouldRecoverWithoutTowerLinkWhatNoNeighbourHasManifestOf() {
+    List.of(origin.captureSegment(), origin.captureSegment()).forEach(origin::publishSegment);
+    network.runFor(10 * SECOND_US);
+    origin.publishSegment(origin.captureSegment());
+    phone.towerConnected = false;
+    phone.restartNode();
+    network.runFor(3 * SECOND_US);
+    network.enrolViewers(6);
+
+    phone.requestSegments(0, 1);
+    network.runFor(10 * SECOND_US);
+
+    assertThat(phone.fetchedSegments).containsExactlyInAnyOrder(0, 1);
+  }
+
+  @Test
   void shouldFetchRenditionThatNeighbourRequests() {
     network.enrolViewers(6);
     List<TestSegment> segments = origin.uploadSegments(3);

@@ -28,7 +28,9 @@ public final class RecordRequests {
     /** For what heads do not hold unless somebody else has asked. */
     TOWER_FIRST,
     /** For what a neighbour's copy cannot answer, because it may be outdated. */
-    TOWER_ONLY
+    TOWER_ONLY,
+    /** For what a head fetches on behalf of a neighbour. */
+    FORWARDED
   }
 
   private record Request(Route route, Need need, long readyAtUs, long deadlineUs) {}
@@ -69,7 +71,7 @@ public final class RecordRequests {
           case INTEREST -> UplinkMessage.RecordRequest.RENEWAL_INTERVAL_US;
           case TOWER_FIRST ->
               edge.isConnected() ? edge.getRoundTrip().getTimeoutUs() + ladder.getMaxWaitUs() : 0;
-          case TOWER_ONLY -> Times.FOREVER_US;
+          case TOWER_ONLY, FORWARDED -> Times.FOREVER_US;
         };
     requests.put(key, new Request(route, new Need(), timer.getNowUs() + delayUs, deadlineUs));
     timer.scheduleTimer(timer.getNowUs());
@@ -135,7 +137,7 @@ public final class RecordRequests {
               request.deadlineUs,
               request.need.stallCount > 0 ? 2 * ladder.getMaxWaitUs() : 0,
               request.need.stallCount > 0);
-      case TOWER_FIRST, TOWER_ONLY -> Times.NEVER_US;
+      case TOWER_FIRST, TOWER_ONLY, FORWARDED -> Times.NEVER_US;
     };
   }
 }

@@ -278,6 +278,15 @@ public final class RecordStore {
         : best.manifestRecord;
   }
 
+  /** Fetches the requested manifests that this head lacks: the requester may reach no edge. */
+  public void forwardRequests(List<RecordKey> requestedKeys) {
+    for (RecordKey key : requestedKeys) {
+      if (key.kind() == RecordKey.Kind.MANIFEST && findRecord(key) == null) {
+        requests.requestRecord(key, RecordRequests.Route.FORWARDED);
+      }
+    }
+  }
+
   /** Returns those of the requested records that this phone holds. */
   public List<SignedRecord> findRecords(List<RecordKey> requestedKeys) {
     List<SignedRecord> found = new ArrayList<>();

@@ -285,6 +285,7 @@ public final class Phone implements PhoneNode {
         relay.onFeedback(frame, report, snrDb);
       } else if (answeredRequests.addFrame(frame)) {
         headRepair.onFeedback(report);
+        records.forwardRequests(report.records());
       }
     } else if (body instanceof FrameBody.Beacon beacon) {
       records.onBeacon(beacon);
