@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.storage.StagedPath;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.VenueFile;
@@ -27,9 +27,6 @@ import picocli.CommandLine.Spec;
       "Existing files are kept. If the venue file does not exist, a one-machine example is written."
     })
 final class KeygenCommand implements Callable<Integer> {
-  /** Phone identifiers are {@code block * MAX_TICKETS_PER_BLOCK + seat}, so reissuing is stable. */
-  private static final int MAX_TICKETS_PER_BLOCK = 1000;
-
   @Spec private CommandSpec spec;
   @Mixin private DeploymentOptions deployment;
 
@@ -46,6 +43,13 @@ final class KeygenCommand implements Callable<Integer> {
   private @Nullable Path ticketFile;
 
   @Option(
+      names = "--seats",
+      paramLabel = "FILE",
+      description =
+          "Issue the tickets for this CSV file's seats. Columns: block, seat and optionally row.")
+  private @Nullable Path seatFile;
+
+  @Option(
       names = "--tickets-per-block",
       paramLabel = "N",
       defaultValue = "100",
@@ -54,13 +58,7 @@ final class KeygenCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (ticketsPerBlock < 1 || ticketsPerBlock > MAX_TICKETS_PER_BLOCK) {
-      throw new IllegalArgumentException(
-          "--tickets-per-block must be in [1, "
-              + MAX_TICKETS_PER_BLOCK
-              + "], got "
-              + ticketsPerBlock);
-    }
+    checkOptions();
     List<Path> createdFiles = new ArrayList<>();
     if (Files.notExists(deployment.getVenuePath())) {
       createExampleVenue().writeFile(deployment.getVenuePath());
@@ -77,7 +75,7 @@ final class KeygenCommand implements Callable<Integer> {
             .toList();
     createdFiles.addAll(KeyGenerator.generateKeys(deployment.getKeys().path(), tlsHosts));
     if (ticketFile != null) {
-      KeyGenerator.writeSecretFile(ticketFile, formatTickets(venue.blocks().size()));
+      writeTickets(ticketFile, venue.blocks().size());
       createdFiles.add(ticketFile);
     }
     PrintWriter output = spec.commandLine().getOut();
@@ -88,21 +86,31 @@ final class KeygenCommand implements Callable<Integer> {
     return 0;
   }
 
-  private String formatTickets(int blockCount) throws IOException {
-    byte[] secret = deployment.getKeys().readTicketSecret();
-    StringBuilder csv = new StringBuilder("block,seat,token\n");
-    for (int block = 0; block < blockCount; block++) {
-      for (int seat = 0; seat < ticketsPerBlock; seat++) {
-        Ticket ticket = Ticket.issueTicket(secret, block * MAX_TICKETS_PER_BLOCK + seat, block);
-        csv.append(block)
-            .append(',')
-            .append(seat)
-            .append(',')
-            .append(ticket.toToken())
-            .append('\n');
-      }
+  private void checkOptions() {
+    if (ticketsPerBlock < 1 || ticketsPerBlock > TicketTable.SEAT_COUNT) {
+      throw new IllegalArgumentException(
+          "--tickets-per-block must be in [1, "
+              + TicketTable.SEAT_COUNT
+              + "], got "
+              + ticketsPerBlock);
     }
-    return csv.toString();
+    boolean hasCount = spec.commandLine().getParseResult().hasMatchedOption("--tickets-per-block");
+    if (seatFile != null && (ticketFile == null || hasCount)) {
+      throw new IllegalArgumentException(
+          "--seats needs --tickets, and excludes --tickets-per-block");
+    }
+  }
+
+  private void writeTickets(Path file, int blockCount) throws IOException {
+    TicketTable table = new TicketTable(deployment.getKeys().readTicketSecret(), blockCount);
+    try (StagedPath staged = new StagedPath(file)) {
+      KeyGenerator.writeSecretFile(
+          staged.getPath(),
+          seatFile == null
+              ? table.formatNumberedSeats(ticketsPerBlock)
+              : table.formatSeatFile(seatFile));
+      staged.commitContent();
+    }
   }
 
   private static VenueFile createExampleVenue() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -18,6 +19,7 @@ import org.gareplay.server.transport.KeyDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeygenCommandTest {
@@ -77,11 +79,70 @@ class KeygenCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"--host=../escape", "--tickets-per-block=0", "--tickets-per-block=many"})
+  @CsvSource(
+      delimiter = '|',
+      value = {"UTF-8|true|;", "UTF-8|false|,", "windows-1252|false|;", "UTF-16LE|true|'\t'"})
+  void addsTokensToASpreadsheetAndKeepsItsText(Charset charset, boolean hasBom, String delimiter)
+      throws IOException {
+    String header = (hasBom ? "\ufeff" : "") + "\"Seat\"|Block |Row|Holder";
+    String first = "7|0||\"Müller, \"\"€\"\";\nguest\"";
+    String seats = String.join("\r\n", header, first, "7|0|1|Ng", "|||", "", "7|0|a", "");
+    Files.writeString(directory.resolve("seats.csv"), seats.replace("|", delimiter), charset);
+    assertThat(issueSeatTickets()).as("%s", errors).isZero();
+
+    byte[] secret = new KeyDirectory(directory.resolve("keys")).readTicketSecret();
+    String expected =
+        String.join(
+            "\r\n",
+            header.replace("\"", "").replace("Block ", "\"Block \"") + "|token",
+            first + "|" + Ticket.issueTicket(secret, 7, 0).toToken(),
+            "7|0|1|Ng|" + Ticket.issueTicket(secret, 4_096_007, 0).toToken(),
+            "7|0|a||" + Ticket.issueTicket(secret, 819_200_007, 0).toToken(),
+            "");
+    assertThat(Files.readString(directory.resolve("tickets.csv"), charset))
+        .isEqualTo(expected.replace("|", delimiter));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "''|row 1: expected the columns block and seat",
+        "block,seat|has no seats",
+        "block,seat,Seat/0,1,2|row 1: column seat occurs more than once",
+        "block,seat,token/0,1,x|row 1: a column token exists already",
+        "block,seat/0,1//1,2|row 4: block must be an integer from 0 to 0, got \"1\"",
+        "block,seat/0,1000|row 2: seat must be an integer from 0 to 999",
+        "block,row,seat/0,AA,1|row 2: row must be one letter or an integer",
+        "block,row,seat/0,b,1/0,2,1/0,B,01|row 4: the same seat as row 2",
+        "block,seat/0,1,extra|row 2: 3 cells, but the header has 2",
+        "block,seat/0,1/0,\"2/0,3|row 3: invalid quoting"
+      })
+  void namesTheBadRowAndWritesNoTickets(String seats, String expectedError) throws IOException {
+    Files.writeString(directory.resolve("seats.csv"), seats.replace('/', '\n'));
+    assertThat(issueSeatTickets()).isEqualTo(2);
+    assertThat(errors.toString()).hasLineCount(1).contains(expectedError);
+    assertThat(directory.toFile().list()).containsOnly("keys", "venue.json", "seats.csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--host=../escape",
+        "--seats=seats.csv",
+        "--tickets-per-block=0",
+        "--tickets-per-block=many"
+      })
   void badInputGivesOneLineAndCreatesNoKeys(String argument) {
     assertThat(runKeygen(argument)).isEqualTo(2);
     assertThat(errors.toString()).startsWith("gareplay keygen: ").hasLineCount(1);
     assertThat(directory.resolve("keys")).doesNotExist();
+  }
+
+  private int issueSeatTickets() {
+    return runKeygen(
+        "--seats=" + directory.resolve("seats.csv"),
+        "--tickets=" + directory.resolve("tickets.csv"));
   }
 
   private int runKeygen(String... options) {

@@ -2,6 +2,7 @@ package org.gareplay.server.transport;
 
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -58,7 +59,7 @@ public final class KeyGenerator {
   }
 
   /** Writes a new file that only its owner can read; fails if {@code file} exists. */
-  public static void writeSecretFile(Path file, String content) throws IOException {
+  public static void writeSecretFile(Path file, byte[] content) throws IOException {
     writeNewFile(file, content, SECRET_MODE);
   }
 
@@ -131,16 +132,16 @@ public final class KeyGenerator {
 
   private void writeIfAbsent(Path file, String content, String mode) throws IOException {
     if (!Files.exists(file)) {
-      writeNewFile(file, content, mode);
+      writeNewFile(file, content.getBytes(StandardCharsets.UTF_8), mode);
       createdFiles.add(file);
     }
   }
 
   /** Sets the mode at creation, so that a secret is never readable by others. */
-  private static void writeNewFile(Path file, String content, String mode) throws IOException {
+  private static void writeNewFile(Path file, byte[] content, String mode) throws IOException {
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
-    Files.writeString(file, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+    Files.write(file, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
   }
 
   private static String formatHexLine(byte[] bytes) {
