@@ -30,6 +30,7 @@ class TimeRelayTest {
     network.runFor(SEGMENT_US);
     assertThat(phone.listOutcomes()).doesNotContain(Outcome.FULL, Outcome.KEY_ONLY);
 
+    network.repeatTask(SECOND_US / 2, phone::receiveTimeline);
     for (int count = 0; count < 8; count++) {
       phone.receiveSegment(network.origin.captureSegment(), 0);
       network.runFor(SEGMENT_US);

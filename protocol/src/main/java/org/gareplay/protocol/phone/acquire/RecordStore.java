@@ -158,6 +158,11 @@ public final class RecordStore {
   /** Applies {@code record} and returns true if it is new and the origin signed it. */
   public boolean acceptRecord(SignedRecord record, boolean fromEdge) {
     RecordBody body = record.getBody();
+    if (directoryRecord == null && !fromEdge) {
+      requests.requestRecord(
+          new RecordKey(RecordKey.Kind.DIRECTORY, directory.version()),
+          RecordRequests.Route.RADIO_ONLY);
+    }
     if (!isNew(record, fromEdge) || !verifyRecord(record, fromEdge)) {
       return false;
     }
@@ -167,7 +172,7 @@ public final class RecordStore {
       clock.reset();
     }
     if (body instanceof Directory || record.getMatchId() == directory.matchId()) {
-      clock.addSignedTime(timer.getNowUs(), record.getSignedAtMs());
+      clock.addSignedTime(timer.getNowUs(), record.getSignedAtMs(), body instanceof Timeline);
     }
     if (body instanceof GenerationAnnouncement announcement) {
       receiver.onGenerationAuthenticated(cache.addGeneration(announcement.generation(), record));

@@ -20,10 +20,11 @@ public final class ProtocolClock {
   private long assumedRecordAgeUs = MAX_RECORD_AGE_US;
   private TurnClock turns = new TurnClock();
 
-  /** When a record last advanced the clock by more than {@link #MAX_RECORD_AGE_US}. */
+  /** When the first of the consecutive timelines that agree with the clock arrived. */
   private long agreementStartUs;
 
-  private boolean recordsAgree;
+  private int agreeingCount;
+  private boolean timelinesAgree;
 
   /** A venue with a short playout delay must have a fast tower, so its records are fresher. */
   public void setPlayoutDelayMs(int playoutDelayMs) {
@@ -34,7 +35,8 @@ public final class ProtocolClock {
   public void reset() {
     lowerOffsetUs = Double.NEGATIVE_INFINITY;
     upperOffsetUs = Double.POSITIVE_INFINITY;
-    recordsAgree = false;
+    agreeingCount = 0;
+    timelinesAgree = false;
     turns = new TurnClock();
   }
 
@@ -49,17 +51,19 @@ public final class ProtocolClock {
     upperOffsetUs = Math.min(upperOffsetUs, upperUs);
   }
 
-  public void addSignedTime(long nowUs, long signedAtMs) {
+  public void addSignedTime(long nowUs, long signedAtMs, boolean timeline) {
     widenBounds(nowUs);
     double offsetUs = (double) (1000 * signedAtMs - nowUs);
     if (offsetUs > upperOffsetUs + MAX_RECORD_AGE_US) {
       reset(); // Match time has jumped forward, as it does after a restart of all servers.
     }
     if (offsetUs > lowerOffsetUs + MAX_RECORD_AGE_US) {
-      agreementStartUs = nowUs;
-      recordsAgree = false;
-    } else if (offsetUs > lowerOffsetUs - MAX_RECORD_AGE_US) {
-      recordsAgree |= nowUs - agreementStartUs >= 2 * MAX_RECORD_AGE_US;
+      agreeingCount = 0;
+      timelinesAgree = false;
+    }
+    if (timeline && offsetUs > lowerOffsetUs - MAX_RECORD_AGE_US) {
+      agreementStartUs = agreeingCount++ == 0 ? nowUs : agreementStartUs;
+      timelinesAgree |= agreeingCount > 2 && nowUs - agreementStartUs >= 2 * MAX_RECORD_AGE_US;
     }
     lowerOffsetUs = Math.min(upperOffsetUs, Math.max(lowerOffsetUs, offsetUs));
   }
@@ -87,11 +91,11 @@ public final class ProtocolClock {
   }
 
   /**
-   * Returns whether deadlines can be trusted. Without a round trip, records must have advanced in
-   * real time, which delayed frames and a neighbour's replay do not.
+   * Returns whether deadlines can be trusted. Without a round trip, three timelines must have
+   * advanced in real time, which delayed frames and a neighbour's replay do not.
    */
   public boolean isConfirmed() {
-    return hasRoundTrip() || recordsAgree;
+    return hasRoundTrip() || timelinesAgree;
   }
 
   private boolean isSet() {

@@ -60,8 +60,8 @@ class ProtocolClockTest {
 
   @Test
   void shouldUseNewestSignedTimeWithoutRoundTrip() {
-    clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 - 50);
-    clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 - 60_000);
+    clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 - 50, true);
+    clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 - 60_000, true);
 
     assertThat(clock.isConfirmed()).isFalse();
     assertThat(clock.getEarliestTimeUs(nowUs)).isEqualTo(nowUs + OFFSET_US - 50_000);
@@ -78,10 +78,22 @@ class ProtocolClockTest {
         .isBetween(nowUs - SECOND_US / 2, nowUs);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 5, false", "true, 2, false", "true, 3, true"})
+  void shouldBeConfirmedOnlyByThreeTimelinesInRealTime(
+      boolean timeline, int count, boolean expected) {
+    for (int index = 0; index < count; index++) {
+      nowUs += SECOND_US;
+      clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000, timeline);
+    }
+
+    assertThat(clock.isConfirmed()).isEqualTo(expected);
+  }
+
   @Test
   void shouldFollowSignedJumpOfMatchTime() {
     addRoundTrip(10_000, 10_000, OFFSET_US);
-    clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 + 600_000);
+    clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 + 600_000, true);
 
     assertThat(clock.getEarliestTimeUs(nowUs)).isEqualTo(nowUs + OFFSET_US + 600 * SECOND_US);
   }
