@@ -168,7 +168,9 @@ public final class HeadLeases {
         pool.standbys.remove(session);
         table.rejectClaim(nowUs, session, standby && claim.isTakeover());
       }
-    } else if (heartbeat && assignmentDue && isReady(nowUs) && !pool.standbys.contains(session)) {
+    } else if (pool.standbys.contains(session)) {
+      session.assignment = heartbeat ? session.assignment : null; // It may have restarted.
+    } else if (heartbeat && assignmentDue && isReady(nowUs)) {
       downlink.sendDismissal(nowUs, session);
     }
   }
@@ -251,7 +253,7 @@ public final class HeadLeases {
     return vacant;
   }
 
-  /** Returns a new lease, or one whose holder would need a downloader slot of its own. */
+  /** Returns a new lease, or one whose holder this edge has appointed meanwhile. */
   private @Nullable Lease findLeaseToAdopt(Session session) {
     if (table.leases.stream()
         .anyMatch(lease -> lease.head != null && lease.predecessorId == session.phoneId)) {
@@ -261,7 +263,7 @@ public final class HeadLeases {
       return table.addLease();
     }
     return table.leases.stream()
-        .filter(lease -> lease.head != null && !lease.head.adopted && !lease.head.supplied)
+        .filter(lease -> lease.head != null && !lease.head.adopted && (!lease.head.supplied || lease.predecessorId < 0))
         .findFirst()
         .orElse(null);
   }

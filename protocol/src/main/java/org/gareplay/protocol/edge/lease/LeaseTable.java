@@ -53,12 +53,15 @@ final class LeaseTable {
   Head grantLease(long nowUs, Lease lease, Session session) {
     assert lease.head == null && findLease(session.phoneId) == null;
     for (Lease other : leases) {
-      if (other.head == null && other.predecessorId == session.phoneId) {
+      Head holder = other.head;
+      if (other.predecessorId == session.phoneId && (holder == null || !holder.confirmed)) {
         lease.swapPredecessors(other); // A head that returns replaces itself.
+        if (holder != null) {
+          reportSuccession(other, holder.session);
+        }
       }
     }
-    session.dutySinceUs = session.assignment == null ? nowUs : session.dutySinceUs;
-    Head head = new Head(session, nowUs);
+        Head head = new Head(session, nowUs);
     lease.head = head;
     heads.add(head);
     counters.increment("head_appointments");

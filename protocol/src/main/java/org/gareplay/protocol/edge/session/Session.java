@@ -39,7 +39,7 @@ public final class Session {
 
   public long dismissedAtUs = Times.NEVER_US;
 
-  /** When the phone became a standby or a head, after being neither. */
+  /** When the phone last became a standby. */
   public long dutySinceUs;
 
   /** When another head or standby last heard this phone. */

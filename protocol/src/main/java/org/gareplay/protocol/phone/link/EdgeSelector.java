@@ -152,7 +152,7 @@ public final class EdgeSelector {
     if (message instanceof DownlinkMessage.TimeReply reply) {
       roundTrip.addSample(timer.getNowUs() - reply.requestSentAtUs());
       if (selected) {
-        answeredUpToUs = reply.requestSentAtUs();
+        answeredUpToUs = Math.max(answeredUpToUs, reply.requestSentAtUs());
         stale = reply.feed() == FeedState.STALE;
         searchIntervalUs = stale ? searchIntervalUs : PROBE_INTERVAL_US;
       } else {

@@ -108,6 +108,12 @@ final class LeaseWatcher {
 
   /** Notes any frame. Only a {@code current} one of the own cluster says something of a peer. */
   void onFrame(Frame frame, long frameAtUs, boolean current) {
+    if (frameAtUs - receivedAtUs > OVERDUE_US) {
+      // The silence may have been a burst of loss at this phone, which also hid the answers.
+      view.leases.forEach(lease -> lease.queriedAtUs = Times.NEVER_US);
+      queriedAtUs = Times.NEVER_US;
+      timer.scheduleTimer(timer.getNowUs());
+    }
     receivedAtUs = frameAtUs;
     if (!current
         || !view.onFrame(frame, frameAtUs)
@@ -235,6 +241,8 @@ final class LeaseWatcher {
         nowUs - edge.getHeardAtUs()
             < Heartbeat.STANDBY_INTERVAL_US + edge.getRoundTrip().getMarginUs();
     boolean receiving = nowUs - receivedAtUs < LIMIT_US - OVERDUE_US;
+    // Total silence is usually the phone's own, unless the cluster has hardly any other standby.
+    boolean mayBeAlone = rank < 2 && view.getPeerCount() - view.leases.size() <= 3;
     long delayUs =
         acknowledged && linked
             ? rank * RANK_STEP_US
@@ -244,10 +252,9 @@ final class LeaseWatcher {
     for (LeaseView.Lease lease : view.leases) {
       // A head without a tower link is no worse than a standby without one.
       long servedAtUs = linked ? lease.getServedAtUs(nowUs) : lease.renewedAtUs;
-      // Total silence may be the phone's own. Two standbys act on it once, in case they are alone.
       boolean credible =
           acknowledged
-              || (lease.heard && (receiving || (rank < 2 && nowUs - servedAtUs < LIMIT_US)));
+              || (lease.heard && (receiving || (mayBeAlone && nowUs - servedAtUs < LIMIT_US)));
       if (credible
           && lease.heardHolderId != HeadAssignment.VACANT
           && lease.queriedAtUs > servedAtUs + OVERDUE_US / 2
