@@ -106,6 +106,30 @@ class EdgeFailoverTest {
   }
 
   @Test
+  void shouldNotReturnToBackupForAnswersThatWereQueued() {
+    preferred.running = false;
+    network.streamSegments(1);
+    TestPhone head = network.listHeads().get(0);
+    backup.running = false;
+    head.clearTraffic();
+    network.runFor(SECOND_US / 2);
+    List<UplinkMessage.Heartbeat> heartbeats = head.listUplink(UplinkMessage.Heartbeat.class);
+    long pingedAtUs = head.listUplink(UplinkMessage.Ping.class).get(0).sentAtUs();
+
+    head.receiveTowerMessage(0, createTimeReply(pingedAtUs));
+    head.receiveTowerMessage(0, createTimeReply(pingedAtUs));
+    head.receiveTowerMessage(1, createTimeReply(heartbeats.get(heartbeats.size() - 1).sentAtUs()));
+    network.runFor(SECOND_US);
+
+    assertThat(head.listUplink(UplinkMessage.Leave.class))
+        .containsExactly(new UplinkMessage.Leave(0));
+  }
+
+  private byte[] createTimeReply(long requestSentAtUs) {
+    return new DownlinkMessage.TimeReply(requestSentAtUs, network.getNowUs()).toBytes();
+  }
+
+  @Test
   void shouldStayWhileAllEdgesAreStale() {
     network.edges.forEach(edge -> edge.originConnected = false);
     network.runFor(SECOND_US);

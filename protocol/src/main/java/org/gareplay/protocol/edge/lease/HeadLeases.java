@@ -263,7 +263,11 @@ public final class HeadLeases {
       return table.addLease();
     }
     return table.leases.stream()
-        .filter(lease -> lease.head != null && !lease.head.adopted && (!lease.head.supplied || lease.predecessorId < 0))
+        .filter(
+            lease ->
+                lease.head != null
+                    && !lease.head.adopted
+                    && (!lease.head.supplied || lease.predecessorId < 0))
         .findFirst()
         .orElse(null);
   }

@@ -179,7 +179,10 @@ final class LeaseMonitor {
         peerLagUs = Math.max(peerLagUs, peer.session.roundTrip.getTimeoutUs());
         // A new head has no queue yet, and would make all others look slow on a congested tower.
         boolean established = nowUs - peer.appointedAtUs > 2 * FailoverBudget.LIMIT_US;
-        peerLagUs = Math.max(peerLagUs, established ? nowUs - peer.session.confirmedAtUs : FailoverBudget.LIMIT_US);
+        peerLagUs =
+            Math.max(
+                peerLagUs,
+                established ? nowUs - peer.session.confirmedAtUs : FailoverBudget.LIMIT_US);
       }
       accuserCount += peer != head && peer.accusedPhoneId == session.phoneId ? 1 : 0;
     }

@@ -61,7 +61,7 @@ final class LeaseTable {
         }
       }
     }
-        Head head = new Head(session, nowUs);
+    Head head = new Head(session, nowUs);
     lease.head = head;
     heads.add(head);
     counters.increment("head_appointments");

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class LeaseView {
   /** One position in the cluster's turns. A new holder renews it only by being heard. */
   static final class Lease {
+    /** The holder by the newest assignment, and by that or by a later takeover. */
+    int assignedId;
+
     int holderId;
 
     /** The last holder that was {@code heard}, or else the first one. */
@@ -61,6 +64,12 @@ final class LeaseView {
     for (int holderId : assignment.headIds()) {
       Lease lease = holderId == HeadAssignment.VACANT ? null : findLease(previous, holderId);
       int position = leases.size();
+      if (position < previous.size()
+          && previous.get(position).assignedId == holderId
+          && assignment.standbyIds().contains(previous.get(position).holderId)) {
+        leases.add(previous.get(position)); // The edge does not know of this takeover yet.
+        continue;
+      }
       if (lease == null
           && position < previous.size()
           && (previous.get(position).holderId == HeadAssignment.VACANT
@@ -72,6 +81,7 @@ final class LeaseView {
         lease.heardHolderId = holderId;
         lease.renewedAtUs = nowUs;
       }
+      lease.assignedId = holderId;
       lease.holderId = holderId;
       leases.add(lease);
     }
