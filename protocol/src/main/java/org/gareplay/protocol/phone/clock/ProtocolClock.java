@@ -133,9 +133,14 @@ public final class ProtocolClock {
     return localUs + (isSet() ? (long) lowerOffsetUs : 0);
   }
 
-  /** Returns the earliest local time at which match time may be {@code matchTimeMs}. */
+  /**
+   * Returns the earliest local time at which match time may be {@code matchTimeMs}. It is early by
+   * at most 3/4 of the playout delay, so that no segment is skipped while it is being captured.
+   */
   public long getEarliestLocalUs(long matchTimeMs) {
-    return 1000 * matchTimeMs - getEarliestTimeUs(0) - (long) getUncertaintyUs();
+    return 1000 * matchTimeMs
+        - getEarliestTimeUs(0)
+        - (long) Math.min(getUncertaintyUs(), 3 * assumedRecordAgeUs);
   }
 
   /** Returns the clock for a frame that is queued now. */

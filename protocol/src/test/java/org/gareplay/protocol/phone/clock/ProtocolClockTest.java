@@ -91,6 +91,15 @@ class ProtocolClockTest {
   }
 
   @Test
+  void shouldNotMoveDeadlineByWholeShortPlayoutDelay() {
+    clock.setPlayoutDelayMs(400);
+    addRoundTrip(380_000, 20_000, OFFSET_US);
+
+    assertThat(clock.getEarliestLocalUs((nowUs + OFFSET_US) / 1000))
+        .isBetween(nowUs - 300_000, nowUs);
+  }
+
+  @Test
   void shouldFollowSignedJumpOfMatchTime() {
     addRoundTrip(10_000, 10_000, OFFSET_US);
     clock.addSignedTime(nowUs, (nowUs + OFFSET_US) / 1000 + 600_000, true);
