@@ -15,6 +15,11 @@ public final class Head {
   /** Stripes sent before this time have been transmitted and heard. */
   public long transmittedUpToUs;
 
+  /** The progress that it claimed at {@code claimedAtUs}; it counts once a peer hears it again. */
+  long claimedUpToUs;
+
+  long claimedAtUs = Times.NEVER_US;
+
   /** Whether it has reported that it acts as a head. */
   boolean confirmed;
 
@@ -35,6 +40,7 @@ public final class Head {
     this.session = session;
     appointedAtUs = nowUs;
     transmittedUpToUs = nowUs;
+    claimedUpToUs = nowUs;
     session.relayedSymbolCount = 0;
   }
 

@@ -153,7 +153,7 @@ public final class HeadLeases {
     if (lease != null && lease.head != null) {
       boolean first = claim != null && !lease.head.confirmed;
       lease.head.confirmed |= first;
-      if (first && claim.isTakeover()) {
+      if (first) {
         reconcileTakeover(nowUs, lease, session, claim);
       } else if (claim == null && assignmentDue) {
         session.assignment = null; // It has restarted, or missed the assignment.
@@ -175,7 +175,7 @@ public final class HeadLeases {
     }
   }
 
-  /** Handles an appointee that had taken over by itself, perhaps from another head. */
+  /** Settles whom an appointee replaces. It may have taken over from another head by itself. */
   private void reconcileTakeover(long nowUs, Lease lease, Session session, HeadClaim claim) {
     for (Lease named : table.leases) {
       Head holder = named.head;
@@ -184,12 +184,10 @@ public final class HeadLeases {
           && monitor.isSuspect(nowUs, holder)) {
         table.expireLease(nowUs, named, holder, false);
       }
-      if (named.predecessorId == claim.replacedId()
+      if (claim.isTakeover()
+          && named.predecessorId == claim.replacedId()
           && (named.head == null || !named.head.confirmed)) {
         lease.swapPredecessors(named);
-        if (named.head != null) {
-          table.reportSuccession(named, named.head.session);
-        }
         break;
       }
     }

@@ -98,7 +98,11 @@ final class LeaseMonitor {
         session.headDutyUs += Heartbeat.INTERVAL_US;
         head.silenceUs = 1000L * heartbeat.silenceMs();
         head.accusedPhoneId = heartbeat.polluterId();
-        head.transmittedUpToUs = session.confirmedAtUs - 1000L * heartbeat.backlogMs();
+        if (session.witnessedAtUs >= head.claimedAtUs) {
+          head.transmittedUpToUs = head.claimedUpToUs;
+          head.claimedUpToUs = session.confirmedAtUs - 1000L * heartbeat.backlogMs();
+          head.claimedAtUs = nowUs - delayUs;
+        }
       }
     }
   }

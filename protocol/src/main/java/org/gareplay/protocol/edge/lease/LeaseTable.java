@@ -56,9 +56,6 @@ final class LeaseTable {
       Head holder = other.head;
       if (other.predecessorId == session.phoneId && (holder == null || !holder.confirmed)) {
         lease.swapPredecessors(other); // A head that returns replaces itself.
-        if (holder != null) {
-          reportSuccession(other, holder.session);
-        }
       }
     }
     Head head = new Head(session, nowUs);
@@ -100,10 +97,7 @@ final class LeaseTable {
   void expireLease(long nowUs, Lease lease, Head head, boolean planned) {
     revokeLease(nowUs, lease, planned);
     head.session.failedAtUs = planned ? head.session.failedAtUs : nowUs;
-    // A stripe is reported as heard one round trip after it was sent.
-    long heardUpToUs = head.session.witnessedAtUs - head.session.roundTrip.getMinimumUs();
-    head.transmittedUpToUs =
-        Math.min(Math.min(head.transmittedUpToUs, head.owedSinceUs), heardUpToUs);
+    head.transmittedUpToUs = Math.min(head.transmittedUpToUs, head.owedSinceUs);
     lossListener.accept(head);
   }
 

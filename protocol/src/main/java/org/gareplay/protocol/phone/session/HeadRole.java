@@ -44,6 +44,7 @@ public final class HeadRole {
   private long headHeardAtUs = Times.NEVER_US;
   private long heartbeatSentAtUs = Times.NEVER_US;
   private long heartbeatDueUs;
+  private long resumedAtUs = Times.NEVER_US;
   private long replyEdgeTimeUs;
   private long replyAtUs;
 
@@ -146,9 +147,14 @@ public final class HeadRole {
   }
 
   public void onTimer() {
+    // A suspended phone could not hear its edge, whose messages may be waiting.
+    resumedAtUs =
+        timer.getNowUs() - heartbeatDueUs > Heartbeat.STANDBY_INTERVAL_US
+            ? timer.getNowUs()
+            : resumedAtUs;
     // After more than a stall without any edge, the phone has been replaced.
     if (assignment != null
-        && timer.getNowUs() - edge.getHeardAtUs()
+        && timer.getNowUs() - Math.max(resumedAtUs, edge.getHeardAtUs())
             > FailoverBudget.LIMIT_US + edge.getRoundTrip().getTimeoutUs()) {
       onDismissed();
       relay.discardQueue();
