@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes raw pictures once per rendition and raw audio once. One thread writes, one reads. */
 final class EncoderLadder implements AutoCloseable {
+  private static final int PICTURE_QUEUE_LENGTH = 8;
+
   private final VideoFormat format;
   private final int framesPerSecond;
 
   /** The audio encoder, then one encoder per rendition. */
   private final List<Encoder> encoders = new ArrayList<>();
 
+  private final List<Channel<byte[]>> pictureQueues = new ArrayList<>();
   private @Nullable Packager packager;
 
   EncoderLadder(VideoFormat format, int framesPerSecond, boolean live) throws IOException {
@@ -26,7 +29,13 @@ final class EncoderLadder implements AutoCloseable {
     try {
       encoders.add(Encoder.startAudio());
       for (int index = 0; index < format.stream().getRenditionCount(); index++) {
-        encoders.add(Encoder.startVideo(format, index, framesPerSecond, live));
+        Encoder encoder = Encoder.startVideo(format, index, framesPerSecond, live);
+        encoders.add(encoder);
+        Channel<byte[]> queue = new Channel<>(PICTURE_QUEUE_LENGTH);
+        pictureQueues.add(queue);
+        Thread writer = new Thread(() -> writePictures(queue, encoder), "encoder-input");
+        writer.setDaemon(true);
+        writer.start();
       }
     } catch (IOException e) {
       close();
@@ -38,21 +47,18 @@ final class EncoderLadder implements AutoCloseable {
     return encoders.get(0).getInput();
   }
 
-  void writePicture(byte[] picture) throws IOException {
-    for (Encoder encoder : getVideoEncoders()) {
-      encoder.getInput().write(picture);
-      encoder.getInput().flush();
-    }
+  /** Blocks while an encoder is far behind. {@code picture} is retained and must not change. */
+  void writePicture(byte[] picture) {
+    pictureQueues.forEach(queue -> queue.addItem(picture));
   }
 
   /** Makes the encoders return their remaining frames. */
   void endInput() {
-    for (Encoder encoder : encoders) {
-      try {
-        encoder.getInput().close();
-      } catch (IOException brokenPipe) {
-        // The encoder has exited, which readChunk reports.
-      }
+    pictureQueues.forEach(Channel::endItems);
+    try {
+      getAudioInput().close();
+    } catch (IOException brokenPipe) {
+      // The encoder has exited, which readChunk reports.
     }
   }
 
@@ -77,7 +83,21 @@ final class EncoderLadder implements AutoCloseable {
 
   @Override
   public void close() {
+    pictureQueues.forEach(Channel::close);
     encoders.forEach(Encoder::close);
+  }
+
+  /** A picture takes many refills of a pipe, so one writer for all would add up their waits. */
+  private static void writePictures(Channel<byte[]> queue, Encoder encoder) {
+    try (OutputStream input = encoder.getInput()) {
+      for (byte[] picture = queue.takeItem(); picture != null; picture = queue.takeItem()) {
+        input.write(picture);
+        input.flush();
+      }
+    } catch (IOException brokenPipe) {
+      // The encoder has exited, which readChunk reports.
+      queue.close();
+    }
   }
 
   private @Nullable Packager createPackager() throws IOException {

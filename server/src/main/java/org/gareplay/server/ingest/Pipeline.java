@@ -9,6 +9,8 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.gareplay.media.CaptureChunk;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Normalises and encodes one input, live or recorded, as fast as it arrives: {@link Decoder},
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * thread may close it.
  */
 final class Pipeline implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Pipeline.class);
+
   /** A short probe may not find the frame rate, which these pictures' timestamps then give. */
   private static final int RATE_SAMPLE_PICTURE_COUNT = 5;
 
@@ -26,6 +30,7 @@ final class Pipeline implements AutoCloseable {
   private final VideoFormat format;
   private final Decoder decoder;
   private final Synchroniser synchroniser;
+  private final @Nullable OverloadGuard overloadGuard;
   private final Map<ColourSpace, ColourConverter> converters = new HashMap<>();
   private final Deque<HeldPicture> pictures = new ArrayDeque<>();
 
@@ -39,6 +44,7 @@ final class Pipeline implements AutoCloseable {
     this.input = input;
     this.format = format;
     synchroniser = new Synchroniser(input.live());
+    overloadGuard = input.stallTimeout() == null ? null : new OverloadGuard(input.stallTimeout());
     decoder = new Decoder(input, format);
     Thread thread = new Thread(this::runPipeline, "pipeline");
     thread.setDaemon(true);
@@ -128,7 +134,22 @@ final class Pipeline implements AutoCloseable {
       synchroniser.startOutput(framesPerSecond, encoders::writePicture, encoders.getAudioInput());
     }
     for (HeldPicture picture = pictures.poll(); picture != null; picture = pictures.poll()) {
-      synchroniser.addPicture(picture.event().timestampUs(), picture.bytes());
+      writePicture(picture.event().timestampUs(), picture.bytes());
+    }
+  }
+
+  private void writePicture(long timestampUs, byte[] picture) throws IOException {
+    if (overloadGuard == null) {
+      synchroniser.addPicture(timestampUs, picture);
+    } else if (overloadGuard.admitPicture(timestampUs)) {
+      long startNs = System.nanoTime();
+      synchroniser.addPicture(timestampUs, picture);
+      overloadGuard.addEncodingTime((System.nanoTime() - startNs) / 1000);
+    } else if (synchroniser.skipPicture()) {
+      LOGGER
+          .atWarn()
+          .addKeyValue("input", input.name())
+          .log("encoding is slower than real time; skipping video. Publish fewer renditions");
     }
   }
 

@@ -44,6 +44,7 @@ final class Synchroniser {
   private final AudioAligner audio;
   private @Nullable Output output;
   private byte @Nullable [] previousPicture;
+  private boolean skipping;
 
   Synchroniser(boolean live) {
     this.live = live;
@@ -75,8 +76,9 @@ final class Synchroniser {
     if (previousPicture == null && !live && timestampUs - audioStartUs > MIN_AUDIO_LEAD_US) {
       timeline.startSpan(audioStartUs);
     }
-    VideoTimeline.Placement placement =
-        timeline.addPicture(timestampUs, getMaxGapUs(timeline.getLatestTimestampUs(), timestampUs));
+    long maxGapUs = skipping ? 0 : getMaxGapUs(timeline.getLatestTimestampUs(), timestampUs);
+    skipping = false;
+    VideoTimeline.Placement placement = timeline.addPicture(timestampUs, maxGapUs);
     // Audio comes first, because the consumer takes no further pictures while it waits for audio.
     audio.writeAudio(timeline, started.audio());
     started.audio().flush();
@@ -87,6 +89,13 @@ final class Synchroniser {
       started.pictures().writePicture(picture);
     }
     previousPicture = picture;
+  }
+
+  /** Cuts a picture's time out of both tracks. Returns whether the previous picture was kept. */
+  boolean skipPicture() {
+    boolean first = !skipping;
+    skipping = true;
+    return first;
   }
 
   void finishOutput() throws IOException {

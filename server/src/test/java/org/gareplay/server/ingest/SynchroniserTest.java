@@ -32,6 +32,7 @@ class SynchroniserTest {
   private LongUnaryOperator audioClock = timeUs -> timeUs;
   private LongPredicate audioPresent = timeUs -> true;
   private long audioDelayUs;
+  private LongPredicate pictureSkipped = timeUs -> false;
   private int picturesPerAudioPacket = 1;
   private ByteBuffer audioOutput = ByteBuffer.allocate(0);
 
@@ -100,6 +101,15 @@ class SynchroniserTest {
   }
 
   @Test
+  void skippedPicturesTakeTheirSoundWithThem() throws IOException {
+    pictureSkipped = timeUs -> timeUs >= 10 * SECOND_US && timeUs < 11 * SECOND_US;
+    playSource();
+    assertThat(pictureIndices).hasSize(FRAME_COUNT - 30).containsSequence(299, 330);
+    assertSoundInSync(9900, 15);
+    assertThat(getCaptureMs(10_200)).isBetween(11_185L, 11_215L);
+  }
+
+  @Test
   void jitterNeitherRepeatsPicturesNorBreaksSound() throws IOException {
     Random random = new Random(1);
     videoClock = timeUs -> timeUs + random.nextInt(15_000);
@@ -126,6 +136,10 @@ class SynchroniserTest {
           synchroniser.addAudio(audioClock.applyAsLong(blockUs), createBlock(blockUs));
         }
         sampleCount += SAMPLES_PER_BLOCK;
+      }
+      if (pictureSkipped.test(nowUs)) {
+        synchroniser.skipPicture();
+        continue;
       }
       byte[] picture = ByteBuffer.allocate(4).putInt(index).array();
       synchroniser.addPicture(videoClock.applyAsLong(nowUs), picture);
