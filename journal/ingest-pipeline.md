@@ -48,6 +48,12 @@ The 2.83 s came from the player allowing for the 0.5 s that video had waited for
 
 At a load of 100, the publisher needed many seconds to catch up on its start, and the player took that for jitter and stayed 3 to 5 s behind.
 
+## A slow host
+
+At first one thread wrote each picture to all six encoders. A picture takes 22 refills of a pipe, so on a busy host the scheduling waits added up: on noisy input, chunks were 2.2 and 4.7 s behind after 18 s. With one writer per encoder, in alternating runs at a load of 30 to 55, they stayed at 0.16 and 0.21 s. The delay table predates this change.
+
+A host that is simply too slow used to fall behind without limit. A first guard counted only the time blocked on the encoders, and never fired on two cores, where decoding was as starved. The guard now compares wall time with timestamps, and skips to the present at 3 s. On two shared cores it fired every 7 s.
+
 ## Colour
 
 The colour space is known only from the first decoded frame, so conversion is in Java, per frame, on 8-bit pictures (HDR is dithered to 8 bits first). The old per-channel curve desaturated colours. One gain from the largest channel keeps 70 % (HLG) and 85 % (PQ) of a green whose saturation is 83 %.

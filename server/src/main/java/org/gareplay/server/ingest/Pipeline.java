@@ -111,18 +111,33 @@ final class Pipeline implements AutoCloseable {
   private void copyFrames() throws IOException {
     for (Decoder.Frame frame = decoder.readFrame(); frame != null; frame = decoder.readFrame()) {
       if (frame.event() instanceof DecoderLog.Picture picture) {
-        converters
-            .computeIfAbsent(picture.colours(), ColourConverter::new)
-            .convertPicture(frame.bytes(), format.width(), format.height());
-        pictures.add(new HeldPicture(picture, frame.bytes()));
-        if (ladder.isDone()
-            || findDeclaredRate().isPresent()
-            || pictures.size() == RATE_SAMPLE_PICTURE_COUNT) {
-          writePictures();
-        }
+        addPicture(picture, frame.bytes());
       } else if (frame.event() instanceof DecoderLog.Sound sound) {
         synchroniser.addAudio(sound.timestampUs(), frame.bytes());
       }
+    }
+  }
+
+  private void addPicture(DecoderLog.Picture picture, byte[] bytes) throws IOException {
+    if (overloadGuard != null
+        && !decoder.isFinite()
+        && !overloadGuard.admitPicture(System.nanoTime() / 1000, picture.timestampUs())) {
+      if (synchroniser.skipPicture()) {
+        LOGGER
+            .atWarn()
+            .addKeyValue("input", input.name())
+            .log("processing is slower than real time; skipping video. Publish fewer renditions");
+      }
+      return;
+    }
+    converters
+        .computeIfAbsent(picture.colours(), ColourConverter::new)
+        .convertPicture(bytes, format.width(), format.height());
+    pictures.add(new HeldPicture(picture, bytes));
+    if (ladder.isDone()
+        || findDeclaredRate().isPresent()
+        || pictures.size() == RATE_SAMPLE_PICTURE_COUNT) {
+      writePictures();
     }
   }
 
@@ -134,22 +149,7 @@ final class Pipeline implements AutoCloseable {
       synchroniser.startOutput(framesPerSecond, encoders::writePicture, encoders.getAudioInput());
     }
     for (HeldPicture picture = pictures.poll(); picture != null; picture = pictures.poll()) {
-      writePicture(picture.event().timestampUs(), picture.bytes());
-    }
-  }
-
-  private void writePicture(long timestampUs, byte[] picture) throws IOException {
-    if (overloadGuard == null) {
-      synchroniser.addPicture(timestampUs, picture);
-    } else if (overloadGuard.admitPicture(timestampUs)) {
-      long startNs = System.nanoTime();
-      synchroniser.addPicture(timestampUs, picture);
-      overloadGuard.addEncodingTime((System.nanoTime() - startNs) / 1000);
-    } else if (synchroniser.skipPicture()) {
-      LOGGER
-          .atWarn()
-          .addKeyValue("input", input.name())
-          .log("encoding is slower than real time; skipping video. Publish fewer renditions");
+      synchroniser.addPicture(picture.event().timestampUs(), picture.bytes());
     }
   }
 

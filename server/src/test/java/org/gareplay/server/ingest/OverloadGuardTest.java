@@ -7,23 +7,31 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OverloadGuardTest {
-  private static final long PICTURE_US = 40_000;
+  private static final long TIMESTAMP_STEP_US = 40_000;
+  private static final long DECODING_US = 2000;
 
   @ParameterizedTest
-  @CsvSource({"40000,10000,10000", "50000,7900,8100", "160000,2400,2600"})
-  void boundsDelayAndSkipsOnlyWhatEncodersCannotTake(long encodingUs, int minCount, int maxCount) {
+  @CsvSource({
+    "40000,38000,100,100",
+    "40040,10000,100,100",
+    "40000,48000,75,82",
+    "40000,158000,22,26",
+    "50000,10000,90,99"
+  })
+  void boundsDelayAndSkipsLittleElse(
+      long captureStepUs, long encodingUs, int minPercent, int maxPercent) {
     OverloadGuard guard = new OverloadGuard(Duration.ofSeconds(3));
     long nowUs = 0;
     int encodedCount = 0;
-    for (long captureUs = 0; captureUs < 10_000 * PICTURE_US; captureUs += PICTURE_US) {
-      nowUs = Math.max(nowUs, captureUs);
-      if (guard.admitPicture(captureUs)) {
-        assertThat(nowUs - captureUs).isLessThanOrEqualTo(3_000_000);
-        guard.addEncodingTime(encodingUs);
+    for (int index = 0; index < 10_000; index++) {
+      long captureUs = index * captureStepUs;
+      nowUs = Math.max(nowUs, captureUs) + DECODING_US;
+      if (guard.admitPicture(nowUs, index * TIMESTAMP_STEP_US)) {
+        assertThat(nowUs - captureUs).isLessThan(4_000_000);
         nowUs += encodingUs;
         encodedCount++;
       }
     }
-    assertThat(encodedCount).isBetween(minCount, maxCount);
+    assertThat(encodedCount).isBetween(100 * minPercent, 100 * maxPercent);
   }
 }
