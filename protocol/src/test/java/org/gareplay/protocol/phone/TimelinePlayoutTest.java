@@ -147,6 +147,20 @@ class TimelinePlayoutTest {
   }
 
   @Test
+  void shouldGetDirectoryRightAfterFirstRecordWithoutTowerLink() {
+    startStream(2000);
+    phone.towerConnected = false;
+    phone.restartNode();
+    phone.subscribeStream("live");
+    phone.directories.clear();
+    network.runFor(1000);
+    phone.receiveTimeline();
+    network.runFor(SECOND_US / 3);
+
+    assertThat(phone.directories).hasSize(1);
+  }
+
+  @Test
   void shouldIgnoreTimelineOfAnotherMatch() {
     startStream(2000);
     long timeMs = network.getNowUs() / 1000 + 600_000;

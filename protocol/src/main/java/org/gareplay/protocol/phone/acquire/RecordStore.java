@@ -159,9 +159,9 @@ public final class RecordStore {
   public boolean acceptRecord(SignedRecord record, boolean fromEdge) {
     RecordBody body = record.getBody();
     if (directoryRecord == null && !fromEdge) {
+      // Version 0 keeps this request apart from the slow, periodic one for any version.
       requests.requestRecord(
-          new RecordKey(RecordKey.Kind.DIRECTORY, directory.version()),
-          RecordRequests.Route.RADIO_ONLY);
+          new RecordKey(RecordKey.Kind.DIRECTORY, 0), RecordRequests.Route.RADIO_ONLY);
     }
     if (!isNew(record, fromEdge) || !verifyRecord(record, fromEdge)) {
       return false;
