@@ -3,6 +3,7 @@ package org.gareplay.benchmarks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.simulate.Simulation;
@@ -15,13 +16,30 @@ import org.gareplay.emulator.simulate.SimulationOptions;
  */
 public final class ReceivePathBenchmark {
   private static final Path OUTPUT_DIRECTORY = Path.of("benchmarks/target/receive-path");
+  private static final String SEGMENT_OVERRIDE = "streams.0.segment_ms=";
 
   private ReceivePathBenchmark() {}
 
-  /** Each argument is a PATH=VALUE override of scenarios/cluster.json. */
+  /**
+   * Each argument is a PATH=VALUE override of scenarios/cluster.json. Unless one sets the segment
+   * duration, both 2 s and 200 ms are measured.
+   */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    Scenario scenario =
-        ScenarioParser.readFile(Path.of("scenarios/cluster.json"), List.of(arguments));
+    List<String> overrides = List.of(arguments);
+    if (overrides.stream().anyMatch(override -> override.startsWith(SEGMENT_OVERRIDE))) {
+      measureScenario(overrides);
+      return;
+    }
+    for (int segmentMs : new int[] {2000, 200}) {
+      System.out.println("Segments of " + segmentMs + " ms");
+      measureScenario(
+          Stream.concat(overrides.stream(), Stream.of(SEGMENT_OVERRIDE + segmentMs)).toList());
+    }
+  }
+
+  private static void measureScenario(List<String> overrides)
+      throws IOException, InterruptedException {
+    Scenario scenario = ScenarioParser.readFile(Path.of("scenarios/cluster.json"), overrides);
     PhoneRecorder recorder = new PhoneRecorder();
     Simulation.runSimulation(
         scenario, SimulationOptions.createDefault(OUTPUT_DIRECTORY, 1), recorder);
@@ -38,6 +56,9 @@ public final class ReceivePathBenchmark {
             System.getProperty("java.class.path"),
             ReceivePathReplay.class.getName(),
             file.toString());
-    System.exit(replay.inheritIO().start().waitFor());
+    int exitCode = replay.inheritIO().start().waitFor();
+    if (exitCode != 0) {
+      throw new IOException("the replay ended with exit code " + exitCode);
+    }
   }
 }

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.transport.Address;
@@ -59,7 +60,7 @@ public final class EdgeBenchmark {
     keys = new KeyDirectory(directory.resolve("keys"));
     KeyGenerator.generateKeys(keys.path(), List.of("localhost"));
     streamMbps = 1000 * totalGbps / blockCount;
-    origin = new SyntheticOrigin(keys.readSigningKey());
+    origin = new SyntheticOrigin(keys.readSigningKey(), streamMbps);
     try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       edgeNode =
           new VenueFile.Node(
@@ -82,6 +83,17 @@ public final class EdgeBenchmark {
   }
 
   private void runBenchmark(int generationBytes, List<String> edgeCommand) throws IOException {
+    double generationsPerSegment =
+        125 * streamMbps * Manifest.NOMINAL_DURATION_MS / generationBytes;
+    if (generationsPerSegment < 1 || generationsPerSegment > Manifest.MAX_GENERATION_COUNT / 2.0) {
+      throw new IllegalArgumentException(
+          "generationBytes "
+              + generationBytes
+              + " gives "
+              + generationsPerSegment
+              + " generations per segment, expected 1 to "
+              + Manifest.MAX_GENERATION_COUNT / 2);
+    }
     EventLoopGroup headLoops =
         EventLoops.createGroup("heads", Math.min(8, Runtime.getRuntime().availableProcessors()));
     MessageServer originServer =

@@ -13,7 +13,7 @@ import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.transport.ServerClock;
 
-/** The tower side of a healthy head: it enrols, sends heartbeats and reports each live stripe. */
+/** The tower side of a healthy head: it enrols, sends its reports and times each live stripe. */
 @SuppressWarnings(
     "FutureReturnValueIgnored") // A failed write closes the channel, which is counted.
 final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
@@ -22,6 +22,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int GENERATION_ID_OFFSET = 1;
   private static final int EDGE_TIME_OFFSET = 9;
   private static final int LIVE_FLAG_OFFSET = 17;
+  private static final int QUOTA_OFFSET = 18;
   private static final byte STRIPE_TYPE_CODE =
       new DownlinkMessage.Stripe(0, 0, false, 0, List.of()).toBytes()[0];
   private static final byte ASSIGNMENT_TYPE_CODE = 4;
@@ -38,6 +39,8 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
   private final SyntheticOrigin origin;
   private final DeliveryStatistics statistics;
   private List<UplinkMessage.PeerReport> peers = List.of();
+  private int reportedEpoch;
+  private int unreportedFrameCount;
 
   SyntheticHead(Ticket ticket, SyntheticOrigin origin, DeliveryStatistics statistics) {
     this.ticket = ticket;
@@ -64,6 +67,13 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
         peers.isEmpty()
             ? createStatus(nowUs)
             : new UplinkMessage.Heartbeat(nowUs, nowUs, 0, 0, -1, 0, peers, CLAIM));
+    int epoch = UplinkMessage.DeliveryReport.getEpoch(nowUs) - 1;
+    if (!peers.isEmpty() && epoch != reportedEpoch) {
+      sendMessage(
+          context, new UplinkMessage.RelayReport(epoch, unreportedFrameCount, 0, 0, 100, 0));
+      reportedEpoch = epoch;
+      unreportedFrameCount = 0;
+    }
   }
 
   private UplinkMessage createStatus(long nowUs) {
@@ -75,7 +85,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
         SyntheticOrigin.STREAM_ID,
         100,
         true,
-        new UplinkMessage.RecordVersions(0, 1, 0, 0, 0),
+        new UplinkMessage.RecordVersions(0, 1, 0, 0, nowUs / 1000),
         new UplinkMessage.RadioReport(0, List.of(), Placement.EXPECTED),
         List.of(),
         null);
@@ -90,11 +100,13 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
     byte typeCode = message.getByte(0);
     if (typeCode == STRIPE_TYPE_CODE && message.getBoolean(LIVE_FLAG_OFFSET)) {
+      unreportedFrameCount += message.getUnsignedShort(QUOTA_OFFSET);
       long sentAtUs = origin.getSentAtUs(message.getLong(GENERATION_ID_OFFSET));
       statistics.recordStripe(
           ticket.phoneId(),
           message.readableBytes(),
-          message.getLong(EDGE_TIME_OFFSET) - sentAtUs,
+          // The edge's estimate of match time can be slightly behind.
+          Math.max(0, message.getLong(EDGE_TIME_OFFSET) - sentAtUs),
           ServerClock.getNowUs() - sentAtUs);
     } else if (typeCode == ASSIGNMENT_TYPE_CODE) {
       DownlinkMessage.HeadAssignment assignment =
@@ -102,6 +114,10 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
               DownlinkMessage.parseMessage(ByteBufUtil.getBytes(message));
       peers =
           assignment.headIds().stream()
+              .filter(
+                  phoneId ->
+                      phoneId != DownlinkMessage.HeadAssignment.VACANT
+                          && assignment.headIds().contains(ticket.phoneId()))
               .map(phoneId -> new UplinkMessage.PeerReport(phoneId, 0, REPORTED_FRAME_COUNT))
               .toList();
     } else if (typeCode == DISMISSAL_TYPE_CODE && !peers.isEmpty()) {
