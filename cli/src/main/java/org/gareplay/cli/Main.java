@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       ClipCommand.class,
       StreamCommand.class,
       ExportCommand.class,
+      MatchCommand.class,
       RotateKeyCommand.class,
       EmulateCommand.class,
       MediumCommand.class,

@@ -2,12 +2,12 @@ package org.gareplay.server.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 
 /**
  * A new file or directory that gets its name only when it is complete and durable. It is written in
@@ -15,14 +15,27 @@ import java.nio.file.Path;
  */
 public final class StagedPath implements AutoCloseable {
   private final Path target;
+  private final boolean replacesDirectory;
   private final Path temporaryDirectory;
   private final Thread shutdownHook = new Thread(this::deleteTemporaryDirectory, "shutdown");
 
   /** Fails if {@code target} exists, or its parent does not. */
   public StagedPath(Path target) throws IOException {
-    if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+    this(target, false);
+  }
+
+  /** Also accepts a {@code target} that is an empty directory, or a symbolic link to one. */
+  public static StagedPath replaceEmptyDirectory(Path target) throws IOException {
+    return Directories.isEmptyDirectory(target)
+        ? new StagedPath(target.toRealPath(), true)
+        : new StagedPath(target);
+  }
+
+  private StagedPath(Path target, boolean replacesDirectory) throws IOException {
+    if (!replacesDirectory && Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(target.toString());
     }
+    this.replacesDirectory = replacesDirectory;
     this.target = target.toAbsolutePath();
     Path parent = this.target.resolveSibling("");
     if (!Files.isDirectory(parent)) {
@@ -39,15 +52,14 @@ public final class StagedPath implements AutoCloseable {
 
   /** Renames the content to the target. The caller has synced the files inside a directory. */
   public synchronized void commitContent() throws IOException {
-    syncPath(getPath());
-    Files.move(getPath(), target);
-    syncPath(target.resolveSibling(""));
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
+    Directories.syncPath(getPath());
+    if (replacesDirectory) {
+      // rename(2) fails if the directory is no longer empty.
+      Files.move(getPath(), target, StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      Files.move(getPath(), target);
     }
+    Directories.syncPath(target.resolveSibling(""));
   }
 
   private synchronized void deleteTemporaryDirectory() {

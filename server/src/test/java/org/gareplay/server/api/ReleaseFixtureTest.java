@@ -40,6 +40,10 @@ class ReleaseFixtureTest {
 
   @BeforeEach
   void extractFixture() throws IOException {
+    extractFixture(directory);
+  }
+
+  static void extractFixture(Path directory) throws IOException {
     try (ZipInputStream archive =
         new ZipInputStream(ReleaseFixtureTest.class.getResourceAsStream("release-0.1.0.zip"))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {

@@ -1,0 +1,58 @@
+package org.gareplay.server.origin;
+
+import java.nio.file.Path;
+import java.util.Collection;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.gareplay.server.replication.ReplicaConfig;
+import org.gareplay.server.replication.StoredLog;
+import org.gareplay.server.storage.ReadOnlyDisk;
+import org.gareplay.server.storage.StorageFormatException;
+
+/** The match that a replica would load from a data directory. Reading it changes no file. */
+public final class StoredMatch {
+  private final ReadOnlyDisk disk;
+  private final StoredLog stored;
+  private final MatchState state;
+
+  /** Applies the whole log, which must have been signed with {@code signingKey}. */
+  public StoredMatch(Path directory, byte[] signingKey) {
+    disk = new ReadOnlyDisk(directory);
+    stored = StoredLog.openLog(disk);
+    state = new MatchState(stored.log(), new Signer(signingKey));
+    for (int index = 1; index <= stored.entryCount(); index++) {
+      byte[] payload = stored.log().readPayload(index);
+      try {
+        if (payload.length > 0) {
+          state.applyEntry(index, MatchEntry.parseEntry(payload, state.getSigner()));
+        }
+      } catch (MalformedMessageException e) {
+        throw new StorageFormatException("log entry " + index + " is malformed: " + e.getMessage());
+      }
+    }
+  }
+
+  public ReplicaConfig getConfig() {
+    return stored.config();
+  }
+
+  public MatchState getState() {
+    return state;
+  }
+
+  /** Returns the files that the log names, including the deleted ones of rejected uploads. */
+  public Collection<String> listSegmentFiles() {
+    return stored.fileNamesByIndex().values();
+  }
+
+  /** Reads every segment file that the match needs, and checks its size and checksum. */
+  public void verifySegmentFiles() {
+    stored
+        .fileNamesByIndex()
+        .forEach(
+            (index, name) -> {
+              if (!disk.isDeleted(name) && stored.log().readBlob(index) == null) {
+                throw new StorageFormatException("file " + name + " is missing or corrupt");
+              }
+            });
+  }
+}

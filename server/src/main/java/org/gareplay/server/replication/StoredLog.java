@@ -1,0 +1,66 @@
+package org.gareplay.server.replication;
+
+import io.microraft.model.log.LogEntry;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.server.storage.Frames;
+import org.gareplay.server.storage.ReadOnlyDisk;
+import org.gareplay.server.storage.StorageFormatException;
+import org.gareplay.server.storage.SyncQueue;
+
+/**
+ * The log of a stopped replica, opened without peers. It includes the entries that the replica did
+ * not know to be committed, because some of them may have been acknowledged.
+ *
+ * @param fileNamesByIndex the blob file of each entry that has one
+ */
+public record StoredLog(
+    ReplicaConfig config,
+    ReplicatedLog log,
+    int entryCount,
+    SortedMap<Integer, String> fileNamesByIndex) {
+  public static final String FILE_NAME = LogStore.FILE_NAME;
+
+  /** The first record is a state record, which is smaller than this. */
+  private static final int MAX_FIRST_FRAME_BYTES = 256;
+
+  /** The version, the durable size and the type that precede a record's fields. */
+  private static final int RECORD_HEADER_BYTES = 10;
+
+  /** Fails if the log is damaged, or its replica knew that it lacked data. */
+  public static StoredLog openLog(ReadOnlyDisk disk) {
+    ReplicaConfig config = readConfig(disk);
+    ReplicaContext context =
+        new ReplicaContext(
+            config,
+            disk,
+            new SyncQueue(disk, () -> {}),
+            (replicaId, message) -> {},
+            new SplittableRandom(0));
+    LogStore store = new LogStore(context);
+    if (!store.isTrusted()) {
+      throw new StorageFormatException("the log is damaged, or its replica had not caught up");
+    }
+    SortedMap<Integer, String> fileNamesByIndex = new TreeMap<>();
+    for (LogEntry entry : store.getEntries()) {
+      BlobId blob = Operation.fromEntry(entry).blob;
+      if (blob != null) {
+        fileNamesByIndex.put((int) entry.getIndex(), blob.getFileName());
+      }
+    }
+    int entryCount = store.getEntries().size();
+    return new StoredLog(config, new ReplicatedLog(context), entryCount, fileNamesByIndex);
+  }
+
+  private static ReplicaConfig readConfig(ReadOnlyDisk disk) {
+    int length = (int) Math.min(MAX_FIRST_FRAME_BYTES, disk.getSize(FILE_NAME));
+    WireReader record = Frames.openFrame(disk.readBytes(FILE_NAME, 0, length), 0, length);
+    if (record == null || record.getRemaining() < RECORD_HEADER_BYTES + 2) {
+      throw new StorageFormatException("the log is damaged at byte 0");
+    }
+    record.skipBytes(RECORD_HEADER_BYTES);
+    return new ReplicaConfig(record.readUint8(), record.readUint8(), StartMode.NORMAL);
+  }
+}

@@ -1,0 +1,147 @@
+package org.gareplay.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.gareplay.server.backup.Backups;
+import org.gareplay.server.backup.DirectoryRotation;
+import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.transport.KeyDirectory;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backs up and restores the match of release 0.1.0, which has uploads and a key rotation. */
+class BackupTest {
+  @TempDir Path directory;
+  private Backups backups;
+  private Path backup;
+  private Path data;
+
+  @BeforeEach
+  void extractFixture() throws IOException {
+    ReleaseFixtureTest.extractFixture(directory);
+    backups = new Backups(new KeyDirectory(directory.resolve("keys")).readSigningKey());
+    backup = directory.resolve("backup");
+    data = directory.resolve("origin-1");
+  }
+
+  @Test
+  void shouldRestoreAllReplicasFromOneBackupAfterAnotherMatch() throws Exception {
+    List<byte[]> expected;
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      origins.publishRecording(
+          "live", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1));
+      // Rejecting the pending upload deletes files that the log still names.
+      origins.requestAsOperator(1, "POST clips/upload-26f6edc759/withdraw");
+      expected = downloadMatch(origins, 1);
+      assertThatThrownBy(() -> backups.createBackup(data, backup)).hasMessageContaining("in use");
+      assertThatThrownBy(() -> rotateOrigins(".first")).hasMessageContaining("in use");
+    }
+    Backups.Summary summary = backups.createBackup(data, backup);
+    assertThat(summary.replicaId()).isOne();
+    assertThat(backups.verifyBackup(backup)).isEqualTo(summary);
+
+    rotateOrigins(".first");
+    assertThat(directory.resolve("origin-1.first/log"))
+        .hasSameBinaryContentAs(backup.resolve("log"));
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      assertThat(origins.requestAsOperator(0, "GET clips").path("clips")).isEmpty();
+    }
+    assertThatThrownBy(() -> backups.restoreBackup(backup, data))
+        .isInstanceOf(FileAlreadyExistsException.class);
+
+    rotateOrigins(".second");
+    backups.restoreBackup(backup, data);
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      for (int id = 0; id < 3; id++) {
+        assertThat(downloadMatch(origins, id)).containsExactlyElementsOf(expected);
+      }
+    }
+  }
+
+  @Test
+  void shouldLeaveNoCopyOfACorruptSegmentFile() throws IOException {
+    backups.createBackup(data, backup);
+    List<String> names = List.of(directory.toFile().list());
+    for (Path source : List.of(data, backup)) {
+      try (Stream<Path> files = Files.list(source)) {
+        flipMiddleByte(
+            files.filter(file -> file.toString().contains("segment-")).findAny().orElseThrow());
+      }
+    }
+    Path copy = directory.resolve("copy");
+    assertThatThrownBy(() -> backups.createBackup(data, copy)).hasMessageContaining("corrupt");
+    assertThatThrownBy(() -> backups.verifyBackup(backup)).hasMessageContaining("corrupt");
+    assertThatThrownBy(() -> backups.restoreBackup(backup, copy)).hasMessageContaining("corrupt");
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrderElementsOf(names);
+  }
+
+  @Test
+  void shouldRefuseADamagedOrTruncatedLogAndLeaveItUnchanged() throws IOException {
+    backups.createBackup(data, backup);
+    byte[] log = Files.readAllBytes(backup.resolve("log"));
+    Files.write(backup.resolve("log"), Arrays.copyOf(log, log.length - 1));
+    assertThatThrownBy(() -> backups.verifyBackup(backup)).hasMessageContaining("hash");
+
+    flipMiddleByte(data.resolve("log"));
+    assertThatThrownBy(() -> backups.createBackup(data, directory.resolve("copy")))
+        .hasMessageContaining("damaged");
+    assertThat(data.resolve("log")).hasSize(log.length);
+  }
+
+  @Test
+  void shouldRefuseAnotherKeyAndAnExistingBackup() throws IOException {
+    assertThatThrownBy(() -> new Backups(new byte[32]).createBackup(data, backup))
+        .hasMessageContaining("different key");
+    backups.createBackup(data, backup);
+    assertThatThrownBy(() -> backups.createBackup(data, backup))
+        .isInstanceOf(FileAlreadyExistsException.class);
+  }
+
+  @Test
+  void shouldRenameNothingIfOneDirectoryIsForeign() {
+    List<Path> directories = List.of(data, directory.resolve("keys"));
+    assertThatThrownBy(
+            () -> DirectoryRotation.rotateDirectories(directories, ".old", (source, target) -> {}))
+        .hasMessageContaining("neither");
+    assertThat(data.resolve("log")).exists();
+  }
+
+  private void rotateOrigins(String suffix) throws IOException {
+    DirectoryRotation.rotateDirectories(
+        IntStream.range(0, 3).mapToObj(id -> directory.resolve("origin-" + id)).toList(),
+        suffix,
+        (source, target) -> {});
+  }
+
+  private static List<byte[]> downloadMatch(LoopbackOrigins origins, int id) throws Exception {
+    List<String> paths = new ArrayList<>(List.of("clips", "clips/upload/preview"));
+    origins
+        .requestAsOperator(id, "GET streams/live/segments")
+        .findValuesAsText("segment")
+        .forEach(number -> paths.add("streams/live/segments/" + number));
+    List<byte[]> bodies = new ArrayList<>();
+    for (String path : paths) {
+      var response = origins.sendRequest(id, origins.adminToken, "GET " + path);
+      assertThat(response.statusCode()).as(path).isEqualTo(200);
+      bodies.add(response.body());
+    }
+    return bodies;
+  }
+
+  private static void flipMiddleByte(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+}
