@@ -67,3 +67,18 @@ The new benchmark on each commit's code, on a new Zen 3 virtual machine beside t
 The slowest of the 180 measured rounds was 0.56. On the same machine, the old benchmark still had rounds above 1 in four
 of six runs, and a median of 1.39 in one run of the current code. One run on the loaded development machine, on cores
 that a build also used, gave **0.55**.
+
+## Short segments
+
+With 200 ms segments a member verifies five manifests a second instead of half of one, and timelines in both cases. Three
+alternating runs on a 32-vCPU AMD EPYC virtual machine, on six cores beside the edge benchmark:
+
+| Code | Segments | % of a core | First round | Live heap of the process, MB |
+|---|---|---|---|---|
+| `6b7445c` | 2 s | 0.34, 0.46, 0.40 | 1.3 to 1.9 | 12 to 13 |
+| After `8e38895` | 2 s | 0.56, 0.49, 0.39 | 1.6 to 1.9 | 12 to 13 |
+| | 200 ms | 0.56, 0.44, 0.38 | 1.4 to 2.1 | 12 |
+
+I expected the signatures to cost a visible share. The two durations do not differ by more than the runs do, so nothing was
+changed for the target of 1 %. The slowest round with 200 ms was 0.65. With 2 s, the first two runs are above all of
+`6b7445c`'s; the first also misses the earlier target of 0.5 %.

@@ -1,2 +1,0 @@
-/** Compares block coding with a sliding window on recorded receptions. */
-package org.gareplay.benchmarks.window;
