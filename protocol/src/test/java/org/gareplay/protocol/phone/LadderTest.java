@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.record.GenerationAnnouncement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
@@ -81,7 +82,20 @@ class LadderTest {
   }
 
   @Test
-  void shouldNotAskMembersWhileHeadsAreBusy() {
+  void shouldAskTowerOnlyForStalledKeyLayerWhileSegmentIsCaptured() {
+    startHeads(1, IDLE_BEACON);
+    network.runFor(SEGMENT_US);
+    TestSegment segment = network.origin.captureSegment(LIVE_ID, 80_000, false);
+    for (int index = 0; index < 2; index++) {
+      phone.receiveRecord(network.origin.signRecord(new GenerationAnnouncement(segment.getGeneration(index))));
+      segment.encodeSymbols(index, 3).forEach(phone::receiveFromHead);
+    }
+    network.runFor(SECOND_US);
+
+    assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class)).flatMap(UplinkMessage.SymbolRequest::deficits).containsOnly(new Deficit(segment.getGeneration(0).id(), 3));
+  }
+
+  @Test void shouldNotAskMembersWhileHeadsAreBusy() {
     startHeads(1, BUSY_BEACON);
     receiveNextSegment(3);
     network.runFor(SEGMENT_US);

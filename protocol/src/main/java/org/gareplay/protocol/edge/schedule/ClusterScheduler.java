@@ -64,7 +64,7 @@ public final class ClusterScheduler {
     replayScheduler =
         new ReplayScheduler(catalogue, counters, replays, striper, leases.getHeads(), links);
     remoteSupply =
-        new RemoteSupply(catalogue, downlink, downloaders, counters, leases.getSessions());
+        new RemoteSupply( downlink, downloaders, counters, leases.getSessions());
   }
 
   void setSchedule(ZoneSchedule zone, int index) {

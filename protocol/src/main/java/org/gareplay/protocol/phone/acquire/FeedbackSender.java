@@ -46,7 +46,8 @@ public final class FeedbackSender {
   private final Ladder ladder;
   private final SegmentCache cache;
   private final RecordRequests records;
-  private final HeadActivity heads;
+  private final DirectRequests direct;
+private final HeadActivity heads;
   private final Function<SegmentId, Demand> demands;
 
   /** When the generations are examined next; a head's timer fires far more often. */
@@ -60,8 +61,7 @@ public final class FeedbackSender {
       FrameSender sender,
       Ladder ladder,
       SegmentCache cache,
-      RecordRequests records,
-      HeadActivity heads,
+      RecordRequests records, DirectRequests direct, HeadActivity heads,
       Function<SegmentId, Demand> demands) {
     this.timer = timer;
     this.random = random;
@@ -71,7 +71,8 @@ public final class FeedbackSender {
     this.ladder = ladder;
     this.cache = cache;
     this.records = records;
-    this.heads = heads;
+    this.direct = direct;
+this.heads = heads;
     this.demands = demands;
   }
 
@@ -232,7 +233,8 @@ public final class FeedbackSender {
 
     ladder.recordRadioRequest(generation.need, generation.getDeficit());
     if (relayId >= 0 && generation.need.requestedAtUs != previousUs) {
-      generation.relay.onRelayAsked();
-    }
+      generation.relay.onRelayAsked(); }
+// A long segment's key layer need not wait for its deadline, when all phones compete for slots.
+if (generation.info.keyLayer() && generation.segment.manifestRecord == null && generation.need.stallCount >= 2 * Ladder.ESCALATION_STALL_COUNT && demands.apply(generation.segment.id) == Demand.ALL) { direct.needGeneration(generation); }
   }
 }

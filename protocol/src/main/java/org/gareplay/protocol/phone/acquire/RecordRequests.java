@@ -109,9 +109,6 @@ public final class RecordRequests {
 
   /** Sends the requests that are due at the edge, and returns those that are due on the radio. */
   Map<RecordKey, Need> pollRequests() {
-    if (requests.isEmpty()) {
-      return Collections.emptyMap();
-    }
     Map<RecordKey, Need> due = new LinkedHashMap<>();
     requests.values().removeIf(request -> request.deadlineUs <= timer.getNowUs());
     requests.forEach(
