@@ -84,3 +84,29 @@ whose link has a queue, the quiet phase reached 0.93. A load correction in the s
 The sample gained too little for its code; by itself it changed nothing on seed 1. On the cluster, the kept variant sends a
 quarter fewer reports and repair frames, and its median wait is 7 ms longer.
 
+**The gap after a handover.** A new head recodes generations that have long ended, a few frames per turn. Those intervals
+raised the measured gap from 40 to 150 ms, and the cluster's p99 wait to 300-350 ms. I first suspected the holds above;
+removing either changed nothing. Sampling only incomplete generations gave 189 and 190 ms.
+
+**A slow tower.** At 400 ms each way, the last moment to ask came 150 ms after a segment's record, so phones downloaded what
+the radio was about to deliver: 1.4 tower copies. Giving the radio a quarter of the playout delay first gave 1.07.
+
+**Early key layers.** In the promise check's spent-tower-budget, three phones skipped a segment while the heads' transmitters
+were cut. Asking the edge for a key layer after four stalls, before the manifest exists, made every segment full.
+
+## Not kept: members while heads are busy
+
+Asking members after one stall, without waiting for idle heads, helps where few heads are audible and the air between their
+turns is free. In a filled bowl it is the broadcast storm. A budget, which allows the step only while members send less than
+a share of the frames heard, gained too unevenly to risk that.
+
+| Quiet-phase `motion_share` | Kept rule | No budget | Budget of 8 % |
+|---|---|---|---|
+| Envelope seed 1003 | 0.894 | 0.974 | 0.900 |
+| 1015 | 0.912 | 0.996 | 0.970 |
+| 1044 | 0.981 | 0.990 | 0.981 |
+| 1054 | 0.956 (0.985 at the last column's commit) | 0.992 | 0.978 |
+| 1025 | 0.886 | 0.818 | |
+| arena-20mhz, 40 phones per block: `played_mbps`, collisions | 2.46, 0.30 | 1.36, 0.51 | |
+
+The schedule should rather give such clusters the turns that they cannot hear.

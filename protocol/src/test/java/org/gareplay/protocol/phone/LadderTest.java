@@ -1,6 +1,5 @@
 package org.gareplay.protocol.phone;
 
-import org.gareplay.protocol.record.GenerationAnnouncement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
@@ -14,6 +13,7 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
@@ -87,15 +87,35 @@ class LadderTest {
     network.runFor(SEGMENT_US);
     TestSegment segment = network.origin.captureSegment(LIVE_ID, 80_000, false);
     for (int index = 0; index < 2; index++) {
-      phone.receiveRecord(network.origin.signRecord(new GenerationAnnouncement(segment.getGeneration(index))));
+      phone.receiveRecord(
+          network.origin.signRecord(new GenerationAnnouncement(segment.getGeneration(index))));
       segment.encodeSymbols(index, 3).forEach(phone::receiveFromHead);
     }
     network.runFor(SECOND_US);
 
-    assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class)).flatMap(UplinkMessage.SymbolRequest::deficits).containsOnly(new Deficit(segment.getGeneration(0).id(), 3));
+    assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class))
+        .flatMap(UplinkMessage.SymbolRequest::deficits)
+        .containsOnly(new Deficit(segment.getGeneration(0).id(), 3));
   }
 
-  @Test void shouldNotAskMembersWhileHeadsAreBusy() {
+  @Test
+  void shouldReportPromptlyAfterSparseFramesOfCompleteGeneration() {
+    startHeads(1, IDLE_BEACON);
+    TestSegment complete = network.origin.captureSegment(LIVE_ID, 80_000, false);
+    phone.receiveSegment(complete, 0);
+    for (FrameBody.Data data : complete.encodeSymbols(1, 0).subList(0, 10)) {
+      phone.receiveFromHead(
+          new FrameBody.Data(data.generationId(), data.bytes(), 0, data.length(), true));
+      network.runFor(200_000);
+    }
+    receiveNextSegment(3);
+    network.runFor(70_000);
+
+    assertThat(listFeedback()).isNotEmpty();
+  }
+
+  @Test
+  void shouldNotAskMembersWhileHeadsAreBusy() {
     startHeads(1, BUSY_BEACON);
     receiveNextSegment(3);
     network.runFor(SEGMENT_US);

@@ -30,7 +30,6 @@ public final class RemoteSupply {
   /** A new supplier's effect shows in the requests after three of the longest segments. */
   private static final long SETTLING_US = 3000L * StreamFormat.MAX_SEGMENT_MS;
 
-  
   private final Downlink downlink;
   private final DownloaderBudget downloaders;
   private final Counters counters;
@@ -45,12 +44,8 @@ public final class RemoteSupply {
   private int affordableCount;
 
   public RemoteSupply(
-      
-      Downlink downlink,
-      DownloaderBudget downloaders,
-      Counters counters,
-      List<Session> sessions) {
-    
+      Downlink downlink, DownloaderBudget downloaders, Counters counters, List<Session> sessions) {
+
     this.downlink = downlink;
     this.downloaders = downloaders;
     this.counters = counters;

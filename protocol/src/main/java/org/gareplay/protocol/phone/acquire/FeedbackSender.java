@@ -47,7 +47,7 @@ public final class FeedbackSender {
   private final SegmentCache cache;
   private final RecordRequests records;
   private final DirectRequests direct;
-private final HeadActivity heads;
+  private final HeadActivity heads;
   private final Function<SegmentId, Demand> demands;
 
   /** When the generations are examined next; a head's timer fires far more often. */
@@ -61,7 +61,9 @@ private final HeadActivity heads;
       FrameSender sender,
       Ladder ladder,
       SegmentCache cache,
-      RecordRequests records, DirectRequests direct, HeadActivity heads,
+      RecordRequests records,
+      DirectRequests direct,
+      HeadActivity heads,
       Function<SegmentId, Demand> demands) {
     this.timer = timer;
     this.random = random;
@@ -72,7 +74,7 @@ private final HeadActivity heads;
     this.cache = cache;
     this.records = records;
     this.direct = direct;
-this.heads = heads;
+    this.heads = heads;
     this.demands = demands;
   }
 
@@ -233,8 +235,14 @@ this.heads = heads;
 
     ladder.recordRadioRequest(generation.need, generation.getDeficit());
     if (relayId >= 0 && generation.need.requestedAtUs != previousUs) {
-      generation.relay.onRelayAsked(); }
-// A long segment's key layer need not wait for its deadline, when all phones compete for slots.
-if (generation.info.keyLayer() && generation.segment.manifestRecord == null && generation.need.stallCount >= 2 * Ladder.ESCALATION_STALL_COUNT && demands.apply(generation.segment.id) == Demand.ALL) { direct.needGeneration(generation); }
+      generation.relay.onRelayAsked();
+    }
+    // A long segment's key layer need not wait for its deadline, when all phones compete for slots.
+    if (generation.info.keyLayer()
+        && generation.segment.manifestRecord == null
+        && generation.need.stallCount >= 2 * Ladder.ESCALATION_STALL_COUNT
+        && demands.apply(generation.segment.id) == Demand.ALL) {
+      direct.needGeneration(generation);
+    }
   }
 }

@@ -1,6 +1,5 @@
 package org.gareplay.protocol.phone.acquire;
 
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;

@@ -114,8 +114,9 @@ public final class SymbolReceiver {
   }
 
   private void measureDelay(GenerationState generation, boolean proactive) {
-    if (proactive) {
-      if (generation.proactiveAtUs != Times.NEVER_US) {
+    // A new head recodes generations that have long ended, which says nothing about the spacing.
+    if (proactive && !(generation.complete && generation.assessed)) {
+      if (!generation.complete && generation.proactiveAtUs != Times.NEVER_US) {
         locality.addSymbolGap(timer.getNowUs() - generation.proactiveAtUs);
       }
 

@@ -169,7 +169,11 @@ public final class Phone implements PhoneNode {
             locality,
             sender,
             ladder,
-            cache, requests, direct, heads, this::getDemand);
+            cache,
+            requests,
+            direct,
+            heads,
+            this::getDemand);
     reporter =
         new StatusReporter(
             config, timer, random, locality, sender, duty, edge, records, survey, heads, live,
