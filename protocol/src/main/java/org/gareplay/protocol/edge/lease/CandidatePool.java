@@ -23,20 +23,6 @@ final class CandidatePool {
   /** Limits the advantage that a phone can claim; the best seat of a block has less. */
   private static final double MAX_CENTRALITY_DB = 8;
 
-  /** The reasons not to appoint a phone. Each outweighs all earlier ones together. */
-  private enum Drawback {
-    RECENT_FAILURE,
-    VISITOR,
-    REMOTE,
-    DISPLACED,
-    LOW_BATTERY,
-    FALSE_CLAIM;
-
-    int weighIf(boolean present) {
-      return present ? 1 << ordinal() : 0;
-    }
-  }
-
   final List<Session> sessions = new ArrayList<>();
 
   /** In the order in which they take over. */
@@ -51,14 +37,22 @@ final class CandidatePool {
     this.isHead = isHead;
   }
 
+  /** Ranks the reasons not to appoint a phone. Each outweighs all later ones together. */
   private int getTier(long nowUs, Session session) {
     boolean member = !isHead.test(session);
-    return Drawback.RECENT_FAILURE.weighIf(member && nowUs - session.failedAtUs < TERM_US)
-        + Drawback.VISITOR.weighIf(session.visitor)
-        + Drawback.REMOTE.weighIf(member && session.isRemote())
-        + Drawback.DISPLACED.weighIf(session.isDisplaced())
-        + Drawback.LOW_BATTERY.weighIf(session.hasLowBattery())
-        + Drawback.FALSE_CLAIM.weighIf(member && session.status.claim() != null);
+    boolean[] drawbacks = {
+      member && session.status.claim() != null,
+      session.hasLowBattery(),
+      session.isDisplaced(),
+      member && session.isRemote(),
+      session.visitor,
+      member && nowUs - session.failedAtUs < TERM_US
+    };
+    int tier = 0;
+    for (boolean drawback : drawbacks) {
+      tier = 2 * tier + (drawback ? 1 : 0);
+    }
+    return tier;
   }
 
   /** Returns the cost of giving duty to a phone within its tier, in terms. */

@@ -151,9 +151,8 @@ public final class HeadLeases {
     Lease lease = table.findLease(session.phoneId);
     boolean assignmentDue = nowUs - session.assignedAtUs > session.roundTrip.getTimeoutUs();
     if (lease != null && lease.head != null) {
-      boolean first = claim != null && !lease.head.confirmed;
-      lease.head.confirmed |= first;
-      if (first) {
+      if (claim != null && !lease.head.confirmed) {
+        lease.head.confirmed = true;
         reconcileTakeover(nowUs, lease, session, claim);
       } else if (claim == null && assignmentDue) {
         session.assignment = null; // It has restarted, or missed the assignment.

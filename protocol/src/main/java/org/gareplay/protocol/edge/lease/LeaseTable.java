@@ -7,6 +7,7 @@ import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
@@ -101,14 +102,16 @@ final class LeaseTable {
     lossListener.accept(head);
   }
 
-  /** Dismisses a phone that acts as a head without a lease. */
+  /** Dismisses a phone that acts as a head without a lease, by a takeover or from another edge. */
   void rejectClaim(long nowUs, Session session, boolean takeover) {
-    downlink.sendDismissal(nowUs, session);
     if (takeover) {
       counters.increment("head_takeovers_rejected");
       session.failedAtUs = nowUs;
+    }
+    if (takeover || session.dismissedAtUs == Times.NEVER_US) {
       host.onHeadRemoved(session.phoneId, true);
     }
+    downlink.sendDismissal(nowUs, session);
   }
 
   /** Gives downloader slots to the heads that lack one, as far as the budget allows. */

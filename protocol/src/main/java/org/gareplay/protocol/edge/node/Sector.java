@@ -48,6 +48,7 @@ final class Sector {
   private final int sector;
   private final int blockCount;
   private final long preferredBlockCount;
+  private long preferredClusterCount;
   private final DirectDownloads directDownloads;
   private final Map<Integer, Cluster> clusters = new TreeMap<>();
   private final SectorScheduler scheduler;
@@ -166,6 +167,7 @@ final class Sector {
   }
 
   private void updateBudgets(long nowUs) {
+    preferredClusterCount = clusters.keySet().stream().filter(this::isPreferredEdge).count();
     double limit = 0;
     double settledLimit = 0;
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
@@ -207,9 +209,7 @@ final class Sector {
       return Math.min(
           share, 2.0 * Objects.requireNonNull(clusters.get(block)).leases.getSessions().size());
     }
-    return share
-        * preferredBlockCount
-        / clusters.keySet().stream().filter(this::isPreferredEdge).count();
+    return share * preferredBlockCount / preferredClusterCount;
   }
 
   /** Expires silent sessions, and reviews the demand. */

@@ -1,6 +1,6 @@
 package org.gareplay.protocol.phone.session;
 
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.gareplay.protocol.phone.acquire.SymbolReceiver;
@@ -27,7 +27,7 @@ final class ShareRecoder {
   private final SegmentCache cache;
   private final SymbolReceiver receiver;
   private final HeadRelay relay;
-  private final Map<GenerationState, Integer> frameCounts = new IdentityHashMap<>();
+  private final Map<GenerationState, Integer> frameCounts = new HashMap<>();
   private boolean running;
   private double creditFrameCount;
 
