@@ -156,7 +156,7 @@ public final class Coordinator {
           nowUs,
           radioHash,
           zones.stream()
-              .map(zone -> ZoneController.createFirstSchedule(zone, radio))
+              .map(zone -> ZoneController.createFirstSchedule(nowUs, zone, radio))
               .collect(Collectors.toList()));
     }
     // Until the others have had time to answer, missing reports would look like empty blocks.

@@ -30,8 +30,11 @@ record Delivery(
   private static final double PROACTIVE_QUANTILE = 0.1;
   private static final double SHEDDING_QUANTILE = 0.25;
 
-  /** A smaller change is within the step between two renditions. */
-  private static final double MIN_CHANGE = 0.1;
+  /** The load alone moves delivery by less, and the margin of a rendition bears that much. */
+  private static final double MIN_CHANGE = 0.22;
+
+  /** Half of the share of phones that report in any one second. */
+  private static final double RECENT_PHONE_SHARE = 0.2;
 
   /** Twice the relative deviation of one phone's count in a second, with long bursts of loss. */
   private static final double PHONE_NOISE = 0.6;
@@ -43,15 +46,15 @@ record Delivery(
   }
 
   /**
-   * Returns the delivery that the reports show for {@code plan}, or null if most phones hear
-   * nothing.
+   * Returns the delivery that the reports show from {@code measuredFromUs} on, or null if most
+   * phones hear nothing.
    */
-  static @Nullable Delivery measureDelivery(Collection<ZoneReport> reports, AirtimePlan plan) {
+  static @Nullable Delivery measureDelivery(Collection<ZoneReport> reports, long measuredFromUs) {
     List<Integer> permilles = new ArrayList<>();
     double usableSum = 0;
 
     for (ZoneReport report : reports) {
-      if (report.plan().equals(plan)) {
+      if (report.measuredFromUs() == measuredFromUs) {
         permilles.addAll(report.deliveries().permilles());
         usableSum += report.deliveries().permilles().size() * report.usablePercent() / 100.0;
       }
@@ -83,7 +86,14 @@ record Delivery(
         (1.0 + reports.stream().mapToInt(report -> report.deliveries().recentCount()).sum())
             / (1 + reports.stream().mapToInt(report -> report.deliveries().expectedCount()).sum());
 
-    return Math.abs(change - 1) > MIN_CHANGE + PHONE_NOISE / Math.sqrt(phoneCount) ? change : 1;
+    // Few phones have news once most heads are idle, and those few are not typical.
+    boolean typical =
+        phoneCount
+            > RECENT_PHONE_SHARE
+                * reports.stream().mapToInt(report -> report.deliveries().permilles().size()).sum();
+    return typical && Math.abs(change - 1) > MIN_CHANGE + PHONE_NOISE / Math.sqrt(phoneCount)
+        ? change
+        : 1;
   }
 
   Delivery scaleShares(double factor) {

@@ -1,22 +1,31 @@
 package org.gareplay.protocol.edge.coordinator;
 
 import java.util.Collection;
+import java.util.function.ToIntFunction;
 
 /**
  * The share of a phone's measured capacity that live video may take. The rest covers repair and
  * variation, whose cost only the phones' outcomes show.
  */
 final class LoadLimit {
-  private static final double MAX_SHARE = 0.92;
+  private static final double MAX_SHARE = 0.88;
 
-  /** Misses at a lower load have another cause, which a lower rendition would not remove. */
-  private static final double MIN_SHARE = 0.45;
+  /** A load that fails is lowered to this share of itself, which selects the next rendition. */
+  private static final double STEP_FACTOR = 0.85;
+
+  /** Misses at a lower load count only if they last; a passing fault would explain them too. */
+  private static final double HIGH_LOAD_SHARE = 0.45;
+
+  /**
+   * Members and the tower serve phones that heads do not reach; more misses there are no corner.
+   */
+  private static final double MAX_UNREACHED_MISSED_SHARE = 0.03;
 
   /** Half of the 1 % of misses at which a venue counts as not served. */
   private static final double MAX_MISSED_SHARE = 0.005;
 
-  /** After the load has fallen, phones report the misses of the higher one for this long. */
-  private static final long HOLDOFF_US = 8_000_000;
+  /** Phones report a missed segment up to this long after it was scheduled. */
+  private static final long HOLDOFF_US = 7_000_000;
 
   /** A load that failed is tried again after about half a minute. */
   private static final double RECOVERY_PER_SECOND = 0.002;
@@ -25,11 +34,18 @@ final class LoadLimit {
   private double liveKbps;
   private long loweredAtUs;
   private long updatedAtUs;
+  private long servedAtUs;
 
   /** Creates a limit that starts at {@code nowUs}. */
   LoadLimit(long nowUs) {
     loweredAtUs = nowUs;
     updatedAtUs = nowUs;
+    servedAtUs = nowUs;
+  }
+
+  /** Forgets the loads that failed on a worse channel. */
+  void resetShare() {
+    share = MAX_SHARE;
   }
 
   double getShare() {
@@ -39,19 +55,30 @@ final class LoadLimit {
   /** Applies the phones' outcomes while {@code relayedKbps} of {@code capacityKbps} is in use. */
   void addReports(
       long nowUs, Collection<ZoneReport> reports, double relayedKbps, double capacityKbps) {
-    loweredAtUs = relayedKbps < MAX_SHARE * liveKbps ? nowUs : loweredAtUs;
+    loweredAtUs = relayedKbps < STEP_FACTOR * liveKbps ? nowUs : loweredAtUs;
     liveKbps = relayedKbps;
-    share = Math.min(MAX_SHARE, share + RECOVERY_PER_SECOND * (nowUs - updatedAtUs) / 1e6);
-    updatedAtUs = nowUs;
-    int reportCount =
-        reports.stream().mapToInt(report -> report.deliveries().recentPhoneCount()).sum();
-    int missedCount = reports.stream().mapToInt(report -> report.deliveries().missedCount()).sum();
-    // One phone alone may report falsely.
-    if (missedCount > Math.max(1, MAX_MISSED_SHARE * reportCount)
-        && nowUs - loweredAtUs > HOLDOFF_US
-        && relayedKbps > MIN_SHARE * capacityKbps) {
-      share = Math.max(MIN_SHARE, Math.min(share, MAX_SHARE * relayedKbps / capacityKbps));
+    if (!isMissing(reports)) {
+      share = Math.min(MAX_SHARE, share + RECOVERY_PER_SECOND * (nowUs - updatedAtUs) / 1e6);
+      servedAtUs = nowUs;
+    } else if (nowUs - loweredAtUs > HOLDOFF_US
+        && (relayedKbps > HIGH_LOAD_SHARE * capacityKbps || nowUs - servedAtUs > HOLDOFF_US / 2)) {
+      share = Math.min(share, STEP_FACTOR * relayedKbps / capacityKbps);
       loweredAtUs = nowUs;
     }
+    updatedAtUs = nowUs;
+  }
+
+  /** One phone may report falsely, and another one may be out of reach. */
+  private static boolean isMissing(Collection<ZoneReport> reports) {
+    int reportCount = sumCounts(reports, ZoneReport.Deliveries::recentPhoneCount);
+    return sumCounts(reports, ZoneReport.Deliveries::reachedMissedCount)
+            > Math.max(1, MAX_MISSED_SHARE * reportCount)
+        || sumCounts(reports, ZoneReport.Deliveries::missedCount)
+            > Math.max(2, MAX_UNREACHED_MISSED_SHARE * reportCount);
+  }
+
+  private static int sumCounts(
+      Collection<ZoneReport> reports, ToIntFunction<ZoneReport.Deliveries> count) {
+    return reports.stream().map(ZoneReport::deliveries).mapToInt(count).sum();
   }
 }

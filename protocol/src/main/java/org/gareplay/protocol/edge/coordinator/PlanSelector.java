@@ -26,14 +26,14 @@ final class PlanSelector {
    */
   private static final double REUSE_SHARE = 0.36;
 
-  /** With fewer slots, a cluster would download more than the budget of a quarter of a copy. */
-  private static final int MIN_REUSE_SLOT_COUNT = 20;
+  /** The most that a cluster downloads of the top renditions to fill its slot. */
+  private static final double MAX_TOWER_COPIES = 0.17;
 
   /** A plan that promises or delivers less gain than this is not worth a change. */
   private static final double MIN_GAIN = 1.05;
 
   /** A trial needs more promised gain, because it may cost a group of pictures. */
-  private static final double TRIAL_GAIN = 1.25;
+  private static final double TRIAL_GAIN = 1.2;
 
   /** Plans are tried only while the top renditions need this share of the capacity. */
   private static final double TRIAL_DEMAND = 0.85;
@@ -82,17 +82,19 @@ final class PlanSelector {
    * Returns the plan to follow from now on.
    *
    * @param delivery null while {@code plan} is unmeasured
-   * @param demand the bitrate of the top renditions over the radio's capacity
+   * @param topKbps the bitrate of the top renditions, for which the radio has {@code capacityKbps}
    */
   AirtimePlan selectPlan(
       long nowUs,
       AirtimePlan plan,
       @Nullable Delivery delivery,
-      double demand,
+      double topKbps,
+      double capacityKbps,
       Collection<ZoneReport> reports) {
     if (delivery == null) {
       return plan;
     }
+    double demand = topKbps / capacityKbps;
     constrainedSinceUs =
         demand > TRIAL_DEMAND ? Math.min(constrainedSinceUs, nowUs) : Times.FOREVER_US;
     // Trials would hinder the renditions in following a disturbance that passes.
@@ -124,7 +126,7 @@ final class PlanSelector {
     rejectedAtUsByPlan.values().removeIf(rejectedAtUs -> nowUs - rejectedAtUs > REJECTION_US);
     AirtimePlan next =
         constrained && nowUs - reuseRejectedAtUs > REJECTION_US
-            ? suggestReuse(plan, delivery)
+            ? suggestReuse(plan, delivery, topKbps)
             : plan;
     next =
         next.equals(plan) && !plan.spatialReuse()
@@ -148,16 +150,18 @@ final class PlanSelector {
    * Phones that hear few of the slots need a shorter cycle; heads that keep deferring, a longer
    * one.
    */
-  private AirtimePlan suggestReuse(AirtimePlan plan, Delivery delivery) {
+  private AirtimePlan suggestReuse(AirtimePlan plan, Delivery delivery, double topKbps) {
     int slotCount = plan.slotCount();
-    if (TRIAL_GAIN * delivery.medianShare() < REUSE_SHARE
+    if (TRIAL_GAIN * TRIAL_GAIN * delivery.medianShare() < REUSE_SHARE
         && plan.rate().compareTo(AirtimePlan.BASE_RATE) <= 0) {
       slotCount =
           Math.min(
               slotCount,
-              Math.max(
-                  MIN_REUSE_SLOT_COUNT,
-                  (int) Math.ceil(slotCount * delivery.medianShare() / REUSE_SHARE)));
+              (int)
+                  Math.ceil(
+                      Math.max(
+                          plan.getChannelKbps(radio) / (MAX_TOWER_COPIES * topKbps),
+                          slotCount * delivery.medianShare() / REUSE_SHARE)));
     } else if (TRIAL_GAIN * delivery.usableShare() < 1 && delivery.medianShare() > REUSE_SHARE) {
       slotCount =
           (int) Math.min(blockCount, Math.ceil(TRIAL_GAIN * slotCount / delivery.usableShare()));

@@ -11,6 +11,7 @@ import org.gareplay.protocol.airtime.SlotAssigner;
 import org.gareplay.protocol.airtime.Zone;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.tower.UplinkMessage;
 
 /** Turns the edges' reports on one zone into its schedule. */
 final class ZoneController {
@@ -20,6 +21,12 @@ final class ZoneController {
 
   /** Proactive frames leave the rest of the usable airtime for repair. */
   private static final double PROACTIVE_AIRTIME_SHARE = 0.93;
+
+  /** After a sudden loss, which may not be over, the backlog of the higher rendition must drain. */
+  private static final double DRAINING_SHARE = 0.6;
+
+  /** A new plan reaches most heads within this time. */
+  private static final long PLAN_CHANGE_US = 300_000;
 
   /** Redundancy that only shortens the wait must not build a queue. */
   private static final double OPTIONAL_AIRTIME_SHARE = 0.85;
@@ -55,16 +62,18 @@ final class ZoneController {
   private LoadLimit loadLimit;
   private AirtimePlan plan;
 
-  /** The latest measurement, without the correction for the last second; it outlasts an outage. */
+  /** The latest measurement or prediction; it outlasts an outage. */
   private Delivery lasting;
 
-  private double demand;
+  private long measuredFromUs;
+  private double topKbps;
 
   /** Continues from the schedule that is in force. */
   ZoneController(long nowUs, Zone zone, RadioProfile radio, ZoneSchedule schedule) {
     this.zone = zone;
     this.radio = radio;
     plan = schedule.plan();
+    measuredFromUs = schedule.measuredFromUs();
     occupancy =
         new Occupancy(
             nowUs, zone, DEMAND_RANGE_FACTOR * PlanningModel.getRangeM(radio), schedule.blocks());
@@ -75,7 +84,7 @@ final class ZoneController {
   }
 
   /** Returns the schedule that the map alone gives. */
-  static ZoneSchedule createFirstSchedule(Zone zone, RadioProfile radio) {
+  static ZoneSchedule createFirstSchedule(long nowUs, Zone zone, RadioProfile radio) {
     AirtimePlan plan = PlanSelector.createFirstPlan(zone, radio);
     List<ZoneSchedule.Block> blocks =
         Arrays.stream(new SlotAssigner(zone.blocks()).assignSlots(plan.slotCount()))
@@ -86,6 +95,7 @@ final class ZoneController {
     double redundancy = 1 / delivery.proactiveShare();
     return new ZoneSchedule(
         plan,
+        nowUs,
         blocks,
         new ZoneSchedule.Capacity(
             delivery.capacityShare() * airtimeKbps, airtimeKbps, delivery.proactiveShare(), 0, 0),
@@ -96,20 +106,8 @@ final class ZoneController {
 
   ZoneSchedule decideSchedule(
       long nowUs, Collection<ZoneReport> reports, Directory directory, RenditionRates rates) {
-    Delivery measured = Delivery.measureDelivery(reports, plan);
-    lasting = measured == null ? lasting : measured;
-    AirtimePlan selected = selector.selectPlan(nowUs, plan, measured, demand, reports);
-    if (!selected.equals(plan)) {
-      lasting = selector.predictDelivery(plan, selected, lasting, reports);
-      if (selected.slotCount() != plan.slotCount()) {
-        occupancy.setHomeSlots(new SlotAssigner(zone.blocks()).assignSlots(selected.slotCount()));
-      }
-      plan = selected;
-      measured = null;
-      capacity = new CapacityFilter(nowUs, 0);
-    }
-    Delivery delivery =
-        measured == null ? lasting : measured.scaleShares(Delivery.getRecentChange(reports));
+    updateDelivery(nowUs, reports);
+    Delivery delivery = lasting;
     occupancy.updateBlocks(nowUs, reports);
     List<Directory.Entry> streams = listWatchedStreams(directory);
     double airtimeKbps = delivery.usableShare() * plan.getChannelKbps(radio);
@@ -119,11 +117,10 @@ final class ZoneController {
             plan.spatialReuse()
                 ? 1 / delivery.proactiveShare()
                 : OVERHEARD_SURPLUS / delivery.highShare());
-    capacity.addSample(
-        nowUs, Math.min(towerKbps, loadLimit.getShare() * delivery.capacityShare() * airtimeKbps));
+    capacity.addSample(nowUs, Math.min(loadLimit.getShare() * towerKbps, getRadioKbps(delivery)));
     double sheddingKbps = Math.min(towerKbps, delivery.sheddingShare() * airtimeKbps);
-    double topKbps = streams.stream().mapToDouble(stream -> rates.getRates(stream, 0).kbps()).sum();
-    demand = topKbps / (loadLimit.getShare() * delivery.capacityShare() * airtimeKbps);
+    topKbps = streams.stream().mapToDouble(stream -> rates.getRates(stream, 0).kbps()).sum();
+
     boolean replaying = reports.stream().anyMatch(ZoneReport::replaying);
     double reservedKbps = REPLAY_SHARE * capacity.getKbps();
     StreamAllocator.Result besideReplays =
@@ -139,10 +136,14 @@ final class ZoneController {
             : StreamAllocator.allocateStreams(
                 streams, rates, capacity.getKbps(), sheddingKbps, directory.playoutDelayMs());
     loadLimit.addReports(
-        nowUs, reports, live.rates().kbps(), delivery.capacityShare() * airtimeKbps);
+        nowUs,
+        reports,
+        live.rates().kbps(),
+        Math.min(towerKbps, delivery.capacityShare() * airtimeKbps));
     ZoneSchedule schedule =
         new ZoneSchedule(
             plan,
+            measuredFromUs,
             occupancy.getBlocks(),
             new ZoneSchedule.Capacity(
                 capacity.getKbps(),
@@ -154,6 +155,43 @@ final class ZoneController {
             live.allocations(),
             getReplayKbps(capacity.getKbps() - besideReplays.rates().kbps()));
     return schedule;
+  }
+
+  /** Applies the measurements, and corrects the plan by them. */
+  private void updateDelivery(long nowUs, Collection<ZoneReport> reports) {
+    Delivery measured = Delivery.measureDelivery(reports, measuredFromUs);
+    double change = Delivery.getRecentChange(reports);
+    if (measured != null && change != 1) {
+      // Windows that span the change would mix both channels for seconds.
+      lasting = measured.scaleShares(change);
+      measuredFromUs = nowUs - UplinkMessage.DeliveryReport.EPOCH_US * 3;
+      if (change < 1) {
+        capacity.addSample(nowUs, Math.max(DRAINING_SHARE, change) * getRadioKbps(lasting));
+      } else {
+        loadLimit.resetShare();
+      }
+      return;
+    }
+    lasting = measured == null ? lasting : measured;
+    AirtimePlan selected =
+        selector.selectPlan(nowUs, plan, measured, topKbps, getRadioKbps(lasting), reports);
+    if (!selected.equals(plan)) {
+      lasting = selector.predictDelivery(plan, selected, lasting, reports);
+      if (selected.slotCount() != plan.slotCount()) {
+        occupancy.setHomeSlots(new SlotAssigner(zone.blocks()).assignSlots(selected.slotCount()));
+      }
+      plan = selected;
+      measuredFromUs = nowUs + PLAN_CHANGE_US;
+      capacity = new CapacityFilter(nowUs, 0);
+    }
+  }
+
+  /** Returns the bitrate that live video may take on the radio. */
+  private double getRadioKbps(Delivery delivery) {
+    return loadLimit.getShare()
+        * delivery.capacityShare()
+        * delivery.usableShare()
+        * plan.getChannelKbps(radio);
   }
 
   /** Rounds down to steps of a quarter octave, because every change is sent to every head. */

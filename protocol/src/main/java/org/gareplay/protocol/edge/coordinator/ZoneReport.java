@@ -1,7 +1,6 @@
 package org.gareplay.protocol.edge.coordinator;
 
 import java.util.List;
-import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.protocol.wire.WireReader;
@@ -10,7 +9,7 @@ import org.gareplay.protocol.wire.WireWriter;
 /**
  * What one edge has measured in its part of a zone.
  *
- * @param plan the plan under which the deliveries were measured
+ * @param measuredFromUs that of the schedule which the edge holds
  * @param successPercents for each rate, the share of frames that are strong enough at the edge's
  *     weaker phones; empty if unknown
  * @param usablePercent the share of the heads' turns that control frames and other senders leave
@@ -18,7 +17,7 @@ import org.gareplay.protocol.wire.WireWriter;
  */
 public record ZoneReport(
     int zoneId,
-    AirtimePlan plan,
+    long measuredFromUs,
     List<Block> blocks,
     boolean replaying,
     Deliveries deliveries,
@@ -42,20 +41,21 @@ public record ZoneReport(
    * @param permilles each phone's share over the last seconds
    * @param recentCount the frames that {@code recentPhoneCount} phones received in the last second
    * @param expectedCount the frames that their shares predict for that second
-   * @param missedCount how many of those phones have just missed a segment, although heads reach
-   *     them
+   * @param missedCount how many of those phones have just missed a segment
+   * @param reachedMissedCount how many of these the heads reach
    */
   public record Deliveries(
       List<Integer> permilles,
       int recentPhoneCount,
       int recentCount,
       int expectedCount,
-      int missedCount) {}
+      int missedCount,
+      int reachedMissedCount) {}
 
   static ZoneReport readFrom(WireReader reader) {
     return new ZoneReport(
         reader.readUint16(),
-        AirtimePlan.readFrom(reader),
+        reader.readInt64(),
         reader.readList(
             VenueMap.MAX_BLOCK_COUNT,
             in -> new Block(in.readUint16(), in.readUint8(), in.readUint16())),
@@ -65,6 +65,7 @@ public record ZoneReport(
             reader.readUint16(),
             reader.readInt32(),
             reader.readInt32(),
+            reader.readUint16(),
             reader.readUint16()),
         reader.readList(Rate.values().length, WireReader::readUint8),
         reader.readUint8(),
@@ -72,7 +73,9 @@ public record ZoneReport(
   }
 
   void writeTo(WireWriter writer) {
-    plan.writeTo(writer.writeInt16(zoneId))
+    writer
+        .writeInt16(zoneId)
+        .writeInt64(measuredFromUs)
         .writeList(
             blocks,
             (out, block) ->
@@ -85,6 +88,7 @@ public record ZoneReport(
         .writeInt32(deliveries.recentCount)
         .writeInt32(deliveries.expectedCount)
         .writeInt16(deliveries.missedCount)
+        .writeInt16(deliveries.reachedMissedCount)
         .writeList(successPercents, WireWriter::writeInt8)
         .writeInt8(usablePercent)
         .writeInt32(towerKbps);

@@ -10,11 +10,14 @@ import org.gareplay.protocol.wire.WireWriter;
 /**
  * The coordinator's decisions for one zone, which all edges apply alike.
  *
+ * @param measuredFromUs when the plan or the channel last changed; earlier measurements do not
+ *     count
  * @param blocks in the order of the zone
  * @param replayKbps the replay bitrate that fits beside live video
  */
 public record ZoneSchedule(
     AirtimePlan plan,
+    long measuredFromUs,
     List<Block> blocks,
     Capacity capacity,
     Protection protection,
@@ -53,6 +56,7 @@ public record ZoneSchedule(
   static ZoneSchedule readFrom(WireReader reader) {
     return new ZoneSchedule(
         AirtimePlan.readFrom(reader),
+        reader.readInt64(),
         reader.readList(
             VenueMap.MAX_BLOCK_COUNT,
             in ->
@@ -76,6 +80,7 @@ public record ZoneSchedule(
 
   void writeTo(WireWriter writer) {
     plan.writeTo(writer)
+        .writeInt64(measuredFromUs)
         .writeList(
             blocks,
             (out, block) ->

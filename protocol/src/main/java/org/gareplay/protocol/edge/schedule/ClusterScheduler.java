@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what the heads of one cluster transmit, and in which turns. */
 public final class ClusterScheduler {
+  /** A key frame arrives at once, and may borrow most of the bandwidth of direct downloads. */
+  private static final double BURST_RATE_FACTOR = 1.25;
+
   private final ContentCatalogue catalogue;
   private final SectorScheduler sector;
   private final HeadLeases leases;
@@ -207,6 +210,8 @@ public final class ClusterScheduler {
     if (current == null || !leases.isReady(nowUs) || senders.isEmpty()) {
       return;
     }
+    striper.setTowerKbps(BURST_RATE_FACTOR * getAllowanceKbps());
+    striper.sendPendingShares(nowUs);
     striper.resendLostShares(nowUs, senders);
     for (LiveShare share : window) {
       int streamId = share.entry().info.segment().streamId();

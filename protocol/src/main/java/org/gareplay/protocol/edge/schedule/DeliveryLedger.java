@@ -35,10 +35,10 @@ final class DeliveryLedger {
   private int newestEpoch;
   private long validFromUs = Times.NEVER_US;
 
-  /** Forgets what was measured under another plan, which heads may follow until {@code timeUs}. */
-  void restartAt(long timeUs) {
+  void discardBefore(long timeUs) {
     validFromUs = timeUs;
-    transmissionsByEpoch.clear();
+    int lastEpoch = UplinkMessage.DeliveryReport.getEpoch(timeUs);
+    transmissionsByEpoch.keySet().removeIf(epoch -> epoch - lastEpoch <= 0);
   }
 
   void addTransmissions(long nowUs, int epoch, int frameCount, double cycleShare) {
@@ -94,13 +94,14 @@ final class DeliveryLedger {
     double reachedPermille =
         ZoneReport.REACHED_SHARE
             * Quantiles.getMedian(permilles.stream().mapToDouble(Integer::doubleValue), 0);
-    missedPermilles.removeIf(permille -> permille < reachedPermille);
+
     return new ZoneReport.Deliveries(
         permilles,
         recentPhoneCount,
         (int) recentCount,
         (int) expectedCount,
-        missedPermilles.size());
+        missedPermilles.size(),
+        (int) missedPermilles.stream().filter(permille -> permille >= reachedPermille).count());
   }
 
   /** The frames that one phone has received, and that the whole zone has sent. */

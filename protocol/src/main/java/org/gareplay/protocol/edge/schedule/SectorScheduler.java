@@ -162,8 +162,7 @@ public final class SectorScheduler implements RenditionSelector {
         || schedule.version() != applied.version()
         || schedule.coordinatorId() != applied.coordinatorId()) {
       applied = schedule;
-      zonesByPosition.forEach(
-          (position, zone) -> zone.setSchedule(nowUs, schedule.zones().get(position)));
+      zonesByPosition.forEach((position, zone) -> zone.setSchedule(schedule.zones().get(position)));
       slotCount =
           Math.max(
               1, zonesByPosition.values().stream().mapToInt(zone -> zone.countSlots(sector)).sum());

@@ -18,6 +18,7 @@ import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.wire.Counters;
 
@@ -32,6 +33,9 @@ final class Striper {
 
   /** A lost share is sent again while it is younger than this; later it would miss its deadline. */
   private static final long HISTORY_US = 1_500_000;
+
+  /** Stripes run at most this far ahead of the cluster's tower bandwidth. */
+  private static final long MAX_BURST_US = 60_000;
 
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 
@@ -57,6 +61,11 @@ final class Striper {
   /** The live shares that lost heads did not transmit. */
   private final List<Share> lostShares = new ArrayList<>();
 
+  /** Shares wait here for the tower, in whose queue they would delay every lease renewal. */
+  private final Deque<Delivery> pending = new ArrayDeque<>();
+
+  private double towerKbps = Double.POSITIVE_INFINITY;
+  private long towerBusyUntilUs = Times.NEVER_US;
   private int rotation;
   private double rounding;
   private long suppliedBytes;
@@ -157,16 +166,39 @@ final class Striper {
       quotas[position] += Math.min(unit, share.quota - start);
     }
     for (int position = 0; position < senders.size(); position++) {
-      sendShare(
-          nowUs,
-          senders.get(position),
-          new Share(
-              share.createdAtUs,
-              share.entry,
-              share.live,
-              quotas[position],
-              symbolIds.get(position),
-              divideCount(share.broadcastCount, position, senders.size())));
+      pending.addLast(
+          new Delivery(
+              senders.get(position),
+              nowUs,
+              new Share(
+                  share.createdAtUs,
+                  share.entry,
+                  share.live,
+                  quotas[position],
+                  symbolIds.get(position),
+                  divideCount(share.broadcastCount, position, senders.size()))));
+    }
+    suppliedBytes += (long) supply * share.entry.info.getSymbolBytes();
+    sendPendingShares(nowUs);
+  }
+
+  /** Sets the bitrate at which shares leave. */
+  void setTowerKbps(double towerKbps) {
+    this.towerKbps = towerKbps;
+  }
+
+  /** Sends the shares for which the tower has bandwidth. */
+  void sendPendingShares(long nowUs) {
+    while (!pending.isEmpty() && towerBusyUntilUs - nowUs < MAX_BURST_US) {
+      Delivery next = pending.removeFirst();
+      long delayUs = nowUs - next.sentAtUs + next.head.getQueueDelayUs(nowUs);
+      if (delayUs > (next.share.entry.info.keyLayer() ? 2 : 1) * Session.CONGESTION_LAG_US) {
+        counters.increment("stripes_withheld");
+      } else if (heads.contains(next.head)) {
+        sendShare(nowUs, next.head, next.share);
+      } else if (next.share.live) {
+        lostShares.add(next.share);
+      }
     }
   }
 
@@ -226,14 +258,12 @@ final class Striper {
   }
 
   private void sendShare(long nowUs, Head head, Share share) {
-    if (head.getQueueDelayUs(nowUs)
-        > (share.entry.info.keyLayer() ? 2 : 1) * Session.CONGESTION_LAG_US) {
-      counters.increment("stripes_withheld");
-      return;
-    }
+
     List<byte[]> symbols = new ArrayList<>();
     share.symbolIds.forEach(symbolId -> symbols.add(share.entry.encodeSymbol(symbolId)));
-    suppliedBytes += symbols.isEmpty() ? 0 : (long) symbols.size() * symbols.get(0).length;
+    towerBusyUntilUs =
+        Math.max(nowUs, towerBusyUntilUs)
+            + (long) (8e3 * symbols.size() * share.entry.info.getSymbolBytes() / towerKbps);
     downlink.sendRecord(head.session, share.entry.record, share.broadcastCount);
     downlink.sendStripe(
         head.session,

@@ -19,6 +19,7 @@ import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,11 @@ final class ZoneScheduler {
   /** A cluster that gains heads or viewers receives the live generations of this period. */
   private static final long LIVE_WINDOW_US = 2_000_000;
 
-  /** A new plan reaches most heads within this time. */
-  private static final long PLAN_CHANGE_US = 300_000;
+  /** Trimming leaves this share of the frames; with fewer, repair would cost more than it saves. */
+  private static final double MIN_TRIMMED_SHARE = 0.88;
+
+  /** A generation behind more queued airtime than this gets fewer frames, so the queue drains. */
+  private static final long MAX_BACKLOG_US = 300_000;
 
   /** The rate serves the phone at this quantile; weaker phones rely on repair. */
   private static final double RATE_QUANTILE = 0.06;
@@ -47,6 +51,7 @@ final class ZoneScheduler {
   private final Deque<LiveShare> liveWindow = new ArrayDeque<>();
   private @Nullable ZoneSchedule schedule;
   private long liveSequence;
+  private long busyUntilUs = Times.NEVER_US;
 
   ZoneScheduler(Zone zone, Counters counters) {
     this.zone = zone;
@@ -64,11 +69,11 @@ final class ZoneScheduler {
     clustersByIndex.remove(zone.getIndex(block));
   }
 
-  void setSchedule(long nowUs, ZoneSchedule update) {
+  void setSchedule(ZoneSchedule update) {
     if (schedule != null && !schedule.plan().equals(update.plan())) {
       counters.increment("plan_changes");
-      ledger.restartAt(nowUs + PLAN_CHANGE_US);
     }
+    ledger.discardBefore(update.measuredFromUs());
     schedule = update;
     clustersByIndex.forEach((index, cluster) -> cluster.setSchedule(update, index));
   }
@@ -115,13 +120,22 @@ final class ZoneScheduler {
         !(entry.record.getBody() instanceof GenerationAnnouncement announcement)
             || announcement.segmentComplete();
     if (info.keyLayer() || choice.whole()) {
+      double share =
+          Math.max(
+              MIN_TRIMMED_SHARE,
+              1 - Math.max(0, busyUntilUs - nowUs - MAX_BACKLOG_US) / (double) LIVE_WINDOW_US);
+      double frameCount = share * schedule.protection().getFrameCount(info, closing);
+      busyUntilUs =
+          Math.min(nowUs + LIVE_WINDOW_US, Math.max(nowUs, busyUntilUs))
+              + (long)
+                  (8e3 * frameCount * info.getSymbolBytes() / schedule.capacity().airtimeKbps());
       liveWindow.addLast(
           new LiveShare(
               liveSequence++,
               nowUs,
               entry,
-              schedule.protection().getFrameCount(info, closing),
-              schedule.protection().getSupplyCount(info, closing)));
+              frameCount,
+              Math.min(frameCount, schedule.protection().getSupplyCount(info, closing))));
       clustersByIndex.values().forEach(cluster -> cluster.stripeLiveShares(nowUs, liveWindow));
     } else {
       counters.increment("dependent_generations_shed");
@@ -169,7 +183,7 @@ final class ZoneScheduler {
             .collect(Collectors.toList());
     return new ZoneReport(
         zone.getId(),
-        schedule.plan(),
+        schedule.measuredFromUs(),
         blocks,
         clusters.stream().anyMatch(cluster -> cluster.isReplaying(nowUs)),
         ledger.measureDeliveries(),

@@ -58,10 +58,10 @@ class CoordinatorTest {
       return List.of(
           new ZoneReport(
               0,
-              getZone().plan(),
+              0,
               List.of(new ZoneReport.Block(id, headCount, 0)),
               false,
-              new ZoneReport.Deliveries(List.of(), 0, 0, 0, 0),
+              new ZoneReport.Deliveries(List.of(), 0, 0, 0, 0, 0),
               List.of(),
               100,
               1000));

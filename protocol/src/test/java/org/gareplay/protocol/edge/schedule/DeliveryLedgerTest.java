@@ -64,7 +64,7 @@ class DeliveryLedgerTest {
 
   @Test
   void shouldIgnoreEpochsOfThePreviousPlan() {
-    ledger.restartAt(8 * UplinkMessage.DeliveryReport.EPOCH_US - 1);
+    ledger.discardBefore(8 * UplinkMessage.DeliveryReport.EPOCH_US - 1);
     addTransmissions(epoch -> 10);
 
     assertThat(measure(epoch -> epoch < 8 ? 90 : 30).permilles()).containsExactly(300);
