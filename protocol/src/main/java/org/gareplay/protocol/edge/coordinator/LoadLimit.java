@@ -2,13 +2,14 @@ package org.gareplay.protocol.edge.coordinator;
 
 import java.util.Collection;
 import java.util.function.ToIntFunction;
+import org.gareplay.protocol.time.Times;
 
 /**
  * The share of a phone's measured capacity that live video may take. The rest covers repair and
  * variation, whose cost only the phones' outcomes show.
  */
 final class LoadLimit {
-  private static final double MAX_SHARE = 0.88;
+  private static final double MAX_SHARE = 0.9;
 
   /** A load that fails is lowered to this share of itself, which selects the next rendition. */
   private static final double STEP_FACTOR = 0.85;
@@ -21,11 +22,13 @@ final class LoadLimit {
    */
   private static final double MAX_UNREACHED_MISSED_SHARE = 0.03;
 
+  private static final double MAX_COST_FACTOR = 2;
+
   /** Half of the 1 % of misses at which a venue counts as not served. */
   private static final double MAX_MISSED_SHARE = 0.005;
 
   /** Phones report a missed segment up to this long after it was scheduled. */
-  private static final long HOLDOFF_US = 7_000_000;
+  private static final long HOLDOFF_US = 8_000_000;
 
   /** A load that failed is tried again after about half a minute. */
   private static final double RECOVERY_PER_SECOND = 0.002;
@@ -35,12 +38,23 @@ final class LoadLimit {
   private long loweredAtUs;
   private long updatedAtUs;
   private long servedAtUs;
+  private long raisedAtUs = Times.NEVER_US;
 
   /** Creates a limit that starts at {@code nowUs}. */
   LoadLimit(long nowUs) {
     loweredAtUs = nowUs;
     updatedAtUs = nowUs;
     servedAtUs = nowUs;
+  }
+
+  /** Returns how much more airtime a bit of video takes than the measured delivery implies. */
+  double getCostFactor() {
+    return Math.min(MAX_COST_FACTOR, MAX_SHARE / share);
+  }
+
+  /** Returns whether a higher load, with its collisions, may explain a fall in delivery. */
+  boolean isRecentlyRaised(long nowUs) {
+    return nowUs - raisedAtUs < HOLDOFF_US;
   }
 
   /** Forgets the loads that failed on a worse channel. */
@@ -56,6 +70,7 @@ final class LoadLimit {
   void addReports(
       long nowUs, Collection<ZoneReport> reports, double relayedKbps, double capacityKbps) {
     loweredAtUs = relayedKbps < STEP_FACTOR * liveKbps ? nowUs : loweredAtUs;
+    raisedAtUs = STEP_FACTOR * relayedKbps > liveKbps ? nowUs : raisedAtUs;
     liveKbps = relayedKbps;
     if (!isMissing(reports)) {
       share = Math.min(MAX_SHARE, share + RECOVERY_PER_SECOND * (nowUs - updatedAtUs) / 1e6);

@@ -19,15 +19,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlanSelector {
   /** Senders of one slot start this many radio ranges apart. */
-  private static final double REUSE_RANGE_FACTOR = 2.4;
+  private static final double REUSE_RANGE_FACTOR = 2.2;
 
   /**
    * The median phone's share of the frames at the best reuse, for path-loss exponents of 3 to 4.
    */
   private static final double REUSE_SHARE = 0.36;
 
+  /** Above this, a shorter cycle lost as much to interference as it gained. */
+  private static final double MIN_REUSE_SHARE = 0.21;
+
   /** The most that a cluster downloads of the top renditions to fill its slot. */
-  private static final double MAX_TOWER_COPIES = 0.17;
+  private static final double MAX_TOWER_COPIES = 0.15;
 
   /** A plan that promises or delivers less gain than this is not worth a change. */
   private static final double MIN_GAIN = 1.05;
@@ -152,7 +155,7 @@ final class PlanSelector {
    */
   private AirtimePlan suggestReuse(AirtimePlan plan, Delivery delivery, double topKbps) {
     int slotCount = plan.slotCount();
-    if (TRIAL_GAIN * TRIAL_GAIN * delivery.medianShare() < REUSE_SHARE
+    if (delivery.medianShare() < MIN_REUSE_SHARE
         && plan.rate().compareTo(AirtimePlan.BASE_RATE) <= 0) {
       slotCount =
           Math.min(

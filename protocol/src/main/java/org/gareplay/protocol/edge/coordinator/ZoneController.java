@@ -23,7 +23,7 @@ final class ZoneController {
   private static final double PROACTIVE_AIRTIME_SHARE = 0.93;
 
   /** After a sudden loss, which may not be over, the backlog of the higher rendition must drain. */
-  private static final double DRAINING_SHARE = 0.6;
+  private static final double DRAINING_SHARE = 0.5;
 
   /** A new plan reaches most heads within this time. */
   private static final long PLAN_CHANGE_US = 300_000;
@@ -165,10 +165,11 @@ final class ZoneController {
       // Windows that span the change would mix both channels for seconds.
       lasting = measured.scaleShares(change);
       measuredFromUs = nowUs - UplinkMessage.DeliveryReport.EPOCH_US * 3;
-      if (change < 1) {
-        capacity.addSample(nowUs, Math.max(DRAINING_SHARE, change) * getRadioKbps(lasting));
-      } else {
+      if (change > 1) {
         loadLimit.resetShare();
+      } else if (!loadLimit.isRecentlyRaised(nowUs)) {
+        capacity.addSample(
+            nowUs, Math.max(DRAINING_SHARE, change * change) * getRadioKbps(lasting));
       }
       return;
     }
@@ -220,7 +221,7 @@ final class ZoneController {
       boolean replaying) {
     Bitrates rates = live.rates();
     double kbps = Math.max(1, rates.kbps() + (Protection.KEY_LAYER_FACTOR - 1) * rates.keyKbps());
-    double needed = REDUNDANCY_FACTOR / delivery.proactiveShare();
+    double needed = loadLimit.getCostFactor() * REDUNDANCY_FACTOR / delivery.proactiveShare();
     // Frames beyond the airtime would expire unsent, and then be measured as further loss.
     double redundancy =
         Math.max(
@@ -246,7 +247,8 @@ final class ZoneController {
     double supplyRatio =
         plan.spatialReuse()
             ? redundancy
-            : Math.min(redundancy, OVERHEARD_SURPLUS / delivery.highShare());
+            : Math.min(
+                redundancy, loadLimit.getCostFactor() * OVERHEARD_SURPLUS / delivery.highShare());
     return new Protection(
         redundancy,
         marginFactor,

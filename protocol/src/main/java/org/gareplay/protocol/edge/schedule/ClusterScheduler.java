@@ -1,6 +1,6 @@
 package org.gareplay.protocol.edge.schedule;
 
-import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +44,10 @@ public final class ClusterScheduler {
   /** Per stream, the arrival sequence number of the newest live generation that was handled. */
   private final Map<Integer, Long> stripedSequences = new HashMap<>();
 
+  /** The window was last scanned up to this sequence number, for these streams. */
+  private long handledSequence = -1;
+
+  private int relayedMask;
   private boolean demandChanged;
 
   /** Null while a starting edge has no schedule. */
@@ -175,13 +179,18 @@ public final class ClusterScheduler {
     }
   }
 
-  /**
-   * Returns whether the stream is watched here or by phones that depend on this cluster's slots.
-   */
-  private boolean isRelayed(ClusterPart current, int streamId) {
+  /** Returns the streams that are watched here or by phones that depend on this cluster's slots. */
+  private int getRelayedMask() {
+    return part == null
+        ? 0
+        : getWatchedMask() | part.zone().blocks().get(part.index()).relayedMask();
+  }
+
+  private boolean isRelayed(int streamId) {
     int rank = catalogue.getDirectory().getRank(streamId);
-    int mask = getWatchedMask() | current.zone().blocks().get(current.index()).relayedMask();
-    return rank >= 0 && (mask >> rank & 1) != 0 && !catalogue.getDirectory().isStopped(streamId);
+    return rank >= 0
+        && (getRelayedMask() >> rank & 1) != 0
+        && !catalogue.getDirectory().isStopped(streamId);
   }
 
   public void pushClip(long nowUs, ClipEntry clip, int rendition) {
@@ -195,7 +204,7 @@ public final class ClusterScheduler {
   void broadcastRecord(SignedRecord record) {
     if (part != null
         && (!(record.getBody() instanceof Manifest manifest)
-            || isRelayed(part, manifest.segment().streamId()))) {
+            || isRelayed(manifest.segment().streamId()))) {
       striper.broadcastRecord(record, part);
     }
     if (record.getBody() instanceof Manifest manifest) {
@@ -204,7 +213,13 @@ public final class ClusterScheduler {
   }
 
   /** Stripes the relayed generations of {@code window} that this cluster has not handled yet. */
-  void stripeLiveShares(long nowUs, Collection<LiveShare> window) {
+  void stripeLiveShares(long nowUs, Deque<LiveShare> window) {
+    if (!striper.hasWork()
+        && (window.isEmpty()
+            || (window.getLast().sequence() == handledSequence
+                && relayedMask == getRelayedMask()))) {
+      return;
+    }
     ClusterPart current = part;
     List<Head> senders = links.listReceivers(nowUs);
     if (current == null || !leases.isReady(nowUs) || senders.isEmpty()) {
@@ -213,10 +228,11 @@ public final class ClusterScheduler {
     striper.setTowerKbps(BURST_RATE_FACTOR * getAllowanceKbps());
     striper.sendPendingShares(nowUs);
     striper.resendLostShares(nowUs, senders);
+    relayedMask = getRelayedMask();
     for (LiveShare share : window) {
+      handledSequence = share.sequence();
       int streamId = share.entry().info.segment().streamId();
-      if (share.sequence() > stripedSequences.getOrDefault(streamId, -1L)
-          && isRelayed(current, streamId)) {
+      if (share.sequence() > stripedSequences.getOrDefault(streamId, -1L) && isRelayed(streamId)) {
         stripedSequences.put(streamId, share.sequence());
         if (share.receivedAtUs() > leases.getHandedOverAtUs()) {
           int frameCount =

@@ -43,6 +43,7 @@ final class HeadLinks {
   private final Map<Head, Link> links = new HashMap<>();
   private double virtualTime;
   private double loadKbps = 1;
+  private double medianKbps = Double.POSITIVE_INFINITY;
 
   HeadLinks(List<Head> heads) {
     this.heads = heads;
@@ -55,6 +56,10 @@ final class HeadLinks {
     links.keySet().retainAll(heads);
     Link link = openLink(head);
     link.report = report;
+    medianKbps =
+        Quantiles.getMedian(
+            streamReports(UplinkMessage.RelayReport::downlinkKbps).filter(kbps -> kbps > 0),
+            Double.POSITIVE_INFINITY);
     int frameCount = (int) Math.min(report.sentFrameCount(), link.unreportedQuota);
     link.unreportedQuota -= frameCount;
     return frameCount;
@@ -81,13 +86,7 @@ final class HeadLinks {
   /** Returns the head's downlink rate. An unmeasured one is taken to be like the others. */
   private double getKbps(Head head) {
     int kbps = getReport(head).downlinkKbps();
-    return kbps > 0
-        ? kbps
-        : Quantiles.getMedian(
-            heads.stream()
-                .mapToDouble(other -> getReport(other).downlinkKbps())
-                .filter(other -> other > 0),
-            Double.POSITIVE_INFINITY);
+    return kbps > 0 ? kbps : medianKbps;
   }
 
   /**
@@ -110,9 +109,11 @@ final class HeadLinks {
 
   /** Returns the streams that phones without a tower link have asked the heads for. */
   int getOverheardMask() {
-    return heads.stream()
-        .mapToInt(head -> getReport(head).overheardMask())
-        .reduce(0, (first, second) -> first | second);
+    int mask = 0;
+    for (Head head : heads) {
+      mask |= getReport(head).overheardMask();
+    }
+    return mask;
   }
 
   /** Returns the supplied heads whose downlinks keep up with their peers'. */

@@ -187,6 +187,11 @@ final class Striper {
     this.towerKbps = towerKbps;
   }
 
+  /** Returns whether shares wait for the tower or for another head. */
+  boolean hasWork() {
+    return !pending.isEmpty() || !lostShares.isEmpty();
+  }
+
   /** Sends the shares for which the tower has bandwidth. */
   void sendPendingShares(long nowUs) {
     while (!pending.isEmpty() && towerBusyUntilUs - nowUs < MAX_BURST_US) {
