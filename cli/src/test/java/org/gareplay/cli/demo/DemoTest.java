@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.gareplay.cli.Main;
 import org.gareplay.player.TestBrowser;
@@ -23,6 +24,25 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DemoTest {
+  /** Counts the pictures that differ from their predecessor, at and below the top resolution. */
+  private static final String COUNT_PICTURES =
+      """
+      () => {
+        const video = document.getElementById('video');
+        const canvas = new OffscreenCanvas(32, 18).getContext('2d', { willReadFrequently: true });
+        let previousPixels = '';
+        window.topCount = window.lowerCount = 0;
+        const countPicture = (_, { width }) => {
+          video.requestVideoFrameCallback(countPicture);
+          canvas.drawImage(video, 0, 0, 32, 18);
+          const pixels = canvas.getImageData(0, 0, 32, 18).data.join();
+          if (pixels !== previousPixels) width === 960 ? topCount++ : lowerCount++;
+          previousPixels = pixels;
+        };
+        video.requestVideoFrameCallback(countPicture);
+      }
+      """;
+
   @TempDir Path directory;
 
   @Test
@@ -113,6 +133,40 @@ class DemoTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void interferenceLowersResolutionWhilePictureKeepsMoving() throws Exception {
+    Process demo = startDemo(1800, "--set=streams.0.segment_ms=200", "--set=layout.0.phones=40");
+    try (TestBrowser browser = new TestBrowser()) {
+      List<String> urls = readUrls(demo);
+      Page fanPage = browser.openPage();
+      fanPage.navigate(urls.get(0));
+      fanPage.evaluate(COUNT_PICTURES);
+      Page.WaitForConditionOptions options = new Page.WaitForConditionOptions().setTimeout(90_000);
+      BooleanSupplier movesAtTop = () -> (boolean) fanPage.evaluate("topCount > 30");
+      fanPage.waitForCondition(movesAtTop, options);
+
+      Page dashboard = browser.openPage();
+      dashboard.navigate(urls.get(1));
+      fanPage.evaluate("lowerCount = 0");
+      // The interferer stops after 15 s, so it is restarted until the effect has been seen.
+      for (int pollCount = 0; (boolean) fanPage.evaluate("lowerCount < 60"); pollCount++) {
+        assertThat(pollCount)
+            .as("polls without moving video at a lower resolution")
+            .isLessThan(240);
+        if (pollCount % 30 == 0) {
+          dashboard.click("text=Add interference");
+        }
+        fanPage.waitForTimeout(500);
+      }
+      fanPage.evaluate("topCount = 0");
+      fanPage.waitForCondition(movesAtTop, options);
+    } finally {
+      demo.destroy();
+      demo.waitFor();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"--fan-port, --dashboard-port", "--dashboard-port, --fan-port"})
   void busyPortErrorNamesTheOption(String option, String otherOption) throws IOException {
@@ -154,8 +208,9 @@ class DemoTest {
         new Page.WaitForConditionOptions().setTimeout(90_000));
   }
 
-  private Process startDemo(int matchDurationS) throws IOException {
-    return new ProcessBuilder(
+  private Process startDemo(int matchDurationS, String... extraArguments) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx1g",
             "-Djava.io.tmpdir=" + directory,
@@ -166,8 +221,8 @@ class DemoTest {
             "--fan-port=0",
             "--match-s=" + matchDurationS,
             "--dashboard-port=0",
-            "--set=layout.0.phones=20")
-        .redirectError(Path.of("target", "demo-test.log").toFile())
-        .start();
+            "--set=layout.0.phones=20");
+    builder.command().addAll(List.of(extraArguments));
+    return builder.redirectError(Path.of("target", "demo-test.log").toFile()).start();
   }
 }
