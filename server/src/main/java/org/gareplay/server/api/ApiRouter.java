@@ -80,7 +80,7 @@ final class ApiRouter {
         .get(
             PREFIX + path,
             context -> {
-              if (!KeyDirectory.matchesToken(readToken(context), monitorToken)
+              if (!hasStaffToken(context, monitorToken)
                   && authenticateCaller(context) != Clip.OPERATOR) {
                 throw new ForbiddenResponse(
                     "this request needs the admin token or the monitor token");
@@ -139,13 +139,18 @@ final class ApiRouter {
     return header.regionMatches(true, 0, "Bearer ", 0, 7) ? header.substring(7).strip() : "";
   }
 
+  /** The fans' port knows only tickets, so a leaked token is of no use there. */
+  private boolean hasStaffToken(Context context, String expectedToken) {
+    return !http.isOnPublicPort(context)
+        && KeyDirectory.matchesToken(readToken(context), expectedToken);
+  }
+
   private int authenticateCaller(Context context) {
-    String token = readToken(context);
-    if (KeyDirectory.matchesToken(token, adminToken)) {
+    if (hasStaffToken(context, adminToken)) {
       return Clip.OPERATOR;
     }
     try {
-      Ticket ticket = Ticket.parseToken(token);
+      Ticket ticket = Ticket.parseToken(readToken(context));
       if (ticket.isAuthentic(ticketSecret)) {
         return ticket.phoneId();
       }

@@ -22,6 +22,7 @@ import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.HttpService;
+import org.gareplay.server.transport.VenueFile;
 
 /** An origin process: one replica and its HTTP API. */
 public final class OriginServer implements AutoCloseable {
@@ -39,9 +40,11 @@ public final class OriginServer implements AutoCloseable {
     Directories.deleteRecursively(temporaryDirectory);
     Files.createDirectory(temporaryDirectory);
     SegmentReader downloads = new SegmentReader(replica);
+    VenueFile.Node node = options.venue().origins().get(options.replicaId());
     http =
         new HttpService(
-            options.venue().origins().get(options.replicaId()).getHttpAddress(),
+            node.getHttpAddress(),
+            node.fanPort(),
             options.keys(),
             config -> config.http.prefer405over404 = true);
     router = new ApiRouter(http, options.keys());

@@ -5,6 +5,7 @@ import io.javalin.config.JavalinConfig;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
+import io.javalin.http.NotFoundResponse;
 import io.javalin.http.UnauthorizedResponse;
 import io.javalin.json.JavalinJackson;
 import io.javalin.util.JavalinException;
@@ -57,6 +58,7 @@ public final class HttpService implements AutoCloseable {
               MAX_BODY_BYTES + 1, /* framingOverhead= */ 0, /* reject= */ true));
 
   private final Address address;
+  private final int publicPort;
   private final Javalin app;
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -64,7 +66,15 @@ public final class HttpService implements AutoCloseable {
 
   public HttpService(Address address, KeyDirectory keys, Consumer<JavalinConfig> customizer)
       throws IOException {
+    this(address, 0, keys, customizer);
+  }
+
+  /** Also listens on {@code publicPort}, unless it is 0. That port does not serve the metrics. */
+  public HttpService(
+      Address address, int publicPort, KeyDirectory keys, Consumer<JavalinConfig> customizer)
+      throws IOException {
     this.address = address;
+    this.publicPort = publicPort;
     SslContextFactory.Server tls = address.usesTls() ? new SslContextFactory.Server() : null;
     if (tls != null) {
       tls.setSslContext(keys.createServerTlsContext(address.host()));
@@ -78,6 +88,11 @@ public final class HttpService implements AutoCloseable {
               config.jsonMapper(new JavalinJackson(Json.MAPPER, false));
               config.jetty.addConnector(
                   (server, configuration) -> createConnector(server, configuration, address, tls));
+              if (publicPort != 0) {
+                config.jetty.addConnector(
+                    (server, configuration) ->
+                        createConnector(server, configuration, getPublicAddress(), tls));
+              }
               config.jetty.modifyServer(
                   server -> {
                     server.setErrorHandler(new JsonErrorHandler());
@@ -120,10 +135,21 @@ public final class HttpService implements AutoCloseable {
         });
     routes.get(
         "/metrics",
-        context ->
-            context
-                .contentType("text/plain; version=0.0.4; charset=utf-8")
-                .result(registry.scrape()));
+        context -> {
+          if (isOnPublicPort(context)) {
+            throw new NotFoundResponse("this port does not serve /metrics");
+          }
+          context.contentType("text/plain; version=0.0.4; charset=utf-8").result(registry.scrape());
+        });
+  }
+
+  /** Returns whether the request's connection was accepted on the public port. */
+  public boolean isOnPublicPort(Context context) {
+    return context.req().getLocalPort() == publicPort;
+  }
+
+  private Address getPublicAddress() {
+    return new Address(address.host(), publicPort);
   }
 
   private static void handleFailure(Exception error, Context context) {
@@ -185,7 +211,8 @@ public final class HttpService implements AutoCloseable {
     try {
       app.start();
     } catch (JavalinException e) {
-      throw Listeners.createBindError(address, e);
+      String alternative = publicPort == 0 ? "" : " or " + getPublicAddress();
+      throw Listeners.createBindError(address + alternative, e);
     }
   }
 

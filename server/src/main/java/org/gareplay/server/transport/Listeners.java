@@ -49,12 +49,12 @@ final class Listeners {
             .bind(address.getBindHost(), address.port())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      throw createBindError(address, binding.cause());
+      throw createBindError(address.toString(), binding.cause());
     }
     return binding.channel();
   }
 
-  static IOException createBindError(Address address, Throwable cause) {
+  static IOException createBindError(String address, Throwable cause) {
     return new IOException(
         "cannot listen on " + address + ": " + Failures.describeFailure(cause), cause);
   }

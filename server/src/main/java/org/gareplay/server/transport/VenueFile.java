@@ -1,6 +1,7 @@
 package org.gareplay.server.transport;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -13,6 +14,7 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -78,14 +80,31 @@ public record VenueFile(
     }
   }
 
-  /** One server process: its message port and its HTTP port. */
-  public record Node(String host, int port, int httpPort) {
+  /**
+   * One server process: its message port and its HTTP port.
+   *
+   * @param fanPort an origin's HTTP port that serves only fans, or 0 if it has none
+   */
+  public record Node(
+      String host,
+      int port,
+      int httpPort,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int fanPort) {
+    public Node(String host, int port, int httpPort) {
+      this(host, port, httpPort, 0);
+    }
+
     public Node {
       Address messageAddress = new Address(host, port);
       checkField(
           !messageAddress.equals(new Address(host, httpPort)) || port == 0,
           "http_port must differ from port",
           httpPort);
+      checkField(
+          fanPort == 0
+              || (fanPort > 0 && fanPort <= 65535 && fanPort != port && fanPort != httpPort),
+          "fan_port must be in [1, 65535] and differ from port and http_port",
+          fanPort);
     }
 
     @JsonIgnore
@@ -96,6 +115,11 @@ public record VenueFile(
     @JsonIgnore
     public Address getHttpAddress() {
       return new Address(host, httpPort);
+    }
+
+    @JsonIgnore
+    public Address getFanAddress() {
+      return new Address(host, fanPort == 0 ? httpPort : fanPort);
     }
   }
 
@@ -115,6 +139,8 @@ public record VenueFile(
         !blocks.isEmpty() && blocks.size() <= VenueMap.MAX_BLOCK_COUNT,
         "blocks must have 1 to " + VenueMap.MAX_BLOCK_COUNT + " entries",
         blocks.size());
+    edges.forEach(
+        edge -> checkField(edge.fanPort() == 0, "edges must have no fan_port", edge.fanPort()));
     long sectorCount = 1L + blocks.stream().mapToInt(Block::sector).max().orElseThrow();
     checkField(
         edges.size() == sectorCount * tower.edgesPerSector(),
@@ -168,6 +194,13 @@ public record VenueFile(
         radio.putIfAbsent("power_control", BooleanNode.TRUE);
         radio.putIfAbsent("rssi", BooleanNode.TRUE);
       }
+      for (String key : List.of("origins", "edges")) {
+        for (JsonNode element : root.path(key)) {
+          if (element instanceof ObjectNode node) {
+            node.putIfAbsent("fan_port", IntNode.valueOf(0));
+          }
+        }
+      }
       return strictMapper.treeToValue(root, VenueFile.class);
     } catch (CharConversionException e) {
       throw new IllegalArgumentException(path + ": invalid encoding: " + e.getMessage(), e);
@@ -182,9 +215,9 @@ public record VenueFile(
         path, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
   }
 
-  /** Returns the base URL of each origin replica's HTTP API. */
+  /** Returns the base URL at which fans reach each origin replica's HTTP API. */
   public List<URI> listOriginApis() {
-    return origins.stream().map(origin -> origin.getHttpAddress().toHttpUri()).toList();
+    return origins.stream().map(origin -> origin.getFanAddress().toHttpUri()).toList();
   }
 
   public VenueMap toVenueMap() {

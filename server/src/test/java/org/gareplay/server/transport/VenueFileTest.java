@@ -39,6 +39,18 @@ class VenueFileTest {
     assertThat(radio.powerControl()).isTrue();
   }
 
+  @Test
+  void sendsFansToTheFanPortOnlyIfThereIsOne() throws IOException {
+    Path file = Files.writeString(directory.resolve("venue.json"), VALID);
+    VenueFile.readFile(file).writeFile(file);
+    assertThat(file).content().doesNotContain("fan_port");
+    assertThat(VenueFile.readFile(file).listOriginApis().get(0)).hasPort(8100);
+
+    Files.writeString(file, VALID.replace("8100", "8100, \"fan_port\": 8443"));
+    VenueFile.readFile(file).writeFile(file);
+    assertThat(VenueFile.readFile(file).listOriginApis().get(0)).hasPort(8443);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"UTF-8", "UTF-16LE"})
   void readsAFileWithAByteOrderMarkAndWritesItBack(String encoding) throws IOException {
@@ -67,6 +79,8 @@ class VenueFileTest {
       "port": 7200 | "port": "x" | edges.0.port: missing, or of the wrong type
       "port": 7200 | "port": 70000 | edges.0: port must be in [0, 65535]
       "port": 7200 | "port": null | edges.0.port: missing
+      "port": 7100 | "port": 7100, "fan_port": 8100 | origins.0: fan_port must be in [1, 65535] and differ
+      "port": 7200 | "port": 7200, "fan_port": 8443 | edges must have no fan_port
       "y_m": -2, | '' | blocks.0.y_m: missing
       "blocks": [ | "blocks": [null, | blocks.0: missing
       origin.example | ../origin | origins.0: host must be an IP address or a DNS name
