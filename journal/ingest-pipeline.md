@@ -15,7 +15,7 @@ Release 0.1.0 ran one ffmpeg command from source to fMP4. On real processes, abs
 | All renditions in one encoder process | Not built. ffmpeg 5.1 runs encoders one after another. |
 | **One process per rendition, FLV out, our own packager** | Chosen. FLV frames leave at once, and audio is encoded once. |
 
-The tests pass on ffmpeg 5.1, 6.1 and 8.1 (conda-forge's builds lack SRT). On 9.0, a run before the last changes failed one test, the leading audio described below.
+The tests pass on ffmpeg 5.1, 6.1, 8.1 and 9.0. conda-forge's builds lack SRT, so it is tested on 5.1 only.
 
 ## Delay and CPU
 
@@ -44,13 +44,13 @@ Real origin, two edges, three phones and Chromium, with the camera in another ne
 | TCP pull, 2 s | 2.35 s | 4.4 s | 2.62 s, settling at 2.83 |
 | RTSP pull, 2 s | 2.42 s | 4.3 s | 2.42 s |
 
-The 2.83 s came from the player allowing for the 0.5 s that video had waited for the lost audio. That wait now follows the source's own packet interval, down to 150 ms.
+The 2.83 s came from the player allowing for the 0.5 s that video had waited for the lost audio. That wait now follows the source's own packet interval, down to 150 ms. With that, at a load of up to 100, TCP pull was back after 3.2 s at 2.51 to 2.54 s (2.51 before) with 2 s segments, and after 1.6 s at 0.69 s (0.71 before) with 200 ms.
 
-At a load of 100, the publisher needed many seconds to catch up on its start, and the player took that for jitter and stayed 3 to 5 s behind.
+In the first runs, at a load of 100, the publisher needed many seconds to catch up on its start, and the player took that for jitter and stayed 3 to 5 s behind. Both the player and the publisher (see below) have changed since.
 
 ## A slow host
 
-At first one thread wrote each picture to all six encoders. A picture takes 22 refills of a pipe, so on a busy host the scheduling waits added up: on noisy input, chunks were 2.2 and 4.7 s behind after 18 s. With one writer per encoder, in alternating runs at a load of 30 to 55, they stayed at 0.16 and 0.21 s. The delay table predates this change.
+At first one thread wrote each picture to all six encoders. A picture takes 22 refills of a pipe, so on a busy host the scheduling waits added up: on noisy input, chunks were 2.2 and 4.7 s behind after 18 s. With one writer per encoder, in alternating runs at a load of 30 to 55, they stayed at 0.16 and 0.21 s. The delay table predates this change; after it, six renditions had medians of 260, 260, 261 ms and p95 of 271, 272, 277 ms.
 
 A host that is simply too slow used to fall behind without limit. A first guard counted only the time blocked on the encoders, and never fired on two cores, where decoding was as starved. The guard now compares wall time with timestamps, and skips to the present at 3 s. On two shared cores it fired every 7 s.
 
