@@ -1,0 +1,38 @@
+# Recovery when live video fills the channel
+
+Recovery returns the top rendition, which nobody holds while a lower one is relayed. It competes with live video for
+airtime, and with live top-ups for the tower. The checker allows it 30 s.
+
+## Campaigns
+
+Each row is a different set of envelope seeds on the code of its time, so other changes contribute. Small seeds were
+selected by phone count to get more of them.
+
+| Code | Seeds | Playout | Durability |
+|---|---|---|---|
+| Timeline playout, one rendition | 148, any size | 1 | 22 |
+| The same with the later deadline for short segments | 307, up to 120 phones | 5 | 27 |
+| Measured scheduler, ladders | 240, up to 120 phones | 0 | 6 |
+| Acquisition ladder | 113, any size | 0 | 8 |
+| Slot priority | 256, up to 200 phones | 0 | 3 |
+FINAL_ROW
+
+Seed 3103 of the slot-priority row also reported integrity and playout violations. The simulator had dated the chunks
+of a camera with a wrong wall clock on the true one, so the origin left a gap that the history did not.
+
+Another 323 runs of ten phones combined three to six faults of cameras, origins, edges and phones. None broke playout
+or durability. One reported false integrity violations, because match time jumps when all servers are down at once.
+
+## What was wrong
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Live top-ups of a few symbols held every optional downloader slot | In seed 1762 one phone was refused from 31 to 44 s, while the tower's bytes were idle | Live downloads leave up to half of the slots to phones that are recovering. Seeds 1762 and 2417 went from 0.64 and 0.83 recovered to 1, with head leases landing at the same time. |
+| A phone without a tower link could not get a manifest that no neighbour held | 68 requests were never served in `no-coverage` | Heads fetch the manifests that neighbours ask for. Recovered 0.18 became 1. |
+| A clip that never arrived stayed in front of recovery | Seed 2602 | A late clip takes the lowest rendition, and the two alternate at the front. This did not fix that seed by itself. |
+CROWD_ROW
+
+## What remains
+
+Seed 1513 asks for 50 Mbit within 36 s, over a 1 Mbit/s downlink and a radio that carries the 0.4 Mbit/s live stream
+poorly. No schedule serves that in time; the requests stay pending.
