@@ -13,7 +13,6 @@ import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.radio.Deficit;
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -89,12 +88,8 @@ public final class DirectDownloads {
   }
 
   private boolean isAdmitted(long nowUs, Session session, boolean supplied, SegmentId segment) {
-    boolean recovery =
-        segment.rendition() == 0
-            && catalogue.getDirectory().getRank(segment.streamId()) >= 0
-            && !isLive(nowUs, segment);
     recoveryTimesUs.values().removeIf(atUs -> nowUs - atUs > 1e6 * BURST_SECONDS);
-    if (recovery) {
+    if (catalogue.isRecovery(nowUs, segment)) {
       recoveryTimesUs.put(session.phoneId, nowUs);
     }
     // Many small live downloads would otherwise hold every slot, and recovery is a promise.
@@ -116,11 +111,6 @@ public final class DirectDownloads {
                     BURST_SECONDS * VISITOR_DOWNLOADS_PER_SECOND)));
   }
 
-  private boolean isLive(long nowUs, SegmentId segment) {
-    Manifest manifest = catalogue.findManifestFor(segment);
-    return manifest == null || 1000 * manifest.deadlineMs() > nowUs;
-  }
-
   /** Returns the bytes sent, or -1 for a refusal. Part of a live layer would be of no use. */
   private int serveLayer(
       long nowUs,
@@ -128,7 +118,7 @@ public final class DirectDownloads {
       boolean supplied,
       UplinkMessage.SymbolRequest request,
       boolean keyLayer) {
-    boolean live = isLive(nowUs, request.segment());
+    boolean live = catalogue.isLive(nowUs, request.segment());
     // A long download, or any on a link with a queue, would hold up the stripes that it relays.
     long queueUs = session.roundTrip.getSmoothedUs() - session.roundTrip.getMinimumUs();
     if (supplied && session.roundTrip.hasSample() && queueUs > Session.CONGESTION_LAG_US / 3) {

@@ -165,6 +165,19 @@ public final class ContentCatalogue {
     return manifests.findManifestFor(segment);
   }
 
+  /** Returns false once the segment is known to be past its deadline, or part of an upload. */
+  public boolean isLive(long nowUs, SegmentId segment) {
+    Manifest manifest = findManifestFor(segment);
+    return manifest == null || 1000 * manifest.deadlineMs() > nowUs;
+  }
+
+  /** Returns whether {@code segment} is the top rendition of a past live segment. */
+  public boolean isRecovery(long nowUs, SegmentId segment) {
+    return segment.rendition() == 0
+        && directory.getRank(segment.streamId()) >= 0
+        && !isLive(nowUs, segment);
+  }
+
   /** Returns the newest published number of a live stream, or -1. */
   public int getLatestNumber(int streamId) {
     return Math.max(latestNumbers.getOrDefault(streamId, -1), timelines.getLatestNumber(streamId));

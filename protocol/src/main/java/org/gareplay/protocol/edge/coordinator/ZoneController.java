@@ -46,6 +46,9 @@ final class ZoneController {
   /** Live renditions leave replays this share of the capacity while fans ask for them. */
   private static final double REPLAY_SHARE = 0.42;
 
+  /** The share while most edges see a crowd's recovery fall behind: that is a promise. */
+  private static final double RECOVERY_SHARE = 0.8;
+
   /**
    * A replay starts once its first segment has arrived, and its short generations need more margin.
    */
@@ -122,7 +125,9 @@ final class ZoneController {
     topKbps = streams.stream().mapToDouble(stream -> rates.getRates(stream, 0).kbps()).sum();
 
     boolean replaying = reports.stream().anyMatch(ZoneReport::replaying);
-    double reservedKbps = REPLAY_SHARE * capacity.getKbps();
+    boolean recovering =
+        2 * reports.stream().filter(ZoneReport::recovering).count() >= Math.max(1, reports.size());
+    double reservedKbps = (recovering ? RECOVERY_SHARE : REPLAY_SHARE) * capacity.getKbps();
     StreamAllocator.Result besideReplays =
         StreamAllocator.allocateStreams(
             streams,

@@ -10,6 +10,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * What one edge has measured in its part of a zone.
  *
  * @param measuredFromUs that of the schedule which the edge holds
+ * @param recovering whether several phones ask the edge for missed segments
  * @param successPercents for each rate, the share of frames that are strong enough at the edge's
  *     weaker phones; empty if unknown
  * @param usablePercent the share of the heads' turns that control frames and other senders leave
@@ -20,6 +21,7 @@ public record ZoneReport(
     long measuredFromUs,
     List<Block> blocks,
     boolean replaying,
+    boolean recovering,
     Deliveries deliveries,
     List<Integer> successPercents,
     int usablePercent,
@@ -60,6 +62,7 @@ public record ZoneReport(
             VenueMap.MAX_BLOCK_COUNT,
             in -> new Block(in.readUint16(), in.readUint8(), in.readUint16())),
         reader.readBoolean(),
+        reader.readBoolean(),
         new Deliveries(
             reader.readList(MAX_PHONE_COUNT, WireReader::readUint16),
             reader.readUint16(),
@@ -83,6 +86,7 @@ public record ZoneReport(
                     .writeInt8(block.headCount)
                     .writeInt16(block.watchedMask))
         .writeBoolean(replaying)
+        .writeBoolean(recovering)
         .writeList(deliveries.permilles, WireWriter::writeInt16)
         .writeInt16(deliveries.recentPhoneCount)
         .writeInt32(deliveries.recentCount)

@@ -70,8 +70,7 @@ public final class ClusterScheduler {
     replays = new ReplayQueue(catalogue);
     replayScheduler =
         new ReplayScheduler(catalogue, counters, replays, striper, leases.getHeads(), links);
-    remoteSupply =
-        new RemoteSupply( downlink, downloaders, counters, leases.getSessions());
+    remoteSupply = new RemoteSupply(downlink, downloaders, counters, leases.getSessions());
   }
 
   void setSchedule(ZoneSchedule zone, int index) {
@@ -278,6 +277,9 @@ public final class ClusterScheduler {
 
   /** Notes a direct request. One for a segment that the heads sent in full shows poor coverage. */
   public void onSymbolRequest(long nowUs, Session session, SegmentId segment) {
+    if (catalogue.isRecovery(nowUs, segment)) {
+      sector.getZone(session.status.block()).onRecoveryRequest(nowUs, session.phoneId);
+    }
     if (segment.streamId() == session.status.streamId()
         && sector.isRelayedWhole(session.status.block(), segment)
         && !leases.isHead(session)) {

@@ -13,6 +13,7 @@ import org.gareplay.protocol.airtime.Zone;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.coordinator.ZoneReport;
 import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
@@ -52,6 +53,9 @@ final class ZoneScheduler {
   private @Nullable ZoneSchedule schedule;
   private long liveSequence;
   private long busyUntilUs = Times.NEVER_US;
+  private int recoveringPhoneId;
+  private long recoveringAtUs = Times.NEVER_US;
+  private long crowdRecoveringAtUs = Times.NEVER_US;
 
   ZoneScheduler(Zone zone, Counters counters) {
     this.zone = zone;
@@ -186,6 +190,7 @@ final class ZoneScheduler {
         schedule.measuredFromUs(),
         blocks,
         clusters.stream().anyMatch(cluster -> cluster.isReplaying(nowUs)),
+        nowUs - crowdRecoveringAtUs < 2 * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US,
         ledger.measureDeliveries(),
         listSuccessPercents(),
         (int)
@@ -212,5 +217,12 @@ final class ZoneScheduler {
                         Math.min(RATE_QUANTILE, MAX_WEAKER_PHONE_COUNT / reports.size()),
                         0))
         .collect(Collectors.toList());
+  }
+
+  /** Notes a phone whose recovery is late. It takes two, so that one phone changes nothing. */
+  void onRecoveryRequest(long nowUs, int phoneId) {
+    crowdRecoveringAtUs = phoneId == recoveringPhoneId ? crowdRecoveringAtUs : recoveringAtUs;
+    recoveringPhoneId = phoneId;
+    recoveringAtUs = nowUs;
   }
 }

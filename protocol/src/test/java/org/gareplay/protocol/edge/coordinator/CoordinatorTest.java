@@ -61,6 +61,7 @@ class CoordinatorTest {
               0,
               List.of(new ZoneReport.Block(id, headCount, 0)),
               false,
+              false,
               new ZoneReport.Deliveries(List.of(), 0, 0, 0, 0, 0),
               List.of(),
               100,
