@@ -29,7 +29,7 @@ final class ReplayScheduler {
   /** They also pause at this lag, which is well below that at which live stripes are withheld. */
   private static final long MAX_DOWNLINK_LAG_US = 350_000;
 
-  /** Few phones lack a past live segment, and repair costs less airtime than proactive frames. */
+  /** Few phones lack a cached live segment, and repair costs less airtime than proactive frames. */
   private static final double CATCH_UP_REDUNDANCY_FACTOR = 0.85;
 
   private final ContentCatalogue catalogue;
@@ -91,7 +91,8 @@ final class ReplayScheduler {
       GenerationInfo info = item.entry().info;
       Protection protection = part.zone().protection();
       double zoneFrameCount =
-          (upload ? 1 : CATCH_UP_REDUNDANCY_FACTOR) * protection.getFrameCount(info, false);
+          (upload || holders.isEmpty() ? 1 : CATCH_UP_REDUNDANCY_FACTOR)
+              * protection.getFrameCount(info, false);
       List<Head> senders = holders.isEmpty() ? links.listReceivers(nowUs) : holders;
       int frameCount =
           striper.stripeGeneration(
@@ -99,9 +100,7 @@ final class ReplayScheduler {
               item.entry(),
               part,
               zoneFrameCount,
-              holders.isEmpty()
-                  ? Math.min(zoneFrameCount, protection.getSupplyCount(info, false))
-                  : 0,
+              holders.isEmpty() ? protection.getSupplyCount(info, false) : 0,
               false,
               senders);
       addAirtime(nowUs, info, frameCount * heads.size() / senders.size(), part);
