@@ -20,6 +20,9 @@ public final class Head {
 
   long claimedAtUs = Times.NEVER_US;
 
+  /** For how many of its heartbeats peers had heard it within a lease. */
+  int heardHeartbeatCount;
+
   /** Whether it has reported that it acts as a head. */
   boolean confirmed;
 

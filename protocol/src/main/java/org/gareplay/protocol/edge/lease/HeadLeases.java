@@ -210,7 +210,6 @@ public final class HeadLeases {
     if (holder != null) {
       boolean failed = lease.isHeldBy(claim.replacedId()) || monitor.isOverdue(nowUs, holder);
       table.expireLease(nowUs, lease, holder, !failed);
-      lease.predecessorServed |= failed;
     }
     counters.add("head_takeovers", claim.isTakeover() ? 1 : 0);
     // The phone has named its predecessor itself, unless it gets another lease than it took.

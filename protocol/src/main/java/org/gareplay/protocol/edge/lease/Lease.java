@@ -17,7 +17,9 @@ final class Lease {
 
   int earlierId = HeadAssignment.VACANT;
 
-  /** Whether the predecessor is known to have served; if not, the earlier holder may be lost. */
+  /**
+   * Whether the predecessor was heard serving for a second; if not, the earlier holder may be lost.
+   */
   boolean predecessorServed;
 
   long vacatedAtUs;

@@ -98,6 +98,8 @@ final class LeaseMonitor {
         session.headDutyUs += Heartbeat.INTERVAL_US;
         head.silenceUs = 1000L * heartbeat.silenceMs();
         head.accusedPhoneId = heartbeat.polluterId();
+        head.heardHeartbeatCount +=
+            session.witnessedAtUs > nowUs - FailoverBudget.EXPIRY_US ? 1 : 0;
         if (session.witnessedAtUs >= head.claimedAtUs) {
           head.transmittedUpToUs = head.claimedUpToUs;
           head.claimedUpToUs = session.confirmedAtUs - 1000L * heartbeat.backlogMs();
@@ -177,6 +179,7 @@ final class LeaseMonitor {
       return Fault.NOT_RECEIVING;
     }
     int accuserCount = 0;
+    int debtorCount = 0;
     long peerLagUs = -1;
     for (Head peer : heads) {
       if (peer != head && peer.supplied) {
@@ -188,14 +191,17 @@ final class LeaseMonitor {
                 peerLagUs,
                 established ? nowUs - peer.session.confirmedAtUs : FailoverBudget.LIMIT_US);
       }
+      debtorCount += peer.owedSinceUs <= head.owedSinceUs + turnGapUs / 2 ? 1 : 0;
       accuserCount += peer != head && peer.accusedPhoneId == session.phoneId ? 1 : 0;
     }
     // The scheduler gives less to slow links. Only one that is far behind all others is worth a
     // slot.
     long lagUs = session.heardAtUs - Math.max(startedAtUs, session.confirmedAtUs);
     boolean slow = peerLagUs >= 0 && lagUs > Math.max(MAX_QUEUE_DELAY_US, 4 * peerLagUs);
+    // Stripes that several heads do not send have probably arrived too late.
     boolean withholding =
-        session.confirmedAtUs - Math.max(resetAtUs, head.owedSinceUs) > turnGapUs + cycleUs
+        debtorCount == 1
+            && session.confirmedAtUs - Math.max(resetAtUs, head.owedSinceUs) > turnGapUs + cycleUs
             && hasWitness(turnGapUs + cycleUs);
     if (slow || withholding) {
       return Fault.NOT_DELIVERING;

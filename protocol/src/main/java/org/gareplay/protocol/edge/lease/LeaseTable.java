@@ -7,8 +7,10 @@ import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
+import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +87,8 @@ final class LeaseTable {
     lease.vacatedAtUs = nowUs;
     lease.earlierId = lease.predecessorId;
     lease.predecessorId = session.phoneId;
-    lease.predecessorServed = head.confirmed && session.witnessedAtUs > head.appointedAtUs;
+    lease.predecessorServed =
+        head.heardHeartbeatCount * Heartbeat.INTERVAL_US >= FailoverBudget.LIMIT_US;
     heads.remove(head);
     if (head.supplied) {
       downloaders.endDownload(nowUs, session.phoneId);

@@ -177,7 +177,9 @@ public final class HeadRole {
     if (takeover != null) {
       List<Integer> headIds = new ArrayList<>(current.headIds());
       headIds.set(takeover.position(), phoneId);
-      listener.onHeadReplaced(takeover.replacedId());
+      if (view.leases.get(takeover.position()).heard) {
+        listener.onHeadReplaced(takeover.replacedId());
+      }
       actAsHead(new HeadAssignment(current.schedule(), headIds, current.standbyIds()));
     }
   }

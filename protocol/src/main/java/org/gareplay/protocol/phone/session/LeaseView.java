@@ -144,7 +144,8 @@ final class LeaseView {
     if (lease == null && position >= 0 && position < leases.size()) {
       Lease claimed = leases.get(position);
       boolean impaired =
-          claimed.reportedAtUs - claimed.impairedSinceUs > FailoverBudget.OVERDUE_US / 2;
+          claimed.reportedAtUs - claimed.impairedSinceUs
+              > FailoverBudget.OVERDUE_US - 2 * FailoverBudget.QUERY_INTERVAL_US;
       if (peersById.containsKey(phoneId)
           && (impaired || heardAtUs - claimed.renewedAtUs > FailoverBudget.OVERDUE_US / 2)) {
         lease = claimed;

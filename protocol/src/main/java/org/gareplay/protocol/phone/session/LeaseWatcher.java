@@ -29,8 +29,11 @@ final class LeaseWatcher {
    */
   private static final long RANK_STEP_US = 12_000;
 
-  /** A query gets this many answers on average, so that one usually survives the loss. */
-  private static final double ANSWER_COUNT = 2;
+  /**
+   * This many standbys ask after one missed turn, which each of them sees in 30 % of long cycles.
+   * As many peers answer a repeated query, so that one of them usually works and is heard.
+   */
+  private static final int QUORUM_COUNT = 3;
 
   /** A lease that a standby takes over, and whether a peer has just heard that standby. */
   record Takeover(int position, int replacedId, boolean acknowledged) {}
@@ -48,6 +51,7 @@ final class LeaseWatcher {
   private int rank;
 
   private boolean hasStandbys;
+  private long cycleUs;
 
   /** A head whose turns are too far apart renews its lease between them. */
   private long renewalIntervalUs = Times.FOREVER_US;
@@ -88,10 +92,9 @@ final class LeaseWatcher {
     // Without standbys a head has had nobody to hear.
     receivedAtUs = hasStandbys && !view.leases.isEmpty() ? receivedAtUs : timer.getNowUs();
     hasStandbys = !standbyIds.isEmpty();
+    cycleUs = assignment.schedule().getCycleUs();
     boolean rareTurns =
-        hasStandbys
-            && assignment.headIds().contains(phoneId)
-            && assignment.schedule().getCycleUs() > OVERDUE_US;
+        hasStandbys && assignment.headIds().contains(phoneId) && cycleUs > OVERDUE_US;
     renewalIntervalUs = rareTurns ? OVERDUE_US - QUERY_INTERVAL_US : Times.FOREVER_US;
     view.onAssignment(timer.getNowUs(), assignment);
   }
@@ -139,20 +142,21 @@ final class LeaseWatcher {
     timer.scheduleTimer(timer.getNowUs());
   }
 
-  /** A few peers answer a first query; all that know of an overdue head answer a repeated one. */
+  /** About one overdue head and one other peer answer a first query, and more a repeated one. */
   private double getAnswerProbability(LeaseReport query, int knownMask) {
     int position = view.getPosition(sender.getPhoneId());
     boolean asked = position >= 0 && (query.overdueMask() >> position & 1) != 0;
-    boolean informed = asked || (query.overdueMask() & knownMask) != 0;
     // A head that has reported an impairment must report its recovery, which this query shows.
-    if ((informed && query.repeated()) || reportedImpairedUs > OVERDUE_US - QUERY_INTERVAL_US) {
+    if ((asked && query.repeated()) || reportedImpairedUs > OVERDUE_US - QUERY_INTERVAL_US) {
       return 1;
     }
-    double probability = ANSWER_COUNT / Math.max(1, view.getPeerCount() - 1);
+    double probability = 1.0 / Math.max(1, view.getPeerCount() - 1);
     if (asked) {
-      return Math.max(probability, 1.0 / Integer.bitCount(query.overdueMask()));
+      return 1.0 / Integer.bitCount(query.overdueMask());
+    } else if (query.repeated() || query.position() >= 0) {
+      return QUORUM_COUNT * probability;
     }
-    return informed || query.repeated() || query.position() >= 0 ? probability : 0;
+    return (query.overdueMask() & knownMask) != 0 ? probability : 0;
   }
 
   /** Sends the reports that are due. */
@@ -186,10 +190,21 @@ final class LeaseWatcher {
         : lease.getServedAtUs(timer.getNowUs());
   }
 
-  /** A lone head hears only answers, so it asks early. Ranks let one answer serve all peers. */
+  /**
+   * Ranks let one answer serve all peers. Most wait for a second missed turn, or a repeated query.
+   */
   private long getQueryStartUs(LeaseView.Lease lease) {
-    boolean own = lease.holderId == sender.getPhoneId();
-    return getServedAtUs(lease) + (own ? OVERDUE_US / 2 : OVERDUE_US + rank * RANK_STEP_US / 2);
+    long servedAtUs = getServedAtUs(lease);
+    if (lease.holderId == sender.getPhoneId()) {
+      return servedAtUs + OVERDUE_US / 2; // A lone head hears only answers, so it asks early.
+    }
+    boolean waiting =
+        rank >= QUORUM_COUNT
+            && servedAtUs == lease.renewedAtUs
+            && escalatedAtUs < servedAtUs + OVERDUE_US;
+    return servedAtUs
+        + Math.max(OVERDUE_US, waiting ? 2 * cycleUs + RANK_STEP_US : 0)
+        + rank * RANK_STEP_US / 2;
   }
 
   private long getQueryDueUs() {
