@@ -59,9 +59,7 @@ public final class HeadRepair {
       return;
     }
     relay.onRecordRequests(feedback.records());
-    if (feedback.stallCount() >= Ladder.ESCALATION_STALL_COUNT) {
-      feedback.records().forEach(this::forwardManifestRequest);
-    }
+    
     timer.scheduleTimer(timer.getNowUs());
     // Few of a head's frames reach a phone that asks members, so it steps in only when they fail.
     if (feedback.relayId() >= 0
@@ -107,30 +105,11 @@ public final class HeadRepair {
 
   /** Forwards a request to the edge, which merges it and divides the work among the heads. */
   public void onReplayRequest(FrameBody.ReplayRequest request) {
-    for (FrameBody.ReplayRequest.Part part : request.parts()) {
-      if (takeForwardAllowance()) {
+    forwardedUntilUs = Math.max(forwardedUntilUs, timer.getNowUs() - FrameBody.ReplayRequest.MAX_PART_COUNT * FORWARD_INTERVAL_US);
+for (FrameBody.ReplayRequest.Part part : request.parts()) { if (relay.isActive() && forwardedUntilUs <= timer.getNowUs()) { forwardedUntilUs += FORWARD_INTERVAL_US;
         forwardPart(part);
       }
     }
-  }
-
-  /** A phone without a tower link has no other way to a manifest that no neighbour holds. */
-  private void forwardManifestRequest(RecordKey key) {
-    if (key.kind() == RecordKey.Kind.MANIFEST
-        && records.findRecords(Collections.singletonList(key)).isEmpty()
-        && takeForwardAllowance()) {
-      edge.sendMessage(new UplinkMessage.RecordRequest(key));
-    }
-  }
-
-  private boolean takeForwardAllowance() {
-    forwardedUntilUs =
-        Math.max(
-            forwardedUntilUs,
-            timer.getNowUs() - FrameBody.ReplayRequest.MAX_PART_COUNT * FORWARD_INTERVAL_US);
-    boolean allowed = relay.isActive() && forwardedUntilUs <= timer.getNowUs();
-    forwardedUntilUs += allowed ? FORWARD_INTERVAL_US : 0;
-    return allowed;
   }
 
   private void forwardPart(FrameBody.ReplayRequest.Part part) {
