@@ -48,7 +48,7 @@ it and 246 without; bowl: 0.969 and 0.964), because it rounds up to one frame. I
 |---|---|
 | First ladder | 0.9940 |
 | A relay withdraws an offer that a near member has made (kept) | 0.9954 |
-| Relays take a busy channel without pauses (half of it is kept, instead of a third) | 0.9962 |
+| Relays take a busy channel without pauses (see the forged requests below) | 0.9962 |
 | Seven unanswered requests before a relay is replaced, not four | 0.9932 |
 | Heads ignore requests for offers | 0.9970 |
 | *Both kept changes; heads answer every request for offers* | 0.9922 |
@@ -86,13 +86,23 @@ quarter fewer reports and repair frames, and its median wait is 7 ms longer.
 
 **The gap after a handover.** A new head recodes generations that have long ended, a few frames per turn. Those intervals
 raised the measured gap from 40 to 150 ms, and the cluster's p99 wait to 300-350 ms. I first suspected the holds above;
-removing either changed nothing. Sampling only incomplete generations gave 189 and 190 ms.
+removing either changed nothing. Sampling only incomplete generations gave 189 and 190 ms. Sampling complete ones too, until they
+fall silent, gave 210 and 211 ms, and 874 instead of 715 ms in the bowl, though across a scheduler change.
 
 **A slow tower.** At 400 ms each way, the last moment to ask came 150 ms after a segment's record, so phones downloaded what
 the radio was about to deliver: 1.4 tower copies. Giving the radio a quarter of the playout delay first gave 1.07.
 
 **Early key layers.** In the promise check's spent-tower-budget, three phones skipped a segment while the heads' transmitters
 were cut. Asking the edge for a key layer after four stalls, before the manifest exists, made every segment full.
+
+**Forged requests.** One forger names members in four blocks of ten phones, with 1.6 Mbit/s on a 6 Mbit/s radio. A member
+cannot tell it from a hidden phone, so its share of the airtime beside heads is a trade-off:
+
+| Share | `full_share` under attack, seeds 1 and 2 | shadowed-members, seed 3, its hardest |
+|---|---|---|
+| Half | 0.74, 0.71 | 0.996 |
+| A quarter (kept) | 0.77, 0.88 | 0.995 |
+| An eighth | 0.95, 0.86 | 0.985 |
 
 ## Not kept: members while heads are busy
 
@@ -110,3 +120,9 @@ a share of the frames heard, gained too unevenly to risk that.
 | arena-20mhz, 40 phones per block: `played_mbps`, collisions | 2.46, 0.30 | 1.36, 0.51 | |
 
 The schedule should rather give such clusters the turns that they cannot hear.
+
+## Left open
+
+- The files hold 49 constants, and are a fifth longer than those that they replace.
+- In the bowl near capacity, `motion_share` depends on the rendition: it was 1 at 2.5 Mbit/s and 0.96 to 0.98 at 2.9. Top-ups
+  reach about 3 % of the phone-segments before the downloader slots run out.

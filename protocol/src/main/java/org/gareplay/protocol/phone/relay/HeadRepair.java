@@ -13,7 +13,6 @@ import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
-import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -59,7 +58,7 @@ public final class HeadRepair {
       return;
     }
     relay.onRecordRequests(feedback.records());
-    
+
     timer.scheduleTimer(timer.getNowUs());
     // Few of a head's frames reach a phone that asks members, so it steps in only when they fail.
     if (feedback.relayId() >= 0
@@ -105,8 +104,13 @@ public final class HeadRepair {
 
   /** Forwards a request to the edge, which merges it and divides the work among the heads. */
   public void onReplayRequest(FrameBody.ReplayRequest request) {
-    forwardedUntilUs = Math.max(forwardedUntilUs, timer.getNowUs() - FrameBody.ReplayRequest.MAX_PART_COUNT * FORWARD_INTERVAL_US);
-for (FrameBody.ReplayRequest.Part part : request.parts()) { if (relay.isActive() && forwardedUntilUs <= timer.getNowUs()) { forwardedUntilUs += FORWARD_INTERVAL_US;
+    forwardedUntilUs =
+        Math.max(
+            forwardedUntilUs,
+            timer.getNowUs() - FrameBody.ReplayRequest.MAX_PART_COUNT * FORWARD_INTERVAL_US);
+    for (FrameBody.ReplayRequest.Part part : request.parts()) {
+      if (relay.isActive() && forwardedUntilUs <= timer.getNowUs()) {
+        forwardedUntilUs += FORWARD_INTERVAL_US;
         forwardPart(part);
       }
     }

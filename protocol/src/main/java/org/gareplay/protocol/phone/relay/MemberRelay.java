@@ -71,6 +71,8 @@ public final class MemberRelay {
   private long namedAtUs = Times.NEVER_US;
   private long waitingSinceUs;
   private long memberHeardAtUs = Times.NEVER_US;
+  private long headHeardAtUs = Times.NEVER_US;
+
   private long channelBusyAtUs = Times.NEVER_US;
 
   /** The power of the requests, which therefore reaches the requesters. */
@@ -223,6 +225,7 @@ public final class MemberRelay {
 
   /** Notes video from a head, or from a member that this one yields to. */
   public void onDataFrame(Frame frame) {
+    headHeardAtUs = frame.fromHead() ? timer.getNowUs() : headHeardAtUs;
     memberHeardAtUs = frame.fromHead() ? memberHeardAtUs : timer.getNowUs();
     if (frame.fromHead()
         || frame.senderId() < sender.getPhoneId()
@@ -298,9 +301,12 @@ public final class MemberRelay {
     while (!blocked && durationUs < BURST_US && symbols.hasWork()) {
       durationUs += symbols.sendAggregate(rate, powerDbm);
     }
-    // On a channel that others are using, a member takes at most half of the airtime.
-    boolean contended = timer.getNowUs() - channelBusyAtUs < 4 * BURST_US;
-    burstDueUs = timer.getNowUs() + Math.max(contended ? 2 * durationUs : durationUs, BURST_US / 2);
+    // A member takes at most a quarter of the airtime beside heads, and half beside members.
+    int spacing =
+        timer.getNowUs() - headHeardAtUs < 4 * BURST_US
+            ? 4
+            : timer.getNowUs() - channelBusyAtUs < 4 * BURST_US ? 2 : 1;
+    burstDueUs = timer.getNowUs() + Math.max(spacing * durationUs, BURST_US / 2);
     timer.scheduleTimer(burstDueUs);
   }
 }
