@@ -201,3 +201,22 @@ stripe. Otherwise the delay is the same, for 0.1 cores more and 250 lines less.
 With the same 100 Mbit/s spread over 2,000 heads, so in bursts of 24 MB, the public API is probably slower: 51 to
 166 ms in one run, against 17 to 24 and 29 to 73 in two. The 2 Gbit/s case was not rerun; going by the tables above,
 its p99 returns to about 23 ms on idle cores, which misses the old target of 20.
+
+## The measured scheduler and leases
+
+The benchmark had gone on printing figures for an edge that was stale and never decided a schedule. Its origin now sends
+timelines and manifests and returns the edge's messages, and its heads send relay reports. So the new code also has more
+to do than `6b7445c`. `benchmarks/run edge tls`, three alternating runs of three intervals on a 32-vCPU AMD EPYC virtual
+machine; medians and ranges of the nine intervals:
+
+| Sitting | Code | p99, ms | Cores |
+|---|---|---|---|
+| Beside the receive-path benchmark | `6b7445c` | 24 (18 to 37) | 2.6 |
+| | After `8e38895` | 71 (46 to 341) | 3.0 |
+| Alone | `6b7445c` | 17 (16 to 38) | 2.3 |
+| | `ae08da5` | **40** (36 to 61) | 2.8 |
+
+Before `a0ebb27` and `ae08da5`, the 20 ms tick took 36 % of the edge's thread with 200 blocks: 12 % rescanning the live
+window, 7 % counting all clusters for each cluster, and 7 % the coordinator and its reports. A median per aggregate in
+`HeadLinks` took 6 %. The target of 20 ms is still missed, and what remains has not been profiled. Stripes are paced since
+`6590c5d`, which may be part of it.
