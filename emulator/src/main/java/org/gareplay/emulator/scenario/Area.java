@@ -3,14 +3,15 @@ package org.gareplay.emulator.scenario;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.gareplay.server.transport.VenueFile;
 
 /** One element of a scenario's {@code layout}. Each of its cells is a cluster. */
 public sealed interface Area {
   /** Returns the phone counts of the cells; the list repeats if it is shorter. */
   List<Integer> phoneCounts();
 
-  /** Returns the height of all its phones. */
-  double zM();
+  /** Returns the height of the phones of {@code cell}. */
+  double getHeightM(int cell);
 
   int getCellCount();
 
@@ -30,6 +31,11 @@ public sealed interface Area {
   /** A single circular cell. */
   record Disc(Point centre, double radiusM, List<Integer> phoneCounts, double zM) implements Area {
     @Override
+    public double getHeightM(int cell) {
+      return zM;
+    }
+
+    @Override
     public int getCellCount() {
       return 1;
     }
@@ -41,8 +47,7 @@ public sealed interface Area {
 
     @Override
     public Point drawPosition(int cell, RandomGenerator random) {
-      Point offset = convertPolar(radiusM * Math.sqrt(random.nextDouble()), random.nextDouble());
-      return new Point(centre.xM() + offset.xM(), centre.yM() + offset.yM());
+      return drawInDisc(centre, radiusM, random);
     }
   }
 
@@ -56,6 +61,11 @@ public sealed interface Area {
       List<Integer> phoneCounts,
       double zM)
       implements Area {
+    @Override
+    public double getHeightM(int cell) {
+      return zM;
+    }
+
     @Override
     public int getCellCount() {
       return columnCount * rowCount;
@@ -90,6 +100,11 @@ public sealed interface Area {
       double zM)
       implements Area {
     @Override
+    public double getHeightM(int cell) {
+      return zM;
+    }
+
+    @Override
     public int getCellCount() {
       return ringCount * arcCount;
     }
@@ -109,6 +124,41 @@ public sealed interface Area {
       double radiusM = Math.sqrt(new Range(innerM * innerM, outerM * outerM).drawValue(random));
       return convertPolar(radiusM, (arc + random.nextDouble()) / arcCount);
     }
+  }
+
+  /** One circular cell around each block of a venue file. Each list repeats if it is shorter. */
+  record Blocks(
+      VenueFile file, List<Double> radiiM, List<Integer> phoneCounts, List<Double> heightsM)
+      implements Area {
+    @Override
+    public double getHeightM(int cell) {
+      return heightsM.get(cell % heightsM.size());
+    }
+
+    @Override
+    public int getCellCount() {
+      return file.blocks().size();
+    }
+
+    @Override
+    public Point getCellCentre(int cell) {
+      VenueFile.Block block = file.blocks().get(cell);
+      return new Point(block.xM(), block.yM());
+    }
+
+    @Override
+    public Point drawPosition(int cell, RandomGenerator random) {
+      return drawInDisc(getCellCentre(cell), radiiM.get(cell % radiiM.size()), random);
+    }
+
+    int getSectorCount() {
+      return file.edges().size() / file.tower().edgesPerSector();
+    }
+  }
+
+  private static Point drawInDisc(Point centre, double radiusM, RandomGenerator random) {
+    Point offset = convertPolar(radiusM * Math.sqrt(random.nextDouble()), random.nextDouble());
+    return new Point(centre.xM() + offset.xM(), centre.yM() + offset.yM());
   }
 
   /** Uses {@link StrictMath}, so that positions are identical on every platform. */

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.scenario;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.gareplay.emulator.channel.Wall;
 import org.gareplay.emulator.json.JsonField;
@@ -10,13 +11,18 @@ final class LayoutParser {
   private enum Shape {
     DISC,
     GRID,
-    BOWL
+    BOWL,
+    VENUE
   }
 
   private LayoutParser() {}
 
-  static List<Area> readLayout(JsonField layout) {
-    List<Area> areas = layout.getList(1, VenueMap.MAX_BLOCK_COUNT, LayoutParser::readArea);
+  static List<Area> readLayout(JsonField layout, Path directory) {
+    List<Area> areas =
+        layout.getList(1, VenueMap.MAX_BLOCK_COUNT, area -> readArea(area, directory));
+    if (areas.size() > 1 && areas.stream().anyMatch(Area.Blocks.class::isInstance)) {
+      throw layout.createError("an area of shape venue must be the only one");
+    }
     long clusterCount = areas.stream().mapToLong(Area::getCellCount).sum();
     if (clusterCount > VenueMap.MAX_BLOCK_COUNT) {
       throw layout.createError(
@@ -41,13 +47,13 @@ final class LayoutParser {
         from.xM(), from.yM(), to.xM(), to.yM(), wall.getMember("loss_db").getDouble(0, 1000));
   }
 
-  private static Area readArea(JsonField area) {
+  private static Area readArea(JsonField area, Path directory) {
     if (!area.getMember("shape").isPresent()) {
       // Names a misspelling of "shape" rather than its absence.
       area.rejectUnknownKeys(
-          "shape phones x_m y_m z_m radius_m columns rows width_m height_m inner_radius_m rings ring_depth_m arcs");
+          "shape phones x_m y_m z_m radius_m columns rows width_m height_m inner_radius_m rings ring_depth_m arcs file");
     }
-    double zM = Fields.readCoordinateM(area.getMember("z_m", 0));
+    JsonField height = area.getMember("z_m", 0);
     return switch (area.getMember("shape").getEnum(Shape.class)) {
       case DISC -> {
         area.rejectUnknownKeys("shape radius_m phones x_m y_m z_m");
@@ -55,7 +61,7 @@ final class LayoutParser {
             Fields.readPosition(area),
             Fields.readLengthM(area.getMember("radius_m")),
             readPhoneCounts(area),
-            zM);
+            Fields.readCoordinateM(height));
       }
       case GRID -> {
         area.rejectUnknownKeys("shape columns rows width_m height_m phones x_m y_m z_m");
@@ -66,7 +72,7 @@ final class LayoutParser {
             Fields.readLengthM(area.getMember("width_m")),
             Fields.readLengthM(area.getMember("height_m")),
             readPhoneCounts(area),
-            zM);
+            Fields.readCoordinateM(height));
       }
       case BOWL -> {
         area.rejectUnknownKeys("shape inner_radius_m rings ring_depth_m arcs phones z_m");
@@ -76,8 +82,9 @@ final class LayoutParser {
             Fields.readLengthM(area.getMember("ring_depth_m")),
             readCellCount(area, "arcs"),
             readPhoneCounts(area),
-            zM);
+            Fields.readCoordinateM(height));
       }
+      case VENUE -> VenueAreaParser.readArea(area, directory, readPhoneCounts(area));
     };
   }
 

@@ -53,7 +53,10 @@ public final class ScenarioParser {
     values.forEach((path, value) -> Overrides.setValue(document, path, value));
     root.rejectUnknownKeys(
         "seed duration_s warmup_s protocol playout_delay_ms origin layout walls declared streams clips radio tower phones events");
-    List<Area> layout = LayoutParser.readLayout(root.getMember("layout"));
+    List<Area> layout = LayoutParser.readLayout(root.getMember("layout"), directory);
+    if (layout.get(0) instanceof Area.Blocks blocks) {
+      VenueAreaParser.addDefaults(root, blocks);
+    }
     List<StreamSettings> streams = ContentParser.readStreams(root.getMember("streams"), directory);
     int clusterCount = layout.stream().mapToInt(Area::getCellCount).sum();
     Scenario scenario =

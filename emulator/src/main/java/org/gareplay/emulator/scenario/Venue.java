@@ -27,7 +27,10 @@ public record Venue(List<Seat> phones, List<Cluster> clusters, VenueMap map) {
     for (Area area : scenario.layout()) {
       for (int cell = 0; cell < area.getCellCount(); cell++) {
         int cluster = clusters.size();
-        int sector = cluster * scenario.tower().sectorCount() / clusterCount;
+        int sector =
+            area instanceof Area.Blocks venue
+                ? venue.file().blocks().get(cell).sector()
+                : cluster * scenario.tower().sectorCount() / clusterCount;
         Point centre = area.getCellCentre(cell);
         Point declaredCentre =
             scenario
@@ -39,7 +42,8 @@ public record Venue(List<Seat> phones, List<Cluster> clusters, VenueMap map) {
         RandomGenerator random = scenario.createRandom("positions", cluster);
         for (int index = 0; index < area.getPhoneCount(cell); index++) {
           Point position = area.drawPosition(cell, random);
-          phones.add(new Seat(position.xM(), position.yM(), area.zM(), cluster, sector));
+          phones.add(
+              new Seat(position.xM(), position.yM(), area.getHeightM(cell), cluster, sector));
         }
       }
     }

@@ -1,0 +1,83 @@
+package org.gareplay.emulator.scenario;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.gareplay.emulator.json.Json;
+import org.gareplay.emulator.json.JsonField;
+import org.gareplay.protocol.venue.VenueMap;
+import org.gareplay.server.transport.VenueFile;
+
+/** Reads an area of shape {@code venue}, and the settings that its venue file supplies. */
+final class VenueAreaParser {
+  /** A disc with the area of a block of 7.5 by 7.5 m. */
+  private static final double DEFAULT_RADIUS_M = 4.2;
+
+  private VenueAreaParser() {}
+
+  static Area.Blocks readArea(JsonField area, Path directory, List<Integer> phoneCounts) {
+    area.rejectUnknownKeys("shape file radius_m phones z_m");
+    return new Area.Blocks(
+        readVenueFile(area.getMember("file"), directory),
+        readValues(area.getMember("radius_m", DEFAULT_RADIUS_M), Fields::readLengthM),
+        phoneCounts,
+        readValues(area.getMember("z_m", 0), Fields::readCoordinateM));
+  }
+
+  /** Copies the venue file's settings into the document {@code root}, where it has none. */
+  static void addDefaults(JsonField root, Area.Blocks area) {
+    VenueFile.Radio radio = area.file().radio();
+    addMembers(
+        root,
+        "radio",
+        List.of(
+            Map.entry("width_mhz", radio.widthMhz()),
+            Map.entry("max_rate_mbps", radio.maxRateMbps()),
+            Map.entry("max_power_dbm", radio.maxPowerDbm()),
+            Map.entry("power_control", radio.powerControl()),
+            Map.entry("rssi", radio.rssi())));
+    addMembers(
+        root,
+        "tower",
+        List.of(
+            Map.entry("sectors", area.getSectorCount()),
+            Map.entry("edges_per_sector", area.file().tower().edgesPerSector()),
+            Map.entry("sector_mbps", area.file().tower().sectorMbps())));
+    JsonField sectors = root.getMember("tower").getMember("sectors");
+    if (sectors.node().doubleValue() != area.getSectorCount()) {
+      throw sectors.createTypeError("the venue file's sector count " + area.getSectorCount());
+    }
+  }
+
+  private static void addMembers(
+      JsonField root, String sectionKey, List<Map.Entry<String, Object>> members) {
+    JsonField section = root.getMember(sectionKey);
+    for (Map.Entry<String, Object> member : members) {
+      if (!section.getMember(member.getKey()).isPresent()) {
+        ((ObjectNode) root.node())
+            .withObjectProperty(sectionKey)
+            .set(member.getKey(), Json.MAPPER.valueToTree(member.getValue()));
+      }
+    }
+  }
+
+  private static VenueFile readVenueFile(JsonField field, Path directory) {
+    String name = field.getString();
+    try {
+      return VenueFile.readFile(directory.resolve(name));
+    } catch (IOException e) {
+      throw field.createTypeError("a readable venue file in " + directory);
+    } catch (IllegalArgumentException e) {
+      throw field.createError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static List<Double> readValues(JsonField field, Function<JsonField, Double> reader) {
+    return field.node().isArray()
+        ? field.getList(1, VenueMap.MAX_BLOCK_COUNT, reader)
+        : List.of(reader.apply(field));
+  }
+}

@@ -1,0 +1,97 @@
+package org.gareplay.emulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.simulate.Simulation;
+import org.gareplay.server.transport.VenueFile;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class VenueLayoutTest {
+  private static final VenueFile.Node NODE = new VenueFile.Node("server.example", 7100, 8100);
+
+  /** Sector 1 has no block, and sector 2 is not a consecutive range. */
+  private static final VenueFile VENUE =
+      new VenueFile(
+          VenueFile.VERSION,
+          new VenueFile.Radio(40, 24, 12, false, true),
+          new VenueFile.Tower(1, 60, 25),
+          List.of(NODE),
+          Collections.nCopies(3, NODE),
+          List.of(
+              new VenueFile.Block(0, 5, 2),
+              new VenueFile.Block(10, 5, 0),
+              new VenueFile.Block(20, 5, 2)));
+
+  @TempDir private Path directory;
+
+  @BeforeEach
+  void writeVenueFile() throws IOException {
+    VENUE.writeFile(directory.resolve("venue.json"));
+  }
+
+  @Test
+  void venueFile_determinesBlocksAndSectors() {
+    Venue venue = parseScenario("layout.0.z_m=[0,9]", "layout.0.radius_m=2").drawVenue();
+    assertThat(venue.map()).isEqualTo(VENUE.toVenueMap());
+    assertThat(venue.phones())
+        .hasSize(18)
+        .allSatisfy(
+            seat -> {
+              assertThat(Math.hypot(seat.xM() - 10 * seat.cluster(), seat.yM() - 5)).isLessThan(2);
+              assertThat(seat.zM()).isEqualTo(seat.cluster() == 1 ? 9 : 0);
+            });
+  }
+
+  @Test
+  void scenarioSettings_overrideThoseOfTheVenueFile() {
+    Scenario scenario = parseScenario("radio.max_power_dbm=7");
+    assertThat(scenario.radio().widthMhz()).isEqualTo(40);
+    assertThat(scenario.radio().powerControl()).isFalse();
+    assertThat(scenario.radio().maxPowerDbm()).isEqualTo(7);
+    assertThat(scenario.tower().sectorMbps()).isEqualTo(60);
+  }
+
+  @Test
+  void simulation_playsEverySegment() throws IOException {
+    Scenario scenario = parseScenario("duration_s=12", "streams.0.mbps=1");
+    Report report = Simulation.runSimulation(scenario, directory.resolve("out"), 1);
+    assertThat(report.getNumber("full_share")).isEqualTo(1);
+    assertThat(report.formatViolations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          layout.0.file=missing.json | layout.0.file: expected a readable venue file
+          layout.0.file=. | must be a JSON file
+          layout.0.x_m=1 | layout.0.x_m: unknown key
+          layout.0.radius_m=[1,0] | layout.0.radius_m.1
+          tower.sectors=2 | tower.sectors: expected the venue file's sector count 3
+          radio=3 | radio: expected an object
+          layout.1={"shape":"disc","radius_m":1,"phones":1} | must be the only one
+          """)
+  void badInput_namesTheField(String assignment, String expectedMessage) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parseScenario(assignment))
+        .withMessageContaining(expectedMessage);
+  }
+
+  private Scenario parseScenario(String... assignments) {
+    return ScenarioParser.parseJson(
+        "{\"layout\": [{\"shape\": \"venue\", \"file\": \"venue.json\", \"phones\": 6}]}",
+        directory,
+        List.of(assignments));
+  }
+}
