@@ -126,3 +126,6 @@ The schedule should rather give such clusters the turns that they cannot hear.
 - The files hold 49 constants, and are a fifth longer than those that they replace.
 - In the bowl near capacity, `motion_share` depends on the rendition: it was 1 at 2.5 Mbit/s and 0.96 to 0.98 at 2.9. Top-ups
   reach about 3 % of the phone-segments before the downloader slots run out.
+- Of the first 74 to finish among the unseen envelope seeds 7001 to 7084, 48 recover. None collapses the tower or breaks
+  integrity or playout. Six leave a request unserved (7004, 7007, 7033, 7039, 7051, 7080), three of them against the
+  durability promise (7004, 7033, 7080). They have not been traced.
