@@ -15,10 +15,14 @@ selected by phone count to get more of them.
 | Measured scheduler, ladders | 240, up to 120 phones | 0 | 6 |
 | Acquisition ladder | 113, any size | 0 | 8 |
 | Slot priority | 256, up to 200 phones | 0 | 3 |
+| Heads fetch manifests | 569, up to 200 phones | 1 | 13 |
 FINAL_ROW
 
 Seed 3103 of the slot-priority row also reported integrity and playout violations. The simulator had dated the chunks
 of a camera with a wrong wall clock on the true one, so the origin left a gap that the history did not.
+
+The playout violation of the 569 is seed 5953: phones started while every tower link and transmitter was cut, and
+learned of the stream 5 s later. No phone can report on a stream of which it has heard nothing.
 
 Another 323 runs of ten phones combined three to six faults of cameras, origins, edges and phones. None broke playout
 or durability. One reported false integrity violations, because match time jumps when all servers are down at once.
@@ -30,7 +34,8 @@ or durability. One reported false integrity violations, because match time jumps
 | Live top-ups of a few symbols held every optional downloader slot | In seed 1762 one phone was refused from 31 to 44 s, while the tower's bytes were idle | Live downloads leave up to half of the slots to phones that are recovering. Seeds 1762 and 2417 went from 0.64 and 0.83 recovered to 1, with head leases landing at the same time. |
 | A phone without a tower link could not get a manifest that no neighbour held | 68 requests were never served in `no-coverage` | Heads fetch the manifests that neighbours ask for. Recovered 0.18 became 1. |
 | A clip that never arrived stayed in front of recovery | Seed 2602 | A late clip takes the lowest rendition, and the two alternate at the front. This did not fix that seed by itself. |
-CROWD_ROW
+| Live video kept its top renditions while a crowd waited for the same segments | In seed 3719, live took 4 of 7 Mbit/s while seven phones lacked 16 s | Live leaves 80 % of the channel while at least two phones ask the tower for recovery at half of the zone's edges. Seed 3719 went from 0.92 recovered to 1, and its `played_mbps` from about 3.4 to 1.2. Of eleven other failing seeds, four then held. |
+| The 15 % discount for catch-up also cut the tower's supply | A lone head got 94 stripes for three segments in seed 5147, decoded none, and lost live video to them | No discount for what no head holds. Seeds 5147 and 6095 recover. |
 
 ## What remains
 

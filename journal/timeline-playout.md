@@ -56,18 +56,28 @@ The old polling also passed 400 ms with a 305 ms downlink, because it overlapped
 
 ## A schedule that moved earlier
 
-Envelope seed 8 was the only playout violation in the first 118 seeds. A camera paused 1.28 s into a segment, and the
+Envelope seed 8 was the only playout violation in the first 148 seeds. A camera paused 1.28 s into a segment, and the
 origin published the short segment at once and moved the schedule 0.72 s earlier. A phone that heard nothing for those
 2 s skipped it 121 ms late.
 
 | Option | Problem |
 |---|---|
 | Phones assume that any segment can be one segment early | With 2 s segments, every phone would depend on each timeline, and a 2 s outage would always lose a segment. |
-| The short segment is published at once, and its playout delay starts at the interval's end | Built in de2967d, and wrong: the promise's deadline is publication plus the delay. Phones then handed over key layers up to 0.9 s late, in 2 of 84 seeds. |
+| The short segment is published at once, and its playout delay starts at the interval's end | Built in de2967d, and wrong: the promise's deadline is publication plus the delay. Phones then handed over key layers up to 0.9 s late, and 5 of 307 seeds, all with a camera fault, broke the promise. |
 | The origin holds the short segment until its interval ends | Chosen. That one segment has up to one segment duration of publication lag, after a camera has already failed. |
 
 A camera that restarts within the interval that it just used, or a source faster than real time, still moves the
 schedule. A phone that hears no record of that skips by the old one.
+
+## Phones without a tower link
+
+The promise check found three more faults, all after a restart.
+
+| Fault | Cause | Change |
+|---|---|---|
+| No outcome for nine segments of a group | After a skip on an unconfirmed clock, the cursor still looked for a first key frame | It looks for one only until its first outcome |
+| Segments played 6 s late | An old manifest and the last timeline before an outage arrived 1 s apart, which confirmed the clock | Only three timelines confirm it |
+| Skips before the end of capture at a 400 ms delay | Records were taken to be 500 ms old | A quarter of the delay; no deadline moves by more than three quarters |
 
 ## Renditions
 

@@ -140,7 +140,7 @@ public final class ProtocolClock {
   public long getEarliestLocalUs(long matchTimeMs) {
     return 1000 * matchTimeMs
         - getEarliestTimeUs(0)
-        - (long) Math.min(getUncertaintyUs(), 3 * assumedRecordAgeUs);
+        - (long) Math.min(getUncertaintyUs(), 3.0 * assumedRecordAgeUs);
   }
 
   /** Returns the clock for a frame that is queued now. */
