@@ -16,7 +16,7 @@ selected by phone count to get more of them.
 | Acquisition ladder | 113, any size | 0 | 8 |
 | Slot priority | 256, up to 200 phones | 0 | 3 |
 | Heads fetch manifests | 569, up to 200 phones | 1 | 13 |
-FINAL_ROW
+| All changes below | 308, up to 200 phones | 0 | 4 |
 
 Seed 3103 of the slot-priority row also reported integrity and playout violations. The simulator had dated the chunks
 of a camera with a wrong wall clock on the true one, so the origin left a gap that the history did not.
@@ -41,3 +41,5 @@ or durability. One reported false integrity violations, because match time jumps
 
 Seed 1513 asks for 50 Mbit within 36 s, over a 1 Mbit/s downlink and a radio that carries the 0.4 Mbit/s live stream
 poorly. No schedule serves that in time; the requests stay pending.
+
+The four misses of the last campaign (seeds 8009, 8390, 9155 and 9305) have not been examined.
