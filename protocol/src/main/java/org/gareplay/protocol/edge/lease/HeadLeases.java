@@ -217,6 +217,7 @@ public final class HeadLeases {
     lease.predecessorId = lease.predecessorId < 0 ? claim.replacedId() : lease.predecessorId;
     Head head = selector.appointHead(nowUs, lease, session);
     head.confirmed = true;
+    table.reportSuccession(lease, session);
     if (arriving && claim.stripedAtUs() > 0) {
       head.adopted = true;
       adoptedCount++;

@@ -65,11 +65,11 @@ final class LeaseTable {
     lease.head = head;
     heads.add(head);
     counters.increment("head_appointments");
-    reportSuccession(lease, session);
     host.onHeadAppointed(session.phoneId);
     return head;
   }
 
+  /** Reports whom a head replaces. Until it confirms, it may have taken over another lease. */
   void reportSuccession(Lease lease, Session session) {
     if (lease.predecessorServed) {
       host.onHeadReplaced(session.phoneId, lease.predecessorId);

@@ -287,6 +287,8 @@ final class LeaseWatcher {
     // Ranks choose different leases, in case they miss each other's announcements.
     LeaseView.Lease lease = overdue.get(rank % overdue.size());
     lease.holderId = sender.getPhoneId();
+    lease.renewedAtUs = nowUs;
+    lease.reportedAtUs = Times.NEVER_US;
     repeatCount = 2;
     sendReport(0, false);
     return new Takeover(view.leases.indexOf(lease), lease.heardHolderId, acknowledged);
