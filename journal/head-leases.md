@@ -1,0 +1,103 @@
+# Head leases: detection by radio and by the edge
+
+## Problem
+
+Timeouts were absolute. A new head had 160 ms to answer, so at a steady 100 ms of tower delay one cluster
+played 8 % in full and removed 742 healthy heads. RFC 6298 estimators alone (`13ba98d`) restored
+`full_share` 1 from 20 to 410 ms. They cannot keep the failover promise: the edge needs a detection and a
+round trip, and a radio fault needs a probe on top. This replaces the design of
+[head selection](head-selection.md), which had rejected radio detection for its airtime.
+
+## Each detector alone
+
+One cluster of 40 phones with 30 % loss; three heads fail together, three times; one seed. Failover in ms,
+median and maximum. The other detector was disabled by an early return in `LeaseMonitor.findFault` or
+`LeaseWatcher.sendReports`.
+
+| Fault | Tower delay | Edge alone | Radio alone | Both |
+|---|---|---|---|---|
+| Crash | 20-40 | 205, 236 | 800, 854 | 205, 220 |
+| | 100-300 | 555, 637 | 807, 877 | 557, 604 |
+| | 390-410 | 589, 676 | 797, 854 | 568, 661 |
+| No transmitter | 20-40 | 497, 516 | 804, 860 | 495, 521 |
+| | 100-300 | 972, **1,101** | 803, 829 | 800, 858 |
+| | 390-410 | **1,255, 1,547** | 801, 873 | 794, 917 |
+| No receiver | 20-40 | 992, **1,024** | 801, 893 | 801, 893 |
+| | 100-300 | **1,421, 1,511** | 825, **1,408** | 821, **1,408** |
+| | 390-410 | **1,733, 1,763** | 822, **1,003** | 831, **1,003** |
+
+The radio's two misses were defects: a standby forgot its own takeover when the old head reported again,
+and the edge named another predecessor for it. After the fixes, four seeds gave at most 910 ms at 400 ms.
+At 100-300 ms one of four seeds still takes 1,009 ms; why its standbys wait was not found.
+
+The radio alone keeps the promise but not the video: the edge learns of a crash a second later, and
+`full_share` fell to 0.77 at 100-300 ms and 0.44 at 400 ms, against 1. So both stay. The edge alone is fast
+for crashes at 400 ms only because the emulator drops a crashed phone's messages in flight.
+
+A head that withholds video is found by the edge only: after 0.8 to 1.1 s at 20-40 ms, 1.9 s at 100-300 ms
+and 2.5 s at 400 ms.
+
+## Choices
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Ask only for an overdue head | Radio heartbeats | 250 heads in range at 20 per second take 32 % of the air (arithmetic). |
+| A flat lease of 790 ms | A multiple of the cycle | The edge is the fast path. A late lease makes fewer needless takeovers under 200 ms bursts. |
+| Queries double as proof of a standby's radio | The edge's radio check | The check cost a round trip and was too expensive for the bowl. It covered 24 members; now only the 10 standbys are proved. |
+| Silence is measured up to the cluster's newest message | Up to the present | A delay step or a pause of the edge expires nothing. If all heads and standbys die, the edge must poll members to notice. |
+| Static shares per block | Edges exchange their counts | Needs no message that a stale or crashed edge would fail to send. Not built. |
+
+## What went wrong
+
+- **Lease reports outnumbered data frames** in the 20 MHz bowl: every peer that missed one turn asked, and up
+  to ten answered a repeated query. With three asking and three answering, control airtime in a bowl of
+  6,000 phones fell from 0.060 to 0.046.
+- **Ranks all chose the lease that expired first,** and missed each other's announcements under send jitter.
+  They now choose by rank among all overdue leases.
+- **A takeover from a head without a receiver was not learned,** because that head still renewed its lease
+  with data frames. An assignment that predated the takeover also erased it.
+- **Comparing a head's lag with its best peer** removed 260 to 340 healthy heads on `starved-tower.json`.
+  Comparing with the worst peer, and owing nothing behind a queue, left 4 to 60. The rest were takeovers: a
+  message of five symbols took longer than a lease, so queued links now get one symbol per message.
+- **Phones alternated between edges** on a congested link. A queued answer from the new edge moved the
+  "answered up to" time backwards, which made the old edge's queued answers look newer.
+- **Stripes that a head reported as sent after its transmitter had failed** were not sent again, and phones
+  skipped a segment of `spent-tower-budget.json`. Progress now counts once a peer hears the head again.
+- **Recoding only live generations** left a standby with nothing to send on a slow tower, where its clock
+  bounds end a segment early. It recodes what it received in the last 4 s.
+
+## Scenarios
+
+| Scenario | Seeds | Result |
+|---|---|---|
+| `cluster.json`, 200 and 400 ms | 3 each | `full_share` 1, 1.04 to 1.08 copies, no false takeover |
+| `slow-tower.json` | 15 | `full_share` at least 0.9995, failover up to 951 ms, up to 1.25 copies, no false takeover |
+| `head-churn.json` | 4 | Median failover 203 to 221 ms |
+| `mute-heads-then-edge.json` | 14 | Failover up to 904 ms; two seeds degrade one segment |
+| `congested-edge-crash.json`, first 42 s | 8 | No collapse; failover up to 955 ms on seven. Seed 9207 has one miss, not traced. |
+| `radio-blackout.json`, limit declared 30 % too high, first 38 s | 6 | No collapse, no violation |
+
+## The envelope
+
+Seeds with ladders and 2 s segments, cut to 29 s, which keeps all faults. Each batch was unseen.
+
+| State | Seeds | Broke failover | Collapsed |
+|---|---|---|---|
+| First version (one rendition, 54 s) | 115 | 21 | 0 |
+| `ee6e864` | 280 | 31 | 0 |
+| `1a21164` | 269 | 24 | 0 |
+| `e8ade59`, with fewer lease reports | 189 | 26 | 0 |
+
+The target of 5 in 1,000 is **not met**. A seed of several hundred blocks has up to 500 failovers, and fails
+by one. The rise in the last row may be chance, or the price of fewer queries; it was not isolated. Not every
+miss was traced. Those that were, and remain, are of these kinds:
+
+| Kind | Examples | Could a protocol meet it? |
+|---|---|---|
+| More lost heads than spare phones. Every vacancy's clock runs until the one candidate starts, and resumes when another returns. | 289, 1115, 2040, 2067, 3024 | Only with a faster first failover; not at 800 ms |
+| No video exists or reaches the head, but the clock runs: a camera cut from the origin, shed layers | 1028, 1275, 2072, 2075 | Not without sending useless frames |
+| A standby that took over needlessly, under long bursts, is hit by the fault or appointed within a second. The vacancy is then never counted as filled, although the cluster has all its heads. | 1071, 2020, 3033, 3043 | Fewer needless takeovers would help. |
+| The only standby does not hear the head, so the edge must act over a slow or stalled link. | 2048, 4156, 4176 | In part |
+| A second fault, often of the edge, within the same second | 37, 1199, 3081, 4197 | In part |
+
+The code is longer than what it replaces, 2,750 lines against 1,900, with 28 named constants against 60.
