@@ -33,7 +33,7 @@ final class CapacityFilter {
       minima.removeLast();
     }
     minima.addLast(new Sample(nowUs, sampleKbps));
-    // The first samples of a plan show its start, when clocks and heads are still settling.
+    // The first samples show clocks, heads and a plan that are still settling.
     long holdUs = Math.min(HOLD_US, (nowUs - startedAtUs) / 4);
     while (nowUs - minima.getFirst().timeUs > holdUs) {
       minima.removeFirst();

@@ -22,7 +22,8 @@ final class LoadLimit {
    */
   private static final double MAX_UNREACHED_MISSED_SHARE = 0.03;
 
-  private static final double MAX_COST_FACTOR = 2;
+  /** Fewer collisions raise the measured capacity by less than this; more is another channel. */
+  private static final double MAX_LOAD_EFFECT = 2.5;
 
   /** Half of the 1 % of misses at which a venue counts as not served. */
   private static final double MAX_MISSED_SHARE = 0.005;
@@ -38,6 +39,9 @@ final class LoadLimit {
   private long loweredAtUs;
   private long updatedAtUs;
   private long servedAtUs;
+  private long limitedAtUs = Times.NEVER_US;
+  private double limitKbps;
+  private double failedCapacityKbps;
   private long raisedAtUs = Times.NEVER_US;
 
   /** Creates a limit that starts at {@code nowUs}. */
@@ -47,19 +51,16 @@ final class LoadLimit {
     servedAtUs = nowUs;
   }
 
-  /** Returns how much more airtime a bit of video takes than the measured delivery implies. */
-  double getCostFactor() {
-    return Math.min(MAX_COST_FACTOR, MAX_SHARE / share);
-  }
-
   /** Returns whether a higher load, with its collisions, may explain a fall in delivery. */
   boolean isRecentlyRaised(long nowUs) {
     return nowUs - raisedAtUs < HOLDOFF_US;
   }
 
-  /** Forgets the loads that failed on a worse channel. */
-  void resetShare() {
-    share = MAX_SHARE;
+  /**
+   * Forgets the loads that failed, unless a lower load, with fewer collisions, explains the rise.
+   */
+  void onDeliveryRise(long nowUs) {
+    share = nowUs - limitedAtUs > HOLDOFF_US ? MAX_SHARE : share;
   }
 
   double getShare() {
@@ -77,8 +78,16 @@ final class LoadLimit {
       servedAtUs = nowUs;
     } else if (nowUs - loweredAtUs > HOLDOFF_US
         && (relayedKbps > HIGH_LOAD_SHARE * capacityKbps || nowUs - servedAtUs > HOLDOFF_US / 2)) {
-      share = Math.min(share, STEP_FACTOR * relayedKbps / capacityKbps);
+      limitKbps = STEP_FACTOR * relayedKbps;
+      failedCapacityKbps = capacityKbps;
+      limitedAtUs = nowUs;
       loweredAtUs = nowUs;
+    }
+    if (capacityKbps > MAX_LOAD_EFFECT * failedCapacityKbps) {
+      share = MAX_SHARE;
+    } else if (nowUs - limitedAtUs < HOLDOFF_US) {
+      // Capacity seems to rise as the load falls, which must not bring the failed load back.
+      share = Math.min(share, limitKbps / capacityKbps);
     }
     updatedAtUs = nowUs;
   }

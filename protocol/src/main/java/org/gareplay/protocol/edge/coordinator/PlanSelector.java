@@ -32,6 +32,9 @@ final class PlanSelector {
   /** The most that a cluster downloads of the top renditions to fill its slot. */
   private static final double MAX_TOWER_COPIES = 0.15;
 
+  /** Where the top renditions need more than this multiple of the capacity, video comes first. */
+  private static final double MAX_DEMAND = 2.5;
+
   /** A plan that promises or delivers less gain than this is not worth a change. */
   private static final double MIN_GAIN = 1.05;
 
@@ -55,6 +58,11 @@ final class PlanSelector {
   private final Map<AirtimePlan, Long> rejectedAtUsByPlan = new HashMap<>();
   private long changedAtUs = Times.FOREVER_US;
   private long constrainedSinceUs = Times.FOREVER_US;
+
+  /** Grows with each trial that loses, because each one disturbs the video. */
+  private long trialIntervalUs = SETTLING_US;
+
+  private long nextTrialUs = Times.NEVER_US;
   private boolean everSufficed;
   private boolean rateSuggested;
   private long reuseRejectedAtUs = Times.NEVER_US;
@@ -101,7 +109,8 @@ final class PlanSelector {
     constrainedSinceUs =
         demand > TRIAL_DEMAND ? Math.min(constrainedSinceUs, nowUs) : Times.FOREVER_US;
     // Trials would hinder the renditions in following a disturbance that passes.
-    boolean constrained = nowUs - constrainedSinceUs >= (everSufficed ? PASSING_US : 0);
+    boolean constrained =
+        nowUs - constrainedSinceUs >= (everSufficed ? PASSING_US : 0) && nowUs >= nextTrialUs;
     everSufficed |=
         changedAtUs != Times.FOREVER_US
             && nowUs - changedAtUs > SETTLING_US
@@ -124,12 +133,14 @@ final class PlanSelector {
       reuseRejectedAtUs = plan.slotCount() == previous.slotCount() ? reuseRejectedAtUs : nowUs;
       previousPlan = null;
       changedAtUs = nowUs;
+      trialIntervalUs = Math.min(REJECTION_US, 3 * trialIntervalUs);
+      nextTrialUs = nowUs + trialIntervalUs;
       return previous;
     }
     rejectedAtUsByPlan.values().removeIf(rejectedAtUs -> nowUs - rejectedAtUs > REJECTION_US);
     AirtimePlan next =
         constrained && nowUs - reuseRejectedAtUs > REJECTION_US
-            ? suggestReuse(plan, delivery, topKbps)
+            ? suggestReuse(plan, delivery, topKbps, demand)
             : plan;
     next =
         next.equals(plan) && !plan.spatialReuse()
@@ -153,8 +164,13 @@ final class PlanSelector {
    * Phones that hear few of the slots need a shorter cycle; heads that keep deferring, a longer
    * one.
    */
-  private AirtimePlan suggestReuse(AirtimePlan plan, Delivery delivery, double topKbps) {
+  private AirtimePlan suggestReuse(
+      AirtimePlan plan, Delivery delivery, double topKbps, double demand) {
     int slotCount = plan.slotCount();
+    double minSlotCount =
+        Math.min(
+            plan.getChannelKbps(radio) / (MAX_TOWER_COPIES * topKbps),
+            slotCount * MAX_DEMAND / demand);
     if (delivery.medianShare() < MIN_REUSE_SHARE
         && plan.rate().compareTo(AirtimePlan.BASE_RATE) <= 0) {
       slotCount =
@@ -162,9 +178,7 @@ final class PlanSelector {
               slotCount,
               (int)
                   Math.ceil(
-                      Math.max(
-                          plan.getChannelKbps(radio) / (MAX_TOWER_COPIES * topKbps),
-                          slotCount * delivery.medianShare() / REUSE_SHARE)));
+                      Math.max(minSlotCount, slotCount * delivery.medianShare() / REUSE_SHARE)));
     } else if (TRIAL_GAIN * delivery.usableShare() < 1 && delivery.medianShare() > REUSE_SHARE) {
       slotCount =
           (int) Math.min(blockCount, Math.ceil(TRIAL_GAIN * slotCount / delivery.usableShare()));

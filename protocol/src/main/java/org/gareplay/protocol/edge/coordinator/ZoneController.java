@@ -61,8 +61,8 @@ final class ZoneController {
   private final RadioProfile radio;
   private final Occupancy occupancy;
   private final PlanSelector selector;
-  private CapacityFilter capacity;
-  private LoadLimit loadLimit;
+  private final CapacityFilter capacity;
+  private final LoadLimit loadLimit;
   private AirtimePlan plan;
 
   /** The latest measurement or prediction; it outlasts an outage. */
@@ -171,7 +171,7 @@ final class ZoneController {
       lasting = measured.scaleShares(change);
       measuredFromUs = nowUs - UplinkMessage.DeliveryReport.EPOCH_US * 3;
       if (change > 1) {
-        loadLimit.resetShare();
+        loadLimit.onDeliveryRise(nowUs);
       } else if (!loadLimit.isRecentlyRaised(nowUs)) {
         capacity.addSample(
             nowUs, Math.max(DRAINING_SHARE, change * change) * getRadioKbps(lasting));
@@ -188,7 +188,6 @@ final class ZoneController {
       }
       plan = selected;
       measuredFromUs = nowUs + PLAN_CHANGE_US;
-      capacity = new CapacityFilter(nowUs, 0);
     }
   }
 
@@ -226,7 +225,7 @@ final class ZoneController {
       boolean replaying) {
     Bitrates rates = live.rates();
     double kbps = Math.max(1, rates.kbps() + (Protection.KEY_LAYER_FACTOR - 1) * rates.keyKbps());
-    double needed = loadLimit.getCostFactor() * REDUNDANCY_FACTOR / delivery.proactiveShare();
+    double needed = REDUNDANCY_FACTOR / delivery.proactiveShare();
     // Frames beyond the airtime would expire unsent, and then be measured as further loss.
     double redundancy =
         Math.max(
@@ -252,8 +251,7 @@ final class ZoneController {
     double supplyRatio =
         plan.spatialReuse()
             ? redundancy
-            : Math.min(
-                redundancy, loadLimit.getCostFactor() * OVERHEARD_SURPLUS / delivery.highShare());
+            : Math.min(redundancy, OVERHEARD_SURPLUS / delivery.highShare());
     return new Protection(
         redundancy,
         marginFactor,

@@ -21,6 +21,7 @@ public final class DeliveryMeter {
   private final EdgeSelector edge;
   private final EpochCounter received = new EpochCounter();
   private int reportedMissedCount;
+  private long heardAtUs = Times.NEVER_US;
   private long reportDueUs = Times.FOREVER_US;
 
   public DeliveryMeter(
@@ -31,8 +32,19 @@ public final class DeliveryMeter {
     this.edge = edge;
   }
 
-  /** Counts a frame that the phone has received or, as a head, sent. */
-  public void countFrame(long receivedAtUs) {
+  /** Counts a head's own frame, unless it hears no other: an outage is no measure of capacity. */
+  public void countSentFrame() {
+    if (timer.getNowUs() - heardAtUs < MAX_INTERVAL_US / 3) {
+      countFrame(timer.getNowUs());
+    }
+  }
+
+  public void countReceivedFrame(long receivedAtUs) {
+    heardAtUs = receivedAtUs;
+    countFrame(receivedAtUs);
+  }
+
+  private void countFrame(long receivedAtUs) {
     received.countFrame(clock.getTimeUs(receivedAtUs));
     if (reportDueUs == Times.FOREVER_US) {
       reportDueUs =

@@ -116,6 +116,11 @@ public final class Ladder {
     }
   }
 
+  /** Returns whether no head has been idle for the longest wait of a step. */
+  public boolean areHeadsBacklogged() {
+    return !heads.isIdleAfter(timer.getNowUs() - getMaxWaitUs());
+  }
+
   /** Members are asked if heads do not reach this phone, or have airtime and still do not help. */
   boolean needsMembers(Need need) {
     return !heads.isCovering()

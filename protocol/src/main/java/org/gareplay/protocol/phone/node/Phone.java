@@ -251,7 +251,7 @@ public final class Phone implements PhoneNode {
     timeRelay.onFrame(frame, receivedAtUs);
     if (frame.body() instanceof FrameBody.Data data) {
       if (data.proactive()) {
-        deliveryMeter.countFrame(receivedAtUs);
+        deliveryMeter.countReceivedFrame(receivedAtUs);
       }
       onDataFrame(frame, data, snrDb);
     } else {

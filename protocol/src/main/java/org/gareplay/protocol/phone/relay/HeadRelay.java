@@ -82,7 +82,7 @@ public final class HeadRelay {
         () -> {
           if (active) {
             sentFrames.countFrame(clock.getTimeUs(timer.getNowUs()));
-            deliveryMeter.countFrame(timer.getNowUs());
+            deliveryMeter.countSentFrame();
           }
           return active;
         });

@@ -41,6 +41,9 @@ public final class MemberRelay {
   /** Members send in bursts of about one head's turn, and take four silent turns as idle air. */
   private static final long BURST_US = 1500;
 
+  /** Backlogged heads need the airtime for all phones; a requester is one, and may be false. */
+  private static final int BACKLOG_SPACING = 16;
+
   /** A named member advertises what it completes for this long: more than one generation lasts. */
   private static final long SERVICE_TIMEOUT_US = 1_500_000;
 
@@ -304,7 +307,7 @@ public final class MemberRelay {
     // A member takes at most a quarter of the airtime beside heads, and half beside members.
     int spacing =
         timer.getNowUs() - headHeardAtUs < 4 * BURST_US
-            ? 4
+            ? (ladder.areHeadsBacklogged() ? BACKLOG_SPACING : 4)
             : timer.getNowUs() - channelBusyAtUs < 4 * BURST_US ? 2 : 1;
     burstDueUs = timer.getNowUs() + Math.max(spacing * durationUs, BURST_US / 2);
     timer.scheduleTimer(burstDueUs);
