@@ -87,8 +87,8 @@ final class CameraOptions {
   @Option(
       names = "--segment-ms",
       paramLabel = "MS",
-      defaultValue = "2000",
-      description = "Segment duration: 100, 200, 400, 500, 1000 or 2000 (default: 2000).")
+      defaultValue = "200",
+      description = "Segment duration: 100, 200, 400, 500, 1000 or 2000 (default: 200).")
   private int segmentMs;
 
   @Option(

@@ -44,8 +44,9 @@ public final class DemoCommand implements Callable<Integer> {
       """
       {"layout": [{"shape": "disc", "radius_m": 12.5, "phones": 100}],
        "streams": [{"name": "main", "mbps": 4, "renditions_mbps": [3.2, 2.4, 1.6, 0.8, 0.4],
-                    "audience": 0.8},
-                   {"name": "goal", "mbps": 1.5, "renditions_mbps": [0.8, 0.4], "audience": 0.2}]}
+                    "segment_ms": 200, "audience": 0.8},
+                   {"name": "goal", "mbps": 1.5, "renditions_mbps": [0.8, 0.4],
+                    "segment_ms": 200, "audience": 0.2}]}
       """;
 
   private static final int FULL_SIZE_CORE_COUNT = 4;
