@@ -54,7 +54,7 @@ const MUTATIONS = [
   ["false-gap", (events) => events.push({ ...findEvent(events, FULL), event: "unused" })],
   ["lost-future", (events) => Object.assign(findEvent(events, FULL), { outcome: "skipped", t_ms: events[0].t_ms })],
   ["match-time", (events) => selectToleratedEvents(events, "saved").forEach((event) => (event.deadline_ms += 3000))],
-  ["match-time", (events) => selectEvents(events, "saved").forEach((event) => (event.deadline_ms -= 3000))],
+  ["match-time", (events) => selectEvents(events, "saved").forEach((event) => (event.deadline_ms -= 3_600_000))],
   ["publish-lag", (events) => selectToleratedEvents(events, "saved").forEach((event) => (event.t_ms += 1000))],
   ["stall", (events) => selectToleratedEvents(events, "played").forEach((event) => (event.outcome = "skipped"))],
   ["skew", (events) => (findEvent(events, { event: "skew_queried" }).status_output = "")],

@@ -58,9 +58,9 @@ export function listClipSegments(segments, first, last) {
   return candidates.slice(candidates.findLastIndex(({ key_frame }, index) => key_frame && index <= firstIndex));
 }
 
-/** Returns whether `play` may follow `previous` although its segment has no key frame. */
-export function hasReferenceFrames(play, previous) {
-  return hasMotion(previous) && previous.segment === play.segment - 1 && previous.rendition === play.rendition;
+/** Returns whether `play`, whose segment depends on segment `predecessor`, may follow the outcome `previous`. */
+export function hasReferenceFrames(play, predecessor, previous) {
+  return hasMotion(previous) && previous.segment === predecessor && previous.rendition === play.rendition;
 }
 
 /**

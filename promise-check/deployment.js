@@ -15,9 +15,17 @@ const productHome = process.env.PRODUCT_HOME;
 const gareplay = `${productHome}/bin/gareplay`;
 
 export const events = [];
+const eventsByType = new Map();
+
+/** Returns the recorded events of `type` without a scan, which would delay the timestamps of later ones. */
+export function getEvents(type) {
+  if (!eventsByType.has(type)) eventsByType.set(type, []);
+  return eventsByType.get(type);
+}
 
 export function recordEvent(event, fields) {
   events.push({ event, t_ms: Date.now(), ...fields });
+  getEvents(events.at(-1).event).push(events.at(-1));
   appendFileSync("record.jsonl", `${JSON.stringify(events.at(-1))}\n`);
 }
 

@@ -128,7 +128,7 @@ function* checkPlayout(events, scenario) {
       yield ["order", `${getDeliveryKey(event)} follows segment ${previous.segment}`];
     }
     const capture = captures.get(getSegmentKey(event));
-    if (hasMotion(event) && capture?.key_frame === false && !hasReferenceFrames(event, previous)) {
+    if (hasMotion(event) && capture?.key_frame === false && !hasReferenceFrames(event, event.segment - 1, previous)) {
       yield ["reference", `${getDeliveryKey(event)} played without its reference frames`];
     }
     lastPlays.set(event.phone, event);

@@ -20,6 +20,7 @@ const PLAYOUT_DELAY_MS = 2000;
 const WARMUP_MS = 6000;
 /** A publisher is served through a follower within this time. */
 const REROUTE_LIMIT_MS = 1000;
+const OFFSET_WINDOW_MS = 20_000;
 const CAMERA_RETURN_LIMIT_MS = 5000;
 /** The documents promise no duration for these, so the values are this checker's own. */
 const WITHDRAWAL_TIMEOUT_MS = 20_000;
@@ -45,15 +46,23 @@ function* checkCompletion(events) {
   for (const { node, cause } of selectEvents(events, "failed")) yield ["failure", `${node}: ${cause}`];
 }
 
+/** Returns the host's time of an acknowledgement minus the match time of that publication. */
+function getAcknowledgementLagMs({ t_ms, deadline_ms }) {
+  return t_ms - (deadline_ms - PLAYOUT_DELAY_MS);
+}
+
 /**
- * Returns a function that converts match time to the host's clock. The two are equal until all servers
- * restart; the offset after that follows from the fastest of the last acknowledgements.
+ * Returns a function that converts match time to the host's clock, by the fastest acknowledgement that follows
+ * within OFFSET_WINDOW_MS. Match time starts equal to that clock, and jumps forward when all servers restart.
  */
 function createTimeConverter(events) {
-  const stoppedMs = findEvent(events, { event: "servers_stopped" }).t_ms ?? Infinity;
-  const saved = selectEvents(events, "saved").filter(({ t_ms }) => t_ms > stoppedMs);
-  const offsetMs = Math.max(...saved.slice(-8).map(({ t_ms, deadline_ms }) => deadline_ms - PLAYOUT_DELAY_MS - t_ms));
-  return (matchMs) => (saved.length && matchMs - offsetMs >= stoppedMs ? matchMs - offsetMs : matchMs);
+  const saved = selectEvents(events, "saved");
+  return (matchMs) => {
+    const isNear = ({ deadline_ms }) => deadline_ms >= matchMs && deadline_ms <= matchMs + OFFSET_WINDOW_MS;
+    const near = saved.filter(isNear);
+    const samples = near.length ? near : saved.filter(({ deadline_ms }) => deadline_ms < matchMs).slice(-8);
+    return matchMs + Math.min(...samples.map(getAcknowledgementLagMs));
+  };
 }
 
 /** Lists the stream's segments in order, with their times on the host's clock. */
@@ -66,12 +75,12 @@ function listSegments(events) {
   // A killed publisher may miss an acknowledgement; then only the replicas list the segment.
   return [...new Map([...listed, ...saved])]
     .sort(([, left], [, right]) => left.segment - right.segment)
-    .map(([key, { segment, captured_at_ms, duration_ms, deadline_ms }]) => {
+    .map(([key, { segment, captured_at_ms, duration_ms, deadline_ms }], index, entries) => {
       const capturedMs = convertTime(captured_at_ms);
       const keyFrame = downloads.get(key)?.key_frame ?? true;
       if (keyFrame) groupStartMs = capturedMs - duration_ms;
       const times = { capturedMs, groupStartMs, deadlineMs: convertTime(deadline_ms), savedMs: saved.get(key)?.t_ms };
-      return { stream: "live", segment, key_frame: keyFrame, ...times };
+      return { stream: "live", segment, predecessor: entries[index - 1]?.[1].segment, key_frame: keyFrame, ...times };
     });
 }
 
@@ -110,18 +119,20 @@ function* checkSegmentDurability(events) {
     yield ["lost-segment", `${describeDelivery(event)}: status ${event.status}`];
   }
   const copies = [...groupItems(downloads, ({ node, rendition }) => `${node} rendition ${rendition}`)];
+  const manifests = indexSegments(events, "manifest");
   const describeCopy = (copy) => copy.map(({ segment, sequences }) => `${segment}:${sequences}`).join();
   for (const [name, copy] of copies) {
     if (describeCopy(copy) !== describeCopy(copies[0][1])) {
       yield ["lost-segment", `${name} has other segments or fragments than ${copies[0][0]}`];
     }
-    // Each camera process numbers its fragments consecutively, so a jump is lost or repeated video.
+    // A fragment's number is its start in the camera's milliseconds, so a jump is lost or repeated video.
     let expected = copy[0].sequences[0];
     for (const event of copy) {
-      if (![expected, copy[0].sequences[0]].includes(event.sequences[0])) {
-        yield ["continuity", `${describeDelivery(event)} starts with fragment ${event.sequences[0]}, expected ${expected}`];
+      const [sequence] = event.sequences;
+      if (sequence !== copy[0].sequences[0] && !(Math.abs(sequence - expected) <= 1)) {
+        yield ["continuity", `${describeDelivery(event)} starts with fragment ${sequence}, expected ${expected}`];
       }
-      expected = event.sequences.at(-1) + 1;
+      expected = sequence + manifests.get(getSegmentKey(event))?.duration_ms;
     }
   }
 }
@@ -138,16 +149,17 @@ function* checkCatchUp(events) {
 
 /** Requires that match time neither runs ahead of the host's clock nor falls behind it, and that skew is reported. */
 function* checkMatchTime(events) {
-  const segments = listSegments(events).filter(({ savedMs }) => savedMs);
-  const getAcknowledgementLagMs = ({ savedMs, deadlineMs }) => savedMs - (deadlineMs - PLAYOUT_DELAY_MS);
-  for (const item of segments.filter((segment) => getAcknowledgementLagMs(segment) < -DEADLINE_TOLERANCE_MS)) {
-    yield ["match-time", `segment ${item.segment} has a deadline ${-getAcknowledgementLagMs(item)} ms too late`];
+  const saved = selectEvents(events, "saved");
+  const stoppedMs = findEvent(events, { event: "servers_stopped" }).t_ms ?? Infinity;
+  for (const event of saved.filter(({ t_ms }) => t_ms < stoppedMs)) {
+    const leadMs = -getAcknowledgementLagMs(event);
+    if (leadMs > DEADLINE_TOLERANCE_MS) yield ["match-time", `${describeDelivery(event)}: ${leadMs} ms ahead`];
   }
-  const stoppedMs = findEvent(events, { event: "servers_stopped" }).t_ms;
-  const lastSegments = segments.filter(({ savedMs }) => savedMs < stoppedMs).slice(-8);
-  const { t_ms: endMs, deadline_ms: lastDeadlineMs } = findEvent(events, { event: "saved" });
-  const lagMs = Math.min(...lastSegments.map(getAcknowledgementLagMs));
-  if (lagMs > DEADLINE_TOLERANCE_MS || lastDeadlineMs < endMs) yield ["match-time", "match time fell behind"];
+  for (const { t_ms: endMs } of selectEvents(events, "tolerated", "ended")) {
+    const recent = saved.filter(({ t_ms }) => t_ms < endMs).slice(-3);
+    const lagMs = Math.min(...recent.map(getAcknowledgementLagMs));
+    if (lagMs > DEADLINE_TOLERANCE_MS) yield ["match-time", `match time was ${lagMs} ms behind at ${endMs}`];
+  }
   for (const { node, status_output: output } of selectEvents(events, "skew_queried")) {
     if (!new RegExp(`${node.replace("-", ".?")}.*clock`, "i").test(output)) {
       yield ["skew", `status did not report the clock of ${node}`];
@@ -294,7 +306,7 @@ function* checkPlayout(events) {
     if (previous?.segment >= event.segment) yield ["order", `${describeDelivery(event)} follows ${previous.segment}`];
     const item = segments.get(event.segment);
     if (!item) continue;
-    if (hasMotion(event) && !item.key_frame && !hasReferenceFrames(event, previous)) {
+    if (hasMotion(event) && !item.key_frame && !hasReferenceFrames(event, item.predecessor, previous)) {
       yield ["reference", `${describeDelivery(event)} lacks its reference frames`];
     }
     if (event.outcome === "skipped") {

@@ -12,6 +12,7 @@ import {
   cutLinks,
   edges,
   events,
+  getEvents,
   origins,
   phones,
   publisher,
@@ -70,7 +71,7 @@ async function waitForOrigin() {
 
 /** Sleeps until shortly before the next acknowledgement is due, so that a fault interrupts a commit. */
 function waitForCommit() {
-  const elapsedMs = Date.now() - events.findLast(({ event }) => event === "saved").t_ms;
+  const elapsedMs = Date.now() - getEvents("saved").at(-1).t_ms;
   return sleep(Math.max(0, SEGMENT_MS - (elapsedMs % SEGMENT_MS) - randomInt(50)));
 }
 
@@ -163,7 +164,7 @@ async function injectToleratedFaults() {
 async function interruptCamera() {
   camera.startProcess();
   cameraPublisher.startProcess();
-  await waitUntil("a segment of the network camera", () => events.some(({ event }) => event === "relayed"));
+  await waitUntil("a segment of the network camera", () => getEvents("relayed").length);
   await camera.restartProcess(4000);
   await sleep(12_000);
   await camera.pauseProcess(10_000);
@@ -174,7 +175,7 @@ async function interruptCamera() {
 
 function listPhones(head) {
   const isHead = ({ name }) =>
-    events.some(({ event, node, t_ms }) => event === "transmitted" && node === name && t_ms > Date.now() - 1000);
+    getEvents("transmitted").some(({ node, t_ms }) => node === name && t_ms > Date.now() - 1000);
   return phones.filter((phone) => phone.state === "running" && isHead(phone) === head);
 }
 

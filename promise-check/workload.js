@@ -1,8 +1,8 @@
 // The clients of the recorded run: HTTP readers and writers, and the applications on the phones.
 import { createHash, randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { findEvent, listClipSegments, selectEvents } from "./common.js";
-import { callApi, events, origins, phones, recordEvent, SEGMENT_MS } from "./deployment.js";
+import { findEvent, listClipSegments } from "./common.js";
+import { callApi, getEvents, origins, phones, recordEvent, SEGMENT_MS } from "./deployment.js";
 
 /** The default ladder of `publish`. */
 const RENDITION_COUNT = 6;
@@ -15,7 +15,7 @@ export function pickRandom(items) {
 
 /** Lists the acknowledged segment numbers in ascending order. */
 export function listSavedNumbers(beforeMs = Infinity) {
-  const saved = selectEvents(events, "saved").filter(({ t_ms }) => t_ms < beforeMs);
+  const saved = getEvents("saved").filter(({ t_ms }) => t_ms < beforeMs);
   return [...new Set(saved.map(({ segment }) => segment))].sort((left, right) => left - right);
 }
 
@@ -34,9 +34,34 @@ function listBoxes(bytes, type) {
   return boxes;
 }
 
-/** Hashes the samples of each fragment. Unlike the timestamps, a clip's preview leaves them unchanged. */
+/**
+ * Hashes the samples of an fMP4 file, as [video, audio]. Unlike their timestamps, a clip's preview leaves them
+ * unchanged. Each trun box has a data offset, and each of its entries starts with a duration and a size.
+ */
 function hashSamples(bytes) {
-  return listBoxes(bytes, "mdat").map(hashBytes);
+  const tracks = [[], []];
+  for (const moof of listBoxes(bytes, "moof")) {
+    for (const traf of listBoxes(moof.subarray(8), "traf")) {
+      const hashes = tracks[listBoxes(traf.subarray(8), "tfhd")[0].readUInt32BE(12) - 1];
+      for (const trun of listBoxes(traf.subarray(8), "trun")) {
+        const sampleCount = trun.readUInt32BE(12);
+        let offset = moof.byteOffset - bytes.byteOffset + trun.readInt32BE(16);
+        for (let index = 0; index < sampleCount; index++) {
+          const size = trun.readUInt32BE(24 + (index * (trun.length - 20)) / sampleCount);
+          hashes.push(hashBytes(bytes.subarray(offset, (offset += size))));
+        }
+      }
+    }
+  }
+  return tracks;
+}
+
+/** A preview has all video samples of `segments`, and may lack an audio sample where it aligns the tracks. */
+function isPreviewIntact(bytes, segments) {
+  const [video, audio] = hashSamples(bytes);
+  const [expectedVideo, expectedAudio] = [0, 1].map((track) => segments.flatMap(({ tracks }) => tracks[track]));
+  const missingAudio = expectedAudio.filter((hash) => !audio.includes(hash));
+  return video.length > 0 && video.join() === expectedVideo.join() && missingAudio.length <= 2;
 }
 
 /** Records one download. Only a segment that starts with a key frame has an init segment. */
@@ -46,13 +71,13 @@ async function readSegment(origin, segment, rendition, final) {
   const keyFrame = listBoxes(bytes, "moov").length > 0;
   const sequences = listBoxes(bytes, "moof").map((box) => box.readUInt32BE(20));
   recordEvent("served", { ...fields, sha256: hashBytes(bytes), key_frame: keyFrame, sequences });
-  return { segment, key_frame: keyFrame, sampleHashes: hashSamples(bytes) };
+  return { segment, key_frame: keyFrame, tracks: final && rendition === 0 && hashSamples(bytes) };
 }
 
 /** Asks for the newest segment that was saved before `origin` started, then downloads a random older one. */
 export async function readReplica(origin) {
   const sentMs = Date.now();
-  const first = listSavedNumbers(findEvent(events, { event: "started", node: origin.name }).t_ms).at(-1) ?? 0;
+  const first = listSavedNumbers(findEvent(getEvents("started"), { node: origin.name }).t_ms).at(-1) ?? 0;
   const { status, json } = await callApi(origin, `streams/live/segments?first=${first}&limit=1`);
   if (status !== 200 && status !== 404) return;
   recordEvent("listed", { node: origin.name, sent_ms: sentMs, segment: json.segments?.[0]?.segment ?? -1 });
@@ -96,7 +121,7 @@ export async function cutClip() {
 /** Makes a random phone request a random acknowledged clip, which may have been withdrawn. */
 export function requestClip() {
   const phone = pickRandom(phones.filter(({ state }) => state === "running"));
-  const cut = pickRandom(selectEvents(events, "cut").filter(({ status }) => status === 200));
+  const cut = pickRandom(getEvents("cut").filter(({ status }) => status === 200));
   if (!phone || !cut) return;
   recordEvent("requested", { node: phone.name, clip: cut.clip });
   phone.child.stdin.write(`clip ${cut.clip}\n`);
@@ -105,11 +130,12 @@ export function requestClip() {
 /** Requests each number of the last 60 s that `phone` has not received in full, and the first of each gap. */
 export function requestMissedSegments(phone) {
   const receivedSegments = new Set(
-    selectEvents(events, "played", "fetched")
+    getEvents("played")
+      .concat(getEvents("fetched"))
       .filter(({ node, stream, outcome }) => node === phone.name && stream && (outcome ?? "full") === "full")
       .map(({ segment }) => segment),
   );
-  const saved = selectEvents(events, "saved").filter(({ t_ms }) => t_ms >= Date.now() - 60_000);
+  const saved = getEvents("saved").filter(({ t_ms }) => t_ms >= Date.now() - 60_000);
   const newestSegment = listSavedNumbers().at(-1);
   for (const segment of new Set(saved.flatMap((event) => [event.segment, event.segment + 1]))) {
     if (receivedSegments.has(segment) || segment > newestSegment) continue;
@@ -141,14 +167,13 @@ export async function auditReplica(origin) {
     return downloads;
   };
   const [segments] = await Promise.all([...Array(RENDITION_COUNT).keys()].map(downloadRendition));
-  for (const { clip, first, last } of selectEvents(events, "cut")) {
+  for (const { clip, first, last } of getEvents("cut")) {
     const {
       status,
       json: { state },
     } = await callApi(origin, `clips/${clip}`);
     const preview = state === "published" ? await callApi(origin, `clips/${clip}/preview`) : undefined;
-    const expectedHashes = listClipSegments(segments, first, last).flatMap(({ sampleHashes }) => sampleHashes);
-    const intact = preview && hashSamples(preview.bytes).join() === expectedHashes.join();
-    recordEvent("audited", { node: origin.name, clip, status, state, intact });
+    const intact = preview && isPreviewIntact(preview.bytes, listClipSegments(segments, first, last));
+    recordEvent("audited", { node: origin.name, clip, status, state, intact, preview_status: preview?.status });
   }
 }
