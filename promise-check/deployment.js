@@ -66,7 +66,8 @@ class NodeProcess {
     if (disk === "old") cpSync(`${this.name}.backup`, this.name, { recursive: true });
     recordEvent("started", { node: this.name, disk });
     const [program, ...programArguments] = this.command;
-    this.child = spawn(program, programArguments, { env: this.environment, stdio: ["pipe", "pipe", this.logDescriptor] });
+    const stdio = ["pipe", "pipe", this.logDescriptor];
+    this.child = spawn(program, programArguments, { env: this.environment, stdio });
     this.state = "running";
     createInterface(this.child.stdout).on("line", (line) => {
       if (!/^\{.*\}$/.test(line)) return;

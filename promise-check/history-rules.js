@@ -28,7 +28,7 @@ function getDeliveryKey(event) {
 }
 
 function getPercentile(values, share) {
-  return values.toSorted((left, right) => left - right)[Math.ceil(share * values.length) - 1];
+  return [...values].sort((left, right) => left - right)[Math.ceil(share * values.length) - 1];
 }
 
 function listOnlineIntervals(events) {

@@ -87,7 +87,8 @@ function listSegments(events) {
 /** Maps each clip's name to its segments. */
 function indexClips(events) {
   const segments = listSegments(events);
-  return new Map(selectEvents(events, "cut").map(({ clip, first, last }) => [clip, listClipSegments(segments, first, last)]));
+  const cuts = selectEvents(events, "cut");
+  return new Map(cuts.map(({ clip, first, last }) => [clip, listClipSegments(segments, first, last)]));
 }
 
 function* checkIntegrity(events) {
@@ -174,8 +175,9 @@ function* checkToleratedFaults(events) {
   const { segment_ms: segmentMs } = findEvent(events, { event: "configured" });
   for (const { start_ms: startMs, t_ms: endMs, step } of selectEvents(events, "tolerated")) {
     const isAffected = ({ capturedMs }) => capturedMs >= startMs && capturedMs <= endMs;
-    const savedCount = segments.filter((item) => isAffected(item) && item.savedMs - item.capturedMs <= REROUTE_LIMIT_MS).length;
-    const expectedCount = Math.max(segments.filter(isAffected).length, Math.floor((endMs - startMs) / segmentMs) - 1);
+    const affected = segments.filter(isAffected);
+    const savedCount = affected.filter(({ savedMs, capturedMs }) => savedMs - capturedMs <= REROUTE_LIMIT_MS).length;
+    const expectedCount = Math.max(affected.length, Math.floor((endMs - startMs) / segmentMs) - 1);
     if (savedCount < expectedCount) {
       yield ["publish-lag", `${savedCount} of ${expectedCount} segments were saved in time during ${step}`];
     }

@@ -61,7 +61,7 @@ async function waitForOrigin() {
     );
     const leader = origins[roles.indexOf("LEADER")];
     return (
-      roles.toSorted().join() === "FOLLOWER,FOLLOWER,LEADER" && [
+      [...roles].sort().join() === "FOLLOWER,FOLLOWER,LEADER" && [
         leader,
         ...origins.filter((origin) => origin !== leader),
       ]

@@ -103,7 +103,8 @@ async function writeClip(event, origin, path, body, fields) {
 export async function cutClip() {
   const numbers = listSavedNumbers();
   const lastIndex = Math.max(0, numbers.length - 1 - randomInt(6 * SEGMENTS_PER_GROUP));
-  const range = { first: numbers[Math.max(0, lastIndex - randomInt(2 * SEGMENTS_PER_GROUP))], last: numbers[lastIndex] };
+  const firstIndex = Math.max(0, lastIndex - randomInt(2 * SEGMENTS_PER_GROUP));
+  const range = { first: numbers[firstIndex], last: numbers[lastIndex] };
   const clip = `clip-${clipCount++}`;
   const status = await writeClip(
     "cut",
