@@ -7,48 +7,59 @@ would go unnoticed. It also starts phones with an instant tower connection and c
 restart. `promise-check/` records and judges with separate code.
 
 ```sh
-promise-check/run                    # all three parts; exit code 1 after a violation
-SEED=77 promise-check/run simulate   # or processes, or emulate
+promise-check/run                        # processes, simulate and emulate; exit code 1 after a violation
+promise-check/run slice                  # the deterministic part that scripts/test runs
+SEED=77 promise-check/run old-disks:short  # one scenario in one format
 ```
 
 ## Promises and the rules that check them
 
 | Source | Promise | Rules |
 |---|---|---|
-| Integrity | Only bytes with the source's hash are played, fetched or served, and only once published. | `integrity`, `unpublished` |
-| Durability | No acknowledged segment is lost. A restarted publisher leaves no gap or duplicate in what it spooled. | `lost-segment`, `lost-capture`, `continuity` |
-| Durability, client API | A phone that returns within 60 s recovers; requests are retried until delivered. | `recovery` |
+| Integrity | Only bytes with the source's hash for that rendition are played, fetched or served, and only once published. `full` and recovery mean rendition 0. | `integrity`, `rendition`, `unpublished` |
+| Durability | No acknowledged segment is lost, in any rendition. A restarted publisher leaves no gap or duplicate in what it spooled. | `lost-segment`, `lost-capture`, `continuity` |
+| Durability, client API | A phone that returns within 60 s recovers; requests are retried until delivered. Only an unused number is reported as unused. | `recovery`, `false-gap` |
 | Playout | One outcome per segment, in order, by the deadline. | `missing-outcome`, `order`, `late-play`, `late-outcome` |
-| Failover | A replacement transmits within 1 s of the fault. | `failover` |
+| Playout | A segment without a key frame plays whole only after its predecessor did, in the same rendition; also in clips. | `reference`, `clip-order` |
+| Timeline | A skip costs no later video. A connected phone skips an unpublished segment only on schedule, while a fault has silenced the origin. | `lost-future`, `premature-skip` |
+| Match time | No wall clock moves it, it survives restarts, and skew is reported. | `match-time`, `skew`, `stall` |
+| Origin | Edges and publishers that are cut from the leader are served within 1 s. Without a fault, publication takes at most 100 ms. | `stall`, `publish-lag` |
+| Failover | A replacement sends a head's share within 1 s of the fault, or 2 s if the head withholds video. | `failover`, `head-share`, `untimed` |
 | Failover | That also holds with low batteries or a spent tower budget, and the cluster skips no segment. | `failover`, `stall` |
-| Walking | A block whose heads walk away, and a group that leaves all heads, return to full playback. | `steady-state` |
+| Walking | A block whose heads walk away, and a group that leaves all heads, return to moving video. | `steady-state` |
 | Tower | Phones never collapse it. | `tower` |
 | Robustness | A replica with an old or empty disk catches up before it answers. | `stale-read` |
-| Robustness | A fault costs only time: no process exits, playback returns to full, and a connected phone skips no unpublished segment. | `failure`, `steady-state`, `premature-skip` |
+| Robustness | A fault costs only time: no process exits, and playback returns. `publish` continues within 5 s of a network camera's return. | `failure`, `steady-state`, `reconnect` |
 | HTTP API | An acknowledged change is durable, and visible on the replica that answered. A withdrawal is final. | `lost-clip`, `read-own-write`, `withdrawn-play`, `catalogue` |
 | Results | `report.json` follows its definitions. | `report` |
 
 ## Method
 
-**Real processes.** `keygen`, three `origin`, two `edge` and a 4 Mbit/s `publish` run in a private network
-namespace. Sixteen phone processes use the public client library on loopback multicast and drop 20 % of
-their frames. HTTP clients read segments and cut and withdraw clips on random replicas, and phones
-request those clips. Meanwhile there are 50 to 60 signals:
+**Real processes.** Three `origin`, two `edge` and a `publish` with the default ladder each have a host on a private LAN,
+with TLS. Sixteen phone processes use the public client library on loopback multicast and drop 20 % of their frames.
+HTTP clients read segments and cut and withdraw clips on random replicas, and phones request those clips. The run is
+made with segments of 2,000 and of 200 ms, and has about 90 faults:
 
 - SIGKILL or SIGSTOP of the leader, a follower, two replicas or all three, timed to fall near a commit;
   of one or both edges; and of the publisher. One leader dies just after a key rotation.
-- Restarts with the same, an empty or an old disk, with and without `--restored`.
-- The same for random heads and members. Three phones return after about 59 s, as all heads die.
+- Restarts with the same, an empty or an old disk. Once, a majority returns without acknowledged data, 9 s before the
+  only replica that has it.
+- The same for random heads and members, and heads that lose their transmitter. Three phones return after about 59 s,
+  as all heads die.
+- Silent cuts between the leader and its followers, the edges or the publisher; between an edge and all replicas or
+  all phones; and between the publisher and all replicas.
+- Wall clocks that libfaketime steps by +600 s and -3 s, and a restart of all servers with clocks 1 to 2 hours slow.
+- A second `publish`, whose network camera is killed, and later goes silent with its socket open.
 
-At the end, every segment and clip is downloaded from every replica.
+At the end, every rendition of every segment, and every clip, is downloaded from every replica.
 
-**Scenarios.** Thirty-three scenarios run in `simulate`, and two in `emulate`. The checker derives
-deadlines and lost heads itself, and ignores `deadline_ms`, `head_lost` and `failover_clock`. It
-recomputes nine figures of the report.
+**Scenarios.** Forty-one scenarios run in `simulate`, each in three formats: `basic` as written, `ladder` with lower
+renditions, and `short` with those and 200 ms segments. Two also run in `emulate`. The checker derives deadlines, a
+cut's segments and lost heads itself, and ignores `deadline_ms`, `head_lost` and `failover_clock`. It compares each
+`head_started` with the radio trace, and recomputes twelve figures of the report.
 
-**The checkers can fail.** Each run corrupts a real history in 12 ways and the process record in 18, and
-fails unless the intended rule reports each one. The four scenarios with a `stall` or `steady-state` rule add one
-mutation each.
+**The checkers can fail.** Each run corrupts two real histories in 23 ways and the process record in 33, and
+fails unless the intended rule reports each one. Each scenario with a `stall` or `steady-state` rule adds one mutation.
 
 ## Findings
 

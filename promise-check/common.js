@@ -64,15 +64,12 @@ export function hasReferenceFrames(play, predecessor, previous) {
 }
 
 /**
- * Returns whether a phone had to skip a segment that was not published yet. No phone can tell a silent origin from
- * one that it does not reach, so it skips on schedule while a fault of the origin has stopped all publication.
+ * Returns whether a fault of the origin had stopped all publication before `startMs`, or did so until `endMs`.
+ * No phone can tell a silent origin from one that it does not reach, so it must then skip on schedule.
  */
-export function isForcedSkip(skipMs, capturedMs, playoutDelayMs, originFaultsMs, publicationsMs) {
-  const silenceStartMs = publicationsMs.findLast((timeMs) => timeMs < skipMs - playoutDelayMs) ?? 0;
-  return (
-    skipMs >= capturedMs + playoutDelayMs - 2 * DEADLINE_TOLERANCE_MS &&
-    originFaultsMs.some((faultMs) => faultMs <= skipMs && faultMs >= silenceStartMs - DEADLINE_TOLERANCE_MS)
-  );
+export function isOriginSilenced(startMs, endMs, originFaultsMs, publicationsMs) {
+  const lastPublicationMs = publicationsMs.findLast((timeMs) => timeMs < startMs) ?? 0;
+  return originFaultsMs.some((faultMs) => faultMs <= endMs && faultMs >= lastPublicationMs - DEADLINE_TOLERANCE_MS);
 }
 
 /** Maps each segment key to the first event of `type` for that segment. */
