@@ -64,12 +64,16 @@ export function hasReferenceFrames(play, predecessor, previous) {
 }
 
 /**
- * Returns whether a fault of the origin had stopped all publication before `startMs`, or did so until `endMs`.
+ * Returns whether a fault of the origin had stopped all publication one playout delay before `skipMs`.
  * No phone can tell a silent origin from one that it does not reach, so it must then skip on schedule.
  */
-export function isOriginSilenced(startMs, endMs, originFaultsMs, publicationsMs) {
-  const lastPublicationMs = publicationsMs.findLast((timeMs) => timeMs < startMs) ?? 0;
-  return originFaultsMs.some((faultMs) => faultMs <= endMs && faultMs >= lastPublicationMs - DEADLINE_TOLERANCE_MS);
+export function isOriginSilenced(skipMs, playoutDelayMs, originFaultsMs, publicationsMs) {
+  const silenceStartMs = skipMs - playoutDelayMs;
+  const lastPublicationMs = publicationsMs.findLast((timeMs) => timeMs < silenceStartMs) ?? 0;
+  // A timeline is up to 100 ms old at the fault, and a phone skips early by its clock's uncertainty.
+  const latestFaultMs = silenceStartMs + 100 + 2 * DEADLINE_TOLERANCE_MS;
+  const earliestFaultMs = lastPublicationMs - DEADLINE_TOLERANCE_MS;
+  return originFaultsMs.some((timeMs) => timeMs >= earliestFaultMs && timeMs <= latestFaultMs);
 }
 
 /** Maps each segment key to the first event of `type` for that segment. */

@@ -133,9 +133,7 @@ function* checkPlayout(events, scenario) {
     }
     lastPlays.set(event.phone, event);
     const publishedMs = publications.get(getSegmentKey(event))?.t_ms;
-    const isForced = () =>
-      event.t_ms >= capture?.t_ms + playoutDelayMs - 2 * DEADLINE_TOLERANCE_MS &&
-      isOriginSilenced(event.t_ms - playoutDelayMs, event.t_ms, originFaultsMs, publicationsMs);
+    const isForced = () => isOriginSilenced(event.t_ms, playoutDelayMs, originFaultsMs, publicationsMs);
     if (alwaysConnected && event.outcome === "skipped" && event.t_ms < publishedMs && !isForced()) {
       yield ["premature-skip", `${getDeliveryKey(event)} was skipped at ${event.t_ms} ms, before its publication`];
     }

@@ -313,10 +313,7 @@ function* checkPlayout(events) {
     }
     if (event.outcome === "skipped") {
       if (event.t_ms < item.capturedMs) yield ["lost-future", `${describeDelivery(event)}: skipped before its capture`];
-      // A real camera may trail its schedule by half the playout delay.
-      const isForced = () =>
-        event.t_ms >= item.capturedMs + PLAYOUT_DELAY_MS / 2 &&
-        isOriginSilenced(event.t_ms - PLAYOUT_DELAY_MS, event.t_ms, originFaultsMs, publicationsMs);
+      const isForced = () => isOriginSilenced(event.t_ms, PLAYOUT_DELAY_MS, originFaultsMs, publicationsMs);
       if (event.t_ms < item.deadlineMs - PLAYOUT_DELAY_MS && !isForced()) {
         yield ["premature-skip", `${describeDelivery(event)}: skipped before its publication`];
       }
