@@ -100,4 +100,9 @@ miss was traced. Those that were, and remain, are of these kinds:
 | The only standby does not hear the head, so the edge must act over a slow or stalled link. | 2048, 4156, 4176 | In part |
 | A second fault, often of the edge, within the same second | 37, 1199, 3081, 4197 | In part |
 
-The code is longer than what it replaces, 2,750 lines against 1,900, with 28 named constants against 60.
+**Open, on real processes.** With 16 phones on a host loaded to 2.3 tasks per core, 6 of 18 head faults took
+1.1 to 3.0 s at `e8ade59`, against at most 281 ms at `6b7445c`. The same faults take at most 590 ms in
+simulation. The cause was not found. Untested suspects: a resumed phone inflates its round-trip estimate, and
+each late timer of the edge restarts all timeouts.
+
+The code is longer than what it replaces, 2,800 lines against 1,900, with 28 named constants against 60.
