@@ -31,6 +31,8 @@ Variants of the page played the same 200 ms segments side by side in headless Ch
 
 The longest wait lets one spike cost a minute of delay. A late segment also delays those behind it, so these do not count as waits; nor do skips, which no buffer would have saved.
 
+Two faults of that rule appeared on real processes. Waits were measured against the lowest offset of the whole minute, so a camera's start-up backlog counted as jitter and kept the page 2 to 5 s behind. And 15 s of interference kept it 2 s behind for a minute afterwards. A wait is now measured against earlier arrivals only, and the worst *incident*, not the worst segment, is left out once it has ended. With the final rule and thresholds, seeds 2 and 3 below gave 776 and 790 ms without a stall, and the run with spikes 862 ms with three.
+
 ## Holding
 
 The last row above suggested that holds are useless. A 170 s run with spikes showed otherwise: five underflows froze the picture for up to 950 ms, against 368 ms with holds. Our wrong guess was the threshold. We started at 140 ms of buffer, but Chromium did not underflow at 70 ms, and an early hold turns a slightly late segment into a stall.
@@ -44,3 +46,30 @@ The last row above suggested that holds are useless. A 170 s run with spikes sho
 | 100 + 50 | 775 | 823, 167 | 4, 366 |
 
 We chose 80 + 70. Phones with larger audio buffers may need more; none was measured.
+
+## Result
+
+A 640x360 camera at 1.1 Mbit/s, one origin, two edges and three phones on loopback multicast, at commit 16893dd. MediaMTX is unicast on loopback. Three alternating rounds of 40 s, on 32 shared AMD EPYC cores at a load average of 42 to 116; every measured process ran at nice -15. At normal priority and a load of 86 to 211, all systems stalled and had a p99 of seconds, except one WebRTC run.
+
+| System | Median of each run (ms) | Worst p99 | Stalls |
+|---|---|---|---|
+| Commit 6b7445c | 4,405, 4,410, 4,400 | 4,457 | 0 |
+| The page, 2 s segments | 2,393, 2,282, 2,263 | 2,460 | 0 |
+| **The page, 200 ms segments** | 497, 499, 447 | 532 | 0 |
+| Our HLS parts, hls.js defaults | 1,929, 1,027, 1,154 | 1,930 | 0 |
+| Our HLS parts, hls.js held 0.4 s behind | 497, 444, 471 | 763 | 7, 0, 0 |
+| MediaMTX LL-HLS, hls.js defaults | 1,260, 2,072, 1,092 | 2,073 | 0 |
+| MediaMTX LL-HLS, hls.js held 0.4 s behind | 477, 455, 442 | 589 | 0 |
+| MediaMTX WebRTC | 116, 126, 119 | 232 | 0 |
+
+The player alone gains 2.1 s, and short segments another 1.8 s. On a perfect link, a well-chosen fixed delay on hls.js is as fast as the page; the page needs no such choice.
+
+`benchmarks/run screen-delay` (720p with six renditions, 100 phones on the emulated channel, 60 s) at commit 56547ab, nice -15, load 25 to 57:
+
+| Segments | Median of each run (ms) | p99 | Stalls |
+|---|---|---|---|
+| 200 ms | 819, 720, 921 | 837, 2,352, 2,423 | 0 |
+| 2 s | 2,661, 2,444, 2,596 | 2,745, 2,512, 3,313 | 0 |
+
+With 200 ms segments this misses the targets of 0.8 s and 1.0 s in two runs of three each.
+A fourth run, at a load of 77, gave 2,340 ms with 11 stalls, and was catching up when it ended. We did not isolate whether the host or the relay made segments late in these runs.
