@@ -93,6 +93,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void protocolPackagesHaveNoCycles() {
+    slices().matching("org.gareplay.protocol.(**)").should().beFreeOfCycles().check(MAIN_CLASSES);
+  }
+
+  @Test
   void serverPackagesHaveNoCycles() {
     slices().matching("org.gareplay.server.(*)..").should().beFreeOfCycles().check(MAIN_CLASSES);
   }

@@ -39,7 +39,7 @@ record Delivery(
   /** Twice the relative deviation of one phone's count in a second, with long bursts of loss. */
   private static final double PHONE_NOISE = 0.6;
 
-  /** The brief's worst loss is 30 %. Under spatial reuse, about 40 % of the slots are in range. */
+  /** Assumes a loss of 30 %. Under spatial reuse, about 40 % of the slots are in range. */
   static Delivery assumeDelivery(AirtimePlan plan) {
     double share = plan.spatialReuse() ? 0.28 : 0.7;
     return new Delivery(share, share, 1.05 * share, 1.15 * share, 1.25 * share, 0.95);
