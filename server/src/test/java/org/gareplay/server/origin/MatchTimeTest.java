@@ -8,27 +8,13 @@ import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.protocol.record.Manifest;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first leader's clock shows true time, so match time must stay equal to true time. */
-class MatchTimeTest {
+class MatchTimeTest extends ShortSegmentFixture {
   private static final long STEP_US = 600_000_000;
-
-  private final VirtualCluster cluster = new VirtualCluster(3, 1, VirtualCluster.SHORT_FORMAT);
-
-  @BeforeEach
-  void publishSegments() {
-    cluster.advanceMs(3050);
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
-  }
 
   @ParameterizedTest
   @ValueSource(longs = {STEP_US, -3_000_000})

@@ -13,24 +13,10 @@ import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Renditions and short segments, from the publisher to fetches and clips. */
-class StreamFormatTest {
-  private final VirtualCluster cluster = new VirtualCluster(3, 1, SHORT_FORMAT);
-
-  @BeforeEach
-  void publishSegments() {
-    cluster.advanceMs(3050);
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
-  }
-
+class StreamFormatTest extends ShortSegmentFixture {
   @Test
   void shouldPublishAllRenditionsTogetherAndServeEach() {
     assertThat(cluster.edge.directory.findStream("live").format()).isEqualTo(SHORT_FORMAT);

@@ -12,27 +12,13 @@ import java.util.stream.LongStream;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.Timeline;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The signed timeline, the deadlines that it promises, and the paths on which it reaches edges. */
-class TimelineTest {
-  private final VirtualCluster cluster = new VirtualCluster(3, 1, VirtualCluster.SHORT_FORMAT);
-
-  @BeforeEach
-  void publishSegments() {
-    cluster.advanceMs(3050);
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
-  }
-
+class TimelineTest extends ShortSegmentFixture {
   @Test
   void shouldSignAtASteadyPaceWhileTheCameraIsSilent() {
     cluster.crashNode(PUBLISHER);

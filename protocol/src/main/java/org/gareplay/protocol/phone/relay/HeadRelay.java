@@ -34,10 +34,8 @@ public final class HeadRelay {
   private static final long OVERHEARD_DEMAND_US = 4_700_000;
 
   private final LocalTimer timer;
-  private final Locality locality;
   private final FrameSender sender;
   private final EdgeSelector edge;
-  private final SegmentCache cache;
   private final RecordStore records;
   private final SendQueue symbols;
   private final RecordQueue recordQueue = new RecordQueue();
@@ -69,10 +67,8 @@ public final class HeadRelay {
       DeliveryMeter deliveryMeter) {
     this.clock = clock;
     this.timer = timer;
-    this.locality = locality;
     this.sender = sender;
     this.edge = edge;
-    this.cache = cache;
     this.records = records;
     symbols =
         new SendQueue(
