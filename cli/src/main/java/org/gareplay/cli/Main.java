@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       DashboardCommand.class,
       SimulateCommand.class,
+      PlanCommand.class,
       CalibrateCommand.class,
       OriginCommand.class,
       PublishCommand.class,

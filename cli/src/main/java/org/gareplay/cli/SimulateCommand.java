@@ -21,8 +21,7 @@ import picocli.CommandLine.Spec;
 /** The {@code simulate} command. */
 @Command(name = "simulate", description = "Runs a scenario in virtual time.")
 final class SimulateCommand implements Callable<Integer> {
-  private static final int MAX_THREAD_COUNT = 256;
-  private static final long PROGRESS_INTERVAL_NS = 5_000_000_000L;
+  static final int MAX_THREAD_COUNT = 256;
 
   @Spec private CommandSpec spec;
   @Mixin private ScenarioOptions scenarioOptions;
@@ -61,13 +60,10 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Also writes transmissions.csv, with every frame in this time range.")
   private List<Double> traceTimesS = new ArrayList<>();
 
-  private long lastProgressNs;
-
   @Override
   public Integer call() throws IOException {
     Scenario scenario = scenarioOptions.readScenario();
-    long startNs = System.nanoTime();
-    lastProgressNs = startNs;
+    ProgressPrinter progress = new ProgressPrinter(spec.commandLine().getErr());
     SimulationOptions options =
         new SimulationOptions(
             outputDirectory,
@@ -75,7 +71,10 @@ final class SimulateCommand implements Callable<Integer> {
             payloadMode,
             phoneCsv,
             getTraceRange(),
-            timeS -> printProgress(startNs, timeS, scenario.durationS()));
+            timeS ->
+                progress.printProgress(
+                    timeS / scenario.durationS(),
+                    String.format(Locale.ROOT, "%.1f of %.0f s", timeS, scenario.durationS())));
     Report report = Simulation.runSimulation(scenario, options);
     spec.commandLine().getOut().println(report.formatSummary());
     return report.getExitCode();
@@ -102,21 +101,5 @@ final class SimulateCommand implements Callable<Integer> {
           "--trace must be FROM_S,TO_S with FROM_S < TO_S, got " + traceTimesS);
     }
     return new Range(traceTimesS.get(0), traceTimesS.get(1));
-  }
-
-  private void printProgress(long startNs, double timeS, double durationS) {
-    long nowNs = System.nanoTime();
-    if (nowNs - lastProgressNs >= PROGRESS_INTERVAL_NS) {
-      lastProgressNs = nowNs;
-      double remainingS = (nowNs - startNs) / 1e9 * (durationS - timeS) / timeS;
-      spec.commandLine()
-          .getErr()
-          .printf(
-              Locale.ROOT,
-              "simulated %.1f of %.0f s; about %.0f s remaining%n",
-              timeS,
-              durationS,
-              remainingS);
-    }
   }
 }

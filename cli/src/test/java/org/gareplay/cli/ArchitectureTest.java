@@ -28,8 +28,8 @@ class ArchitectureTest {
 
   /** The demo, the commands that run or evaluate experiments, and their options. */
   private static final String EXPERIMENT_CLASS_NAME =
-      "org\\.gareplay\\.cli\\.(demo\\.|(Batch|Experiment|RealTime|Scenario)Options|"
-          + "(Calibrate|Campaign|Check|Compare|Emulate|Host|Medium|Search|Simulate|Sweep)Command).*";
+      "org\\.gareplay\\.cli\\.(demo\\.|(Batch|Experiment|RealTime|Scenario)Options|SeatSurvey|"
+          + "(Calibrate|Campaign|Check|Compare|Emulate|Host|Medium|Plan|Search|Simulate|Sweep)Command).*";
 
   /** Sockets, files, threads, the system clock, unseeded randomness and process-wide settings. */
   private static final Pattern NONDETERMINISTIC_MEMBER =

@@ -12,13 +12,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Writes a self-contained page: a template with its style sheet, scripts and data inlined. */
-final class HtmlPage {
+public final class HtmlPage {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{\\{([a-z.-]+)}}");
 
   private HtmlPage() {}
 
   /** Replaces the placeholder {@code data} with JSON, and each other one with that resource. */
-  static void writePage(Path file, String template, JsonNode data) throws IOException {
+  public static void writePage(Path file, String template, JsonNode data) throws IOException {
     // With every '<' escaped, no string in the data can close its script element.
     String json = data.toString().replace("<", "\\u003c");
     Files.writeString(

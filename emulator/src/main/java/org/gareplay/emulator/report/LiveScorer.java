@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.DoubleStream;
@@ -26,6 +27,7 @@ final class LiveScorer implements Scorer {
   private final Map<String, OutcomeCounts> countsByStream = new TreeMap<>();
   private final Map<Long, OutcomeCounts> countsByCaptureEndUs = new TreeMap<>();
   private final Durations waits = new Durations();
+  private final Map<Integer, Double> playedMbpsSumsByCluster = new HashMap<>();
   private double playedMbpsSum;
 
   @Override
@@ -35,7 +37,7 @@ final class LiveScorer implements Scorer {
 
   @Override
   public void writeScores(long endUs, ObjectNode report) {
-    joiner.finishHistory(endUs);
+    finishHistory(endUs);
     report.put("scored_count", total.getScoredCount());
     report.put("full_share", total.getFullShare());
     report.put("motion_share", total.getMotionShare());
@@ -69,6 +71,18 @@ final class LiveScorer implements Scorer {
             percent -> percentiles.addArray().add(percent).add(waits.getPercentileMs(percent)));
   }
 
+  void finishHistory(long endUs) {
+    joiner.finishHistory(endUs);
+  }
+
+  ClusterScore getClusterScore(int cluster) {
+    OutcomeCounts counts = countsByCluster.getOrDefault(cluster, new OutcomeCounts());
+    return new ClusterScore(
+        counts.getScoredCount(),
+        playedMbpsSumsByCluster.getOrDefault(cluster, 0.0) / Math.max(1, counts.getScoredCount()),
+        Objects.requireNonNullElse(counts.getMotionShare(), 0.0));
+  }
+
   OutcomeCounts getPhoneCounts(int phone) {
     return countsByPhone.computeIfAbsent(phone, key -> new OutcomeCounts());
   }
@@ -93,9 +107,11 @@ final class LiveScorer implements Scorer {
         .addOutcome(outcome);
     if (played != null && outcome.isWhole()) {
       waits.addDuration(played.timeUs() - captured.timeUs());
-      playedMbpsSum +=
+      double playedMbps =
           Ratios.getMbps(
               captured.renditions().get(played.rendition()).byteCount(), captured.durationMs());
+      playedMbpsSum += playedMbps;
+      playedMbpsSumsByCluster.merge(scored.cluster(), playedMbps, Double::sum);
     } else {
       waits.addInfinite();
     }

@@ -1,0 +1,136 @@
+package org.gareplay.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.gareplay.emulator.plan.Ground;
+import org.gareplay.emulator.plan.Plan;
+import org.gareplay.emulator.plan.Planner;
+import org.gareplay.emulator.scenario.Limits;
+import org.gareplay.server.storage.StagedPath;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.KeyGenerator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "plan",
+    description = {
+      "Form blocks from seat coordinates, write the venue file and tickets, and simulate a match day.",
+      "Exits with 1 if no channel width meets the target."
+    })
+final class PlanCommand implements Callable<Integer> {
+  private static final List<Integer> WIDTHS_MHZ = List.of(20, 40, 80);
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      paramLabel = "SEATS",
+      description = "CSV file. Columns: x_m, y_m, z_m, and optionally stand and tier.")
+  private Path seatFile;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description = "New or empty directory.")
+  private Path outputDirectory;
+
+  @Option(
+      names = "--target-mbps",
+      paramLabel = "MBPS",
+      description = "Mean bitrate that every stand should get (default: ${DEFAULT-VALUE}).")
+  private double targetMbps = 2;
+
+  @Option(
+      names = "--sector-mbps",
+      paramLabel = "MBPS",
+      description = "Downlink capacity of each tower sector (default: ${DEFAULT-VALUE}).")
+  private double sectorMbps = 100;
+
+  @Option(
+      names = "--widths",
+      split = ",",
+      paramLabel = "MHZ",
+      defaultValue = "20,40,80",
+      description = "Channel widths to simulate (default: ${DEFAULT-VALUE}).")
+  private List<Integer> widthsMhz;
+
+  @Option(
+      names = "--sample",
+      paramLabel = "COUNT",
+      description = "Maximum number of simulated phones per block (default: ${DEFAULT-VALUE}).")
+  private int sampleSize = 10;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "COUNT",
+      description = "Thread count, which does not change the result (default: one per core).")
+  private int threadCount =
+      Math.min(Runtime.getRuntime().availableProcessors(), SimulateCommand.MAX_THREAD_COUNT);
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Planner.Options options = getOptions();
+    SeatSurvey survey = SeatSurvey.readFile(seatFile);
+    Ground ground = Ground.divideSeats(survey.seats());
+    checkRange(
+        "the phone count that --sample gives",
+        ground.countPhones(sampleSize),
+        1,
+        Limits.MAX_PHONE_COUNT);
+    Files.createDirectories(outputDirectory.toAbsolutePath().resolveSibling(""));
+    Plan plan;
+    try (StagedPath staged = StagedPath.replaceEmptyDirectory(outputDirectory)) {
+      Path directory = Files.createDirectory(staged.getPath());
+      KeyDirectory keys = new KeyDirectory(directory.resolve("keys"));
+      KeyGenerator.generateKeys(keys.path(), List.of());
+      TicketTable table = new TicketTable(keys.readTicketSecret(), ground.listBlocks().size());
+      KeyGenerator.writeSecretFile(
+          directory.resolve("tickets.csv"), survey.formatTickets(ground.listBlocks(), table));
+      ProgressPrinter progress = new ProgressPrinter(spec.commandLine().getErr());
+      plan =
+          new Planner(
+                  ground,
+                  options,
+                  directory,
+                  share -> progress.printProgress(share, Math.round(100 * share) + " %"))
+              .writePlan();
+      staged.commitContent();
+    }
+    spec.commandLine().getOut().println(plan.formatSummary());
+    spec.commandLine()
+        .getOut()
+        .println("Seat map: " + outputDirectory.resolve(Plan.PAGE_FILE_NAME));
+    return plan.meetsTarget() ? 0 : 1;
+  }
+
+  private Planner.Options getOptions() {
+    checkRange("--target-mbps", targetMbps, 0, 4);
+    checkRange("--sector-mbps", sectorMbps, 1, 1_000_000);
+    checkRange("--sample", sampleSize, 4, 1000);
+    checkRange("--threads", threadCount, 1, SimulateCommand.MAX_THREAD_COUNT);
+    if (widthsMhz.isEmpty() || !WIDTHS_MHZ.containsAll(widthsMhz)) {
+      throw new IllegalArgumentException(
+          "--widths must be among " + WIDTHS_MHZ + ", got " + widthsMhz);
+    }
+    return new Planner.Options(
+        WIDTHS_MHZ.stream().filter(widthsMhz::contains).toList(),
+        sampleSize,
+        targetMbps,
+        sectorMbps,
+        threadCount);
+  }
+
+  private static void checkRange(String name, Number value, int min, int max) {
+    if (!(value.doubleValue() >= min && value.doubleValue() <= max)) {
+      throw new IllegalArgumentException(
+          name + " must be from " + min + " to " + max + ", got " + value);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package org.gareplay.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.gareplay.emulator.plan.Seat;
+import org.gareplay.emulator.plan.SeatBlock;
+
+/** A CSV file of seat coordinates. {@code seats} has one element for each row that is not blank. */
+record SeatSurvey(Spreadsheet sheet, List<Seat> seats) {
+  private static final List<String> ADDED_COLUMNS = List.of("venue_block", "token");
+  private static final Pattern DECIMAL =
+      Pattern.compile("[-+]?([0-9]+[.,]?[0-9]*|[.,][0-9]+)([eE][-+]?[0-9]+)?");
+  private static final int MAX_NUMBER_LENGTH = 40;
+  private static final int MAX_COORDINATE_M = 100_000;
+  private static final int MAX_EXTENT_M = 2000;
+
+  static SeatSurvey readFile(Path file) throws IOException {
+    return Spreadsheet.readFile(file, "x_m", SeatSurvey::parseSeats);
+  }
+
+  /** Returns the file's content with each seat's block index and token. */
+  byte[] formatTickets(List<SeatBlock> blocks, TicketTable table) throws IOException {
+    Map<Seat, List<String>> cellsBySeat = new HashMap<>();
+    for (int block = 0; block < blocks.size(); block++) {
+      List<Seat> blockSeats = blocks.get(block).seats();
+      for (int index = 0; index < blockSeats.size(); index++) {
+        cellsBySeat.put(
+            blockSeats.get(index),
+            List.of(String.valueOf(block), table.issueTicket(block, 0, index).toToken()));
+      }
+    }
+    return sheet.formatWithColumns(ADDED_COLUMNS, seats.stream().map(cellsBySeat::get).toList());
+  }
+
+  private static SeatSurvey parseSeats(Spreadsheet sheet) {
+    sheet.checkColumns(List.of("x_m", "y_m", "z_m"), List.of("stand", "tier"), ADDED_COLUMNS);
+    List<Seat> seats = new ArrayList<>();
+    Map<List<Double>, Integer> rowNumbersByPosition = new HashMap<>();
+    sheet.forEachRow(
+        row -> {
+          Seat seat =
+              new Seat(
+                  parseCoordinate(row, "x_m"),
+                  parseCoordinate(row, "y_m"),
+                  parseCoordinate(row, "z_m"),
+                  row.getCell("stand"),
+                  row.getCell("tier"));
+          Integer earlierNumber =
+              rowNumbersByPosition.putIfAbsent(
+                  List.of(seat.xM(), seat.yM(), seat.zM()), row.number());
+          Spreadsheet.checkInput(
+              earlierNumber == null, "the same position as row " + earlierNumber);
+          seats.add(seat);
+          Seat first = seats.get(0);
+          Spreadsheet.checkInput(
+              Math.hypot(
+                      Math.hypot(seat.xM() - first.xM(), seat.yM() - first.yM()),
+                      seat.zM() - first.zM())
+                  <= MAX_EXTENT_M,
+              "more than "
+                  + MAX_EXTENT_M
+                  + " m from the first seat; coordinates must be in metres");
+        });
+    return new SeatSurvey(sheet, seats);
+  }
+
+  /** A comma is a decimal separator, like a point. */
+  private static double parseCoordinate(Spreadsheet.Row row, String column) {
+    String text = row.getCell(column);
+    double value =
+        text.length() <= MAX_NUMBER_LENGTH && DECIMAL.matcher(text).matches()
+            ? Double.parseDouble(text.replace(',', '.'))
+            : Double.NaN;
+    if (!(Math.abs(value) <= MAX_COORDINATE_M)) {
+      throw new IllegalArgumentException(
+          "%s must be a number from -%d to %d, got %s"
+              .formatted(column, MAX_COORDINATE_M, MAX_COORDINATE_M, Spreadsheet.quoteCell(text)));
+    }
+    // The addition converts -0.0 to 0.0, so that equal positions compare equal.
+    return value + 0.0;
+  }
+}

@@ -1,0 +1,133 @@
+package org.gareplay.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.scenario.ScenarioParser;
+import org.gareplay.emulator.scenario.Venue;
+import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.VenueFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlanCommandTest {
+  private static final String STAND = "</script><b>Süd";
+
+  @TempDir private Path directory;
+  private final StringWriter output = new StringWriter();
+
+  @Test
+  void twoTiers_getBlocksTicketsAndSimulatedBitrates() throws IOException {
+    assertThat(runCommand(createSeats(), "--widths=40,20")).isZero();
+    Path plan = directory.resolve("plan");
+    VenueFile venue = VenueFile.readFile(plan.resolve("venue.json"));
+    assertThat(venue.radio().widthMhz()).isEqualTo(20);
+    assertThat(venue.blocks())
+        .containsExactly(new VenueFile.Block(2.25, 2, 0), new VenueFile.Block(2.25, 2, 0));
+
+    Scenario scenario = ScenarioParser.readFile(plan.resolve("scenario.json"), List.of());
+    assertThat(scenario.drawVenue().phones())
+        .hasSize(20)
+        .extracting(Venue.Seat::zM)
+        .containsOnly(0.0, 8.0);
+    assertThat(output.toString())
+        .contains("20 MHz is the narrowest", "Simulated 20 phones for 100 seats in 2 blocks");
+    Matcher mean = Pattern.compile("40 MHz: mean ([0-9.]+)").matcher(output.toString());
+    assertThat(mean.find()).isTrue();
+    assertThat(Double.parseDouble(mean.group(1)))
+        .isCloseTo(Report.readFile(plan.resolve("40mhz")).getNumber("played_mbps"), within(0.05));
+    assertThat(Files.readString(plan.resolve("plan.html")))
+        .contains("\\u003c/script>\\u003cb>Süd, from 8 m")
+        .doesNotContain(STAND);
+
+    byte[] secret = new KeyDirectory(plan.resolve("keys")).readTicketSecret();
+    List<String> tickets = Files.readAllLines(plan.resolve("tickets.csv"));
+    assertThat(tickets.get(0)).isEqualTo("Stand;X_m;y_m;z_m;venue_block;token");
+    assertThat(tickets.stream().skip(1).map(line -> line.split(";", -1)[5]))
+        .hasSize(100)
+        .doesNotHaveDuplicates();
+    assertThat(tickets.get(51))
+        .isEqualTo(STAND + ";0,0;0;8;1;" + Ticket.issueTicket(secret, 1000, 1).toToken());
+  }
+
+  @Test
+  void insufficientTower_exitsWithCode1AndKeepsThePlan() throws IOException {
+    assertThat(runCommand(createSeats(), "--widths=20", "--sector-mbps=1")).isEqualTo(1);
+    assertThat(output.toString()).contains("no simulated width");
+    assertThat(directory.resolve("plan/plan.html")).isNotEmptyFile();
+  }
+
+  @Test
+  void nonEmptyOutputDirectory_isKept() throws IOException {
+    Path tickets = Files.createDirectory(directory.resolve("plan")).resolve("tickets.csv");
+    Files.writeString(tickets, "issued");
+    assertThat(runCommand(createSeats())).isEqualTo(2);
+    assertThat(tickets).hasContent("issued");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          x_m,y_m/0,0 | --sample=10 | row 1: expected the columns
+          x_m,y_m,z_m,token/0,0,0,a | --sample=10 | row 1: a column token exists
+          x_m,y_m,z_m | --sample=10 | the file has no seats
+          x_m,y_m,z_m/0,0,0//1,NaN,0 | --sample=10 | row 4: y_m must be a number
+          x_m,y_m,z_m/0,0 | --sample=10 | row 2: z_m must be a number
+          x_m,y_m,z_m/0,5,1,0 | --sample=10 | row 2: 4 cells
+          x_m,y_m,z_m/0,0,0/-0,0.0,0 | --sample=10 | row 3: the same position as row 2
+          x_m,y_m,z_m/0,0,0/5000,0,0 | --sample=10 | row 3: more than 2000 m
+          x_m,y_m,z_m/0,0,0 | --sample=3 | --sample must be
+          x_m,y_m,z_m/0,0,0 | --widths=30 | --widths must be
+          x_m,y_m,z_m/0,0,0 | --target-mbps=NaN | --target-mbps must be
+          """)
+  void badInput_exitsWithCode2AndWritesNothing(String rows, String option, String expectedMessage)
+      throws IOException {
+    assertThat(runCommand(rows.replace('/', '\n'), option)).isEqualTo(2);
+    assertThat(output.toString()).contains(expectedMessage);
+    assertThat(directory.resolve("plan")).doesNotExist();
+  }
+
+  /** Returns 50 seats at each of two heights, with decimal commas. */
+  private static String createSeats() {
+    StringBuilder csv = new StringBuilder("Stand;X_m;y_m;z_m\n");
+    for (int index = 0; index < 100; index++) {
+      csv.append(
+          String.format(
+              Locale.GERMANY,
+              "%s;%.1f;%d;%d\n",
+              STAND,
+              index % 10 * 0.5,
+              index / 10 % 5,
+              index / 50 * 8));
+    }
+    return csv.toString();
+  }
+
+  private int runCommand(String seats, String... options) throws IOException {
+    Path seatFile = Files.writeString(directory.resolve("seats.csv"), seats);
+    Stream<String> arguments =
+        Stream.of("plan", seatFile.toString(), "--out=" + directory.resolve("plan"), "--threads=2");
+    PrintWriter writer = new PrintWriter(output, true);
+    return Main.createCommandLine()
+        .setOut(writer)
+        .setErr(writer)
+        .execute(Stream.concat(arguments, Stream.of(options)).toArray(String[]::new));
+  }
+}

@@ -1,0 +1,96 @@
+package org.gareplay.emulator.plan;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.emulator.tower.Tower;
+import org.gareplay.protocol.venue.VenueMap;
+import org.gareplay.server.transport.VenueFile;
+
+/** A ground's seat blocks, grouped by tower sector. Blocks are numbered sector by sector. */
+public record Ground(List<List<SeatBlock>> sectors) {
+  private static final int BLOCK_SEAT_COUNT = 100;
+  private static final int SECTOR_BLOCK_COUNT = 10;
+  private static final int EDGES_PER_SECTOR = 2;
+  private static final List<String> DIRECTIONS = List.of("East", "North", "West", "South");
+
+  /** Divides {@code seats}, which must be distinct. The result does not depend on their order. */
+  public static Ground divideSeats(List<Seat> seats) {
+    List<Seat> sorted =
+        seats.stream()
+            .sorted(
+                Comparator.comparingDouble(Seat::zM)
+                    .thenComparingDouble(Seat::yM)
+                    .thenComparingDouble(Seat::xM))
+            .toList();
+    double centreXM = Bisection.getMean(sorted, Seat::xM);
+    double centreYM = Bisection.getMean(sorted, Seat::yM);
+    List<SeatBlock> blocks = new ArrayList<>();
+    for (List<Seat> section : Sections.findSections(sorted)) {
+      // A section starts with its lowest seat.
+      Seat lowest = section.get(0);
+      String tier =
+          lowest.tier().isEmpty() ? "from " + Math.round(lowest.zM()) + " m" : lowest.tier();
+      int blockCount = Bisection.getPartCount(section.size(), BLOCK_SEAT_COUNT);
+      for (List<Seat> part :
+          new Bisection<>(Seat::xM, Seat::yM).dividePoints(section, blockCount)) {
+        String stand =
+            lowest.stand().isEmpty() ? getDirection(part, centreXM, centreYM) : lowest.stand();
+        blocks.add(SeatBlock.createBlock(part, stand + ", " + tier));
+      }
+    }
+    if (blocks.size() > VenueMap.MAX_BLOCK_COUNT) {
+      throw new IllegalArgumentException(
+          "the seats form %d blocks, but the limit is %d; check that the coordinates are in metres"
+              .formatted(blocks.size(), VenueMap.MAX_BLOCK_COUNT));
+    }
+    return new Ground(
+        new Bisection<>(SeatBlock::xM, SeatBlock::yM)
+            .dividePoints(blocks, Bisection.getPartCount(blocks.size(), SECTOR_BLOCK_COUNT)));
+  }
+
+  public List<SeatBlock> listBlocks() {
+    return sectors.stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns the number of phones with one per seat, but at most {@code sampleSize} per block. */
+  public int countPhones(int sampleSize) {
+    return listBlocks().stream().mapToInt(block -> block.countPhones(sampleSize)).sum();
+  }
+
+  /** Returns the venue file, with placeholders for the host names. */
+  public VenueFile createVenueFile(int widthMhz, double sectorMbps) {
+    List<VenueFile.Block> blocks = new ArrayList<>();
+    int minSeatCount = Integer.MAX_VALUE;
+    for (int sector = 0; sector < sectors.size(); sector++) {
+      int seatCount = 0;
+      for (SeatBlock block : sectors.get(sector)) {
+        blocks.add(new VenueFile.Block(block.xM(), block.yM(), sector));
+        seatCount += block.seats().size();
+      }
+      minSeatCount = Math.min(minSeatCount, seatCount);
+    }
+    return new VenueFile(
+        VenueFile.VERSION,
+        new VenueFile.Radio(widthMhz, 54, 15),
+        new VenueFile.Tower(EDGES_PER_SECTOR, sectorMbps, Tower.getDownloaderLimit(minSeatCount)),
+        createNodes("origin", 3, 7100),
+        createNodes("edge", sectors.size() * EDGES_PER_SECTOR, 7200),
+        blocks);
+  }
+
+  private static List<VenueFile.Node> createNodes(String role, int nodeCount, int port) {
+    return IntStream.range(0, nodeCount)
+        .mapToObj(index -> new VenueFile.Node(role + index + ".example", port, port + 1000))
+        .toList();
+  }
+
+  private static String getDirection(List<Seat> seats, double centreXM, double centreYM) {
+    double angle =
+        StrictMath.atan2(
+            Bisection.getMean(seats, Seat::yM) - centreYM,
+            Bisection.getMean(seats, Seat::xM) - centreXM);
+    return DIRECTIONS.get(Math.floorMod(Math.round(angle / (Math.PI / 2)), DIRECTIONS.size()));
+  }
+}

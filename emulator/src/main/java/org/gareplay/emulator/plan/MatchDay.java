@@ -1,0 +1,71 @@
+package org.gareplay.emulator.plan;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.gareplay.emulator.json.Json;
+
+/** The scenario of a plan: the conditions of scenarios/match-day.json in the planned ground. */
+final class MatchDay {
+  private static final String CONDITIONS =
+      """
+      {
+        "duration_s": 20,
+        "warmup_s": 10,
+        "tower": {"delay_ms": [40, 200], "stall_gap_s": 60, "stall_ms": [200, 1000]},
+        "declared": {"map_error_m": 3},
+        "phones": {"body_loss_db": [0, 5], "tx_bias_db": [-3, 3], "rssi_bias_db": [-6, 6],
+                   "send_jitter_ms": [1, 5], "scan_gap_s": 30, "scan_ms": [50, 150]},
+        "streams": [{"name": "live", "renditions_mbps": [3.2, 2.4, 1.6, 0.8, 0.4]}]
+      }
+      """;
+  private static final int BLOCKS_PER_INTERFERER = 33;
+  private static final int BLOCKS_PER_HEAD_CRASH = 11;
+  private static final double HEAD_CRASH_TIME_S = 12.1;
+
+  private MatchDay() {}
+
+  /** Returns a scenario with one phone per seat, but at most {@code sampleSize} per block. */
+  static String formatScenario(List<SeatBlock> blocks, int sampleSize, String venueFileName) {
+    ObjectNode scenario =
+        (ObjectNode) Json.parseDocument(CONDITIONS.getBytes(StandardCharsets.UTF_8));
+    ObjectNode area =
+        scenario.putArray("layout").addObject().put("shape", "venue").put("file", venueFileName);
+    for (SeatBlock block : blocks) {
+      area.withArrayProperty("phones").add(block.countPhones(sampleSize));
+      area.withArrayProperty("radius_m").add(block.radiusM());
+      area.withArrayProperty("z_m").add(block.zM());
+    }
+    ArrayNode events = scenario.putArray("events");
+    for (int index = BLOCKS_PER_INTERFERER / 2;
+        index < blocks.size();
+        index += BLOCKS_PER_INTERFERER) {
+      // The start times differ, so that the bursts are not synchronised.
+      double startS = (5000 + 13 * events.size()) / 1e4;
+      events
+          .addObject()
+          .put("at_s", startS)
+          .put("action", "interfere")
+          .put("x_m", blocks.get(index).xM())
+          .put("y_m", blocks.get(index).yM())
+          .put("power_dbm", 20)
+          .put("on_ms", 1)
+          .put("period_ms", 10)
+          .put("carrier_sense", true);
+    }
+    ArrayNode clusters =
+        events
+            .addObject()
+            .put("at_s", HEAD_CRASH_TIME_S)
+            .put("action", "crash")
+            .putObject("target")
+            .put("role", "head")
+            .put("count", 3)
+            .putArray("clusters");
+    for (int index = 0; index < blocks.size(); index += BLOCKS_PER_HEAD_CRASH) {
+      clusters.add(index);
+    }
+    return scenario.toPrettyString() + "\n";
+  }
+}

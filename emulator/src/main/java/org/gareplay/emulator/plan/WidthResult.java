@@ -1,0 +1,94 @@
+package org.gareplay.emulator.plan;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import org.gareplay.emulator.report.ClusterScore;
+
+/**
+ * The result of a match day at one channel width.
+ *
+ * @param towerPeakMbps the downlink load of the busiest sector in its busiest second
+ * @param blockScores by block index
+ */
+public record WidthResult(
+    int widthMhz,
+    double towerPeakMbps,
+    long violationCount,
+    List<ClusterScore> blockScores,
+    Stand total,
+    List<Stand> stands) {
+  static final double MIN_MOTION_SHARE = 0.95;
+
+  /** The means of some blocks' scores, weighted by their seat counts. */
+  public record Stand(String name, int seatCount, double playedMbps, double motionShare) {}
+
+  private record ScoredBlock(int seatCount, ClusterScore score) {}
+
+  static WidthResult createResult(
+      int widthMhz,
+      double towerPeakMbps,
+      long violationCount,
+      List<SeatBlock> blocks,
+      List<ClusterScore> scores) {
+    List<ScoredBlock> allBlocks = new ArrayList<>();
+    Map<String, List<ScoredBlock>> blocksByStand = new TreeMap<>();
+    for (int index = 0; index < blocks.size(); index++) {
+      ScoredBlock block = new ScoredBlock(blocks.get(index).seats().size(), scores.get(index));
+      allBlocks.add(block);
+      blocksByStand.computeIfAbsent(blocks.get(index).stand(), key -> new ArrayList<>()).add(block);
+    }
+    return new WidthResult(
+        widthMhz,
+        towerPeakMbps,
+        violationCount,
+        scores,
+        createStand("All seats", allBlocks),
+        blocksByStand.entrySet().stream()
+            .map(entry -> createStand(entry.getKey(), entry.getValue()))
+            .toList());
+  }
+
+  /** Returns the narrowest width that meets the target, or else that with the best worst stand. */
+  static WidthResult selectResult(List<WidthResult> results, double targetMbps) {
+    return results.stream()
+        .filter(result -> result.meetsTarget(targetMbps))
+        .min(Comparator.comparingInt(WidthResult::widthMhz))
+        .or(() -> results.stream().max(Comparator.comparingDouble(WidthResult::getWorstStandMbps)))
+        .orElseThrow();
+  }
+
+  boolean meetsTarget(double targetMbps) {
+    return stands.stream()
+        .allMatch(stand -> stand.playedMbps >= targetMbps && stand.motionShare >= MIN_MOTION_SHARE);
+  }
+
+  double getWorstStandMbps() {
+    return stands.stream().mapToDouble(Stand::playedMbps).min().orElseThrow();
+  }
+
+  private static Stand createStand(String name, List<ScoredBlock> blocks) {
+    return new Stand(
+        name,
+        blocks.stream().mapToInt(ScoredBlock::seatCount).sum(),
+        getWeightedMean(blocks, ClusterScore::playedMbps),
+        getWeightedMean(blocks, ClusterScore::motionShare));
+  }
+
+  /** Omits the blocks without a scored segment, and returns 0 if none remains. */
+  private static double getWeightedMean(
+      List<ScoredBlock> blocks, ToDoubleFunction<ClusterScore> getter) {
+    double sum = 0;
+    int seatCount = 0;
+    for (ScoredBlock block : blocks) {
+      if (block.score.scoredCount() > 0) {
+        sum += block.seatCount * getter.applyAsDouble(block.score);
+        seatCount += block.seatCount;
+      }
+    }
+    return sum / Math.max(1, seatCount);
+  }
+}

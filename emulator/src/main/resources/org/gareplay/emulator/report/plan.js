@@ -1,0 +1,68 @@
+/* global data, appendElement, appendLegend, getElement, getMaximum */
+"use strict";
+
+/** The bounds lie midway between the renditions. */
+const BANDS = [
+  { minMbps: 3.6, label: "4", color: "#0f9488" },
+  { minMbps: 2.8, label: "3.2", color: "#7cb518" },
+  { minMbps: 2, label: "2.4", color: "#e6d32e" },
+  { minMbps: 1.2, label: "1.6", color: "#e9a21b" },
+  { minMbps: 0.6, label: "0.8", color: "#d6336c" },
+  { minMbps: 0, label: "0.4 or less", color: "#6b1d4a" },
+];
+const UNSCORED = { label: "no surviving phone, or not selected", color: "#b9c2ce" };
+const MARGIN_M = 3;
+const SEAT_SIZE_M = 0.8;
+
+function drawMap() {
+  const seats = data.blocks.flatMap((block) => block.seats);
+  const [left, right, bottom, top] = [0, 1].flatMap((axis) => [
+    -getMaximum(seats.map((seat) => -seat[axis])) - MARGIN_M,
+    getMaximum(seats.map((seat) => seat[axis])) + MARGIN_M,
+  ]);
+  const canvas = getElement("map");
+  const scale = canvas.width / Math.max(right - left, top - bottom);
+  canvas.height = Math.ceil((top - bottom) * scale);
+  const context = canvas.getContext("2d");
+  const { blockMbps } = data.results[getElement("width").selectedIndex];
+  const stand = getElement("stand").value;
+  const size = Math.max(2, SEAT_SIZE_M * scale);
+  // Higher blocks cover lower ones, and the selected stand covers all others.
+  const blocks = data.blocks
+    .map((block, index) => ({ ...block, mbps: blockMbps[index], selected: stand === "" || block.stand === stand }))
+    .sort((first, second) => first.selected - second.selected || first.zM - second.zM);
+  for (const block of blocks) {
+    const scored = block.selected && block.mbps !== null;
+    context.fillStyle = (scored ? BANDS.find(({ minMbps }) => block.mbps >= minMbps) : UNSCORED).color;
+    for (const [x, y] of block.seats) {
+      context.fillRect((x - left) * scale - size / 2, (top - y) * scale - size / 2, size, size);
+    }
+  }
+}
+
+function appendRow(header, cells) {
+  const row = appendElement(getElement("stands"), "tr");
+  appendElement(row, "th", header);
+  cells.forEach((text) => appendElement(row, "td", text));
+}
+
+function formatStand({ playedMbps, motionShare }) {
+  return `${playedMbps.toFixed(2)} (${Math.floor(motionShare * 1000) / 10} %)`;
+}
+
+data.conclusions.forEach((text) => appendElement(getElement("conclusions"), "li", text));
+appendRow("Stand", ["Seats", ...data.results.map(({ widthMhz }) => `${widthMhz} MHz`)]);
+data.results[0].stands.forEach(({ name, seatCount }, index) => {
+  appendRow(name, [seatCount, ...data.results.map(({ stands }) => formatStand(stands[index]))]);
+  if (index > 0) {
+    appendElement(getElement("stand"), "option", name, { value: name });
+  }
+});
+appendRow("Tower peak per sector, Mbit/s", ["", ...data.results.map(({ towerPeakMbps }) => towerPeakMbps.toFixed(1))]);
+appendRow("Promise violations", ["", ...data.results.map(({ violationCount }) => violationCount)]);
+for (const { widthMhz } of data.results) {
+  appendElement(getElement("width"), "option", `${widthMhz} MHz`).selected = widthMhz === data.selectedWidthMhz;
+}
+appendLegend(getElement("seats"), [...BANDS, UNSCORED]);
+getElement("seats").addEventListener("change", drawMap);
+drawMap();
