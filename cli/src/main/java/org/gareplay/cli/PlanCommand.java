@@ -12,6 +12,7 @@ import org.gareplay.emulator.scenario.Limits;
 import org.gareplay.server.storage.StagedPath;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -26,6 +27,9 @@ import picocli.CommandLine.Spec;
     })
 final class PlanCommand implements Callable<Integer> {
   private static final List<Integer> WIDTHS_MHZ = List.of(20, 40, 80);
+  private static final int MIN_DURATION_S = 20;
+  private static final int DEFAULT_DURATION_S = 44;
+  private static final int LARGE_GROUND_BLOCK_COUNT = 500;
 
   @Spec private CommandSpec spec;
 
@@ -68,6 +72,13 @@ final class PlanCommand implements Callable<Integer> {
   private int sampleSize = 10;
 
   @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description =
+          "Simulated time, of which 14 s are not scored (default: 44, or 20 above 500 blocks).")
+  private @Nullable Integer durationS;
+
+  @Option(
       names = "--threads",
       paramLabel = "COUNT",
       description = "Thread count, which does not change the result (default: one per core).")
@@ -76,9 +87,9 @@ final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Planner.Options options = getOptions();
     SeatSurvey survey = SeatSurvey.readFile(seatFile);
     Ground ground = Ground.divideSeats(survey.seats());
+    Planner.Options options = getOptions(ground.listBlocks().size());
     checkRange(
         "the phone count that --sample gives",
         ground.countPhones(sampleSize),
@@ -110,7 +121,11 @@ final class PlanCommand implements Callable<Integer> {
     return plan.meetsTarget() ? 0 : 1;
   }
 
-  private Planner.Options getOptions() {
+  private Planner.Options getOptions(int blockCount) {
+    int defaultDurationS =
+        blockCount > LARGE_GROUND_BLOCK_COUNT ? MIN_DURATION_S : DEFAULT_DURATION_S;
+    int effectiveDurationS = durationS == null ? defaultDurationS : durationS;
+    checkRange("--duration", effectiveDurationS, MIN_DURATION_S, Limits.MAX_DURATION_S);
     checkRange("--target-mbps", targetMbps, 0, 4);
     checkRange("--sector-mbps", sectorMbps, 1, 1_000_000);
     checkRange("--sample", sampleSize, 4, 1000);
@@ -122,6 +137,7 @@ final class PlanCommand implements Callable<Integer> {
     return new Planner.Options(
         WIDTHS_MHZ.stream().filter(widthsMhz::contains).toList(),
         sampleSize,
+        effectiveDurationS,
         targetMbps,
         sectorMbps,
         threadCount);

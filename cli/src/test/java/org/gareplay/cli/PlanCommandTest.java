@@ -33,7 +33,7 @@ class PlanCommandTest {
 
   @Test
   void twoTiers_getBlocksTicketsAndSimulatedBitrates() throws IOException {
-    assertThat(runCommand(createSeats(), "--widths=40,20")).isZero();
+    assertThat(runCommand(createSeats(), "--widths=40,20", "--duration=20")).isZero();
     Path plan = directory.resolve("plan");
     VenueFile venue = VenueFile.readFile(plan.resolve("venue.json"));
     assertThat(venue.radio().widthMhz()).isEqualTo(20);
@@ -46,7 +46,10 @@ class PlanCommandTest {
         .extracting(Venue.Seat::zM)
         .containsOnly(0.0, 8.0);
     assertThat(output.toString())
-        .contains("20 MHz is the narrowest", "Simulated 20 phones for 100 seats in 2 blocks");
+        .contains(
+            "20 MHz is the narrowest",
+            ", 0 violations",
+            "Simulated 20 phones for 100 seats in 2 blocks");
     Matcher mean = Pattern.compile("40 MHz: mean ([0-9.]+)").matcher(output.toString());
     assertThat(mean.find()).isTrue();
     assertThat(Double.parseDouble(mean.group(1)))
@@ -67,7 +70,8 @@ class PlanCommandTest {
 
   @Test
   void insufficientTower_exitsWithCode1AndKeepsThePlan() throws IOException {
-    assertThat(runCommand(createSeats(), "--widths=20", "--sector-mbps=1")).isEqualTo(1);
+    assertThat(runCommand(createSeats(), "--widths=20", "--sector-mbps=1", "--duration=20"))
+        .isEqualTo(1);
     assertThat(output.toString()).contains("no simulated width");
     assertThat(directory.resolve("plan/plan.html")).isNotEmptyFile();
   }
@@ -94,6 +98,7 @@ class PlanCommandTest {
           x_m,y_m,z_m/0,0,0/-0,0.0,0 | --sample=10 | row 3: the same position as row 2
           x_m,y_m,z_m/0,0,0/5000,0,0 | --sample=10 | row 3: more than 2000 m
           x_m,y_m,z_m/0,0,0 | --sample=3 | --sample must be
+          x_m,y_m,z_m/0,0,0 | --duration=19 | --duration must be
           x_m,y_m,z_m/0,0,0 | --widths=30 | --widths must be
           x_m,y_m,z_m/0,0,0 | --target-mbps=NaN | --target-mbps must be
           """)

@@ -11,7 +11,6 @@ final class MatchDay {
   private static final String CONDITIONS =
       """
       {
-        "duration_s": 20,
         "warmup_s": 10,
         "tower": {"delay_ms": [40, 200], "stall_gap_s": 60, "stall_ms": [200, 1000]},
         "declared": {"map_error_m": 3},
@@ -27,9 +26,11 @@ final class MatchDay {
   private MatchDay() {}
 
   /** Returns a scenario with one phone per seat, but at most {@code sampleSize} per block. */
-  static String formatScenario(List<SeatBlock> blocks, int sampleSize, String venueFileName) {
+  static String formatScenario(
+      List<SeatBlock> blocks, int sampleSize, int durationS, String venueFileName) {
     ObjectNode scenario =
         (ObjectNode) Json.parseDocument(CONDITIONS.getBytes(StandardCharsets.UTF_8));
+    scenario.put("duration_s", durationS);
     ObjectNode area =
         scenario.putArray("layout").addObject().put("shape", "venue").put("file", venueFileName);
     for (SeatBlock block : blocks) {

@@ -116,8 +116,8 @@ public record Plan(Ground ground, Planner.Options options, List<WidthResult> res
             ground.sectors().size(),
             selected.towerPeakMbps(),
             JsonField.formatNumber(options.sectorMbps())),
-        "Simulated %d phones for %d seats in %d blocks."
-                .formatted(phoneCount, seatCount, blocks.size())
+        "Simulated %d phones for %d seats in %d blocks, for %d s."
+                .formatted(phoneCount, seatCount, blocks.size(), options.durationS())
             + (phoneCount < seatCount
                 ? " The bitrates and the tower load are those of this sample, not of a full ground."
                 : ""));

@@ -30,6 +30,7 @@ public final class Planner {
   public record Options(
       List<Integer> widthsMhz,
       int sampleSize,
+      int durationS,
       double targetMbps,
       double sectorMbps,
       int threadCount) {}
@@ -53,7 +54,8 @@ public final class Planner {
     writeVenueFile(options.widthsMhz().get(0));
     Files.writeString(
         directory.resolve(SCENARIO_FILE_NAME),
-        MatchDay.formatScenario(ground.listBlocks(), options.sampleSize(), VENUE_FILE_NAME));
+        MatchDay.formatScenario(
+            ground.listBlocks(), options.sampleSize(), options.durationS(), VENUE_FILE_NAME));
     Plan plan =
         new Plan(
             ground,
@@ -85,7 +87,7 @@ public final class Planner {
             new SimulationOptions(
                 runDirectory,
                 Math.max(1, Math.min(threadCount, scenario.getPhoneCount() / 25)),
-                SimulationOptions.PayloadMode.SAMPLE,
+                SimulationOptions.PayloadMode.AUTO,
                 false,
                 null,
                 timeS -> reportProgress(widthMhz, timeS / scenario.durationS())));

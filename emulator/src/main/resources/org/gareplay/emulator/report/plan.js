@@ -47,7 +47,7 @@ function appendRow(header, cells) {
 }
 
 function formatStand({ playedMbps, motionShare }) {
-  return `${playedMbps.toFixed(2)} (${Math.floor(motionShare * 1000) / 10} %)`;
+  return `${playedMbps.toFixed(2)} (${Math.floor(motionShare * 1000) / 10}\u00a0%)`;
 }
 
 data.conclusions.forEach((text) => appendElement(getElement("conclusions"), "li", text));
