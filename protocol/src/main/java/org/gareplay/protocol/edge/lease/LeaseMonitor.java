@@ -180,6 +180,7 @@ final class LeaseMonitor {
     }
     int accuserCount = 0;
     int debtorCount = 0;
+    int suppliedCount = 0;
     long peerLagUs = -1;
     for (Head peer : heads) {
       if (peer != head && peer.supplied) {
@@ -191,6 +192,7 @@ final class LeaseMonitor {
                 peerLagUs,
                 established ? nowUs - peer.session.confirmedAtUs : FailoverBudget.LIMIT_US);
       }
+      suppliedCount += peer.supplied ? 1 : 0;
       debtorCount += peer.owedSinceUs <= head.owedSinceUs + turnGapUs / 2 ? 1 : 0;
       accuserCount += peer != head && peer.accusedPhoneId == session.phoneId ? 1 : 0;
     }
@@ -198,9 +200,9 @@ final class LeaseMonitor {
     // slot.
     long lagUs = session.heardAtUs - Math.max(startedAtUs, session.confirmedAtUs);
     boolean slow = peerLagUs >= 0 && lagUs > Math.max(MAX_QUEUE_DELAY_US, 4 * peerLagUs);
-    // Stripes that several heads do not send have probably arrived too late.
+    // Stripes that no head sends have probably arrived too late.
     boolean withholding =
-        debtorCount == 1
+        debtorCount < Math.max(2, suppliedCount)
             && session.confirmedAtUs - Math.max(resetAtUs, head.owedSinceUs) > turnGapUs + cycleUs
             && hasWitness(turnGapUs + cycleUs);
     if (slow || withholding) {

@@ -141,7 +141,14 @@ final class Striper {
    * Divides the symbols by downlink rate, and the recoded frames so that the turns are evenly
    * filled.
    */
-  private void divideShare(long nowUs, Share share, List<Head> senders) {
+  private void divideShare(long nowUs, Share share, List<Head> receivers) {
+    List<Head> senders = new ArrayList<>(receivers);
+    if (share.live) {
+      // A head without a downloader slot still recodes what it overhears.
+      heads.stream()
+          .filter(head -> !head.supplied && head.session.assignment != null)
+          .forEach(senders::add);
+    }
     List<List<Integer>> symbolIds = new ArrayList<>();
     senders.forEach(head -> symbolIds.add(new ArrayList<>()));
     int[] quotas = new int[senders.size()];
@@ -150,7 +157,7 @@ final class Striper {
     int supply = share.symbolIds.size();
     for (int start = 0; start < supply; start += unit) {
       List<Integer> aggregate = share.symbolIds.subList(start, Math.min(supply, start + unit));
-      int position = links.assignSymbols(senders, aggregate.size());
+      int position = links.assignSymbols(receivers, aggregate.size());
       symbolIds.get(position).addAll(aggregate);
       quotas[position] += aggregate.size();
     }
