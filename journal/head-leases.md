@@ -100,9 +100,13 @@ miss was traced. Those that were, and remain, are of these kinds:
 | The only standby does not hear the head, so the edge must act over a slow or stalled link. | 2048, 4156, 4176 | In part |
 | A second fault, often of the edge, within the same second | 37, 1199, 3081, 4197 | In part |
 
-**Open, on real processes.** With 16 phones on a host loaded to 2.3 tasks per core, 6 of 18 head faults took
-1.1 to 3.0 s at `e8ade59`, against at most 281 ms at `6b7445c`. The same faults take at most 590 ms in
-simulation. The cause was not found. Untested suspects: a resumed phone inflates its round-trip estimate, and
-each late timer of the edge restarts all timeouts.
+**On real processes.** With 16 phones on a host loaded to 2.3 tasks per core, 6 of 18 head faults took
+1.1 to 3.0 s at `e8ade59`, against at most 281 ms at `6b7445c`. The first suspects were inflated round-trip
+estimates and late timers. The bytes per phone and 200 ms showed otherwise: the replacements began after 200 to
+400 ms, sent what they held, and fell silent. Recovery and the lost heads held all downloader slots, and only
+supplied heads got a quota. Heads without a slot now get frames to recode.
+
+The rule that only a single debtor is replaced let three withholding heads stay for 5.5 s. Now any number is,
+provided that one supplied head delivers.
 
 The code is longer than what it replaces, 2,800 lines against 1,900, with 28 named constants against 60.

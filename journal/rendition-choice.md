@@ -38,3 +38,26 @@ Quantiles never take the lowest report, and one miss lowers nothing. A forger of
 members serve it like a remote phone. On a 6 Mbit/s stand they took a third of the channel, and the rendition fell.
 Spacing their bursts 16 times beside any head fixed that, but lowered `shadowed-dense.json` from 0.9997 to 0.9966.
 They now do so only while no head has been idle for 500 ms.
+
+## One rendition, or the lowest one as well
+
+The alternative always relays the lowest rendition beside the chosen one, so that weak phones fall back by
+themselves. It was built as a change to `ZoneScheduler` and `StreamAllocator`; phones needed none, because
+they already play the best rendition that they hold. Each cell is `motion_share` and `played_mbps`.
+
+| Venue | One rendition | With the lowest |
+|---|---|---|
+| `arena-20mhz.json`, 30 phones per block | 1, 2.51 | 0.998, 2.07 |
+| `basic-rate.json` | 0.9988, 1.77 | 1, 1.63 |
+| `match-day.json`, 12,000 phones; lowest at double redundancy | 0.998, 2.20 | 1, 1.66 |
+| Campaign seeds from 1001, the same | 35 of 48 recover, 1.76 | 38 of 47, 1.44 |
+
+It buys motion for the last 0.2 % with 8 to 25 % of everybody's bitrate, and was not kept. Sending it only while
+phones miss segments is untried, and is the most promising way to 0.999 on match day.
+
+## Match day
+
+At 2.4 Mbit/s, 12,000 phones missed 0.3 to 0.6 % of their segments, in a few clusters. Neither redundancy for the
+weakest 2 % (0.9935), nor 70 or 95 % airtime (0.994), changed that; a budget of 0.19 tower copies instead of 0.15,
+and so a shorter cycle, gave 0.9967. Capping the power of lease queries and of feedback at 5 dB above the local
+power changed no share in three bowls, and the 20 MHz bowl's p99 wait by 10 %.

@@ -30,7 +30,7 @@ final class PlanSelector {
   private static final double MIN_REUSE_SHARE = 0.21;
 
   /** The most that a cluster downloads of the top renditions to fill its slot. */
-  private static final double MAX_TOWER_COPIES = 0.15;
+  private static final double MAX_TOWER_COPIES = 0.19;
 
   /** Where the top renditions need more than this multiple of the capacity, video comes first. */
   private static final double MAX_DEMAND = 2.5;
