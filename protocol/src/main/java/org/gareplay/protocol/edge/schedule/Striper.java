@@ -64,6 +64,9 @@ final class Striper {
   /** Shares wait here for the tower, in whose queue they would delay every lease renewal. */
   private final Deque<Delivery> pending = new ArrayDeque<>();
 
+  /** Live key layers leave before {@link #pending}. */
+  private final Deque<Delivery> pendingKeys = new ArrayDeque<>();
+
   private double towerKbps = Double.POSITIVE_INFINITY;
   private long towerBusyUntilUs = Times.NEVER_US;
   private int rotation;
@@ -172,8 +175,9 @@ final class Striper {
               .orElse(0);
       quotas[position] += Math.min(unit, share.quota - start);
     }
+    Deque<Delivery> queue = share.live && share.entry.info.keyLayer() ? pendingKeys : pending;
     for (int position = 0; position < senders.size(); position++) {
-      pending.addLast(
+      queue.addLast(
           new Delivery(
               senders.get(position),
               nowUs,
@@ -196,15 +200,19 @@ final class Striper {
 
   /** Returns whether shares wait for the tower or for another head. */
   boolean hasWork() {
-    return !pending.isEmpty() || !lostShares.isEmpty();
+    return !pendingKeys.isEmpty() || !pending.isEmpty() || !lostShares.isEmpty();
   }
 
   /** Sends the shares for which the tower has bandwidth. */
   void sendPendingShares(long nowUs) {
-    while (!pending.isEmpty() && towerBusyUntilUs - nowUs < MAX_BURST_US) {
-      Delivery next = pending.removeFirst();
-      long delayUs = nowUs - next.sentAtUs + next.head.getQueueDelayUs(nowUs);
-      if (delayUs > (next.share.entry.info.keyLayer() ? 2 : 1) * Session.CONGESTION_LAG_US) {
+    while (!(pendingKeys.isEmpty() && pending.isEmpty())
+        && towerBusyUntilUs - nowUs < MAX_BURST_US) {
+      Delivery next = (pendingKeys.isEmpty() ? pending : pendingKeys).removeFirst();
+      long queueDelayUs = next.head.getQueueDelayUs(nowUs);
+      boolean congested = queueDelayUs > Session.CONGESTION_LAG_US;
+      // A wait here is no sign of congestion: a whole segment may have arrived at once.
+      boolean late = nowUs - next.sentAtUs + queueDelayUs > 2 * Session.CONGESTION_LAG_US;
+      if (late || (congested && !next.share.entry.info.keyLayer())) {
         counters.increment("stripes_withheld");
       } else if (heads.contains(next.head)) {
         sendShare(nowUs, next.head, next.share);
