@@ -95,7 +95,12 @@
           <forkCount>0.25C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
-            <configurationParameters>jqwik.database = target/jqwik-database</configurationParameters>
+            <!-- Only classes annotated with @Execution(CONCURRENT) run their tests concurrently. -->
+            <configurationParameters>
+              jqwik.database = target/jqwik-database
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.125
+            </configurationParameters>
           </properties>
         </configuration>
       </plugin>

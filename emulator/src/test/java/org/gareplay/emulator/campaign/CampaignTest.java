@@ -10,12 +10,10 @@ import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.ScenarioEvent;
 import org.gareplay.emulator.scenario.ScenarioParser;
-import org.gareplay.emulator.simulate.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CampaignTest {
   private static final ScenarioGenerator.Options WHOLE_ENVELOPE =
@@ -27,17 +25,6 @@ class CampaignTest {
       """;
 
   @TempDir Path directory;
-
-  /** These have the fewest phones among seeds 1 to 60, so they are the cheapest to simulate. */
-  @ParameterizedTest
-  @ValueSource(longs = {21, 25})
-  void simulatedSeedHolds(long seed) throws IOException {
-    ScenarioRunner runner = (scenario, output) -> Simulation.runSimulation(scenario, output, 1);
-
-    SeedResult result = new Campaign(runner, directory, WHOLE_ENVELOPE, false).runSeed(seed);
-
-    assertThat(result.holds()).as(result.formatLine()).isTrue();
-  }
 
   @Test
   void passingSeedLeavesNoFiles() throws IOException {

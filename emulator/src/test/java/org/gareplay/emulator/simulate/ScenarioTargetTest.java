@@ -6,12 +6,15 @@ import java.io.IOException;
 import org.gareplay.emulator.report.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds the shipped scenarios to their targets, on seed 1. */
+@Execution(ExecutionMode.CONCURRENT)
 class ScenarioTargetTest extends SimulationFixture {
-  /** Enables the scenarios of 1,000 phones, which need several core-minutes each. */
+  /** Enables the other scenarios of 1,000 phones, which need several core-minutes each. */
   private static final String LARGE_PROPERTY = "gareplay.largeScenarios";
 
   @Test
@@ -78,7 +81,6 @@ class ScenarioTargetTest extends SimulationFixture {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = LARGE_PROPERTY, matches = "true")
   void stand() throws IOException {
     Report report = runScenario(readScenario("stand"));
     assertAtLeast(report, "full_share", 0.999);
