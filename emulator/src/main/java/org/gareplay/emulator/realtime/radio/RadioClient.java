@@ -3,7 +3,6 @@ package org.gareplay.emulator.realtime.radio;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -46,10 +45,13 @@ public final class RadioClient implements Closeable {
     this.profile = profile;
     radios = new AtomicReferenceArray<>(session.phoneCount());
     socket = DatagramLink.openSocket().connect(mediumAddress);
-    link = new DatagramLink(socket, session.id(), lostDatagramCount);
+    link = new DatagramLink(socket::send, session.id(), lostDatagramCount, System::nanoTime);
     Threads.startDaemon(
         "radio-receiver",
-        () -> DatagramLink.receiveDatagrams(socket, (source, datagram) -> onDatagram(datagram)));
+        () ->
+            DatagramLink.receiveDatagrams(
+                socket,
+                (source, datagram) -> link.acceptDatagram(datagram, source, this::onBatch)));
     synchroniseClock();
     Threads.startDaemon(
         "clock-probe",
@@ -142,11 +144,7 @@ public final class RadioClient implements Closeable {
     LockSupport.parkNanos(intervalNs);
   }
 
-  private void onDatagram(ByteBuffer datagram) {
-    byte[] batch = link.acceptDatagram(datagram);
-    if (batch == null) {
-      return;
-    }
+  private void onBatch(byte[] batch) {
     WireReader reader = new WireReader(batch);
     while (reader.getRemaining() > 0) {
       int type = reader.readUint8();

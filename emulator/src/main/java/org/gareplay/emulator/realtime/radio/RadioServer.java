@@ -76,7 +76,7 @@ public final class RadioServer implements Closeable {
     RadioPeer peer =
         new RadioPeer(
             session,
-            new DatagramLink(socket, session.id(), lostDatagramCount),
+            new DatagramLink(socket::send, session.id(), lostDatagramCount, System::nanoTime),
             sendLoops.get(loopIndex));
     peersBySession.put(session.id(), peer);
     Arrays.fill(peersByPhone, firstPhone, firstPhone + phoneCount, peer);
@@ -134,10 +134,12 @@ public final class RadioServer implements Closeable {
 
   private void onDatagram(InetSocketAddress source, ByteBuffer datagram) {
     RadioPeer peer = peersBySession.get(DatagramLink.getSessionId(datagram));
-    byte[] batch = peer == null ? null : peer.link.acceptDatagram(datagram);
-    if (peer == null || batch == null) {
-      return;
+    if (peer != null) {
+      peer.link.acceptDatagram(datagram, source, batch -> onBatch(peer, source, batch));
     }
+  }
+
+  private void onBatch(RadioPeer peer, InetSocketAddress source, byte[] batch) {
     peer.address = source;
     WireReader reader = new WireReader(batch);
     int type = reader.readUint8();
