@@ -14,14 +14,18 @@ import io.netty.handler.codec.LengthFieldPrepender;
 import io.netty.handler.codec.bytes.ByteArrayDecoder;
 import io.netty.handler.codec.bytes.ByteArrayEncoder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.scenario.Venue;
 import org.gareplay.server.transport.Address;
@@ -31,8 +35,9 @@ import org.gareplay.server.transport.MessageClient;
 import org.gareplay.server.transport.VenueFile;
 
 /**
- * The edge side of the tower model: one TCP connection per phone and edge, as in a venue, all on
- * one thread. Its methods are thread-safe.
+ * The edge side of the tower model: one TCP connection per phone and edge, as in a venue. Real
+ * phones each compute their own TLS handshake, so the handshakes with a restarted edge run on a
+ * separate pool, and each edge has its own event loop. Its methods are thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, which loses messages.
 final class EdgeConnections implements AutoCloseable {
@@ -43,12 +48,16 @@ final class EdgeConnections implements AutoCloseable {
 
   private record Key(int phone, int edgeId) {}
 
-  private final EventLoop loop = EventLoops.createEventLoop("tower");
+  private final List<EventLoop> loopsByEdge;
+  private final ExecutorService handshakeExecutor =
+      Executors.newFixedThreadPool(
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
+          new DefaultThreadFactory("tower-handshake", true));
   private final List<Address> addresses;
   private final List<InetSocketAddress> resolvedAddresses;
   private final SSLContext tlsContext;
   private final Consumer<Message.TowerData> receiver;
-  private final Map<Key, Link> links = new HashMap<>();
+  private final Map<Key, Link> links = new ConcurrentHashMap<>();
 
   EdgeConnections(VenueFile venue, KeyDirectory keys, Consumer<Message.TowerData> receiver)
       throws IOException {
@@ -59,15 +68,16 @@ final class EdgeConnections implements AutoCloseable {
             .toList();
     tlsContext = keys.createClientTlsContext();
     this.receiver = receiver;
+    loopsByEdge = addresses.stream().map(address -> EventLoops.createEventLoop("tower")).toList();
   }
 
   void sendMessage(int phone, int edgeId, byte[] message) {
-    loop.execute(() -> ensureLink(new Key(phone, edgeId)).sendMessage(message));
+    loopsByEdge.get(edgeId).execute(() -> ensureLink(new Key(phone, edgeId)).sendMessage(message));
   }
 
   /**
    * Connects each phone to the edges of its sector and waits. Real phones share the cost of their
-   * handshakes; this one thread would delay the first seconds of the run.
+   * handshakes; this one process would delay the first seconds of the run.
    */
   void connectPhones(Venue venue) {
     int edgeCount = venue.map().edgesPerSector();
@@ -76,27 +86,30 @@ final class EdgeConnections implements AutoCloseable {
       int phone = index / edgeCount;
       Key key = new Key(phone, venue.phones().get(phone).sector() * edgeCount + index % edgeCount);
       permits.acquireUninterruptibly();
-      loop.execute(() -> ensureLink(key).runWhenSettled(permits::release));
+      loopsByEdge.get(key.edgeId).execute(() -> ensureLink(key).runWhenSettled(permits::release));
     }
     permits.acquireUninterruptibly(MAX_CONCURRENT_CONNECTS);
   }
 
   /** Closes the connections of a phone's previous start. A crash itself is silent. */
   void resetPhone(int phone) {
-    loop.execute(
-        () -> {
-          for (int edgeId = 0; edgeId < addresses.size(); edgeId++) {
-            Link link = links.remove(new Key(phone, edgeId));
-            if (link != null) {
-              link.connecting.channel().close();
-            }
-          }
-        });
+    for (int edgeId = 0; edgeId < addresses.size(); edgeId++) {
+      Key key = new Key(phone, edgeId);
+      loopsByEdge.get(edgeId).execute(() -> closeLink(key));
+    }
   }
 
   @Override
   public void close() {
-    EventLoops.stopEventLoop(loop);
+    loopsByEdge.forEach(EventLoops::stopEventLoop);
+    handshakeExecutor.shutdownNow();
+  }
+
+  private void closeLink(Key key) {
+    Link link = links.remove(key);
+    if (link != null) {
+      link.connecting.channel().close();
+    }
   }
 
   private Link ensureLink(Key key) {
@@ -118,7 +131,7 @@ final class EdgeConnections implements AutoCloseable {
       Address address = addresses.get(key.edgeId);
       connecting =
           new Bootstrap()
-              .group(loop)
+              .group(loopsByEdge.get(key.edgeId))
               .channel(NioSocketChannel.class)
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
               .handler(
@@ -126,9 +139,9 @@ final class EdgeConnections implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                       if (address.usesTls()) {
-                        channel
-                            .pipeline()
-                            .addLast(MessageClient.createTlsHandler(tlsContext, address));
+                        SSLEngine engine =
+                            MessageClient.createTlsHandler(tlsContext, address).engine();
+                        channel.pipeline().addLast(new SslHandler(engine, handshakeExecutor));
                       }
                       channel
                           .pipeline()

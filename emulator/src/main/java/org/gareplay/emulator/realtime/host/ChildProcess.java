@@ -22,7 +22,9 @@ final class ChildProcess {
     logFile = options.logDirectory().resolve(request.process() + ".log");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JvmOptions.createOptions(request.phoneCount(), options.dataDirectory()));
+    command.addAll(
+        JvmOptions.createOptions(
+            request.phoneCount(), options.medium().usesTls(), options.dataDirectory()));
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), NodeProcess.class.getName()));
     Path dataDirectory = options.dataDirectory().resolve(request.process().toString());

@@ -35,10 +35,24 @@ final class JvmOptions {
 
   private JvmOptions() {}
 
-  /** Returns the options for a process with {@code phoneCount} phones, or for a server if 0. */
-  static List<String> createOptions(int phoneCount, Path dataDirectory) throws IOException {
+  /**
+   * Returns the options for a process with {@code phoneCount} phones, or for a server if 0.
+   *
+   * @param distributed whether the run spans machines, so that servers need not leave their cores
+   *     to the phones
+   */
+  static List<String> createOptions(int phoneCount, boolean distributed, Path dataDirectory)
+      throws IOException {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
-    if (phoneCount <= 1) {
+    if (phoneCount == 0 && distributed) {
+      options.addAll(
+          List.of(
+              "-XX:+UseG1GC",
+              "-XX:MaxGCPauseMillis=10",
+              "-Xms384m",
+              "-Xmx1g",
+              "-XX:+AlwaysPreTouch"));
+    } else if (phoneCount <= 1) {
       Path directivesFile = dataDirectory.resolve("compiler-directives.json");
       if (Files.notExists(directivesFile)) {
         Files.writeString(directivesFile, COMPILER_DIRECTIVES);
