@@ -48,6 +48,7 @@ class PlanCommandTest {
     assertThat(output.toString())
         .contains(
             "20 MHz is the narrowest",
+            "Confirm with --sample 1000 --widths 20",
             ", 0 violations",
             "Simulated 20 phones for 100 seats in 2 blocks");
     Matcher mean = Pattern.compile("40 MHz: mean ([0-9.]+)").matcher(output.toString());

@@ -112,14 +112,16 @@ public record Plan(Ground ground, Planner.Options options, List<WidthResult> res
                 + " MHz has the highest bitrate in the worst stand.",
         String.format(
             Locale.ROOT,
-            "Tower: %d sectors; the busiest needed %.1f of its %s Mbit/s in its busiest second.",
+            "Tower: %d sectors; the simulated phones needed up to %.1f of a sector's %s Mbit/s.",
             ground.sectors().size(),
             selected.towerPeakMbps(),
             JsonField.formatNumber(options.sectorMbps())),
         "Simulated %d phones for %d seats in %d blocks, for %d s."
                 .formatted(phoneCount, seatCount, blocks.size(), options.durationS())
             + (phoneCount < seatCount
-                ? " The bitrates and the tower load are those of this sample, not of a full ground."
+                ? " A sample can misjudge the bitrate by a rendition, and a full ground can need several times its tower load. Confirm with --sample 1000 --widths "
+                    + selected.widthMhz()
+                    + "."
                 : ""));
   }
 }

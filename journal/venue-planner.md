@@ -1,0 +1,41 @@
+# The venue planner
+
+An operator has seat coordinates and asks what each stand gets. The targets: 100,000 seats in 10 minutes on 8 cores, and a
+sampled answer within 10 % of the full simulation. **The second is not met.** All runs: one seed, 32 cores at a load of 45 to 60.
+
+## Decisions
+
+- **The venue file is an area, not expanded into discs.** After an expansion, a sweep of `layout.0.phones` would change only one block.
+- **Heights stay out of the venue file**, whose format rejects unknown keys. The scenario carries them, and the channel already had them.
+- **Tiers are connected components**, not gaps in the sorted heights: one tall stand would close the gap for the whole ground. Not measured.
+- **Blocks come from recursive cuts across the principal axis**, which gives equal sizes without iteration. k-means was not tried.
+- **Block scores are read back from the history**, so that report.json does not change.
+- **The widths run concurrently**, since each simulation has serial phases. Running them in order, with an early stop, was not tried.
+
+## Sampling
+
+| Scenario, 20 s | Phones per block | Played Mbit/s | Tower peak, Mbit/s | Wall s, 3 threads |
+|---|---|---|---|---|
+| arena-20mhz | 4 | 3.27 | 3.5 | 91 |
+| arena-20mhz | 12 | 2.75 | 6.6 | 152 |
+| match-day | 10 | 1.91 | 15.3 | 140 |
+| match-day | 100 | 2.46 | 67.4 | 980 |
+
+From the first two rows I guessed that a sample is optimistic, having less control traffic. The last two show it 22 % too low: the
+sample stepped down one rendition for two of the three scored segments, and the full run did not. I did not separate bias from the
+ladder's noise. The full run's tower peaks (39 to 53 Mbit/s after the warm-up) recur with the segments; they are probably members'
+direct downloads, which grow with the phone count. One pair of runs does not justify a correction factor, so the output warns instead.
+
+A sample also changes the tower's downloader limit: 25 for a sector's 100 phones, against 200 for 1,000.
+
+## Failures
+
+- At 20 s, a 4,000-seat stand got 2.71, 2.46 and 4.09 Mbit/s at 20, 40 and 80 MHz. At 44 s it got 2.03, 2.68 and 4.09, so grounds of
+  up to 500 blocks now run for 44 s. Larger ones keep 20 s for the time limit, and keep the noise.
+- Payload mode `sample` broke the integrity check, which requires every hash up to 1,000 phones. The planner uses `auto`.
+- Of 67 respellings of a four-seat file, one is misread: a row of totals becomes a seat, shown as the stand "Total". In a real
+  ground its coordinates exceed the 2,000 m extent, and the row is rejected.
+
+## Speed
+
+100,000 seats in two overlapping rings, 10,000 phones, 40 MHz only: 300 s on 3 threads, 780 s of CPU time, 1.09 Mbit/s.
