@@ -12,8 +12,8 @@ final class StreamAllocator {
   /** Whole groups of pictures may build a backlog of this share of the playout delay. */
   private static final double MAX_BACKLOG_SHARE = 0.35;
 
-  /** Lower ranks leave headroom, because their backlog and repair would delay the top rank. */
-  private static final double LOWER_RANK_LOAD_SHARE = 0.85;
+  /** A lower rank that does not fit leaves this free, because its backlog delays the top rank. */
+  private static final double LOWER_RANK_HEADROOM_SHARE = 0.15;
 
   /**
    * The allocations and their bitrates.
@@ -47,8 +47,10 @@ final class StreamAllocator {
     for (int index = 0; index < streams.size(); index++) {
       Directory.Entry stream = streams.get(index);
       Bitrates lowest = rates.getRates(stream, getLowest(stream));
-      double limitKbps = (index == 0 ? 1 : LOWER_RANK_LOAD_SHARE) * sheddingKbps;
-      double availableKbps = limitKbps - usedKbps + lowest.keyKbps();
+      double availableKbps = sheddingKbps - usedKbps + lowest.keyKbps();
+      if (index > 0 && lowest.kbps() > availableKbps) {
+        availableKbps -= LOWER_RANK_HEADROOM_SHARE * sheddingKbps;
+      }
       double backlogMs = (lowest.kbps() / Math.max(1, availableKbps) - 1) * stream.format().gopMs();
       runLengths[index] =
           (int)
