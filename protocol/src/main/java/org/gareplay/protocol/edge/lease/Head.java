@@ -39,6 +39,9 @@ public final class Head {
 
   long owedSinceUs = Times.FOREVER_US;
 
+  /** When peers last heard all the frames that it owed. */
+  long paidAtUs = Times.NEVER_US;
+
   Head(Session session, long nowUs) {
     this.session = session;
     appointedAtUs = nowUs;

@@ -129,10 +129,14 @@ final class LeaseMonitor {
         Math.min(HeadAssignment.MAX_HEAD_COUNT, heads.size() + standbys.size()) - 1.0;
     head.owedFrameCount += MIN_DELIVERED_SHARE * head.session.relayedSymbolCount;
     head.session.relayedSymbolCount = 0;
+    boolean wasInDebt = head.owedFrameCount > 0;
     for (PeerReport report : reports) {
       if (report.phoneId() == head.session.phoneId) {
         head.owedFrameCount -= report.dataFrameCount() / peerCount;
       }
+    }
+    if (wasInDebt && head.owedFrameCount <= 0) {
+      head.paidAtUs = nowUs;
     }
     // A head has at least one frame per cycle, so it can pay any debt within the timeout.
     // Stripes that wait in the tower may expire there.
@@ -180,9 +184,10 @@ final class LeaseMonitor {
     }
     int accuserCount = 0;
     int debtorCount = 0;
-    int suppliedCount = 0;
+    boolean hasDeliveringPeer = false;
     long peerLagUs = -1;
     for (Head peer : heads) {
+      boolean inDebt = peer.owedSinceUs <= head.owedSinceUs + turnGapUs / 2;
       if (peer != head && peer.supplied) {
         peerLagUs = Math.max(peerLagUs, peer.session.roundTrip.getTimeoutUs());
         // A new head has no queue yet, and would make all others look slow on a congested tower.
@@ -191,9 +196,9 @@ final class LeaseMonitor {
             Math.max(
                 peerLagUs,
                 established ? nowUs - peer.session.confirmedAtUs : FailoverBudget.LIMIT_US);
+        hasDeliveringPeer |= !inDebt && peer.paidAtUs >= head.owedSinceUs;
       }
-      suppliedCount += peer.supplied ? 1 : 0;
-      debtorCount += peer.owedSinceUs <= head.owedSinceUs + turnGapUs / 2 ? 1 : 0;
+      debtorCount += inDebt ? 1 : 0;
       accuserCount += peer != head && peer.accusedPhoneId == session.phoneId ? 1 : 0;
     }
     // The scheduler gives less to slow links. Only one that is far behind all others is worth a
@@ -202,7 +207,7 @@ final class LeaseMonitor {
     boolean slow = peerLagUs >= 0 && lagUs > Math.max(MAX_QUEUE_DELAY_US, 4 * peerLagUs);
     // Stripes that no head sends have probably arrived too late.
     boolean withholding =
-        debtorCount < Math.max(2, suppliedCount)
+        (debtorCount == 1 || hasDeliveringPeer)
             && session.confirmedAtUs - Math.max(resetAtUs, head.owedSinceUs) > turnGapUs + cycleUs
             && hasWitness(turnGapUs + cycleUs);
     if (slow || withholding) {
