@@ -1,7 +1,7 @@
 # The venue planner
 
 An operator has seat coordinates and asks what each stand gets. The targets: 100,000 seats in 10 minutes on 8 cores, and a
-sampled answer within 10 % of the full simulation. **The second is not met.** All runs: one seed, 32 cores at a load of 45 to 60.
+sampled answer within 10 % of the full simulation. **The second is not met.** All runs: one seed, 32 cores at a load of 45 to 85.
 
 ## Decisions
 
@@ -39,3 +39,4 @@ A sample also changes the tower's downloader limit: 25 for a sector's 100 phones
 ## Speed
 
 100,000 seats in two overlapping rings, 10,000 phones, 40 MHz only: 300 s on 3 threads, 780 s of CPU time, 1.09 Mbit/s.
+All three widths: 415 s on 6 threads, 2,017 s of CPU time; 0.82, 1.09 and 1.90 Mbit/s, with one promise violation at 80 MHz.
