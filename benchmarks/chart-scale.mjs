@@ -1,13 +1,11 @@
 // Prints docs/images/scale.svg from the reports that `benchmarks/scenarios` left in out/benchmarks.
 import { readFileSync, readdirSync } from "node:fs";
 
+const VENUES = ["cluster", "stand", "tier", "arena"];
 const SERIES = [
-  { name: "GaReplay", colour: "#0b6bcb", runs: ["cluster", "stand", "tier", "arena"] },
-  {
-    name: "per-cluster",
-    colour: "#c2410c",
-    runs: ["cluster-per-cluster", "stand-per-cluster", "tier-per-cluster", "arena-per-cluster"],
-  },
+  { name: "GaReplay", colour: "#0b6bcb", runs: VENUES },
+  { name: "per-cluster", colour: "#c2410c", runs: VENUES.map((venue) => `${venue}-per-cluster`) },
+  { name: "single-sender", colour: "#15803d", runs: VENUES.map((venue) => `${venue}-single-sender`) },
 ];
 const PANELS = [
   { key: "full_share", maximum: 1 },
@@ -45,7 +43,7 @@ function drawPanel({ key, maximum }, panelIndex) {
   return [...elements, drawText(getX(1.5), 240, "phones")].join("\n");
 }
 
-const legend = SERIES.map(({ name, colour }, index) => drawText(410 + 110 * index, 266, `● ${name}`, `fill="${colour}"`));
+const legend = SERIES.map(({ name, colour }, index) => drawText(355 + 110 * index, 266, `● ${name}`, `fill="${colour}"`));
 console.log(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 940 280" font-family="sans-serif" font-size="13" text-anchor="middle">
 <rect width="940" height="280" fill="white"/>
 ${[...PANELS.map(drawPanel), ...legend].join("\n")}

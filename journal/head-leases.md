@@ -102,9 +102,11 @@ miss was traced. Those that were, and remain, are of these kinds:
 
 **On real processes.** With 16 phones on a host loaded to 2.3 tasks per core, 6 of 18 head faults took
 1.1 to 3.0 s at `e8ade59`, against at most 281 ms at `6b7445c`. The first suspects were inflated round-trip
-estimates and late timers. The bytes per phone and 200 ms showed otherwise: the replacements began after 200 to
-400 ms, sent what they held, and fell silent. Recovery and the lost heads held all downloader slots, and only
-supplied heads got a quota. Heads without a slot now get frames to recode.
+estimates and late timers. The record then seemed to show replacements that began after 200 to 400 ms
+and fell silent, so the second guess was a lack of downloader slots, and heads without one now get frames to
+recode. That guess was wrong too: a trace of the edge showed all heads supplied, and sending 40 frames per
+250 ms during the apparent silence. The recorder counted only frames of type 1, and proactive frames had become
+type 6. The recoding stays, because a head without a slot was idle.
 
 The rule that only a single debtor is replaced let three withholding heads stay for 5.5 s. Now any number is,
 provided that one supplied head delivers.
