@@ -61,3 +61,9 @@ The best plan always gives the median phone about 0.36, so that share drives the
 | Stripes paced to the sector's bandwidth | `starved-tower.json`: `key_share` 0.72 to 1, false takeovers 327 to 0. A key frame had queued for a second, and the leases behind it expired. |
 | Double redundancy while phones miss | Not kept: 36 of 110 campaign seeds did not recover, against 31 of 109 |
 | Fill all airtime near capacity, and send small deficits to the tower instead of the radio | Not kept: `basic-rate.json` 1.88 against 2.01 Mbit/s, `match-day.json` no better, at the price of a flag in four messages |
+
+## The step from one sender to two
+
+Shortening the reuse distance from 2.4 to 2.2 ranges was tuned in bowls only. The first full measurement then gave
+`tier.json` a `full_share` of 0.985 at 0.56 tower copies: it got 100 slots and no reuse, so `d` was 0.16, and the median of
+0.28 was too high for a trial. With 50 slots `d` is 0.30, and with 34 it is 0.29. Two senders now need only 1.8 ranges.

@@ -21,6 +21,9 @@ final class PlanSelector {
   /** Senders of one slot start this many radio ranges apart. */
   private static final double REUSE_RANGE_FACTOR = 2.2;
 
+  /** Two senders may be nearer, because each has only one interferer. */
+  private static final double PAIR_RANGE_FACTOR = 1.8;
+
   /**
    * The median phone's share of the frames at the best reuse, for path-loss exponents of 3 to 4.
    */
@@ -78,9 +81,12 @@ final class PlanSelector {
   }
 
   static AirtimePlan createFirstPlan(Zone zone, RadioProfile radio) {
-    int slotCount =
-        new SlotAssigner(zone.blocks())
-            .findSlotCount(REUSE_RANGE_FACTOR * PlanningModel.getRangeM(radio));
+    SlotAssigner assigner = new SlotAssigner(zone.blocks());
+    double rangeM = PlanningModel.getRangeM(radio);
+    int pairSlotCount =
+        Math.max(
+            (zone.blocks().size() + 1) / 2, assigner.findSlotCount(PAIR_RANGE_FACTOR * rangeM));
+    int slotCount = Math.min(pairSlotCount, assigner.findSlotCount(REUSE_RANGE_FACTOR * rangeM));
     return AirtimePlan.createPlan(
         radio,
         slotCount,
