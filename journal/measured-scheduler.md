@@ -59,6 +59,8 @@ The best plan always gives the median phone about 0.36, so that share drives the
 | 80 % more frames for the closing generation, instead of 40 % | Stand p99 305 to 246 ms |
 | Redundancy in proportion to the cycle | Bowl p99 1,144 to 773 ms |
 | Stripes paced to the sector's bandwidth | `starved-tower.json`: `key_share` 0.72 to 1, false takeovers 327 to 0. A key frame had queued for a second, and the leases behind it expired. |
+| Key layers leave the paced queue first, and dependent layers may wait there for 1.8 s, not 0.9 | A 650 kB segment that arrives at once on a 4.5 Mbit/s sector plays in full; none did before. `starved-tower.json` with 15 phones per block: `full_share` 0.24 to 0.20, `key_share` still 1 |
+| A lower-ranked stream that does not fit leaves 15 % of the capacity free | Two streams of 2.6 Mbit/s at 6 Mbit/s had a redundancy of 0.99, and neither decoded. Now the first plays in full. Applying it to streams that just fit shed them needlessly |
 | Double redundancy while phones miss | Not kept: 36 of 110 campaign seeds did not recover, against 31 of 109 |
 | Fill all airtime near capacity, and send small deficits to the tower instead of the radio | Not kept: `basic-rate.json` 1.88 against 2.01 Mbit/s, `match-day.json` no better, at the price of a flag in four messages |
 
