@@ -131,8 +131,10 @@ final class PhoneProbe implements RenditionListener {
 
   /** Drops 20 % of the received frames, and reports the video that the phone sends as a head. */
   private static final class LossyRadio implements Radio {
-    /** The second byte of a frame: the head flag and the type of video data. */
-    private static final byte HEAD_VIDEO = (byte) 0x81;
+    /** The second byte of a frame: the head flag and a type of video data. */
+    private static final byte HEAD_REPAIR_VIDEO = (byte) 0x81;
+
+    private static final byte HEAD_PROACTIVE_VIDEO = (byte) 0x86;
 
     private final Radio radio;
     private long reportedAtMs;
@@ -160,7 +162,7 @@ final class PhoneProbe implements RenditionListener {
         return;
       }
       radio.sendFrame(frame, rate, powerDbm);
-      if (frame[1] != HEAD_VIDEO) {
+      if (frame[1] != HEAD_REPAIR_VIDEO && frame[1] != HEAD_PROACTIVE_VIDEO) {
         return;
       }
       headByteCount += frame.length;
