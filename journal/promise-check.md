@@ -38,7 +38,7 @@ SEED=77 promise-check/run old-disks:short  # one scenario in one format
 **Real processes.** Three `origin`, two `edge` and a `publish` with the default ladder each have a host on a private LAN,
 with TLS. Sixteen phone processes use the public client library on loopback multicast and drop 20 % of their frames.
 HTTP clients read segments and cut and withdraw clips on random replicas, and phones request those clips. The run is
-made with segments of 2,000 and of 200 ms, and has about 90 faults:
+made with segments of 2,000 and of 200 ms, and has about 85 faults:
 
 - SIGKILL or SIGSTOP of the leader, a follower, two replicas or all three, timed to fall near a commit;
   of one or both edges; and of the publisher. One leader dies just after a key rotation.
@@ -410,8 +410,82 @@ segment 37 were about 2.3 s late. Two replicas were killed 3 ms after that segme
 its deadline; the first skips followed within 35 ms. docs/promises.md states this case, but the rules of the check allow no
 time for such a skip: an earlier one would be premature. Neither the rules nor the product were changed.
 
+## Renditions, short segments and leases
+
+The simulations are deterministic. The real-time parts shared a host of 32 cores with other jobs, at a peak load of 2.7
+to 4.4 per core, so their late outcomes of about 100 ms and their publication lags cannot be told from host stalls.
+
+### Rules that changed
+
+| Rule | Change | Reason |
+|---|---|---|
+| `premature-skip` | **Less strict.** It allows a skip once a fault has silenced the origin for a playout delay. | A phone cannot tell that from edges that are cut off, where waiting makes its skips late. The cost: `origin-outage` has a full share of 0.70 instead of 1. `lost-future` now forbids any phone to skip a segment before its capture ends. |
+| `lost-clip` | A preview must have every video sample, and all but two audio samples. | Previews are retimed, so they no longer contain the segments' bytes. |
+| `steady-state` in scenarios | Accepts `reduced`. | That outcome cannot occur in the `basic` format. The process rule still requires `full`. |
+| `integrity` of a cut | Again compares by index. | For a short time it accepted any segment of the stream. |
+
+`clock-step-restarts` first also crashed the camera. The harness cannot score the jump in the numbers that follows, so
+that case moved to the process part. Simulations have an 8 GiB heap, because `overlapping-clips:short` needs more than 4.
+
+### First run
+
+| Part | Commit | Result |
+|---|---|---|
+| `simulate` | 0ca1d23 | 107 of 123 passed; one ran out of heap. No integrity violation. Findings 19 to 25. |
+| Processes | 0915aa1 | No wrong byte, lost segment or clip, stale read or unserved request. Findings 26 and 27. Earlier attempts, at a load of 6.8 per core, timed out while a replica started or caught up. |
+| `emulate` | 36b7146 | 3 of 4 passed. Finding 28. |
+
+### Final run, at 5c37347
+
+The run began at c11f2ca, and was repeated because two changes to the edge followed it. Both results are given.
+
+| Part | c11f2ca | 5c37347 |
+|---|---|---|
+| `simulate` | 122 of 123 passed. | 122 of 123 passed, with failover at most 970 ms. `congested-edge-crash:short` had **two failovers of 1.8 and 2.25 s** in both runs (finding 24). |
+| Processes, 2,000 ms | 89 faults; failover at most 521 ms. **32 `steady-state`** (finding 29), **2 `lost-future`** (30), and one skip 106 ms late. | 84 faults; failover at most 540 ms. No violation. |
+| Processes, 200 ms | 84 faults; failover at most 488 ms. **1,136 `steady-state`** (29) and **26 `late-outcome`** (26). | 84 faults; failover at most 478 ms. **19 `premature-skip`** (31). |
+| `emulate` | 3 of 4 passed. `small-clips:short` had a **publication lag** of 505 ms (28). | Not repeated. |
+| Self-tests of the processes | 32 of 32, and 32 of 33: `steady-state` had no passing outcome left to corrupt. | 32 of 32 and 33 of 33. |
+
+The timing of the process faults is random, and neither change addresses findings 26, 29 or 30, so those stay open.
+
+### Findings
+
+| | Promise | Defect | Found by | Status |
+|---|---|---|---|---|
+| 19 | Playout | A restarted phone without a tower link skipped a key segment, and gave no outcome for the rest of its group. | `cluster-rejoin:short` | Fixed |
+| 20 | Playout | Such a phone skipped up to 1.4 s late after a restart during an origin pause. | `no-coverage:short` | Fixed |
+| 21 | Durability | Such phones never received segments that they requested before their publication, or one that was in flight at their crash. | `no-coverage`, `cluster-rejoin:short` | Fixed |
+| 22 | Timeline | With a 400 ms playout delay, phones skipped segments before their capture ended. | `uncovered-switching-400`, `short-delay:short` | Fixed |
+| 23 | Failover | Phones skipped a segment when all heads lost their transmitters. | `spent-tower-budget` | Fixed |
+| 24 | Failover | On a congested tower, a paused head is replaced after more than 1 s. | `congested-edge-crash` | **Open** with 200 ms segments |
+| 25 | Failover | Several heads that withheld video together were replaced only after 5.5 s, at e8ade59. | `withholding-heads:basic` | Fixed |
+| 26 | Playout | A phone that restarts while both edges restart skips steadily late until it reaches one: 1.57 s at first, 0.29 s at c11f2ca. | Processes | **Open** |
+| 27 | Match time | It fell 44 to 100 ms behind at each restart of a majority, and this added up. | Processes | Within 100 ms in the four final runs; not traced |
+| 28 | Origin | In `emulate`, uploads with a ladder of short segments delay live publication by 0.5 s, and one never finished. The harness resubmits each upload every second. | `small-clips:short` | **Open**; may be host load |
+| 29 | Robustness | The stream stays at 1.6 Mbit/s while phones recover, up to 24 s after the last fault. | Processes | **Open**; recovery takes airtime by design |
+| 30 | Timeline | After the restart of all servers, two phones skipped a segment about 40 ms before its capture ended. | Processes | **Open**; near the error of the time conversion |
+| 31 | Timeline | A phone that resumed from a 2.2 s pause skipped 19 segments of a publisher's backlog before their publication. | Processes | Within a condition of docs/promises.md; the rule is unchanged |
+
+### Review of replaced tests, from 6b7445c to 5c37347
+
+| Test | Verdict |
+|---|---|
+| `CampaignTest` | Became weaker: two selected seeds that only had to hold. `EnvelopeTest` restored seeds 1 to 3 without any failure. Seed 1 then stopped recovering; excusing it would be weaker again. |
+| `LivePlayoutTest`, `TimeRelayTest` | Had lost hard cases, which were restored, except a 330 ms round trip with a 400 ms playout delay. |
+| `HeadSelectionTest`, `ScarceCandidateTest` | **Weaker:** the only working radio is now a standby's, not any member's. docs/promises.md states that as a condition. |
+| `AirtimePlannerTest` | **No successor** for the property that any map yields valid turns. |
+| `OriginFaultTest`, `VirtualCluster` | A restart with one replica lost needs `--disk-is-current`, and a new leader may sign a later deadline. Both are documented; the rest is stricter. |
+| `HistoryCheckerTest`, `MeasurementTest` | `FailoverMeasurementTest` has each case of the latter, and a stricter clock. The scoring follows docs/results.md. |
+| `StreamDemandTest`, `FalseReportTest`, `PackagerTest`, the fan page's tests | As strict. The case about hls.js's timer went with that player. |
+
 ## Mistakes of the check itself
 
+- The probe counted only a head's repair frames after proactive frames got their own type. It showed failovers of 1.1 to
+  3 s that had not happened.
+- The exception in `premature-skip` was first bounded by the capture time. A restarted camera trails its schedule by up to
+  a segment, so it is now bounded by the origin's silence.
+- The process rules first took match time for the host's clock, and a segment's predecessor for its number minus one.
 - It first demanded each recovery within 30 s, which nothing promises. With 16 phones requesting
   different segments on an overloaded host, 57 requests took longer. It now waits for all of them and
   prints the time. The wait includes up to 60 s without live video.
@@ -426,9 +500,10 @@ time for such a skip: an earlier one would be premature. Neither the rules nor t
 
 - With real processes, the reference hash is the one that `publish` prints. The camera's own bytes are
   the reference only in the scenarios. `continuity` cannot see a loss just before a camera restart.
-- SIGKILL keeps unsynced writes. Power loss and partitions occur only in the scenarios.
+- The lower renditions' reference is the first replica's manifest.
+- SIGKILL keeps unsynced writes. Power loss occurs only in the scenarios.
 - Histories and `tower_collapses` still come from the harness. Tower, airtime and battery figures cannot
   be recomputed from a history.
-- TLS, fans' live feeds, the fan page, and more than 270 phones. Fans' cuts and uploads were checked once, at 15f7e9d.
+- Fans' live feeds, the fan page, and more than 270 phones. Fans' cuts and uploads were checked once, at 15f7e9d.
 - Real-time rules need an idle host. At a load of 4 to 5 per core, 41 of about 1,300 outcomes were 103 to
   350 ms late. The check prints the peak load and still fails on such a run.
