@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     others
  * @param sheddingShare of the weakest phone for which dependent layers are shed
  * @param highShare of a well placed phone
- * @param usableShare the share of the turns that video can use
+ * @param usableShare the share of the turns that video can use at the weaker edges, whose heads get
+ *     as many frames per slot as the others
  */
 record Delivery(
     double capacityShare,
@@ -51,12 +52,14 @@ record Delivery(
    */
   static @Nullable Delivery measureDelivery(Collection<ZoneReport> reports, long measuredFromUs) {
     List<Integer> permilles = new ArrayList<>();
-    double usableSum = 0;
+    List<Integer> usablePermilles = new ArrayList<>();
 
     for (ZoneReport report : reports) {
       if (report.measuredFromUs() == measuredFromUs) {
         permilles.addAll(report.deliveries().permilles());
-        usableSum += report.deliveries().permilles().size() * report.usablePercent() / 100.0;
+        usablePermilles.addAll(
+            Collections.nCopies(
+                report.deliveries().permilles().size(), 10 * report.usablePercent()));
       }
     }
     int reportedCount = permilles.size();
@@ -65,6 +68,7 @@ record Delivery(
       return null;
     }
     Collections.sort(permilles);
+    Collections.sort(usablePermilles);
     double reachedPermille = ZoneReport.REACHED_SHARE * permilles.get(permilles.size() / 2);
     permilles.removeIf(permille -> permille < reachedPermille);
     return new Delivery(
@@ -73,7 +77,7 @@ record Delivery(
         getShare(permilles, SHEDDING_QUANTILE),
         getShare(permilles, 0.5),
         getShare(permilles, 1 - PROACTIVE_QUANTILE),
-        usableSum / reportedCount);
+        getShare(usablePermilles, PROACTIVE_QUANTILE));
   }
 
   /**
