@@ -25,6 +25,9 @@ final class LoadLimit {
   /** Fewer collisions raise the measured capacity by less than this; more is another channel. */
   private static final double MAX_LOAD_EFFECT = 2.5;
 
+  /** In a small zone this many phones exceed any share, so their misses too must last. */
+  private static final int MAX_CHANCE_MISS_COUNT = 2;
+
   /** Half of the 1 % of misses at which a venue counts as not served. */
   private static final double MAX_MISSED_SHARE = 0.005;
 
@@ -77,7 +80,10 @@ final class LoadLimit {
       share = Math.min(MAX_SHARE, share + RECOVERY_PER_SECOND * (nowUs - updatedAtUs) / 1e6);
       servedAtUs = nowUs;
     } else if (nowUs - loweredAtUs > HOLDOFF_US
-        && (relayedKbps > HIGH_LOAD_SHARE * capacityKbps || nowUs - servedAtUs > HOLDOFF_US / 2)) {
+        && ((relayedKbps > HIGH_LOAD_SHARE * capacityKbps
+                && sumCounts(reports, ZoneReport.Deliveries::reachedMissedCount)
+                    > MAX_CHANCE_MISS_COUNT)
+            || nowUs - servedAtUs > HOLDOFF_US / 2)) {
       limitKbps = STEP_FACTOR * relayedKbps;
       failedCapacityKbps = capacityKbps;
       limitedAtUs = nowUs;

@@ -42,7 +42,7 @@ public final class MemberRelay {
   private static final long BURST_US = 1500;
 
   /** Backlogged heads need the airtime for all phones; a requester is one, and may be false. */
-  private static final int BACKLOG_SPACING = 16;
+  private static final int BACKLOG_SPACING = 32;
 
   /** A named member advertises what it completes for this long: more than one generation lasts. */
   private static final long SERVICE_TIMEOUT_US = 1_500_000;
