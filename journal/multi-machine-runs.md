@@ -12,7 +12,7 @@ replicas (2), the edges (2) and four phone hosts (4 or 8 each). `--delay-us` was
 used 2500, and a third of its frames arrived late. Peak CPU and memory are those of the whole machine,
 sampled from /proc each second. Mean cores are the sum of the report's `cpu_cores`.
 
-**Every report says `kept_up: false`.** Even in passing runs, 9 to 31 % of receptions on seven machines,
+**Every report with 2 s segments says `kept_up: false`;** [later runs](#200-ms-segments-on-nine-machines) kept up. Even in passing runs, 9 to 31 % of receptions on seven machines,
 and 58 to 88 % on one, waited over 20 ms. `collision_share` was 0.04 to 0.11 in those runs.
 
 ## stand.json on seven machines
@@ -155,3 +155,88 @@ ended. Segment numbers were consecutive in every stream.
 The comparison can fail. It reported both an altered hash and an invented segment number in a copy of the
 log. With `fsync` replaced by a no-op through `LD_PRELOAD`, it found 6 of 6 segments before a cut of all
 replicas, and 0 of 6 after it.
+
+## Power cuts with 200 ms segments and renditions
+
+Three replicas ran on three 8-vCPU machines. On a fourth, a small program passed the built-in camera (4, 1.6 and
+0.4 Mbit/s, 200 ms segments, 1 s groups) to `PublisherClient`, because `publish` prints only the top rendition's
+hash. It logged the hash of each rendition at capture, and each acknowledgement. A script cut each acknowledged
+group as a clip, on the replicas in turn; the expected hash of its MP4 file came from the camera's bytes. At the
+end, every rendition of every acknowledged segment and clip was downloaded from each replica and hashed.
+
+The cuts have the limits described above. Each came during ingest, and the replicas restarted after 1 to 6 s.
+"All" cut the publisher's machine at the same moment too; its log was on a disk that kept its writes. In one
+cut of each long run, the three replicas instead lost power within a second, and the publisher kept running.
+
+| Commit | Cuts: follower, leader, all | Acknowledged segments | Clips | Downloads | Missing or different |
+|---|---|---|---|---|---|
+| 66d2334 and the fixes below | 0, 0, 1 | 122 | 23 | 1,305 | 0 |
+| The same, with `fsync` as a no-op | 0, 0, 1 | 99 | 18 | 1,053 | **1,053**, as expected |
+| cc0a5be | 3, 3, 4 | 1,188 | 218 | 12,654 | 0 |
+| 0cbc3f8 | 3, 3, 4 | 568 | 96 | 5,976 | 0 |
+
+No number was acknowledged with two hashes. Acknowledgements paused for 0.66 to 1.02 s after a leader's cut,
+and for 4.2 to 5.7 s after a cut of all, including the JVMs' start. At cc0a5be, one captured segment had no
+logged acknowledgement, presumably the one in flight at a cut of the publisher. A restarted camera repeats its
+video, so equal hashes occur under several numbers. In the first run my script failed to restart the replicas,
+and a first verification reached none of them.
+
+## 200 ms segments on nine machines
+
+stand.json with `segment_ms` 200 and these events:
+
+```json
+[{"at_s": 15.1, "action": "crash", "target": {"role": "head", "count": 1}},
+ {"at_s": 25.3, "action": "crash", "target": {"role": "edge", "count": 1}, "duration_s": 10},
+ {"at_s": 42.5, "action": "crash", "target": {"role": "origin_leader"}, "duration_s": 6}]
+```
+
+All machines had 8 vCPUs: the medium, the replicas, the edges and six phone hosts. In runs 1 and 2, replicas
+and edges shared one, and there were seven phone hosts. The round trip was 2 ms in runs 1 to 3, and 3 to 4 ms
+later, when the group of virtual machines had doubled. Targets: `full_share` >= 0.999, no violation, `kept_up`, and
+a p99 wait within 20 % of `simulate` with the same seed.
+
+| Run | Commit, seed | `--delay-us` | Full | Violations | `kept_up` | Worst late share | p99 wait, ms: real, simulated | Without 35-41 s |
+|---|---|---|---|---|---|---|---|---|
+| 1 | About a899fd2, 1 | 5000 | 0.99999 | 0 | **false** | 0.012 | 1,579, 488\*: **+224 %** | |
+| 2 | 66d2334 and fixes, 1 | 5000 | 1 | 0 | true | 0.023 | 573, 488\*: +18 % | 565, 490\* |
+| 3 | The same, 2 | 5000 | 1 | 0 | true | 0.009 | 617, 483: **+28 %** | 559, 486 |
+| 4 | c11f2ca and attempt, 2 | 5000 | | | | | Never started | |
+| 5 | The same, corrected, 2 | 5000 | 1 | 0 | **false** | 0.124 | 629, 483\*: **+30 %** | 606, 486\* |
+| 6 | 9ff3c3f, 11 | 7000 | 1 | 0 | true | 0.045 | 667, 467: **+43 %** | 601, 485 |
+| 7 | 9ff3c3f, 12 | 7000 | 1 | 0 | true | 0.017 | 565, 501: +13 % | 570, 511 |
+| 8 | 9ff3c3f, 13 | 7000 | 1 | 0 | true | 0.015 | 651, 514: **+27 %** | 615, 527 |
+| 9 | 0cbc3f8, 14 | 7000 | 1 | 0 | true | 0.021 | 745, 503: **+48 %** | 720, 515 |
+
+\* Seed 1 was simulated at a899fd2, and seed 2 at run 3's commit.
+
+Runs 6 to 9 had no false takeover, `failover_max_ms` 362 to 479 and 0.23 to 0.24 tower copies. They used 7 cores
+for the phones, 1.5 for the medium, 0.9 to 1.5 for the edges and 0.5 to 0.7 for the replicas.
+
+**Why `kept_up` was false.** The earlier runs had late receptions, from 250 phones per host that finished
+2 s generations together. With 200 ms segments and at most 167 phones per host, run 1 already had only 1.2 %;
+I did not separate the two changes. It failed for another reason: 61 of 1.8 million datagrams were lost, and
+one is enough. The medium's network interface had dropped 240 packets from its full transmit queue. Run 5 had
+late frames, because the network had slowed and `--delay-us` no longer covered it. The definition is unchanged.
+
+The fixes were applied together:
+
+1. **Retransmission** (b63b112). The link requests missing datagrams for 250 ms, and a late one counts as late.
+   TCP would deliver old frames after a partition. The interface dropped nothing in later runs, so only
+   `DatagramLinkTest` shows that this works, and fix 2 may be what removed the loss.
+2. **Handshakes** (8de1856). In run 1, waits reached 1.8 s for 5 s after the edge's restart, with 42 false
+   takeovers. One thread of the medium computed 1,000 TLS handshakes and carried the other edge's stripes. Each
+   edge now has its own thread, and handshakes have a pool.
+3. **Servers' JVMs** (8de1856). They were configured to share a machine with the phones: one core, and almost
+   no C2. In distributed runs they now have all cores and both compilers.
+
+**The p99 target is missed in three of the last four runs.** The p99 is set by the few segments around the faults. The median is 35 to
+60 ms above the simulation's: publication takes about 30 instead of 13 ms, and tower messages and frames each
+cross the network and the medium's delay. In addition, waits rise to 500-700 ms for about a second, 2 to 4 s after the
+edge's restart, which `simulate` does not show. Without those seconds, runs 6 to 8 are 12 to 24 % above it. Run 9 stays 40 % above,
+for a reason that I did not examine.
+
+Wrong guess: I blamed that second on the medium generating ClientHello keys on its event loop. Moving them to
+the pool first hung the start (run 4: Netty does not flush a handshake that has already begun), then left the
+rise as it was (run 5), and was dropped. The remaining suspect, not profiled, is the edge itself: a cold JVM
+accepts up to 1,000 TLS connections on the I/O threads that carry its first stripes. A real venue would have that too.
