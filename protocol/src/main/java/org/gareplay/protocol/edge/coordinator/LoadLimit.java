@@ -42,7 +42,9 @@ final class LoadLimit {
   private long loweredAtUs;
   private long updatedAtUs;
   private long servedAtUs;
+  private long missedAtUs;
   private long limitedAtUs = Times.NEVER_US;
+  private double raisedFromKbps;
   private double limitKbps;
   private double failedCapacityKbps;
   private long raisedAtUs = Times.NEVER_US;
@@ -52,6 +54,7 @@ final class LoadLimit {
     loweredAtUs = nowUs;
     updatedAtUs = nowUs;
     servedAtUs = nowUs;
+    missedAtUs = nowUs;
   }
 
   /** Returns whether a higher load, with its collisions, may explain a fall in delivery. */
@@ -74,17 +77,32 @@ final class LoadLimit {
   void addReports(
       long nowUs, Collection<ZoneReport> reports, double relayedKbps, double capacityKbps) {
     loweredAtUs = relayedKbps < STEP_FACTOR * liveKbps ? nowUs : loweredAtUs;
-    raisedAtUs = STEP_FACTOR * relayedKbps > liveKbps ? nowUs : raisedAtUs;
+    if (STEP_FACTOR * relayedKbps > liveKbps) {
+      raisedAtUs = nowUs;
+      raisedFromKbps = liveKbps;
+    }
     liveKbps = relayedKbps;
-    if (!isMissing(reports)) {
-      share = Math.min(MAX_SHARE, share + RECOVERY_PER_SECOND * (nowUs - updatedAtUs) / 1e6);
+    boolean missing = isMissing(reports);
+    missedAtUs = missing ? nowUs : missedAtUs;
+    if (!missing) {
+      // The longer nobody has missed a segment, the more likely the cause has passed.
+      double age = (nowUs - missedAtUs) / (2.0 * HOLDOFF_US);
+      share =
+          Math.min(
+              MAX_SHARE,
+              share + (1 + age * age) * RECOVERY_PER_SECOND * (nowUs - updatedAtUs) / 1e6);
       servedAtUs = nowUs;
     } else if (nowUs - loweredAtUs > HOLDOFF_US
         && ((relayedKbps > HIGH_LOAD_SHARE * capacityKbps
                 && sumCounts(reports, ZoneReport.Deliveries::reachedMissedCount)
                     > MAX_CHANCE_MISS_COUNT)
             || nowUs - servedAtUs > HOLDOFF_US / 2)) {
-      limitKbps = STEP_FACTOR * relayedKbps;
+      // Misses that are reported just after a step up belong to the load before it.
+      limitKbps =
+          STEP_FACTOR
+              * (nowUs - raisedAtUs < HOLDOFF_US / 4 && raisedFromKbps > 0
+                  ? raisedFromKbps
+                  : relayedKbps);
       failedCapacityKbps = capacityKbps;
       limitedAtUs = nowUs;
       loweredAtUs = nowUs;
