@@ -31,3 +31,32 @@ The first 16 seeds, with one rendition, 2 s segments and no server faults beyond
 4 to 190 s of one core each, 77 s on average, on a busy machine. Against the protocol before its rebuild,
 5 held and 2 recovered: 7 broke failover, 3 durability, 1 collapsed the tower and 9 left requests
 unserved. None broke integrity or playout.
+
+## After the rebuild
+
+Each run drew 1,000 unseen seeds and was stopped before the slowest ended. None broke integrity.
+
+| Commit | First seed | Finished | Hold | Recover | Playout | Durability | Failover | Collapse |
+|---|---|---|---|---|---|---|---|---|
+| `c11f2ca` | 30,001 | 995 | 832 | 760 | 2 | 43 | 123 | 1 |
+| `55c28d1` | 50,001 | 995 | 803 | 740 | 2 | 34 | 152 | 1 |
+| `e34a125` | 70,001 | 989 | 827 | 750 | 1 | 31 | 125 | 0 |
+| `c11f2ca`, one rendition | 20,001 | 843 | 587 | 263 | 1 | 53 | 102 | 1 |
+| `55c28d1`, one rendition | 40,001 | 794 | 561 | 241 | 1 | 56 | 100 | 0 |
+| `e34a125`, one rendition | 60,001 | 922 | 642 | 281 | 2 | 59 | 125 | 2 |
+
+`19db5cc` then changed `LoadLimit` alone, and ran only on the nine seeds of `EnvelopeTest`. What is known of the causes:
+
+- **Collapse:** seeds 20573, 30397 and 50124 all have a limit declared 28 to 30 % too high, and heads that walk. Probably
+  they download in a sector whose budget does not count them.
+- **Playout:** the five seeds that were read all miss their first scored segment. In 30576, the phone gave its first outcome only
+  after that deadline. The others were not traced.
+- **Durability:** those that were traced are recoveries of the top rendition that take over 30 s.
+- **Failover:** see [head leases](head-leases.md#the-envelope). It is not shown that no design could meet these.
+- **Recovery:** mostly 1 to 5 % of misses by a few weak phones, often at the lowest rendition and with airtime to spare.
+  Direct downloads are refused ten times as often as they are served there.
+
+Tuning on sampled bowls misled. With 30 phones per block, 20 MHz played 2.5 Mbit/s and the 200 ms wait was 820 ms; with 100
+they are 1.6 to 1.9 Mbit/s and 1,000 ms. At an exponent of 2.5, `d` is 0.32 with 10 phones per block and 0.16 with 40, and the
+full bowl plays 0.21 with 4,915 false takeovers and 20 % control airtime. 100 slots instead of 58 gave `d` = 0.21, but
+`PlanSelector` lengthens a cycle only when heads defer. At an exponent of 4, the tower budget's minimum of slots is the likely limit.

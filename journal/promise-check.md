@@ -496,6 +496,10 @@ The timing of the process faults is random, and neither change addresses finding
 - The first scenario for finding 5 passed: with a 5 ms fsync, all manifests of the backlog arrive before
   the first segment plays. It needs a slow disk and a fault during a commit.
 
+## Repeat at e34a125
+
+The 123 simulations ran again, unchanged: 122 pass, and `congested-edge-crash:short` has the same two late failovers.
+
 ## Not checked
 
 - With real processes, the reference hash is the one that `publish` prints. The camera's own bytes are

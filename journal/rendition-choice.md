@@ -61,3 +61,17 @@ At 2.4 Mbit/s, 12,000 phones missed 0.3 to 0.6 % of their segments, in a few clu
 weakest 2 % (0.9935), nor 70 or 95 % airtime (0.994), changed that; a budget of 0.19 tower copies instead of 0.15,
 and so a shorter cycle, gave 0.9967. Capping the power of lease queries and of feedback at 5 dB above the local
 power changed no share in three bowls, and the 20 MHz bowl's p99 wait by 10 %.
+
+## Three late corrections
+
+`EnvelopeTest` seed 1 stopped recovering: its edges could use 72 % and 55 % of their turns, and the mean let the top rendition
+in. The weaker edges now count. That exposed two more faults:
+
+- With a forger on a 6 Mbit/s stand, two missed segments among 40 phones lowered the rendition at once. They must now last.
+  Over eight seeds the worst `full_share` was then 0.956 with a burst spacing of 16, 0.986 with 32 and 0.989 with 64. 32 was
+  taken, **and it has a price**: the worst of ten seeds of `shadowed-dense.json` fell from 0.997 to 0.975 across these changes.
+- Seed 2 stepped up a moment before the misses of the lower rendition were reported, so the limit was set above the load
+  that had failed, and held for 8 s. Misses within 2 s of a step up now belong to the earlier load.
+
+The limit also recovers faster the longer nobody misses. That was added for a demo test that seemed not to climb back; it had
+in fact failed at its start, on an overloaded host. It stays, because a limit of 10 % needed over six minutes to return.
