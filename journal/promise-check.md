@@ -500,6 +500,10 @@ The timing of the process faults is random, and neither change addresses finding
 
 The 123 simulations ran again, unchanged: 122 pass, and `congested-edge-crash:short` has the same two late failovers.
 
+`processes-200` ran once, at a peak load of 2.7 per core, and **failed**. No byte was wrong and nothing saved was lost, and
+all five failovers took at most 780 ms. It had 14 missing and 27 late outcomes, 440 skips before publication, 1,136 reduced
+segments without a fault, and match time up to 103 ms behind. None of these was traced, so the load is only a suspect.
+
 ## Not checked
 
 - With real processes, the reference hash is the one that `publish` prints. The camera's own bytes are
