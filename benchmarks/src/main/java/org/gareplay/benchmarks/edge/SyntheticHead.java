@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.Placement;
+import org.gareplay.protocol.tower.PlaybackReport;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.transport.ServerClock;
@@ -87,7 +88,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
         true,
         new UplinkMessage.RecordVersions(0, 1, 0, 0, nowUs / 1000),
         new UplinkMessage.RadioReport(0, List.of(), Placement.EXPECTED),
-        List.of(),
+        PlaybackReport.NONE,
         null);
   }
 

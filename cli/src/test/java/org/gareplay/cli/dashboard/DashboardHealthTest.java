@@ -70,7 +70,7 @@ class DashboardHealthTest extends DashboardFixture {
   void reportsThatAllStreamsAreStopped() throws IOException {
     openHealthyDashboard();
     edge.streams =
-        List.of(new EdgeStatus.Stream("main", true, FRESH_SEGMENT, 40_000, 0, EARLIER_OUTCOMES));
+        List.of(new EdgeStatus.Stream("main", true, FRESH_SEGMENT, 40_000, 0, EARLIER_OUTCOMES, 0));
     assertProblem("no stream is live");
     assertThat(page.locator("#full-share")).hasText("0 %");
   }
@@ -81,7 +81,7 @@ class DashboardHealthTest extends DashboardFixture {
     var latest = new EdgeStatus.LatestSegment(6000, 2000, false);
     edge.streams =
         List.of(
-            new EdgeStatus.Stream("main", false, latest, 30_000, 0, EARLIER_OUTCOMES),
+            new EdgeStatus.Stream("main", false, latest, 30_000, 0, EARLIER_OUTCOMES, 0),
             createStream("goal", 10_000, Outcome.FULL));
     assertProblem("stream main: no video from the camera for 6 s");
     assertThat(page.locator("#full-share")).hasText("25 %");
@@ -102,7 +102,8 @@ class DashboardHealthTest extends DashboardFixture {
     openHealthyDashboard();
     edge.streams =
         List.of(
-            new EdgeStatus.Stream("main", false, FRESH_SEGMENT, 40_000, 30_000, EARLIER_OUTCOMES));
+            new EdgeStatus.Stream(
+                "main", false, FRESH_SEGMENT, 40_000, 30_000, EARLIER_OUTCOMES, 0));
     assertProblem("stream main: 30000 viewer(s) report no playback");
     assertThat(page.locator("#full-share")).hasText("25 %");
   }
@@ -164,8 +165,8 @@ class DashboardHealthTest extends DashboardFixture {
     edge.streams =
         List.of(
             createStream("main", 40_000, Outcome.FULL),
-            new EdgeStatus.Stream("goal", true, FRESH_SEGMENT, 0, 0, Map.of()),
-            new EdgeStatus.Stream("fan-1", false, lastSegment, 0, 0, Map.of()));
+            new EdgeStatus.Stream("goal", true, FRESH_SEGMENT, 0, 0, Map.of(), 0),
+            new EdgeStatus.Stream("fan-1", false, lastSegment, 0, 0, Map.of(), 0));
     openHealthyDashboard();
 
     edge.blockCount = 0;

@@ -20,12 +20,15 @@ final class ScriptedEdge implements AutoCloseable {
   static final EdgeStatus.LatestSegment FRESH_SEGMENT =
       new EdgeStatus.LatestSegment(500, 2000, false);
   private static final long DURATION_MS = 4000;
+  private static final Map<Outcome, Integer> PLAYED_KBPS =
+      Map.of(Outcome.FULL, 4000, Outcome.REDUCED, 1600);
 
   volatile List<EdgeStatus.Stream> streams = List.of(createStream("main", 40_000, Outcome.FULL));
   volatile int blockCount = BLOCK_COUNT;
   volatile int earlierPhoneCount;
   volatile int overloadedBlockCount;
   volatile int towerMbps = 320;
+  volatile double towerDemand = 0.1;
   volatile boolean hung;
   volatile long clockSkewMs;
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -47,7 +50,13 @@ final class ScriptedEdge implements AutoCloseable {
   /** Returns a live stream whose viewers all report {@code outcome}. */
   static EdgeStatus.Stream createStream(String name, int viewerCount, Outcome outcome) {
     return new EdgeStatus.Stream(
-        name, false, FRESH_SEGMENT, viewerCount, 0, Map.of(outcome, 1000L));
+        name,
+        false,
+        FRESH_SEGMENT,
+        viewerCount,
+        0,
+        Map.of(outcome, 1000L),
+        1000L * PLAYED_KBPS.getOrDefault(outcome, 0));
   }
 
   int getPort() {
@@ -72,13 +81,14 @@ final class ScriptedEdge implements AutoCloseable {
               18,
               1.6,
               overloaded ? 1.3 : 0.7,
+              towerDemand,
               Map.of(overloaded ? Outcome.KEY_ONLY : Outcome.FULL, 200L)));
     }
     EdgeStatus status =
         new EdgeStatus(
             0, 160_000, streams, clusters, Map.of("downlink_bytes", 125 * DURATION_MS * towerMbps));
     StatusWindow window = new StatusWindow();
-    var earlier = new EdgeStatus.Cluster(0, earlierPhoneCount, List.of(), 18, 1.6, 0, Map.of());
+    var earlier = new EdgeStatus.Cluster(0, earlierPhoneCount, List.of(), 18, 1.6, 0, 0, Map.of());
     window.addSample(0, new EdgeStatus(0, 0, List.of(), List.of(earlier), Map.of()));
     return new EdgeReport(
         System.currentTimeMillis(),

@@ -27,7 +27,10 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each watched stream to one sender per group, or in unicast mode to each viewer. */
+/**
+ * Sends the top rendition of each watched stream to one sender per group, or in unicast mode to
+ * each viewer.
+ */
 final class BaselineEdge implements EdgeNode {
   private static final long ELECTION_DELAY_US = Registration.SURVEY_DURATION_US + 100_000;
   private static final long SENDER_TIMEOUT_US = 4 * Registration.SENDER_INTERVAL_US;
@@ -88,7 +91,7 @@ final class BaselineEdge implements EdgeNode {
     Member previous = group.membersByPhoneId.get(registration.phoneId());
     PlaybackLedger.Viewer viewer =
         previous == null ? new PlaybackLedger.Viewer() : previous.viewer();
-    ledger.addReport(viewer, findStreamId(registration), registration.outcomeCounts());
+    ledger.addReport(viewer, registration.playback());
     group.membersByPhoneId.put(
         registration.phoneId(), new Member(connectionId, registration, nowUs, viewer));
     if (group.recipient != null && group.recipient.connectionId() == connectionId) {
@@ -111,6 +114,9 @@ final class BaselineEdge implements EdgeNode {
   @Override
   public void onGeneration(long nowUs, SignedRecord announcement, byte[] content) {
     GenerationInfo generation = ((GenerationAnnouncement) announcement.getBody()).generation();
+    if (generation.segment().rendition() > 0) {
+      return;
+    }
     int streamId = generation.segment().streamId();
     sendToRecipients(new StreamMessage(streamId, nowUs, encodeRecord(announcement, !unicast)));
     SymbolEncoder encoder = engine.createEncoder(generation, content);
@@ -131,7 +137,7 @@ final class BaselineEdge implements EdgeNode {
   @Override
   public void onRecord(long nowUs, SignedRecord record) {
     ledger.addRecord(record);
-    if (record.getBody() instanceof Manifest manifest) {
+    if (record.getBody() instanceof Manifest manifest && manifest.segment().rendition() == 0) {
       int streamId = manifest.segment().streamId();
       latestManifests.put(streamId, record);
       sendToRecipients(new StreamMessage(streamId, nowUs, encodeRecord(record, !unicast)));

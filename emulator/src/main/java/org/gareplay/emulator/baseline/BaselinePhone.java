@@ -250,6 +250,7 @@ final class BaselinePhone implements PhoneNode {
         beaconStrengthsDbm.getCount() == 0 || radio.ticket().block() != radio.groupId()
             ? Double.NEGATIVE_INFINITY
             : beaconStrengthsDbm.getAverage();
+    Directory.Entry stream = directory.findStream(playout.getStream());
     Registration registration =
         new Registration(
             nowUs,
@@ -260,7 +261,7 @@ final class BaselinePhone implements PhoneNode {
             directory.version(),
             playout.needsManifest(),
             keyChain.getRotations().size(),
-            playout.takeOutcomeCounts());
+            playout.takePlaybackReport(stream == null ? 0 : stream.streamId()));
     radio.host().sendToEdge(edgeId, registration.toBytes());
   }
 

@@ -1,13 +1,11 @@
 package org.gareplay.emulator.baseline;
 
-import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.playout.PlaybackCounter;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.tower.PlaybackReport;
 
 /** Gives each segment of the watched stream one outcome, in order and by its deadline. */
 final class BaselinePlayout {
@@ -15,7 +13,7 @@ final class BaselinePlayout {
   private final PhoneListener listener;
   private final String stream;
   private final TreeMap<Integer, Manifest> manifestsByNumber = new TreeMap<>();
-  private final Map<Outcome, Integer> outcomeCounts = new EnumMap<>(Outcome.class);
+  private final PlaybackCounter playback = new PlaybackCounter();
 
   /** The next segment to play, or -1 before the first record of the stream. */
   private int nextNumber = -1;
@@ -42,14 +40,9 @@ final class BaselinePlayout {
     return needsManifest && !stream.isEmpty();
   }
 
-  /** Returns the counts since the previous call, in the order of {@link Outcome}. */
-  List<Integer> takeOutcomeCounts() {
-    List<Integer> counts =
-        Arrays.stream(Outcome.values())
-            .map(outcome -> Math.min(255, outcomeCounts.getOrDefault(outcome, 0)))
-            .toList();
-    outcomeCounts.clear();
-    return counts;
+  /** Returns what was played of the stream {@code streamId} since the previous call. */
+  PlaybackReport takePlaybackReport(int streamId) {
+    return playback.takeReport(streamId);
   }
 
   /** Starts playout at segment {@code number}, unless it has started. */
@@ -91,7 +84,7 @@ final class BaselinePlayout {
       }
       listener.onSegmentPlayed(
           stream, nextNumber, outcome, bytes == null ? new byte[0] : bytes, nowUs);
-      outcomeCounts.merge(outcome, 1, Integer::sum);
+      playback.addOutcome(outcome, bytes == null ? 0 : bytes.length);
       manifestsByNumber.remove(nextNumber++);
       deadlineMs += Manifest.NOMINAL_DURATION_MS;
       needsManifest = manifest == null;

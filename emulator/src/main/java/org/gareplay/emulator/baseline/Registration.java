@@ -1,7 +1,6 @@
 package org.gareplay.emulator.baseline;
 
-import java.util.List;
-import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.tower.PlaybackReport;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
@@ -13,7 +12,6 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param centralityDbm mean signal strength of the group's beacons; higher is more central
  * @param needsManifest whether the phone lacks a recent manifest of its stream
  * @param rotationCount signing-key rotations that the phone knows
- * @param outcomeCounts outcomes since the previous registration, in the order of {@link Outcome}
  */
 record Registration(
     long sentAtUs,
@@ -24,7 +22,7 @@ record Registration(
     long directoryVersion,
     boolean needsManifest,
     int rotationCount,
-    List<Integer> outcomeCounts) {
+    PlaybackReport playback) {
   static final long SENDER_INTERVAL_US = 100_000;
   static final long MEMBER_INTERVAL_US = 4_000_000;
 
@@ -42,7 +40,7 @@ record Registration(
         reader.readInt64(),
         reader.readBoolean(),
         reader.readUint8(),
-        reader.readList(Outcome.values().length, WireReader::readUint8));
+        PlaybackReport.readFrom(reader));
   }
 
   byte[] toBytes() {
@@ -50,6 +48,6 @@ record Registration(
         new WireWriter().writeInt64(sentAtUs).writeInt32(phoneId).writeInt16(groupId);
     writer.writeString(stream).writeInt32(Float.floatToIntBits(centralityDbm));
     writer.writeInt64(directoryVersion).writeBoolean(needsManifest).writeInt8(rotationCount);
-    return writer.writeList(outcomeCounts, WireWriter::writeInt8).toByteArray();
+    return playback.writeTo(writer).toByteArray();
   }
 }

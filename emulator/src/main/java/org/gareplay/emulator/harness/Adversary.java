@@ -15,6 +15,7 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.tower.Placement;
+import org.gareplay.protocol.tower.PlaybackReport;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -237,7 +238,9 @@ final class Adversary {
         claimsHead || status.headDutyAllowed(),
         status.versions(),
         radio,
-        claimsLoss ? List.of(0, 0, 0, 255) : status.outcomeCounts(),
+        claimsLoss
+            ? new PlaybackReport(status.streamId(), List.of(0, 0, 0, 255), 0)
+            : status.playback(),
         claimsHead ? createClaim() : status.claim());
   }
 

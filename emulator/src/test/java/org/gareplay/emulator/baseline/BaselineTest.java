@@ -86,6 +86,14 @@ class BaselineTest {
   }
 
   @Test
+  void floodDownloadsOnlyTheTopRendition() throws IOException {
+    Report report =
+        runCluster(
+            "protocol=flood", "layout.0.phones=10", "streams.0.renditions_mbps=[3.2, 2.4, 1.6]");
+    assertThat(report.getNumber("tower_copies")).isBetween(0.9, 1.1);
+  }
+
+  @Test
   void unicastCollapsesTheTower() throws IOException {
     Report report = runCluster("protocol=unicast");
     assertThat(report.getNumber("tower_collapses")).isPositive();

@@ -23,6 +23,8 @@ public record EdgeStatus(
    * @param latestSegment null before the first
    * @param unreportedViewerCount viewers whose report of an outcome is overdue
    * @param outcomeCounts cumulative outcomes that its viewers reported
+   * @param playedKbpsSum the summed bitrates of those segments; only full and reduced ones add to
+   *     it
    */
   public record Stream(
       String name,
@@ -30,7 +32,8 @@ public record EdgeStatus(
       @Nullable LatestSegment latestSegment,
       int viewerCount,
       int unreportedViewerCount,
-      Map<Outcome, Long> outcomeCounts) {}
+      Map<Outcome, Long> outcomeCounts,
+      long playedKbpsSum) {}
 
   /**
    * The newest segment of a stream.
@@ -44,8 +47,9 @@ public record EdgeStatus(
    * One cluster that this edge serves.
    *
    * @param redundancy proactive transmissions per source symbol
-   * @param airtimeDemand airtime that the watched streams need over the airtime available; above 1,
-   *     dependent layers are shed
+   * @param airtimeDemand the bitrate of the watched streams' top renditions over what the channel
+   *     carries; above 1, the channel lowers the quality
+   * @param towerDemand the same bitrate over what the tower can supply to the heads
    * @param outcomeCounts cumulative outcomes that the cluster's phones reported
    */
   public record Cluster(
@@ -55,5 +59,6 @@ public record EdgeStatus(
       int rateMbps,
       double redundancy,
       double airtimeDemand,
+      double towerDemand,
       Map<Outcome, Long> outcomeCounts) {}
 }

@@ -148,8 +148,6 @@ public sealed interface UplinkMessage {
    * @param requestedAtUs edge time of the newest status request received, which confirms all
    *     earlier downloads
    * @param streamId the watched stream, or 0
-   * @param outcomeCounts segments played since the previous status: full, reduced, key-only,
-   *     skipped
    */
   record Status(
       long sentAtUs,
@@ -161,7 +159,7 @@ public sealed interface UplinkMessage {
       boolean headDutyAllowed,
       RecordVersions versions,
       RadioReport radio,
-      List<Integer> outcomeCounts,
+      PlaybackReport playback,
       @Nullable HeadClaim claim)
       implements UplinkMessage {
     /** Below this charge a phone does not relay, unless no other phone can replace a head. */
@@ -187,7 +185,7 @@ public sealed interface UplinkMessage {
       double spreadDb = reader.readUint16() / 100.0;
 
       List<Integer> successPercents = reader.readList(8, WireReader::readUint8);
-      List<Integer> outcomeCounts = reader.readList(4, WireReader::readUint8);
+      PlaybackReport playback = PlaybackReport.readFrom(reader);
       HeadClaim claim = HeadClaim.readFrom(reader);
       Placement placement = Placement.fromCode(reader.readUint8());
       return new Status(
@@ -200,7 +198,7 @@ public sealed interface UplinkMessage {
           headDutyAllowed,
           versions,
           new RadioReport(spreadDb, successPercents, placement),
-          outcomeCounts,
+          playback,
           claim);
     }
 
@@ -222,7 +220,7 @@ public sealed interface UplinkMessage {
       writer.writeInt48(versions.timelineMs);
       writer.writeInt16((int) Math.round(100 * radio.spreadDb));
       writer.writeList(radio.successPercents, WireWriter::writeInt8);
-      writer.writeList(outcomeCounts, WireWriter::writeInt8);
+      playback.writeTo(writer);
       return HeadClaim.writeTo(writer, claim).writeInt8(radio.placement.code).toByteArray();
     }
   }

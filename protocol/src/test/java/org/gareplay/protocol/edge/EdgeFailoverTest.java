@@ -68,7 +68,7 @@ class EdgeFailoverTest {
         status.headDutyAllowed(),
         status.versions(),
         status.radio(),
-        status.outcomeCounts(),
+        status.playback(),
         new UplinkMessage.HeadClaim(stripedAtUs, 1, -1, false));
   }
 

@@ -62,7 +62,7 @@ class FalseReportTest {
                     true,
                     status.versions(),
                     status.radio(),
-                    status.outcomeCounts(),
+                    status.playback(),
                     new UplinkMessage.HeadClaim(0, 0, network.listHeads().get(0).id, true))
                 : message;
     network.runFor(5 * SECOND_US);

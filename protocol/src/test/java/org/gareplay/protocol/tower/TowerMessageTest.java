@@ -29,7 +29,7 @@ class TowerMessageTest {
   private static final SegmentId SEGMENT = new SegmentId(77, 5);
   private static final String STATUS_HEX =
       "02 02 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
-          + "06 0000000000000007 00000008 ffffffff 00000000000a 1c52 0002 6463 0003 090100";
+          + "06 0000000000000007 00000008 ffffffff 00000000000a 1c52 0002 6463 0000004e 0003 090100 0001e240 ";
 
   static Stream<Arguments> listUplinkMessages() {
     return Stream.of(
@@ -172,7 +172,7 @@ class TowerMessageTest {
         true,
         new UplinkMessage.RecordVersions(6, 7, 8, -1, 10),
         new UplinkMessage.RadioReport(72.5, List.of(100, 99), Placement.EXPECTED),
-        List.of(9, 1, 0),
+        new PlaybackReport(78, List.of(9, 1, 0), 123_456),
         claim);
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.Placement;
+import org.gareplay.protocol.tower.PlaybackReport;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.origin.OriginMessage;
@@ -158,7 +159,7 @@ class EdgeServerTest {
             true,
             new UplinkMessage.RecordVersions(0, 0, 0, 0, 0),
             new UplinkMessage.RadioReport(0, List.of(), Placement.EXPECTED),
-            List.of(),
+            PlaybackReport.NONE,
             null)
         .toBytes();
   }

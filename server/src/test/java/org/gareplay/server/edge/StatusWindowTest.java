@@ -65,7 +65,8 @@ class StatusWindowTest {
             new EdgeStatus.LatestSegment(ageMs, 2000, false),
             10,
             0,
-            Map.of(Outcome.FULL, fullCount, Outcome.SKIPPED, skippedCount));
+            Map.of(Outcome.FULL, fullCount, Outcome.SKIPPED, skippedCount),
+            4000 * fullCount);
     return new EdgeStatus(
         0, 0, List.of(stream), List.of(), Map.of("downlink_bytes", downlinkBytes));
   }

@@ -101,7 +101,12 @@ final class ZoneController {
         nowUs,
         blocks,
         new ZoneSchedule.Capacity(
-            delivery.capacityShare() * airtimeKbps, airtimeKbps, delivery.proactiveShare(), 0, 0),
+            delivery.capacityShare() * airtimeKbps,
+            airtimeKbps,
+            delivery.proactiveShare(),
+            0,
+            0,
+            0),
         new Protection(redundancy, 0, 0, redundancy),
         Collections.emptyList(),
         0);
@@ -155,7 +160,8 @@ final class ZoneController {
                 airtimeKbps,
                 delivery.proactiveShare(),
                 live.rates().kbps(),
-                topKbps / Math.max(1, capacity.getKbps())),
+                topKbps / Math.max(1, getRadioKbps(delivery)),
+                topKbps / Math.max(1, towerKbps)),
             getProtection(live, delivery, tower, airtimeKbps, replaying),
             live.allocations(),
             getReplayKbps(capacity.getKbps() - besideReplays.rates().kbps()));

@@ -38,10 +38,17 @@ public record ZoneSchedule(
    * @param airtimeKbps the bitrate of frames that the heads can transmit in all slots together
    * @param deliveryShare the share of those frames that a poorly placed phone receives
    * @param liveKbps the bitrate of the live video that is relayed
-   * @param demand the bitrate of the top renditions of the watched streams over {@code kbps}
+   * @param demand the bitrate of the top renditions of the watched streams over what the radio
+   *     carries
+   * @param towerDemand the same bitrate over what the tower can supply to the heads
    */
   public record Capacity(
-      double kbps, double airtimeKbps, double deliveryShare, double liveKbps, double demand) {}
+      double kbps,
+      double airtimeKbps,
+      double deliveryShare,
+      double liveKbps,
+      double demand,
+      double towerDemand) {}
 
   /**
    * Returns the allocation of a stream. One that the coordinator does not know yet is sent whole.
@@ -69,6 +76,7 @@ public record ZoneSchedule(
             reader.readFloat64(),
             reader.readFloat64(),
             reader.readFloat64(),
+            reader.readFloat64(),
             reader.readFloat64()),
         new Protection(
             reader.readFloat64(), reader.readFloat64(), reader.readFloat64(), reader.readFloat64()),
@@ -92,6 +100,7 @@ public record ZoneSchedule(
         .writeFloat64(capacity.deliveryShare)
         .writeFloat64(capacity.liveKbps)
         .writeFloat64(capacity.demand)
+        .writeFloat64(capacity.towerDemand)
         .writeFloat64(protection.redundancy())
         .writeFloat64(protection.marginFactor())
         .writeFloat64(protection.closingRedundancy())

@@ -31,7 +31,7 @@ public final class Cluster {
   }
 
   void onStatus(long nowUs, Session session) {
-    Iterator<Integer> counts = session.status.outcomeCounts().iterator();
+    Iterator<Integer> counts = session.status.playback().outcomeCounts().iterator();
     for (Outcome outcome : Outcome.values()) {
       outcomeCounts.merge(outcome, counts.hasNext() ? counts.next() : 0L, Long::sum);
     }
@@ -59,6 +59,7 @@ public final class Cluster {
         schedule == null ? 0 : schedule.rate().getMbps(),
         scheduler.getRedundancy(),
         scheduler.getAirtimeDemand(),
+        scheduler.getTowerDemand(),
         new EnumMap<>(outcomeCounts));
   }
 }

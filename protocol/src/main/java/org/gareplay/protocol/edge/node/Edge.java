@@ -170,7 +170,7 @@ public final class Edge implements EdgeNode {
     } else if (session.status.streamId() != status.streamId()) {
       sector.getCluster(session).scheduler.invalidateDemand();
     }
-    ledger.addReport(session.viewer, status.streamId(), status.outcomeCounts());
+    ledger.addReport(session.viewer, status.playback());
     session.recordConfirmation(nowUs, status.requestedAtUs(), 0);
     recordContact(nowUs, session, status.requestedAtUs());
     session.status = status;

@@ -138,6 +138,10 @@ public final class ClusterScheduler {
     return part == null ? 0 : part.zone().capacity().demand();
   }
 
+  public double getTowerDemand() {
+    return part == null ? 0 : part.zone().capacity().towerDemand();
+  }
+
   public void onHeadLost(Head head) {
     striper.onHeadLost(head);
   }

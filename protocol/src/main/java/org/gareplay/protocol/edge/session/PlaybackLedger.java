@@ -10,8 +10,10 @@ import java.util.Objects;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.tower.PlaybackReport;
 import org.jspecify.annotations.Nullable;
 
 /** Counts, for each live stream, what the origin published and what its viewers report. */
@@ -35,6 +37,9 @@ public final class PlaybackLedger {
     @Nullable Manifest latestManifest;
     long publishedAtMs;
     long publishedCount;
+    long playedKbpsSum;
+    int maxSegmentBytes;
+    int segmentMs;
 
     /** The summed duration of the published segments; it stands still during a camera pause. */
     long publishedMs;
@@ -49,13 +54,20 @@ public final class PlaybackLedger {
       directory = update;
       accountsByStreamId.keySet().removeIf(streamId -> update.getRank(streamId) < 0);
       for (Directory.Entry stream : update.streams()) {
-        accountsByStreamId.putIfAbsent(stream.streamId(), new Account());
+        accountsByStreamId.computeIfAbsent(stream.streamId(), streamId -> new Account()).segmentMs =
+            stream.format().segmentMs();
       }
     } else if (record.getBody() instanceof Manifest manifest) {
       Account account = accountsByStreamId.get(manifest.segment().streamId());
-      if (account != null
-          && (account.latestManifest == null
-              || manifest.segment().number() > account.latestManifest.segment().number())) {
+      if (account == null) {
+        return;
+      }
+      account.maxSegmentBytes =
+          Math.max(
+              account.maxSegmentBytes,
+              manifest.generations().stream().mapToInt(GenerationInfo::length).sum());
+      if (account.latestManifest == null
+          || manifest.segment().number() > account.latestManifest.segment().number()) {
         account.latestManifest = manifest;
         account.publishedAtMs = record.getSignedAtMs();
         account.publishedCount++;
@@ -67,31 +79,41 @@ public final class PlaybackLedger {
   /**
    * Adds a phone's report. A phone reports as soon as it switches streams, so the outcomes belong
    * to the stream of its previous report.
-   *
-   * @param streamId the stream that the phone watches now, or 0
-   * @param outcomeCounts counts since the previous report, in the order of {@link Outcome}
    */
-  public void addReport(Viewer viewer, int streamId, List<Integer> outcomeCounts) {
+  public void addReport(Viewer viewer, PlaybackReport report) {
     Account played = viewer.account;
     if (played != null) {
-      Outcome[] outcomes = Outcome.values();
-      // Phones are untrusted: each gets one outcome per published segment, the worst ones first.
-      for (int index = Math.min(outcomes.length, outcomeCounts.size()) - 1; index >= 0; index--) {
-        long count =
-            Math.min(outcomeCounts.get(index), played.publishedCount - viewer.settledCount);
-        if (count > 0) {
-          played.outcomeCounts.merge(outcomes[index], count, Long::sum);
-          viewer.settledCount += count;
-          viewer.confirmedMs = played.publishedMs;
-        }
-      }
+      addOutcomes(viewer, played, report);
     }
-    Account watched = accountsByStreamId.get(streamId);
+    Account watched = accountsByStreamId.get(report.streamId());
     viewer.account = watched;
     if (watched != null && !watched.equals(played)) {
       viewer.settledCount = watched.publishedCount;
       viewer.confirmedMs = watched.publishedMs;
     }
+  }
+
+  /** Phones are untrusted: each gets one outcome per published segment, the worst ones first. */
+  private static void addOutcomes(Viewer viewer, Account account, PlaybackReport report) {
+    Outcome[] outcomes = Outcome.values();
+    List<Integer> counts = report.outcomeCounts();
+    long reportedWholeCount = 0;
+    long acceptedWholeCount = 0;
+    for (int index = Math.min(outcomes.length, counts.size()) - 1; index >= 0; index--) {
+      long count = Math.min(counts.get(index), account.publishedCount - viewer.settledCount);
+      if (count > 0) {
+        account.outcomeCounts.merge(outcomes[index], count, Long::sum);
+        viewer.settledCount += count;
+        viewer.confirmedMs = account.publishedMs;
+      }
+      if (outcomes[index].isWhole()) {
+        reportedWholeCount += counts.get(index);
+        acceptedWholeCount += count;
+      }
+    }
+    long meanBytes = Math.max(0, report.playedBytes()) / Math.max(1, reportedWholeCount);
+    account.playedKbpsSum +=
+        8 * acceptedWholeCount * Math.min(meanBytes, account.maxSegmentBytes) / account.segmentMs;
   }
 
   /** Returns the streams in rank order. {@code viewers} are those of all enrolled phones. */
@@ -119,7 +141,8 @@ public final class PlaybackLedger {
                       nowUs / 1000 - account.publishedAtMs, latest.durationMs(), latest.last()),
               viewerCount,
               unreportedCount,
-              new EnumMap<>(account.outcomeCounts)));
+              new EnumMap<>(account.outcomeCounts),
+              account.playedKbpsSum));
     }
     return streams;
   }

@@ -1,11 +1,7 @@
 package org.gareplay.protocol.phone.playout;
 
-import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PlayedSegment;
 import org.gareplay.protocol.phone.acquire.LiveRequests;
@@ -19,6 +15,7 @@ import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.tower.PlaybackReport;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the application's subscription, and hands it the outcomes of the watched stream. */
@@ -29,7 +26,7 @@ public final class LivePlayout {
   private final SegmentCache cache;
   private final RecordStore records;
   private final LiveRequests requests;
-  private final Map<Outcome, Integer> outcomeCounts = new EnumMap<>(Outcome.class);
+  private final PlaybackCounter playback = new PlaybackCounter();
 
   /** For each stream that has had an outcome, the number after the latest one. */
   private final Map<Integer, Integer> resumeNumbers = new HashMap<>();
@@ -74,14 +71,11 @@ public final class LivePlayout {
     return missedCount;
   }
 
-  /** Returns and resets the count of each {@link Outcome}. */
-  public List<Integer> takeOutcomeCounts() {
-    List<Integer> counts = new ArrayList<>();
-    for (Outcome outcome : Outcome.values()) {
-      counts.add(Math.min(255, outcomeCounts.getOrDefault(outcome, 0)));
-    }
-    outcomeCounts.clear();
-    return counts;
+  /** Returns what was played since the previous call. */
+  public PlaybackReport takePlaybackReport() {
+    Directory.Entry stream =
+        streamName == null ? null : records.getDirectory().findStream(streamName);
+    return playback.takeReport(stream == null ? 0 : stream.streamId());
   }
 
   public void subscribeStream(@Nullable String name) {
@@ -130,7 +124,7 @@ public final class LivePlayout {
   private void reportOutcome(PlayedSegment played) {
     resumeNumbers.put(getStreamId(), played.number() + 1);
     missedCount += played.outcome().isWhole() ? 0 : 1;
-    outcomeCounts.merge(played.outcome(), 1, Integer::sum);
+    playback.addOutcome(played.outcome(), played.bytes().length);
     listener.onSegmentPlayed(played);
   }
 }

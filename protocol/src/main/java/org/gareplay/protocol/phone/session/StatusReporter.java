@@ -121,7 +121,7 @@ public final class StatusReporter {
               dutyAllowed,
               records.getVersions(reportedStreamId),
               survey.createReport(heads.isCovering()),
-              playout.takeOutcomeCounts(),
+              playout.takePlaybackReport(),
               head.createClaim()));
 
       sentAtUs = timer.getNowUs();

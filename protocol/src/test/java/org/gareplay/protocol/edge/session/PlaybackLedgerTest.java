@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
@@ -8,10 +9,13 @@ import java.util.Map;
 import java.util.Objects;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.PlaybackReport;
 import org.junit.jupiter.api.Test;
 
 class PlaybackLedgerTest {
@@ -44,11 +48,51 @@ class PlaybackLedgerTest {
   }
 
   @Test
+  void shouldKeepCountingTheViewersOfAStoppedStream() {
+    network.enrolViewers(3);
+    network.streamSegments(1);
+    network.origin.publishDirectory(true);
+    network.runFor(25 * SECOND_US);
+
+    assertThat(listEdgeStreams().get(0).viewerCount()).isEqualTo(3);
+  }
+
+  @Test
+  void shouldSumTheBitratesThatViewersPlayed() {
+    network.enrolViewers(2);
+    long playedBytes =
+        2L
+            * network.streamSegments(3).stream()
+                .flatMap(segment -> segment.getManifest().generations().stream())
+                .mapToInt(GenerationInfo::length)
+                .sum();
+    network.runFor(11 * SECOND_US);
+
+    assertThat(listEdgeStreams().get(0).playedKbpsSum())
+        .isCloseTo(8 * playedBytes / 2000, within(6L));
+  }
+
+  @Test
+  void shouldCountNoMoreBytesForASegmentThanWerePublished() {
+    PlaybackLedger ledger = new PlaybackLedger();
+    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
+    ledger.addRecord(network.origin.publishDirectory(false));
+    ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(), 0));
+    Manifest manifest = network.origin.captureSegment().getManifest();
+    ledger.addRecord(network.origin.signRecord(manifest));
+    ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(1), Integer.MAX_VALUE));
+
+    assertThat(getLiveStream(ledger, viewer).playedKbpsSum())
+        .isEqualTo(
+            8L * manifest.generations().stream().mapToInt(GenerationInfo::length).sum() / 2000);
+  }
+
+  @Test
   void shouldCountViewerAsUnreportedByPublishedVideoAndNotByTime() {
     PlaybackLedger ledger = new PlaybackLedger();
     PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
     ledger.addRecord(network.origin.publishDirectory(false));
-    ledger.addReport(viewer, TestOrigin.LIVE_ID, List.of());
+    ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(), 0));
     // The limit is 17 s of video: the report timeout and the playout delay.
     for (int index = 0; index < 9; index++) {
       assertThat(getLiveStream(ledger, viewer).unreportedViewerCount()).isZero();
@@ -56,11 +100,11 @@ class PlaybackLedgerTest {
           network.origin.signRecord(network.origin.captureSegment().getManifest());
       ledger.addRecord(manifest);
       ledger.addRecord(manifest);
-      ledger.addReport(viewer, TestOrigin.LIVE_ID, List.of(0, 0, 0));
+      ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(0, 0, 0), 0));
     }
     assertThat(getLiveStream(ledger, viewer).unreportedViewerCount()).isOne();
 
-    ledger.addReport(viewer, TestOrigin.LIVE_ID, List.of(1));
+    ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(1), 0));
     assertThat(getLiveStream(ledger, viewer).unreportedViewerCount()).isZero();
     assertThat(getLiveStream(ledger, viewer).outcomeCounts()).isEqualTo(Map.of(Outcome.FULL, 1L));
   }
@@ -70,10 +114,10 @@ class PlaybackLedgerTest {
     PlaybackLedger ledger = new PlaybackLedger();
     PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
     ledger.addRecord(network.origin.publishDirectory(false));
-    ledger.addReport(viewer, TestOrigin.LIVE_ID, List.of());
+    ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(), 0));
     ledger.addRecord(network.origin.signRecord(network.origin.captureSegment().getManifest()));
     for (int streamId : List.of(TestOrigin.LIVE_ID, 0, TestOrigin.LIVE_ID, TestOrigin.LIVE_ID)) {
-      ledger.addReport(viewer, streamId, List.of(255, 255, 255, 255));
+      ledger.addReport(viewer, new PlaybackReport(streamId, List.of(255, 255, 255, 255), 0));
     }
     assertThat(getLiveStream(ledger, viewer).outcomeCounts())
         .isEqualTo(Map.of(Outcome.SKIPPED, 1L));
