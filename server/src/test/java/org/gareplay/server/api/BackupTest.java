@@ -29,7 +29,7 @@ class BackupTest {
 
   @BeforeEach
   void extractFixture() throws IOException {
-    ReleaseFixtureTest.extractFixture(directory);
+    ReleaseFixture.extractFixture("0.1.0", directory);
     backups = new Backups(new KeyDirectory(directory.resolve("keys")).readSigningKey());
     backup = directory.resolve("backup");
     data = directory.resolve("origin-1");

@@ -1,0 +1,107 @@
+package org.gareplay.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.gareplay.protocol.record.Sha256;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.runtime.OriginReplica;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.HttpService;
+import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.KeyDirectory;
+
+/**
+ * The files that an earlier release wrote in {@code create-RELEASE-fixture}. No test performs a TLS
+ * handshake, so the expiry of their certificates has no effect.
+ */
+final class ReleaseFixture {
+  private final Path directory;
+
+  private ReleaseFixture(Path directory) {
+    this.directory = directory;
+  }
+
+  static ReleaseFixture extractFixture(String release, Path directory) throws IOException {
+    try (ZipInputStream archive =
+        new ZipInputStream(
+            ReleaseFixture.class.getResourceAsStream("release-" + release + ".zip"))) {
+      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        if (entry.isDirectory()) {
+          Files.createDirectories(directory.resolve(entry.getName()));
+        } else {
+          Files.copy(archive, directory.resolve(entry.getName()));
+        }
+      }
+    }
+    return new ReleaseFixture(directory);
+  }
+
+  JsonNode readExpected(String name) throws IOException {
+    return Json.MAPPER.readTree(directory.resolve("expected/" + name + ".json").toFile());
+  }
+
+  List<String> readSpooledHashes() throws IOException {
+    List<String> hashes = new ArrayList<>();
+    for (String line : Files.readAllLines(directory.resolve("expected/spool.jsonl"))) {
+      hashes.add(Json.MAPPER.readTree(line).path("sha256").asText());
+    }
+    return hashes;
+  }
+
+  String readTicket() throws IOException {
+    return Files.readAllLines(directory.resolve("tickets.csv")).get(1).split(",", 3)[2];
+  }
+
+  void assertKeysAreUsable() throws IOException {
+    KeyDirectory keys = new KeyDirectory(directory.resolve("keys"));
+    assertThat(HexFormat.of().formatHex(SignedRecord.derivePublicKey(keys.readSigningKey())))
+        .isEqualTo(keys.readPublicKeyHex());
+    try (HttpService service = new HttpService(new Address("localhost", 0), keys, config -> {})) {
+      service.start();
+      assertThat(service.getPort()).isPositive();
+    }
+  }
+
+  /** Asserts that each item of the response's list has the fields that the release returned. */
+  void assertContainsFields(JsonNode response, String expectedName) throws IOException {
+    String field = expectedName.split("-", 2)[0];
+    JsonNode expectedItems = readExpected(expectedName).path(field);
+    assertThat(response.path(field)).isNotEmpty().hasSameSizeAs(expectedItems);
+    for (int index = 0; index < expectedItems.size(); index++) {
+      assertThat(response.path(field).get(index).properties())
+          .containsAll(expectedItems.get(index).properties());
+    }
+  }
+
+  static List<String> downloadLiveHashes(LoopbackOrigins origins, int id, int rendition)
+      throws Exception {
+    List<String> hashes = new ArrayList<>();
+    for (String number :
+        origins.requestAsOperator(id, "GET streams/live/segments").findValuesAsText("segment")) {
+      String route = "GET streams/live/segments/" + number + "?rendition=" + rendition;
+      hashes.add(
+          Sha256.hashBytes(origins.sendRequest(id, origins.adminToken, route).body()).toString());
+    }
+    return hashes;
+  }
+
+  static List<String> readClipHashes(LoopbackOrigins origins, int id, String name)
+      throws IOException, InterruptedException {
+    OriginReplica replica = origins.servers[id].getReplica();
+    List<String> hashes = new ArrayList<>();
+    new SegmentReader(replica)
+        .readSegments(
+            replica.queryMatch(match -> match.getCatalogue().getClip(name).listSegments()),
+            source -> hashes.add(Sha256.hashBytes(source).toString()));
+    return hashes;
+  }
+}
