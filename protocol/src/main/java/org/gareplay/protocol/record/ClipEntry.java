@@ -1,6 +1,7 @@
 package org.gareplay.protocol.record;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.wire.WireReader;
@@ -12,7 +13,11 @@ import org.gareplay.protocol.wire.WireWriter;
  * carry the hashes, and the first segment starts with a key frame.
  *
  * @param sequence position in the catalogue log of the match: 1, 2, 3 and so on without gaps
+ * @param durationMs the length of all segments
  * @param runs the segment numbers, ascending
+ * @param inMs where playback starts, from the start of the first segment
+ * @param outMs where playback ends, from the start of the first segment
+ * @param ordinal the clip's position in the order of creation, which later entries keep
  */
 public record ClipEntry(
     long matchId,
@@ -23,7 +28,11 @@ public record ClipEntry(
     int durationMs,
     StreamFormat format,
     int streamId,
-    List<Run> runs)
+    List<Run> runs,
+    int inMs,
+    int outMs,
+    Rank rank,
+    int ordinal)
     implements RecordBody {
   public static final int MAX_DURATION_MS = 64_000;
 
@@ -35,6 +44,28 @@ public record ClipEntry(
 
   /** Phones keep up with this many of the newest entries, and look up older clips by name. */
   public static final int SYNCHRONISED_COUNT = 64;
+
+  /** By {@link Rank}, and then newest first. */
+  public static final Comparator<ClipEntry> DISPLAY_ORDER =
+      Comparator.comparing(ClipEntry::rank).thenComparingInt(clip -> -clip.ordinal);
+
+  /** The groups of the replay list, from the top. The wire code is the position in this list. */
+  public enum Rank {
+    PINNED,
+    /** An operator's cut or upload. */
+    OFFICIAL,
+    /** A fan's cut or approved upload. */
+    FAN;
+
+    public static Rank readFrom(WireReader reader) {
+      return values()[WireReader.checkRange("rank", reader.readUint8(), 0, values().length - 1)];
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The order is part of the wire format.
+    public WireWriter writeTo(WireWriter writer) {
+      return writer.writeInt8(ordinal());
+    }
+  }
 
   /** Segments with consecutive numbers. */
   public record Run(int firstNumber, int count) {
@@ -51,6 +82,33 @@ public record ClipEntry(
     public static void writeRun(WireWriter writer, Run run) {
       writer.writeInt32(run.firstNumber).writeInt16(run.count);
     }
+  }
+
+  /** Describes an official clip that plays whole. */
+  public ClipEntry(
+      long matchId,
+      int sequence,
+      String name,
+      String title,
+      boolean withdrawn,
+      int durationMs,
+      StreamFormat format,
+      int streamId,
+      List<Run> runs) {
+    this(
+        matchId,
+        sequence,
+        name,
+        title,
+        withdrawn,
+        durationMs,
+        format,
+        streamId,
+        runs,
+        0,
+        durationMs,
+        Rank.OFFICIAL,
+        sequence);
   }
 
   /** Describes consecutive segments of {@link StreamFormat#BASIC}. */
@@ -119,7 +177,27 @@ public record ClipEntry(
         entry.getSegmentCount(),
         1,
         getMaxSegmentCount(entry.format.segmentMs()));
-    return entry;
+    // The stored entries of release 81c4eb3 end here.
+    return reader.getRemaining() == 0 ? entry : entry.readPresentation(reader);
+  }
+
+  private ClipEntry readPresentation(WireReader reader) {
+    int newInMs = reader.readInt32("in point", 0, durationMs);
+    int newOutMs = reader.readInt32("out point", newInMs, durationMs);
+    return new ClipEntry(
+        matchId,
+        sequence,
+        name,
+        title,
+        withdrawn,
+        durationMs,
+        format,
+        streamId,
+        runs,
+        newInMs,
+        newOutMs,
+        Rank.readFrom(reader),
+        reader.readInt32("clip ordinal", 0, 1 << 24));
   }
 
   @Override
@@ -132,5 +210,6 @@ public record ClipEntry(
     writer.writeInt32(sequence).writeString(name).writeString(title);
     writer.writeBoolean(withdrawn).writeInt32(durationMs);
     StreamFormats.writeFormat(writer, format).writeInt32(streamId).writeList(runs, Run::writeRun);
+    rank.writeTo(writer.writeInt32(inMs).writeInt32(outMs)).writeInt32(ordinal);
   }
 }

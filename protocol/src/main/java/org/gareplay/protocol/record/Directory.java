@@ -1,5 +1,6 @@
 package org.gareplay.protocol.record;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
@@ -17,6 +18,7 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
     implements RecordBody {
   public static final int MAX_STREAM_COUNT = 16;
   public static final int MAX_NAME_BYTES = 48;
+  public static final int MAX_TITLE_BYTES = 48;
   static final int TYPE_CODE = 3;
 
   /** What a node assumes until it has received a directory. */
@@ -28,10 +30,42 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
    * @param streamId random and non-zero, so that records of an earlier match cannot be replayed
    * @param stopped whether an operator stopped it; phones then neither play nor relay it
    * @param format the format of the stream's next segments; a restarted camera may change it
+   * @param title what fans see; an empty one becomes {@code name}
+   * @param ended whether its camera has finished or gone. Its replays stay, and video may return.
    */
-  public record Entry(int streamId, String name, boolean stopped, StreamFormat format) {
+  public record Entry(
+      int streamId,
+      String name,
+      boolean stopped,
+      StreamFormat format,
+      String title,
+      boolean ended) {
+    public Entry {
+      title = title.isEmpty() ? name : title;
+    }
+
+    public Entry(int streamId, String name, boolean stopped, StreamFormat format) {
+      this(streamId, name, stopped, format, name, false);
+    }
+
     public Entry(int streamId, String name, boolean stopped) {
       this(streamId, name, stopped, StreamFormat.BASIC);
+    }
+
+    public Entry withStopped(boolean newStopped) {
+      return new Entry(streamId, name, newStopped, format, title, ended);
+    }
+
+    public Entry withFormat(StreamFormat newFormat) {
+      return new Entry(streamId, name, stopped, newFormat, title, ended);
+    }
+
+    public Entry withTitle(String newTitle) {
+      return new Entry(streamId, name, stopped, format, newTitle, ended);
+    }
+
+    public Entry withEnded(boolean newEnded) {
+      return new Entry(streamId, name, stopped, format, title, newEnded);
     }
   }
 
@@ -60,18 +94,27 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
   }
 
   static Directory readFrom(WireReader reader, long matchId) {
-    return new Directory(
-        reader.readInt64(),
-        matchId,
-        reader.readInt32(),
-        reader.readList(
-            MAX_STREAM_COUNT,
-            in ->
-                new Entry(
-                    in.readInt32(),
-                    in.readString(),
-                    in.readBoolean(),
-                    StreamFormats.readFormat(in))));
+    long version = reader.readInt64();
+    int playoutDelayMs = reader.readInt32();
+    List<Entry> streams =
+        new ArrayList<>(
+            reader.readList(
+                MAX_STREAM_COUNT,
+                in ->
+                    new Entry(
+                        in.readInt32(),
+                        in.readString(),
+                        in.readBoolean(),
+                        StreamFormats.readFormat(in))));
+    // The stored directories of release 81c4eb3 end here.
+    if (reader.getRemaining() > 0) {
+      int endedMask = reader.readUint16();
+      for (int rank = 0; rank < streams.size(); rank++) {
+        boolean ended = (endedMask >> rank & 1) != 0;
+        streams.set(rank, streams.get(rank).withTitle(reader.readString()).withEnded(ended));
+      }
+    }
+    return new Directory(version, matchId, playoutDelayMs, streams);
   }
 
   @Override
@@ -88,5 +131,11 @@ public record Directory(long version, long matchId, int playoutDelayMs, List<Ent
             StreamFormats.writeFormat(
                 out.writeInt32(entry.streamId).writeString(entry.name).writeBoolean(entry.stopped),
                 entry.format));
+    int endedMask = 0;
+    for (int rank = 0; rank < streams.size(); rank++) {
+      endedMask |= (streams.get(rank).ended ? 1 : 0) << rank;
+    }
+    writer.writeInt16(endedMask);
+    streams.forEach(entry -> writer.writeString(entry.title.equals(entry.name) ? "" : entry.title));
   }
 }

@@ -71,9 +71,10 @@ class SignedRecordTest {
                 + "0006"
                 + ("00".repeat(32) + HASH_HEX)),
         arguments(
-            new Directory(1, MATCH_ID, 2000, List.of(new Directory.Entry(77, "é", true, format))),
+            new Directory(
+                1, MATCH_ID, 2000, List.of(new Directory.Entry(77, "é", true, format, "T", true))),
             "23",
-            "0000000000000001 000007d0 0001 0000004d 02c3a9 01" + formatHex),
+            "0000000000000001 000007d0 0001 0000004d 02c3a9 01" + formatHex + "0001 0154"),
         arguments(
             new ClipEntry(
                 MATCH_ID,
@@ -84,11 +85,15 @@ class SignedRecordTest {
                 2000,
                 format,
                 77,
-                List.of(new ClipEntry.Run(5, 3), new ClipEntry.Run(9, 7))),
+                List.of(new ClipEntry.Run(5, 3), new ClipEntry.Run(9, 7)),
+                200,
+                1900,
+                ClipEntry.Rank.FAN,
+                1),
             "24",
             "00000002 0161 0142 01 000007d0"
                 + formatHex
-                + "0000004d 0002 00000005 0003 00000009 0007"),
+                + "0000004d 0002 00000005 0003 00000009 0007 000000c8 0000076c 02 00000001"),
         arguments(new KeyRotation(HASH_HEX), "25", HASH_HEX),
         arguments(
             new Timeline(9, 2000, List.of(new Timeline.Stream(77, 5, true, 3, 200))),

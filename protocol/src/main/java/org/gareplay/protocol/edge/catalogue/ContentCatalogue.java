@@ -86,7 +86,7 @@ public final class ContentCatalogue {
   private final Map<SegmentId, Long> fetchTimesUs = new HashMap<>();
   private final NavigableMap<Integer, SignedRecord> clipsBySequence = new TreeMap<>();
   private final Map<RecordKey, SignedRecord> clipsByName = new HashMap<>();
-  private final Set<Integer> withdrawnStreamIds = new HashSet<>();
+  private final Map<Integer, Set<String>> publishedNamesByStreamId = new HashMap<>();
   private final List<SignedRecord> rotations = new ArrayList<>();
 
   /** Per index, the latest encoded source symbol: all clusters need a live generation at once. */
@@ -111,11 +111,12 @@ public final class ContentCatalogue {
     return timelines;
   }
 
-  /** Returns false for a stopped live stream and for a withdrawn upload. */
+  /** Returns false for a stopped live stream, and for other video whose clips are all withdrawn. */
   public boolean isDistributable(int streamId) {
+    Set<String> publishedNames = publishedNamesByStreamId.get(streamId);
     return directory.getRank(streamId) >= 0
         ? !directory.isStopped(streamId)
-        : !withdrawnStreamIds.contains(streamId);
+        : publishedNames == null || !publishedNames.isEmpty();
   }
 
   /** Stores a generation and returns its entry, or null if it was present. */
@@ -215,7 +216,7 @@ public final class ContentCatalogue {
       if (update.matchId() != directory.matchId()) {
         clipsBySequence.clear();
         clipsByName.clear();
-        withdrawnStreamIds.clear();
+        publishedNamesByStreamId.clear();
       }
       directory = update;
       directoryRecord = record;
@@ -224,10 +225,12 @@ public final class ContentCatalogue {
     if (body instanceof ClipEntry clip
         && clipsBySequence.putIfAbsent(clip.sequence(), record) == null) {
       clipsByName.put(RecordKey.forClipName(clip.name()), record);
+      Set<String> publishedNames =
+          publishedNamesByStreamId.computeIfAbsent(clip.streamId(), id -> new HashSet<>());
       if (clip.withdrawn()) {
-        withdrawnStreamIds.add(clip.firstSegment().streamId());
+        publishedNames.remove(clip.name());
       } else {
-        withdrawnStreamIds.remove(clip.firstSegment().streamId());
+        publishedNames.add(clip.name());
       }
       return true;
     }
