@@ -88,7 +88,7 @@ final class PlanCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     SeatSurvey survey = SeatSurvey.readFile(seatFile);
-    Ground ground = Ground.divideSeats(survey.seats());
+    Ground ground = survey.ground();
     Planner.Options options = getOptions(ground.listBlocks().size());
     checkRange(
         "the phone count that --sample gives",
@@ -102,8 +102,7 @@ final class PlanCommand implements Callable<Integer> {
       KeyDirectory keys = new KeyDirectory(directory.resolve("keys"));
       KeyGenerator.generateKeys(keys.path(), List.of());
       TicketTable table = new TicketTable(keys.readTicketSecret(), ground.listBlocks().size());
-      KeyGenerator.writeSecretFile(
-          directory.resolve("tickets.csv"), survey.formatTickets(ground.listBlocks(), table));
+      KeyGenerator.writeSecretFile(directory.resolve("tickets.csv"), survey.formatTickets(table));
       ProgressPrinter progress = new ProgressPrinter(spec.commandLine().getErr());
       plan =
           new Planner(

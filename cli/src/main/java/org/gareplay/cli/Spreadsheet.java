@@ -8,25 +8,35 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVPrinter;
-import org.apache.commons.csv.CSVRecord;
 
-/** A CSV file's cells, and the dialect and encoding in which a spreadsheet program saved them. */
-record Spreadsheet(List<List<String>> rows, CSVFormat format, Charset charset, boolean hasBom) {
+/**
+ * A CSV file's cells, and the dialect and encoding in which a spreadsheet program saved them.
+ *
+ * @param headerIndex the index of the row that names the columns; titles may precede it
+ * @param preamble the byte order mark and the {@code sep=} line, where the file has them
+ */
+record Spreadsheet(
+    List<List<String>> rows, int headerIndex, CSVFormat format, Charset charset, String preamble) {
   private static final int MAX_FILE_BYTES = 64 << 20;
-  private static final String BOM = "\ufeff";
-  private static final List<String> DELIMITERS = List.of(",", ";", "\t");
+  private static final int MAX_TITLE_ROW_COUNT = 50;
+  private static final Pattern PREAMBLE =
+      Pattern.compile("\ufeff?(?:\"?sep=([,;|\t])\"?\\R)?", Pattern.CASE_INSENSITIVE);
+  private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
 
-  /** A row below the header. The header is row number 1. */
+  /** A row below the header, with the number that a spreadsheet program shows. */
   record Row(int number, List<String> columns, List<String> cells) {
     /** Returns the cell without surrounding white space, or "" if it is absent. */
     String getCell(String column) {
@@ -41,7 +51,11 @@ record Spreadsheet(List<List<String>> rows, CSVFormat format, Charset charset, b
     T convertSheet(Spreadsheet sheet) throws IOException;
   }
 
-  /** Reads and converts {@code file}, and adds its name to the message of any input error. */
+  /**
+   * Reads and converts {@code file}, and adds its name to the message of any input error.
+   *
+   * @param knownColumn a regular expression for the name of a column, which identifies the header
+   */
   static <T> T readFile(Path file, String knownColumn, Converter<T> converter) throws IOException {
     if (Files.size(file) > MAX_FILE_BYTES || Files.isDirectory(file)) {
       throw new IOException(file + " must be a file of at most " + MAX_FILE_BYTES + " bytes");
@@ -53,20 +67,29 @@ record Spreadsheet(List<List<String>> rows, CSVFormat format, Charset charset, b
     }
   }
 
-  /** The delimiter is the one with which the first row has the cell {@code knownColumn}. */
   private static Spreadsheet parseCsv(byte[] bytes, String knownColumn) throws IOException {
     Charset charset = detectCharset(bytes);
     String text = new String(bytes, charset);
-    boolean hasBom = text.startsWith(BOM);
-    String content = text.substring(hasBom ? 1 : 0);
-    CSVFormat format = detectFormat(content, knownColumn);
+    MatchResult preamble = PREAMBLE.matcher(text).results().findFirst().orElseThrow();
+    String content = text.substring(preamble.end());
+    CSVFormat format = CSVFormat.RFC4180;
+    int headerIndex = -1;
+    for (String delimiter : preamble.group(1) == null ? DELIMITERS : List.of(preamble.group(1))) {
+      CSVFormat candidate = CSVFormat.RFC4180.builder().setDelimiter(delimiter).get();
+      int index = findHeader(content, candidate, knownColumn);
+      if (index >= 0) {
+        format = candidate;
+        headerIndex = index;
+        break;
+      }
+    }
     List<List<String>> rows = new ArrayList<>();
     try (CSVParser parser = CSVParser.parse(content, format)) {
       parser.forEach(record -> rows.add(record.toList()));
     } catch (UncheckedIOException e) {
       throw new IllegalArgumentException("row " + (rows.size() + 1) + ": invalid quoting", e);
     }
-    return new Spreadsheet(rows, format, charset, hasBom);
+    return new Spreadsheet(rows, Math.max(0, headerIndex), format, charset, preamble.group());
   }
 
   /** ISO 8859-1 maps every byte to itself, so it preserves any 8-bit code page. */
@@ -82,46 +105,55 @@ record Spreadsheet(List<List<String>> rows, CSVFormat format, Charset charset, b
     }
   }
 
-  private static CSVFormat detectFormat(String content, String knownColumn) throws IOException {
-    for (String delimiter : DELIMITERS) {
-      CSVFormat format = CSVFormat.RFC4180.builder().setDelimiter(delimiter).get();
-      try (CSVParser parser = CSVParser.parse(content, format)) {
-        if (parser.stream()
-            .limit(1)
-            .flatMap(CSVRecord::stream)
-            .map(Spreadsheet::normaliseName)
-            .anyMatch(knownColumn::equals)) {
-          return format;
-        }
-      } catch (UncheckedIOException ignored) {
-        // With the wrong delimiter, a quoted cell is a syntax error.
-      }
+  /** Returns the index of the first row that has {@code knownColumn} and other cells, or -1. */
+  private static int findHeader(String content, CSVFormat format, String knownColumn)
+      throws IOException {
+    try (CSVParser parser = CSVParser.parse(content, format)) {
+      return parser.stream()
+          .limit(MAX_TITLE_ROW_COUNT + 1)
+          .filter(row -> row.stream().filter(cell -> !cell.isBlank()).count() > 1)
+          .filter(row -> row.stream().anyMatch(cell -> normaliseName(cell).matches(knownColumn)))
+          .mapToInt(row -> (int) row.getRecordNumber() - 1)
+          .findFirst()
+          .orElse(-1);
+    } catch (UncheckedIOException e) {
+      // With the wrong delimiter, a quoted cell is a syntax error.
+      return -1;
     }
-    return CSVFormat.RFC4180;
   }
 
-  private static String normaliseName(String name) {
-    return name.strip().toLowerCase(Locale.ROOT);
+  /** Returns one spelling for names that differ only in case, spacing or Unicode composition. */
+  static String normaliseName(String name) {
+    return Normalizer.normalize(name, Normalizer.Form.NFKC)
+        .strip()
+        .replaceAll("\\s+", " ")
+        .toLowerCase(Locale.ROOT);
   }
 
-  /** Returns the first row's cells in lower case, without surrounding white space. */
   private List<String> listColumnNames() {
-    return rows.stream().limit(1).flatMap(List::stream).map(Spreadsheet::normaliseName).toList();
+    return rows.isEmpty()
+        ? List.of()
+        : rows.get(headerIndex).stream().map(Spreadsheet::normaliseName).toList();
+  }
+
+  boolean hasColumn(String name) {
+    return listColumnNames().contains(name);
   }
 
   /** Rejects a header with a missing or repeated known column, or with one of {@code added}. */
   void checkColumns(List<String> required, List<String> optional, List<String> added) {
     List<String> columns = listColumnNames();
+    String prefix = "row " + (headerIndex + 1) + ": ";
     checkInput(
         columns.containsAll(required),
-        "row 1: expected the columns " + String.join(" and ", required));
+        prefix + "expected the columns " + String.join(" and ", required));
     for (String name : added) {
-      checkInput(!columns.contains(name), "row 1: a column " + name + " exists already");
+      checkInput(!columns.contains(name), prefix + "a column " + name + " exists already");
     }
     for (String name : Stream.concat(required.stream(), optional.stream()).toList()) {
       checkInput(
           Collections.frequency(columns, name) <= 1,
-          "row 1: column " + name + " occurs more than once");
+          prefix + "column " + name + " occurs more than once");
     }
   }
 
@@ -132,7 +164,7 @@ record Spreadsheet(List<List<String>> rows, CSVFormat format, Charset charset, b
     for (Row row : dataRows) {
       try {
         checkInput(
-            row.cells.size() <= row.columns.size(),
+            row.cells.stream().skip(row.columns.size()).allMatch(String::isBlank),
             row.cells.size() + " cells, but the header has " + row.columns.size());
         visitor.accept(row);
       } catch (IllegalArgumentException e) {
@@ -141,15 +173,24 @@ record Spreadsheet(List<List<String>> rows, CSVFormat format, Charset charset, b
     }
   }
 
-  /** Encodes this file without its blank rows, and with {@code addedCells} after the others. */
+  /**
+   * Encodes this file without its titles and blank rows, and with {@code addedCells} after the
+   * others. An added column replaces one of the same name.
+   */
   byte[] formatWithColumns(List<String> addedColumns, List<List<String>> addedCells)
       throws IOException {
-    StringBuilder text = new StringBuilder(hasBom ? BOM : "");
+    List<String> columns = listColumnNames();
+    int[] keptIndexes =
+        IntStream.range(0, columns.size())
+            .filter(index -> !addedColumns.contains(columns.get(index)))
+            .toArray();
+    StringBuilder text = new StringBuilder(preamble);
     try (CSVPrinter printer = new CSVPrinter(text, format)) {
-      printer.printRecord(appendCells(rows.get(0), addedColumns));
+      printer.printRecord(joinCells(rows.get(headerIndex), keptIndexes, addedColumns));
       List<Row> dataRows = listDataRows();
       for (int index = 0; index < dataRows.size(); index++) {
-        printer.printRecord(appendCells(dataRows.get(index).cells, addedCells.get(index)));
+        printer.printRecord(
+            joinCells(dataRows.get(index).cells, keptIndexes, addedCells.get(index)));
       }
     }
     return text.toString().getBytes(charset);
@@ -168,15 +209,18 @@ record Spreadsheet(List<List<String>> rows, CSVFormat format, Charset charset, b
 
   private List<Row> listDataRows() {
     List<String> columns = listColumnNames();
-    return IntStream.range(1, rows.size())
+    return IntStream.range(headerIndex + 1, rows.size())
         .mapToObj(index -> new Row(index + 1, columns, rows.get(index)))
         .filter(row -> !row.cells.stream().allMatch(String::isBlank))
         .toList();
   }
 
-  private List<String> appendCells(List<String> cells, List<String> addedCells) {
-    List<String> row = new ArrayList<>(cells);
-    row.addAll(Collections.nCopies(rows.get(0).size() - cells.size(), ""));
+  private static List<String> joinCells(
+      List<String> cells, int[] keptIndexes, List<String> addedCells) {
+    List<String> row = new ArrayList<>();
+    for (int index : keptIndexes) {
+      row.add(index < cells.size() ? cells.get(index) : "");
+    }
     row.addAll(addedCells);
     return row;
   }

@@ -43,23 +43,27 @@ final class TicketTable {
     return csv.toString().getBytes(StandardCharsets.UTF_8);
   }
 
-  /** Returns the content of {@code seatFile} with a token column, and without its blank rows. */
+  /** Returns the content of {@code seatFile} with a new token column. */
   byte[] formatSeatFile(Path seatFile) throws IOException {
-    return Spreadsheet.readFile(seatFile, "seat", this::appendTokens);
+    return Spreadsheet.readFile(seatFile, "(venue_)?seat", this::appendTokens);
   }
 
   private byte[] appendTokens(Spreadsheet seats) throws IOException {
     List<String> addedColumns = List.of("token");
-    seats.checkColumns(List.of("block", "seat"), List.of("row"), addedColumns);
+    // The columns that plan adds take precedence over the venue's own numbering.
+    boolean planned = seats.hasColumn("venue_seat");
+    String blockColumn = planned ? "venue_block" : "block";
+    String seatColumn = planned ? "venue_seat" : "seat";
+    seats.checkColumns(List.of(blockColumn, seatColumn), List.of("row"), List.of());
     List<List<String>> tokens = new ArrayList<>();
     Map<Integer, Integer> rowNumbersByPhoneId = new HashMap<>();
     seats.forEachRow(
         row -> {
           Ticket ticket =
               issueTicket(
-                  parseIndex("block must be", row.getCell("block"), blockCount),
-                  parseRow(row.getCell("row")),
-                  parseIndex("seat must be", row.getCell("seat"), SEAT_COUNT));
+                  parseIndex(blockColumn + " must be", row.getCell(blockColumn), blockCount),
+                  planned ? 0 : parseRow(row.getCell("row")),
+                  parseIndex(seatColumn + " must be", row.getCell(seatColumn), SEAT_COUNT));
           Integer earlierNumber = rowNumbersByPhoneId.putIfAbsent(ticket.phoneId(), row.number());
           Spreadsheet.checkInput(earlierNumber == null, "the same seat as row " + earlierNumber);
           tokens.add(List.of(ticket.toToken()));

@@ -110,7 +110,7 @@ class KeygenCommandTest {
         "''|row 1: expected the columns block and seat",
         "block,seat|has no seats",
         "block,seat,Seat/0,1,2|row 1: column seat occurs more than once",
-        "block,seat,token/0,1,x|row 1: a column token exists already",
+        "Seats//block;seat/0;1/Total;1|row 5: block must be an integer",
         "block,seat/0,1//1,2|row 4: block must be an integer from 0 to 0, got \"1\"",
         "block,seat/0,1000|row 2: seat must be an integer from 0 to 999",
         "block,row,seat/0,AA,1|row 2: row must be one letter or an integer",

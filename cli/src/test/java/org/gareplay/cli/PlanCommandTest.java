@@ -61,12 +61,24 @@ class PlanCommandTest {
 
     byte[] secret = new KeyDirectory(plan.resolve("keys")).readTicketSecret();
     List<String> tickets = Files.readAllLines(plan.resolve("tickets.csv"));
-    assertThat(tickets.get(0)).isEqualTo("Stand;X_m;y_m;z_m;venue_block;token");
-    assertThat(tickets.stream().skip(1).map(line -> line.split(";", -1)[5]))
+    assertThat(tickets.get(0)).isEqualTo("Stand;X_m;y_m;z_m;venue_block;venue_seat;token");
+    assertThat(tickets.stream().skip(1).map(line -> line.split(";", -1)[6]))
         .hasSize(100)
         .doesNotHaveDuplicates();
     assertThat(tickets.get(51))
-        .isEqualTo(STAND + ";0,0;0;8;1;" + Ticket.issueTicket(secret, 1000, 1).toToken());
+        .isEqualTo(STAND + ";0,0;0;8;1;0;" + Ticket.issueTicket(secret, 1000, 1).toToken());
+    assertThat(venue.origins()).allMatch(origin -> origin.fanPort() > 0);
+
+    Path reissued = directory.resolve("reissued.csv");
+    Main.createCommandLine()
+        .setOut(new PrintWriter(output))
+        .execute(
+            "keygen",
+            "--venue=" + plan.resolve("venue.json"),
+            "--keys=" + plan.resolve("keys"),
+            "--seats=" + plan.resolve("tickets.csv"),
+            "--tickets=" + reissued);
+    assertThat(reissued).hasSameTextualContentAs(plan.resolve("tickets.csv"));
   }
 
   @Test

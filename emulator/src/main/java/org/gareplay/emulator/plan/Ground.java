@@ -3,6 +3,8 @@ package org.gareplay.emulator.plan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.tower.Tower;
 import org.gareplay.protocol.venue.VenueMap;
@@ -13,6 +15,7 @@ public record Ground(List<List<SeatBlock>> sectors) {
   private static final int BLOCK_SEAT_COUNT = 100;
   private static final int SECTOR_BLOCK_COUNT = 10;
   private static final int EDGES_PER_SECTOR = 2;
+  private static final int FAN_PORT = 8443;
   private static final List<String> DIRECTIONS = List.of("East", "North", "West", "South");
 
   /** Divides {@code seats}, which must be distinct. The result does not depend on their order. */
@@ -54,6 +57,26 @@ public record Ground(List<List<SeatBlock>> sectors) {
     return sectors.stream().flatMap(List::stream).toList();
   }
 
+  /**
+   * Returns the blocks of each stand that has only isolated seats, as a total or a misspelt name
+   * gives. Returns none if such seats are the rule, as in a sparse survey.
+   */
+  public List<SeatBlock> listStrayBlocks() {
+    List<SeatBlock> blocks = listBlocks();
+    Set<String> connectedStands =
+        blocks.stream()
+            .filter(block -> block.seats().size() > 1)
+            .map(SeatBlock::stand)
+            .collect(Collectors.toSet());
+    List<SeatBlock> strayBlocks =
+        blocks.stream().filter(block -> !connectedStands.contains(block.stand())).toList();
+    return 2 * strayBlocks.size() < countSeats() ? strayBlocks : List.of();
+  }
+
+  public int countSeats() {
+    return countPhones(Integer.MAX_VALUE);
+  }
+
   /** Returns the number of phones with one per seat, but at most {@code sampleSize} per block. */
   public int countPhones(int sampleSize) {
     return listBlocks().stream().mapToInt(block -> block.countPhones(sampleSize)).sum();
@@ -75,14 +98,16 @@ public record Ground(List<List<SeatBlock>> sectors) {
         VenueFile.VERSION,
         new VenueFile.Radio(widthMhz, 54, 15),
         new VenueFile.Tower(EDGES_PER_SECTOR, sectorMbps, Tower.getDownloaderLimit(minSeatCount)),
-        createNodes("origin", 3, 7100),
-        createNodes("edge", sectors.size() * EDGES_PER_SECTOR, 7200),
+        createNodes("origin", 3, 7100, FAN_PORT),
+        createNodes("edge", sectors.size() * EDGES_PER_SECTOR, 7200, 0),
         blocks);
   }
 
-  private static List<VenueFile.Node> createNodes(String role, int nodeCount, int port) {
+  private static List<VenueFile.Node> createNodes(
+      String role, int nodeCount, int port, int fanPort) {
     return IntStream.range(0, nodeCount)
-        .mapToObj(index -> new VenueFile.Node(role + index + ".example", port, port + 1000))
+        .mapToObj(
+            index -> new VenueFile.Node(role + index + ".example", port, port + 1000, fanPort))
         .toList();
   }
 
