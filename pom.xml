@@ -24,6 +24,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The modules that run on Android set this to false. -->
     <animal.sniffer.skip>true</animal.sniffer.skip>
+    <android.signature.version>8.0.0_r2</android.signature.version>
     <lint.failOnWarning>true</lint.failOnWarning>
     <bouncycastle.version>1.87</bouncycastle.version>
   </properties>
@@ -81,6 +82,10 @@
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
         <version>3.5.0</version>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -179,7 +184,7 @@
               <signature>
                 <groupId>net.sf.androidscents.signature</groupId>
                 <artifactId>android-api-level-26</artifactId>
-                <version>8.0.0_r2</version>
+                <version>${android.signature.version}</version>
               </signature>
               <!-- Android's dex compiler desugars records. -->
               <ignores>

@@ -10,6 +10,7 @@
 
   <properties>
     <animal.sniffer.skip>false</animal.sniffer.skip>
+    <android.check.directory>${project.build.directory}/android-check</android.check.directory>
   </properties>
 
   <dependencies>
@@ -22,17 +23,6 @@
       <groupId>org.apache.httpcomponents.core5</groupId>
       <artifactId>httpcore5</artifactId>
       <version>5.4.4</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.httpcomponents.client5</groupId>
-      <artifactId>httpclient5</artifactId>
-      <version>5.6.5</version>
-    </dependency>
-    <!-- Selects the client's version over the older one of httpclient5. -->
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
-      <version>2.0.20</version>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
@@ -50,10 +40,58 @@
       <version>1.64.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.vafer</groupId>
+      <artifactId>jdependency</artifactId>
+      <version>2.15</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.codehaus.mojo</groupId>
+      <artifactId>animal-sniffer</artifactId>
+      <version>1.28</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
     <plugins>
+      <!-- Writes the inputs of AndroidApiTest. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>process-test-classes</phase>
+            <goals>
+              <goal>build-classpath</goal>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <skip>${maven.test.skip}</skip>
+              <includeScope>runtime</includeScope>
+              <outputFile>${android.check.directory}/classpath</outputFile>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>net.sf.androidscents.signature</groupId>
+                  <artifactId>android-api-level-26</artifactId>
+                  <version>${android.signature.version}</version>
+                  <type>signature</type>
+                  <outputDirectory>${android.check.directory}</outputDirectory>
+                  <destFileName>api.signature</destFileName>
+                </artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <android.check.directory>${android.check.directory}</android.check.directory>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
       <!-- The tests of cli use TestBrowser. Maven resolves this jar even if it skips them. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

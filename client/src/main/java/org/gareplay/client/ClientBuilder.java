@@ -27,6 +27,7 @@ public final class ClientBuilder {
   private final Path cacheDirectory;
   private long cacheBytes = DEFAULT_CACHE_BYTES;
   private DoubleSupplier batteryLevel = () -> 1;
+  private TowerNetwork towerNetwork = TowerNetwork.DEFAULT;
 
   /**
    * Creates a builder.
@@ -60,6 +61,12 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** Sets the network that reaches the edges. The default is {@link TowerNetwork#DEFAULT}. */
+  public ClientBuilder setTowerNetwork(TowerNetwork towerNetwork) {
+    this.towerNetwork = towerNetwork;
+    return this;
+  }
+
   /**
    * Starts a client, which closes {@code radio} when it is closed.
    *
@@ -69,7 +76,7 @@ public final class ClientBuilder {
     Device device =
         new Device(
             radio,
-            new TcpTowerLink(venue.edgeAddresses(), venue.createTlsFactory()),
+            new TcpTowerLink(venue.edgeAddresses(), towerNetwork, venue.createTlsFactory()),
             batteryLevel,
             timeNs -> timeNs / 1000);
     PhoneConfig config =

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.core5.concurrent.DefaultThreadFactory;
 import org.gareplay.client.GaReplayClient;
+import org.gareplay.client.TowerNetwork;
 import org.gareplay.player.http.LocalServer;
 import org.gareplay.player.http.Router;
 import org.gareplay.protocol.phone.DutyLimits;
@@ -53,12 +54,17 @@ public final class FanServer implements AutoCloseable {
   private final OriginProxy proxy;
   private final LocalServer server;
 
-  private FanServer(GaReplayClient client, Options options) throws IOException {
+  private FanServer(GaReplayClient client, Options options, TowerNetwork network)
+      throws IOException {
     this.client = client;
     ClipCatalogue catalogue = new ClipCatalogue();
     downloads = new ClipDownloads(client, catalogue, System::nanoTime);
     session = new FanSession(client, catalogue, downloads, options);
-    proxy = new OriginProxy(options.originApis(), options.ticketToken(), options.originTls());
+    proxy =
+        new OriginProxy(
+            options.originApis(),
+            options.ticketToken(),
+            new OriginConnector(network, options.originTls()));
     Router router = new Router();
     FanApi.addRoutes(router, client, session, catalogue);
     new MediaRoutes(session.getLivePlaylist(), catalogue, downloads).addRoutes(router);
@@ -78,9 +84,15 @@ public final class FanServer implements AutoCloseable {
    *
    * @throws IOException if the address cannot be bound
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // close() ends the task.
   public static FanServer start(GaReplayClient client, Options options) throws IOException {
-    FanServer fanServer = new FanServer(client, options);
+    return start(client, options, TowerNetwork.DEFAULT);
+  }
+
+  /** Starts a server whose connections to the origin use {@code network}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // close() ends the task.
+  public static FanServer start(GaReplayClient client, Options options, TowerNetwork network)
+      throws IOException {
+    FanServer fanServer = new FanServer(client, options, network);
     client.addListener(fanServer.session);
     fanServer.timer.scheduleWithFixedDelay(
         fanServer.downloads::closeUnusedClips, 1, 1, TimeUnit.SECONDS);

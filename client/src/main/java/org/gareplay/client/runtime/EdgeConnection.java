@@ -13,9 +13,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
+import org.gareplay.client.TowerNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +32,7 @@ final class EdgeConnection implements AutoCloseable {
   private static final long MAX_BACKOFF_MS = 2000;
 
   private final InetSocketAddress address;
+  private final TowerNetwork network;
   private final SSLSocketFactory tlsFactory;
   private final int previousFailureCount;
   private final Consumer<byte[]> receiver;
@@ -47,10 +47,12 @@ final class EdgeConnection implements AutoCloseable {
   /** Connects in the background, after a jittered backoff if earlier attempts failed. */
   EdgeConnection(
       InetSocketAddress address,
+      TowerNetwork network,
       SSLSocketFactory tlsFactory,
       int previousFailureCount,
       Consumer<byte[]> receiver) {
     this.address = address;
+    this.network = network;
     this.tlsFactory = tlsFactory;
     this.previousFailureCount = previousFailureCount;
     this.receiver = receiver;
@@ -133,19 +135,13 @@ final class EdgeConnection implements AutoCloseable {
 
   private Socket connectSocket() throws IOException {
     String host = address.getHostString();
-    tcpSocket.connect(new InetSocketAddress(host, address.getPort()), CONNECT_TIMEOUT_MS);
+    network.connectSocket(tcpSocket, host, address.getPort(), CONNECT_TIMEOUT_MS);
     tcpSocket.setTcpNoDelay(true);
     tcpSocket.setSoTimeout(IDLE_TIMEOUT_MS);
     if (LOOPBACK_LITERAL.matcher(host).matches()) {
       return tcpSocket;
     }
-    SSLSocket socket =
-        (SSLSocket) tlsFactory.createSocket(tcpSocket, host, address.getPort(), true);
-    SSLParameters parameters = socket.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    socket.setSSLParameters(parameters);
-    socket.startHandshake();
-    return socket;
+    return TlsSockets.startTls(tlsFactory, tcpSocket, host);
   }
 
   private void runReader(DataInputStream input) {

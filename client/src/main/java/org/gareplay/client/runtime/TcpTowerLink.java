@@ -5,10 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLSocketFactory;
+import org.gareplay.client.TowerNetwork;
 
 /** A {@link TowerLink} with one on-demand TCP connection per edge, with TLS off loopback. */
 public final class TcpTowerLink implements TowerLink {
   private final List<InetSocketAddress> edgeAddresses;
+  private final TowerNetwork network;
   private final SSLSocketFactory tlsFactory;
   private final Map<Integer, EdgeConnection> connections = new HashMap<>();
   private Receiver receiver = (edgeId, message) -> {};
@@ -16,6 +18,12 @@ public final class TcpTowerLink implements TowerLink {
 
   /** Creates a link to {@code edgeAddresses}, which are indexed by edge identifier. */
   public TcpTowerLink(List<InetSocketAddress> edgeAddresses, SSLSocketFactory tlsFactory) {
+    this(edgeAddresses, TowerNetwork.DEFAULT, tlsFactory);
+  }
+
+  public TcpTowerLink(
+      List<InetSocketAddress> edgeAddresses, TowerNetwork network, SSLSocketFactory tlsFactory) {
+    this.network = network;
     this.edgeAddresses = edgeAddresses;
     this.tlsFactory = tlsFactory;
   }
@@ -40,6 +48,7 @@ public final class TcpTowerLink implements TowerLink {
       connection =
           new EdgeConnection(
               edgeAddresses.get(edgeId),
+              network,
               tlsFactory,
               failureCount,
               bytes -> target.onMessage(edgeId, bytes));

@@ -2,18 +2,22 @@ package org.gareplay.player.http;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.InetAddress;
+import java.net.Socket;
 import java.util.regex.Pattern;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
-import org.apache.hc.core5.http.impl.bootstrap.HttpServer;
-import org.apache.hc.core5.http.impl.bootstrap.ServerBootstrap;
-import org.apache.hc.core5.http.io.SocketConfig;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.HttpProcessors;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpServerConnection;
+import org.apache.hc.core5.http.impl.io.HttpService;
+import org.apache.hc.core5.http.io.support.BasicHttpServerExpectationDecorator;
+import org.apache.hc.core5.http.io.support.BasicHttpServerRequestHandler;
 import org.apache.hc.core5.http.protocol.HttpContext;
-import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.http.protocol.HttpCoreContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +26,16 @@ public final class LocalServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalServer.class);
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; media-src 'self' blob:; base-uri 'none'; form-action 'none'";
+  private static final int IDLE_TIMEOUT_MS = 180_000;
 
   private final Router router;
   private final Pattern allowedHosts;
-  private final HttpServer server;
+  private final HttpService service =
+      new HttpService(
+          HttpProcessors.server("GaReplay"),
+          new BasicHttpServerExpectationDecorator(
+              new BasicHttpServerRequestHandler((request, context) -> this::handleRequest)));
+  private final SocketAcceptor acceptor;
 
   /**
    * Starts serving {@code router} on {@code host}; {@code port} 0 selects a free port.
@@ -37,25 +47,29 @@ public final class LocalServer implements AutoCloseable {
     allowedHosts =
         Pattern.compile(
             "(?i)(localhost|[0-9.]+|\\[[0-9a-f:.]+\\]|" + Pattern.quote(host) + ")(:\\d+)?");
-    server =
-        ServerBootstrap.bootstrap()
-            .setLocalAddress(InetAddress.getByName(host))
-            .setListenerPort(port)
-            .setCanonicalHostName(host)
-            .setSocketConfig(SocketConfig.custom().setSoReuseAddress(true).build())
-            .setRequestRouter((request, context) -> this::handleRequest)
-            .create();
-    server.start();
+    acceptor = new SocketAcceptor(host, port, this::serveConnection);
   }
 
   public int getPort() {
-    return server.getLocalPort();
+    return acceptor.getPort();
   }
 
   /** Closes all connections and interrupts the handlers. */
   @Override
   public void close() {
-    server.close(CloseMode.IMMEDIATE);
+    acceptor.close();
+  }
+
+  private void serveConnection(Socket socket) throws IOException, HttpException {
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(IDLE_TIMEOUT_MS);
+    try (DefaultBHttpServerConnection connection =
+        new DefaultBHttpServerConnection("http", Http1Config.DEFAULT)) {
+      connection.bind(socket);
+      while (connection.isOpen()) {
+        service.handleRequest(connection, HttpCoreContext.create());
+      }
+    }
   }
 
   private void handleRequest(

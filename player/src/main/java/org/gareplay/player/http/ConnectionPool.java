@@ -1,0 +1,152 @@
+package org.gareplay.player.http;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.impl.io.HttpRequestExecutor;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+import org.apache.hc.core5.http.protocol.DefaultHttpProcessor;
+import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.apache.hc.core5.http.protocol.HttpProcessor;
+import org.apache.hc.core5.http.protocol.RequestContent;
+import org.apache.hc.core5.http.protocol.RequestTargetHost;
+import org.apache.hc.core5.io.Closer;
+import org.apache.hc.core5.net.URIAuthority;
+import org.apache.hc.core5.util.Timeout;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP client for one server, with persistent connections. It replaces HttpClient and HttpCore's
+ * {@code HttpRequester}, which need the package {@code jdk.net} that Android lacks.
+ */
+public final class ConnectionPool implements AutoCloseable {
+  /** Connecting failed, so no byte of the request was sent and its body is unread. */
+  public static final class UnreachableException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    private UnreachableException(URI server, IOException cause) {
+      super("cannot connect to " + server + ": " + cause, cause);
+    }
+  }
+
+  /** Connects sockets. */
+  public interface Connector {
+    /** Connects {@code tcpSocket} to {@code server}, and returns it or its TLS layer. */
+    Socket connectSocket(Socket tcpSocket, URI server) throws IOException;
+  }
+
+  /** Closing {@code tcpSocket} never blocks, unlike closing the TLS layer. */
+  private record Connection(Socket tcpSocket, DefaultBHttpClientConnection http) {}
+
+  private static final HttpRequestExecutor EXECUTOR = new HttpRequestExecutor();
+  private static final HttpProcessor PROCESSOR =
+      new DefaultHttpProcessor(RequestTargetHost.INSTANCE, RequestContent.INSTANCE);
+
+  private final URI server;
+  private final Connector connector;
+  private final Deque<Connection> idleConnections = new ArrayDeque<>();
+  private final Set<Socket> openSockets = new HashSet<>();
+  private boolean closed;
+
+  public ConnectionPool(URI server, Connector connector) {
+    this.server = server;
+    this.connector = connector;
+  }
+
+  /**
+   * Streams {@code request} to the server once, and returns the response with a buffered body.
+   *
+   * @param timeout limits each read from the server
+   */
+  public ClassicHttpResponse executeRequest(ClassicHttpRequest request, Timeout timeout)
+      throws IOException {
+    Connection connection = acquireConnection();
+    boolean reusable = false;
+    try {
+      request.setAuthority(new URIAuthority(server.getHost(), server.getPort()));
+      connection.http.setSocketTimeout(timeout);
+      HttpCoreContext context = HttpCoreContext.create();
+      EXECUTOR.preProcess(request, PROCESSOR, context);
+      ClassicHttpResponse response = EXECUTOR.execute(request, connection.http, context);
+      HttpEntity entity = response.getEntity();
+      if (entity != null) {
+        response.setEntity(
+            new ByteArrayEntity(
+                EntityUtils.toByteArray(entity),
+                ContentType.parseLenient(entity.getContentType())));
+      }
+      reusable = EXECUTOR.keepAlive(request, response, connection.http, context);
+      return response;
+    } catch (HttpException e) {
+      throw new IOException("invalid HTTP exchange with " + server, e);
+    } finally {
+      releaseConnection(connection, reusable);
+    }
+  }
+
+  /** Closes all connections, which fails the requests in progress. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    openSockets.forEach(Closer::closeQuietly);
+  }
+
+  private Connection acquireConnection() throws UnreachableException {
+    for (Connection idle = pollIdleConnection(); idle != null; idle = pollIdleConnection()) {
+      if (isUsable(idle)) {
+        return idle;
+      }
+      releaseConnection(idle, false);
+    }
+    Connection connection =
+        new Connection(new Socket(), new DefaultBHttpClientConnection(Http1Config.DEFAULT));
+    try {
+      registerSocket(connection.tcpSocket);
+      connection.http.bind(connector.connectSocket(connection.tcpSocket, server));
+      return connection;
+    } catch (IOException e) {
+      releaseConnection(connection, false);
+      throw new UnreachableException(server, e);
+    }
+  }
+
+  private static boolean isUsable(Connection connection) {
+    try {
+      return !connection.http.isStale();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private synchronized @Nullable Connection pollIdleConnection() {
+    return idleConnections.pollLast();
+  }
+
+  private synchronized void registerSocket(Socket socket) throws IOException {
+    if (closed) {
+      throw new IOException("the connection pool is closed");
+    }
+    openSockets.add(socket);
+  }
+
+  private synchronized void releaseConnection(Connection connection, boolean reusable) {
+    if (reusable) {
+      idleConnections.addLast(connection);
+    } else {
+      openSockets.remove(connection.tcpSocket);
+      Closer.closeQuietly(connection.tcpSocket);
+    }
+  }
+}

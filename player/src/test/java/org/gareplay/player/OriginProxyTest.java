@@ -1,0 +1,105 @@
+package org.gareplay.player;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.gareplay.client.TowerNetwork;
+import org.gareplay.player.http.LocalServer;
+import org.gareplay.player.http.Router;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Plays the origin's side of each connection byte by byte. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OriginProxyTest {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+  private ServerSocket origin;
+  private OriginProxy proxy;
+  private LocalServer server;
+
+  @BeforeEach
+  void startProxy() throws IOException {
+    origin = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    proxy =
+        new OriginProxy(
+            List.of(URI.create("http://127.0.0.1:" + origin.getLocalPort())),
+            "token",
+            new OriginConnector(TowerNetwork.DEFAULT, null));
+    Router router = new Router();
+    proxy.addRoutes(router);
+    server = new LocalServer("127.0.0.1", 0, router);
+  }
+
+  @AfterEach
+  void stopProxy() throws IOException {
+    server.close();
+    proxy.close();
+    origin.close();
+  }
+
+  @Test
+  void reusesConnectionUntilOriginClosesIt() throws Exception {
+    var first = sendPost("feeds", 0);
+    try (Socket connection = origin.accept()) {
+      assertThat(answerRequest(connection, 201)).contains("Authorization: Bearer token");
+      assertThat(first.get().statusCode()).isEqualTo(201);
+      var second = sendPost("feeds", 0);
+      answerRequest(connection, 202);
+      assertThat(second.get().statusCode()).isEqualTo(202);
+    }
+    var third = sendPost("feeds", 0);
+    try (Socket connection = origin.accept()) {
+      answerRequest(connection, 200);
+      assertThat(third.get().statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void refusedUploadSendsNoBodyAndEndsItsConnection() throws Exception {
+    var upload = sendPost("uploads", 1_000_000);
+    try (Socket connection = origin.accept()) {
+      assertThat(answerRequest(connection, 413)).contains("Expect: 100-continue");
+      assertThat(upload.get().statusCode()).isEqualTo(413);
+      assertThat(connection.getInputStream().readAllBytes()).isEmpty();
+    }
+  }
+
+  private CompletableFuture<HttpResponse<Void>> sendPost(String resource, int bodyBytes) {
+    URI uri = URI.create("http://127.0.0.1:" + server.getPort() + "/api/origin/" + resource);
+    return HTTP.sendAsync(
+        HttpRequest.newBuilder(uri)
+            .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[bodyBytes]))
+            .build(),
+        HttpResponse.BodyHandlers.discarding());
+  }
+
+  /** Returns the request's header lines. */
+  private static List<String> answerRequest(Socket connection, int status) throws IOException {
+    BufferedReader reader =
+        new BufferedReader(
+            new InputStreamReader(connection.getInputStream(), StandardCharsets.UTF_8));
+    List<String> lines = new ArrayList<>();
+    for (String line = reader.readLine(); !line.isEmpty(); line = reader.readLine()) {
+      lines.add(line);
+    }
+    String response = "HTTP/1.1 " + status + " Status\r\nContent-Length: 0\r\n\r\n";
+    connection.getOutputStream().write(response.getBytes(StandardCharsets.UTF_8));
+    return lines;
+  }
+}
