@@ -146,6 +146,26 @@ public final class Segment {
     return createSuccessor(video, audio);
   }
 
+  /**
+   * Returns the frames that start from {@code fromMs} until before {@code toMs}, counted from this
+   * segment's start, or null if no video frame does. Adjacent slices contain each frame once.
+   */
+  public @Nullable Segment slice(int fromMs, int toMs) {
+    if (fromMs <= 0 && toMs >= getDurationMs()) {
+      return this;
+    }
+    // Audio frames overhang both ends of the video, so the outer slices are unbounded.
+    long fromTime = getStartTime() + init.video.convertToTicks(fromMs);
+    long toTime = getStartTime() + init.video.convertToTicks(toMs);
+    List<Sample> video = selectSamples(samples.video(), fromTime, toTime);
+    List<Sample> audio =
+        selectSamples(
+            samples.audio(),
+            fromMs <= 0 ? Long.MIN_VALUE : init.convertToAudioTicks(fromTime),
+            toMs >= getDurationMs() ? Long.MAX_VALUE : init.convertToAudioTicks(toTime));
+    return video.isEmpty() ? null : createSuccessor(video, audio);
+  }
+
   /** Returns the resource of an HLS {@code EXT-X-MAP} tag. */
   public byte[] getInitBytes() {
     return init.bytes.clone();
@@ -264,6 +284,12 @@ public final class Segment {
   /** Returns a segment that inherits this segment's init segment and group of pictures. */
   private Segment createSuccessor(List<Sample> video, List<Sample> audio) {
     return new Segment(FragmentWriter.writeFragment(init, new Samples(video, audio)), this);
+  }
+
+  private static List<Sample> selectSamples(List<Sample> frames, long fromTime, long toTime) {
+    List<Sample> selected = new ArrayList<>(frames);
+    selected.removeIf(frame -> frame.decodeTime() < fromTime || frame.decodeTime() >= toTime);
+    return selected;
   }
 
   private static void checkDisjoint(List<Sample> keySamples, List<ByteRange> dependentRanges) {

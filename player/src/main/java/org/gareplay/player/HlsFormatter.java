@@ -26,22 +26,19 @@ final class HlsFormatter {
     addLine("#EXT-X-TARGETDURATION:" + Playlist.TARGET_DURATION_MS / 1000);
   }
 
-  /** Lists the latest video, with low-latency parts if several fit in an HLS segment. */
+  /** Lists the latest video, with partial segments. */
   static String formatLive(PlaylistSnapshot playlist) {
     PlaylistSnapshot listed = playlist.keepLatest(LISTED_DURATION_MS);
-    int partTargetMs = listed.getPartTargetMs();
+    // The partial segments of a long part arrive together, so a player must buffer all of them.
+    int arrivalIntervalMs = Math.max(PartialSegment.TARGET_DURATION_MS, listed.getMaxPartMs());
     HlsFormatter formatter = new HlsFormatter();
-    if (2 * partTargetMs > Playlist.TARGET_DURATION_MS) {
-      formatter.addLine("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES");
-      formatter.addSegments(listed, Long.MAX_VALUE);
-    } else {
-      formatter.addLine(
-          "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK="
-              + formatSeconds(PART_HOLD_BACK_COUNT * partTargetMs));
-      formatter.addLine("#EXT-X-PART-INF:PART-TARGET=" + formatSeconds(partTargetMs));
-      formatter.addSegments(listed, listed.keepLatest(PARTS_DURATION_MS).parts().get(0).sequence());
-      formatter.addLine("#EXT-X-PRELOAD-HINT:TYPE=PART," + formatPartUri(listed.nextNumber()));
-    }
+    formatter.addLine(
+        "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK="
+            + formatSeconds(PART_HOLD_BACK_COUNT * arrivalIntervalMs));
+    formatter.addLine(
+        "#EXT-X-PART-INF:PART-TARGET=" + formatSeconds(PartialSegment.TARGET_DURATION_MS));
+    formatter.addSegments(listed, listed.keepLatest(PARTS_DURATION_MS).parts().get(0).sequence());
+    formatter.addLine("#EXT-X-PRELOAD-HINT:TYPE=PART," + formatPartUri(listed.nextPartialNumber()));
     return formatter.text.toString();
   }
 
@@ -82,7 +79,7 @@ final class HlsFormatter {
         addLine("#EXT-X-PROGRAM-DATE-TIME:" + Instant.ofEpochMilli(head.delivery().startDateMs()));
       }
       if (sequence >= partsSequence) {
-        parts.forEach(this::addPart);
+        PartialSegment.listPartials(playlist, sequence).forEach(this::addPartial);
       }
       if (complete) {
         addSegment(parts);
@@ -94,13 +91,13 @@ final class HlsFormatter {
     addLine("#EXT-X-MAP:URI=\"init/" + part.period() + ".mp4\"");
   }
 
-  private void addPart(Part part) {
+  private void addPartial(PartialSegment partial) {
     addLine(
         "#EXT-X-PART:DURATION="
-            + formatSeconds(part.media().getDurationMs())
+            + formatSeconds(partial.durationMs())
             + ","
-            + formatPartUri(part.number())
-            + (part.media().startsWithKeyFrame() ? ",INDEPENDENT=YES" : ""));
+            + formatPartUri(partial.number())
+            + (partial.startsWithKeyFrame() ? ",INDEPENDENT=YES" : ""));
   }
 
   /** The title names the worst outcome among the parts, and the stream. */
@@ -109,8 +106,7 @@ final class HlsFormatter {
         Collections.max(parts, Comparator.comparing(part -> part.delivery().outcome())).delivery();
     String title =
         worst.formatOutcome() + " " + PercentCodec.encode(worst.stream(), StandardCharsets.UTF_8);
-    int durationMs = parts.stream().mapToInt(part -> part.media().getDurationMs()).sum();
-    addLine("#EXTINF:" + formatSeconds(durationMs) + "," + title.trim());
+    addLine("#EXTINF:" + formatSeconds(Part.sumDurationsMs(parts)) + "," + title.trim());
     addLine("segments/" + parts.get(0).sequence() + ".m4s");
   }
 

@@ -22,7 +22,7 @@ final class HlsRoutes {
   /** HLS refuses a reload that asks for more than this beyond the playlist's end. */
   private static final int MAX_ADVANCE_SEGMENT_COUNT = 2;
 
-  private static final int MAX_ADVANCE_PART_COUNT = 3;
+  private static final int MAX_ADVANCE_PARTIAL_COUNT = 3000 / PartialSegment.TARGET_DURATION_MS;
 
   private final Function<Exchange, Playlist> playlists;
   private final Function<PlaylistSnapshot, String> formatter;
@@ -84,9 +84,8 @@ final class HlsRoutes {
       throw new IllegalArgumentException("_HLS_msn is " + sequence + ", above " + maxSequence);
     }
     if (sequence >= snapshot.openSequence() && !snapshot.parts().isEmpty()) {
-      // The limit is three seconds if the parts are shorter than a second.
-      int advanceCount = MAX_ADVANCE_PART_COUNT * 1000 / Math.min(1000, snapshot.getPartTargetMs());
-      int maxIndex = snapshot.listSegmentParts(sequence).size() - 1 + advanceCount;
+      int maxIndex =
+          PartialSegment.listPartials(snapshot, sequence).size() - 1 + MAX_ADVANCE_PARTIAL_COUNT;
       if (index > maxIndex) {
         throw new IllegalArgumentException("_HLS_part is " + index + ", above " + maxIndex);
       }
@@ -98,8 +97,9 @@ final class HlsRoutes {
     if (index == ABSENT) {
       return sequence < snapshot.openSequence();
     }
-    Part last = snapshot.getLastPart();
-    return last.sequence() > sequence || (last.sequence() == sequence && last.index() >= index);
+    return sequence + 1 < snapshot.openSequence()
+        || index < PartialSegment.listPartials(snapshot, sequence).size()
+        || !PartialSegment.listPartials(snapshot, sequence + 1).isEmpty();
   }
 
   private void sendInit(Exchange exchange) {
@@ -124,9 +124,9 @@ final class HlsRoutes {
   /** Blocks for the next part, which the preload hint names. */
   private void sendPart(Exchange exchange) throws InterruptedException {
     long number = exchange.getPathNumber();
-    Part part =
-        awaitVideo(playlists.apply(exchange), snapshot -> snapshot.nextNumber() != number)
-            .findPart(number);
-    exchange.sendBytes(MP4_TYPE, requireFound(part, "part").media().getMediaBytes());
+    PlaylistSnapshot snapshot =
+        awaitVideo(playlists.apply(exchange), current -> current.nextPartialNumber() != number);
+    PartialSegment partial = requireFound(PartialSegment.findPartial(snapshot, number), "part");
+    exchange.sendBytes(MP4_TYPE, concatenateBytes(partial.listFragments()));
   }
 }

@@ -63,11 +63,11 @@ final class LiveOutput {
     return segment;
   }
 
-  /** Drops all video if the latest part belongs to {@code stream}. */
+  /** Drops the video of {@code stream}. */
   void discardStream(String stream) {
+    playlist.removeStream(stream);
     if (previous != null && previous.stream.equals(stream)) {
       previous = null;
-      playlist.removeAllParts();
     }
   }
 

@@ -1,19 +1,28 @@
 package org.gareplay.player;
 
+import java.util.List;
 import java.util.Locale;
 import org.gareplay.media.Segment;
 import org.gareplay.protocol.phone.Outcome;
 
 /**
- * One GaReplay segment in a {@link Playlist}. In HLS it is a partial segment.
+ * One GaReplay segment in a {@link Playlist}.
  *
  * @param number rises by one from part to part
  * @param sequence the HLS segment that contains it
  * @param index its position in that HLS segment
+ * @param firstPartialNumber the first {@link PartialSegment} of that HLS segment
  * @param period rises whenever the init segment changes
  * @param media the video, on the playlist's continuous timeline
  */
-record Part(long number, long sequence, int index, long period, Segment media, Delivery delivery) {
+record Part(
+    long number,
+    long sequence,
+    int index,
+    long firstPartialNumber,
+    long period,
+    Segment media,
+    Delivery delivery) {
   /**
    * How the phone delivered a part.
    *
@@ -27,6 +36,10 @@ record Part(long number, long sequence, int index, long period, Segment media, D
     String formatOutcome() {
       return outcome.name().toLowerCase(Locale.ROOT);
     }
+  }
+
+  static int sumDurationsMs(List<Part> parts) {
+    return parts.stream().mapToInt(part -> part.media.getDurationMs()).sum();
   }
 
   long getEndMs() {

@@ -25,6 +25,7 @@ final class Playlist {
   private @Nullable Part lastPart;
   private long nextNumber;
   private long openSequence;
+  private long openPartialNumber;
   private int openPartCount;
   private int openDurationMs;
   private boolean ended;
@@ -34,6 +35,7 @@ final class Playlist {
     this.retainedMs = retainedMs;
     nextNumber = firstNumber;
     openSequence = firstNumber;
+    openPartialNumber = firstNumber;
   }
 
   /** Creates a playlist that retains all of its parts. */
@@ -55,7 +57,15 @@ final class Playlist {
     if (media.startsWithKeyFrame()) {
       closeSegment();
     }
-    lastPart = new Part(nextNumber++, openSequence, openPartCount++, period, media, delivery);
+    lastPart =
+        new Part(
+            nextNumber++,
+            openSequence,
+            openPartCount++,
+            openPartialNumber,
+            period,
+            media,
+            delivery);
     parts.add(lastPart);
     openDurationMs += media.getDurationMs();
     if (openDurationMs + media.getDurationMs() > TARGET_DURATION_MS + DURATION_TOLERANCE_MS) {
@@ -71,6 +81,17 @@ final class Playlist {
     notifyAll();
   }
 
+  /** Removes the parts of {@code stream}, and all before them, so that no gap remains. */
+  synchronized void removeStream(String stream) {
+    Part last = getSnapshot().findLastPart(part -> part.delivery().stream().equals(stream));
+    if (last != null) {
+      if (last.sequence() == openSequence) {
+        closeSegment();
+      }
+      parts.removeIf(part -> part.sequence() <= last.sequence());
+    }
+  }
+
   synchronized void removeAllParts() {
     closeSegment();
     parts.clear();
@@ -82,7 +103,10 @@ final class Playlist {
   }
 
   synchronized PlaylistSnapshot getSnapshot() {
-    return new PlaylistSnapshot(new ArrayList<>(parts), nextNumber, openSequence, ended);
+    long nextPartialNumber =
+        openPartialNumber + PartialSegment.countPartials(openDurationMs, /* complete= */ false);
+    return new PlaylistSnapshot(
+        new ArrayList<>(parts), nextNumber, nextPartialNumber, openSequence, ended);
   }
 
   /** Returns a snapshot as soon as it meets {@code condition} or has ended; null on timeout. */
@@ -102,6 +126,7 @@ final class Playlist {
   private void closeSegment() {
     if (openPartCount > 0) {
       openSequence++;
+      openPartialNumber += PartialSegment.countPartials(openDurationMs, /* complete= */ true);
       openPartCount = 0;
       openDurationMs = 0;
     }

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * The content of a {@link Playlist} at one moment.
  *
  * @param nextNumber the number that the next part will have
+ * @param nextPartialNumber the number that the next {@link PartialSegment} will have
  * @param openSequence the first HLS segment that is not complete
  */
-record PlaylistSnapshot(List<Part> parts, long nextNumber, long openSequence, boolean ended) {
+record PlaylistSnapshot(
+    List<Part> parts, long nextNumber, long nextPartialNumber, long openSequence, boolean ended) {
   /** Returns the parts since the last switch to {@code stream}, or all parts if it is null. */
   PlaylistSnapshot keepStream(@Nullable String stream) {
     return stream == null
@@ -34,7 +36,8 @@ record PlaylistSnapshot(List<Part> parts, long nextNumber, long openSequence, bo
     int index =
         findLastIndex(part -> getLastPart().getEndMs() - part.media().getStartMs() >= behindMs);
     int count = Math.min(parts.size(), Math.max(0, index) + 1);
-    return new PlaylistSnapshot(parts.subList(0, count), nextNumber, openSequence, ended);
+    return new PlaylistSnapshot(
+        parts.subList(0, count), nextNumber, nextPartialNumber, openSequence, ended);
   }
 
   /** Requires at least one part. */
@@ -59,14 +62,13 @@ record PlaylistSnapshot(List<Part> parts, long nextNumber, long openSequence, bo
     return !parts.isEmpty() && parts.get(0).sequence() < openSequence;
   }
 
-  /** Returns the duration of the longest part. */
-  int getPartTargetMs() {
+  int getMaxPartMs() {
     return parts.stream().mapToInt(part -> part.media().getDurationMs()).max().orElse(0);
   }
 
   private PlaylistSnapshot keepFrom(int index) {
     return new PlaylistSnapshot(
-        parts.subList(index, parts.size()), nextNumber, openSequence, ended);
+        parts.subList(index, parts.size()), nextNumber, nextPartialNumber, openSequence, ended);
   }
 
   private int findLastIndex(Predicate<Part> condition) {

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FanServerTest {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
@@ -146,10 +147,47 @@ class FanServerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {100, 500, 2000})
+  void keepsPartTargetAndPartsAfterSwitchToAnotherSegmentDuration(int segmentMs) throws Exception {
+    List<LayerChunk> goalSegments = TestMedia.encodeSegments(directory, 320, 1, segmentMs);
+    client.playSegments(shortSegments, 0, 14);
+    List<String> earlierParts = listPartTags(fetchText("/live/index.m3u8").body());
+    client.subscribeStream(ScriptedClient.GOAL_STREAM);
+    client.playSegments(goalSegments, 0, goalSegments.size());
+
+    String playlist = fetchText("/live/index.m3u8").body();
+    assertThat(playlist).contains("PART-TARGET=0.200", "#EXT-X-PRELOAD-HINT");
+    assertThat(listPartTags(playlist))
+        .hasSize(24)
+        .startsWith(earlierParts.toArray(String[]::new))
+        .allMatch(tag -> tag.contains("DURATION=0.200"));
+    Files.write(directory.resolve("parts.mp4"), fetchLiveBytes("init|parts"));
+    List<String> expected =
+        new ArrayList<>(hashSourceFrames(Layers.mergeChunks(shortSegments.subList(0, 10))));
+    expected.addAll(hashSourceFrames(Layers.mergeChunks(shortSegments.subList(10, 14))));
+    expected.addAll(hashSourceFrames(Layers.mergeChunks(goalSegments)));
+    assertThat(hashFrames("-i parts.mp4")).isEqualTo(expected);
+  }
+
+  @Test
+  void dropsVideoOfStoppedCameraThatViewerHasLeft() throws Exception {
+    client.playSegments(segments, 0, 2);
+    client.subscribeStream(ScriptedClient.GOAL_STREAM);
+    client.playSegments(segments, 0, 1);
+    client.publishStreams(
+        2000,
+        client.createEntry(ScriptedClient.MAIN_STREAM_ID, ScriptedClient.MAIN_STREAM, true),
+        client.createEntry(8, ScriptedClient.GOAL_STREAM, false));
+    assertThat(fetchText("/live/index.m3u8").body())
+        .containsOnlyOnce("#EXTINF")
+        .contains("full goal");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "_HLS_part=0, 0, 400",
     "_HLS_msn=%d, 3, 400",
-    "_HLS_msn=%d&_HLS_part=3, 1, 400",
+    "_HLS_msn=%d&_HLS_part=15, 1, 400",
     "_HLS_msn=x, 0, 400",
     "_HLS_msn=%d, 2, 503"
   })
@@ -194,7 +232,8 @@ class FanServerTest {
   void lateJoinerReceivesSourceBytes() throws Exception {
     client.playSegment(2, SKIPPED, segments.get(2));
     client.playSegment(3, FULL, segments.get(3));
-    assertThat(fetchLiveBytes()).isEqualTo(ScriptedClient.joinChunk(segments.get(3)));
+    assertThat(fetchLiveBytes("init|segments"))
+        .isEqualTo(ScriptedClient.joinChunk(segments.get(3)));
   }
 
   @Test
@@ -208,7 +247,7 @@ class FanServerTest {
     assertThatThrownBy(() -> response.get(200, TimeUnit.MILLISECONDS))
         .isInstanceOf(TimeoutException.class);
     client.playSegment(1, FULL, segments.get(1));
-    assertThat(response.get().body()).endsWith((sequence + 1) + ".m4s\n");
+    assertThat(response.get().body()).contains("segments/" + (sequence + 1) + ".m4s\n");
   }
 
   @Test
@@ -326,12 +365,19 @@ class FanServerTest {
         fetchText("/live/index.m3u8").body().replaceAll("(?s).*MEDIA-SEQUENCE:(\\d+).*", "$1"));
   }
 
-  /** Concatenates the init segments and fragments of the live playlist. */
-  private byte[] fetchLiveBytes() throws Exception {
+  private static List<String> listPartTags(String playlist) {
+    return playlist.lines().filter(line -> line.startsWith("#EXT-X-PART:")).toList();
+  }
+
+  /** Concatenates the resources in {@code directories} that the live playlist lists. */
+  private byte[] fetchLiveBytes(String directories) throws Exception {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     String playlist = fetchText("/live/index.m3u8").body();
     for (MatchResult path :
-        Pattern.compile("\\w+/\\d+\\.\\w+").matcher(playlist).results().toList()) {
+        Pattern.compile("(?<!TYPE=PART,URI=\")(" + directories + ")/\\d+\\.\\w+")
+            .matcher(playlist)
+            .results()
+            .toList()) {
       bytes.writeBytes(
           HTTP.send(createRequest("/live/" + path.group()).build(), BodyHandlers.ofByteArray())
               .body());
