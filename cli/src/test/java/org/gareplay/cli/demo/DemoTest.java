@@ -73,6 +73,9 @@ class DemoTest {
       dashboard.onDialog(Dialog::accept);
       dashboard.click("#rotate-key");
       assertThat(dashboard.locator("#signing-key")).hasText("Signing key 1");
+      // The switch restarts the fan's phone, which the scenario subscribes to the first camera.
+      fanPage.locator("#cameras button").last().click();
+      assertThat(fanPage.locator("#cameras button").last()).hasAttribute("aria-pressed", "true");
       dashboard.click("text=Switch to flooding");
       assertThat(dashboard.locator("#airtime-demand")).hasText("–");
       assertThat(dashboard.locator("#head-count")).hasText("Heads: 1");

@@ -23,6 +23,8 @@ public final class RunningClient implements GaReplayClient {
   private final Runnable closeAction;
   private final Set<CompletableFuture<PhoneStatus>> statusRequests = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean closed = new AtomicBoolean();
+  private volatile PhoneDriver.Command subscription = (node, nowUs) -> {};
+  private volatile PhoneDriver.Command dutyLimits = (node, nowUs) -> {};
 
   /** Creates a client that submits commands to {@code driver} and runs {@code closeAction} once. */
   public RunningClient(
@@ -44,7 +46,8 @@ public final class RunningClient implements GaReplayClient {
 
   @Override
   public void subscribeStream(@Nullable String stream) {
-    driver.accept((node, nowUs) -> node.subscribeStream(nowUs, stream));
+    subscription = (node, nowUs) -> node.subscribeStream(nowUs, stream);
+    driver.accept(subscription);
   }
 
   @Override
@@ -80,7 +83,17 @@ public final class RunningClient implements GaReplayClient {
 
   @Override
   public void setDutyLimits(DutyLimits limits) {
-    driver.accept((node, nowUs) -> node.setDutyLimits(nowUs, limits));
+    dutyLimits = (node, nowUs) -> node.setDutyLimits(nowUs, limits);
+    driver.accept(dutyLimits);
+  }
+
+  /** Applies the app's latest subscription and duty limits to a node that has restarted. */
+  public void restoreSettings() {
+    driver.accept(
+        (node, nowUs) -> {
+          dutyLimits.applyTo(node, nowUs);
+          subscription.applyTo(node, nowUs);
+        });
   }
 
   @Override

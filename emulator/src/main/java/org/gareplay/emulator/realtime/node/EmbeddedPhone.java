@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class EmbeddedPhone {
   private final EventLoop listenerLoop = new EventLoop("listener");
   private final ListenerQueue listeners = new ListenerQueue(listenerLoop);
-  private final GaReplayClient client =
+  private final RunningClient client =
       new RunningClient(this::submitCommand, listeners, listenerLoop::close);
   private final List<PhoneDriver.Command> deferredCommands = new ArrayList<>();
   private @Nullable PhoneDriver driver;
@@ -43,6 +43,11 @@ public final class EmbeddedPhone {
       deferredCommands.forEach(driver::submitCommand);
       deferredCommands.clear();
     }
+  }
+
+  /** Overrides the defaults of a restarted phone, and the scenario's subscription. */
+  void restoreSettings() {
+    client.restoreSettings();
   }
 
   /** Returns a plugin whose phone also reports to the client's listeners. */

@@ -12,6 +12,7 @@ import org.gareplay.client.runtime.PhoneDriver;
 import org.gareplay.client.runtime.TowerLink;
 import org.gareplay.emulator.content.SharedContent;
 import org.gareplay.emulator.harness.EmulatedPhone;
+import org.gareplay.emulator.harness.PhoneCommand;
 import org.gareplay.emulator.harness.PhoneSample;
 import org.gareplay.emulator.harness.PhoneSetup;
 import org.gareplay.emulator.harness.ProtocolPlugins;
@@ -75,6 +76,9 @@ final class PhoneService implements NodeService {
     } else if (message instanceof Message.ControlPhone control) {
       submitCommand(
           getSlot(control.phone()), (phone, nowUs) -> phone.applyCommand(nowUs, control.command()));
+      if (embeddedPhone != null && control.command() instanceof PhoneCommand.Subscribe) {
+        embeddedPhone.restoreSettings();
+      }
     } else if (message instanceof Message.StartPhone start) {
       startPhone(start.setup(), start.wipe());
     } else if (message instanceof Message.CrashPhone crash) {
@@ -182,6 +186,7 @@ final class PhoneService implements NodeService {
                     output -> context.addEvent(new NodeEvent.Output(output.timeUs(), output))));
     if (embeddedPhone != null) {
       embeddedPhone.setDriver(slot.driver);
+      embeddedPhone.restoreSettings();
     }
   }
 
