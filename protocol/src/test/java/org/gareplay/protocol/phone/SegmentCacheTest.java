@@ -101,6 +101,21 @@ class SegmentCacheTest {
     assertThat(phone.store.listContents()).isNotEmpty().isEqualTo(expected);
   }
 
+  /** Each new record used to evict the previous one, so a full phone could not follow a replay. */
+  @Test
+  void shouldKeepTheRecordsOfAReplayOnceTheIndexIsFull() {
+    TestPhone phone = enrolPhone(1 << 30);
+    network.streamSegments(260);
+    List<TestSegment> replay = network.origin.uploadSegments(10);
+    replay.forEach(segment -> phone.receiveRecord(segment.record()));
+    network.streamSegments(1);
+
+    replay.forEach(segment -> segment.encodeSymbols(0, 0).forEach(phone::receiveFromHead));
+    assertThat(phone.store.listContents())
+        .containsKeys(
+            replay.stream().map(segment -> segment.getGeneration(0).id()).toArray(Long[]::new));
+  }
+
   private TestPhone enrolPhone(long cacheBytes) {
     TestPhone phone = network.addPhone(network.createConfig(0, cacheBytes));
     phone.setDutyLimits(TestPhone.NO_HEAD_DUTY);

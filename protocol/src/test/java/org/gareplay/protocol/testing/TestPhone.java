@@ -142,6 +142,10 @@ public final class TestPhone implements PhoneHost, RenditionListener {
     return getStatus().counters().getOrDefault(name, 0L);
   }
 
+  public PhoneNode getNode() {
+    return node;
+  }
+
   public void receiveBytes(byte[] frame) {
     if (running) {
       node.onRadioFrame(getLocalUs(), frame, rssiDbm);

@@ -11,6 +11,12 @@ final class JvmOptions {
   private static final int BASE_HEAP_MB = 512;
   private static final int HEAP_MB_PER_PHONE = 6;
 
+  /**
+   * The initial heap suits a run of minutes. With 200 ms segments, the caches are full after four
+   * minutes and hold 9 MB per phone besides the shared video; see journal/phone-memory.md.
+   */
+  private static final int HEAP_GROWTH_FACTOR = 3;
+
   /** Maps Java's lowest thread priority to a nice value of 10, which needs no privilege. */
   private static final List<String> COMMON_OPTIONS =
       List.of(
@@ -73,11 +79,11 @@ final class JvmOptions {
       options.addAll(
           List.of(
               "-XX:+UseParallelGC",
-              "-XX:NewRatio=2",
+              "-Xmn" + heapMb / 3 + "m",
               "-XX:ObjectAlignmentInBytes=64",
               "-XX:+UseTransparentHugePages",
               "-Xms" + heapMb + "m",
-              "-Xmx" + heapMb + "m",
+              "-Xmx" + HEAP_GROWTH_FACTOR * heapMb + "m",
               "-XX:+AlwaysPreTouch"));
     }
     return options;

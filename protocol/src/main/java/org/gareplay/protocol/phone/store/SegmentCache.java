@@ -34,6 +34,11 @@ public final class SegmentCache {
   /** The video whose records are kept; the default 200 MB of content hold 400 s at 4 Mbit/s. */
   private static final long MAX_INDEXED_MS = 512_000;
 
+  /**
+   * Records without content have their own limit, so that they and video never evict each other.
+   */
+  private static final long MAX_EMPTY_MS = MAX_INDEXED_MS / 4;
+
   private static final int RECENT_LOOKUP_COUNT = 4;
 
   /** Inactive generations keep this much, 4 s at 4 Mbit/s, so that a request needs only repair. */
@@ -50,7 +55,9 @@ public final class SegmentCache {
   private final Locality locality;
   private final ContentStore store;
   private final Predicate<SegmentId> isNeeded;
-  private final Map<SegmentId, SegmentState> segments = new LinkedHashMap<>();
+  private final Map<SegmentId, SegmentState> segments = new HashMap<>();
+  private final SegmentQuota heldSegments = new SegmentQuota(MAX_INDEXED_MS);
+  private final SegmentQuota emptySegments = new SegmentQuota(MAX_EMPTY_MS);
   private final NavigableMap<SegmentId, SegmentState> sortedSegments = new TreeMap<>();
   private final Map<Long, GenerationState> generations = new HashMap<>();
   private final List<GenerationState> activeGenerations = new ArrayList<>();
@@ -61,7 +68,6 @@ public final class SegmentCache {
       new GenerationState[RECENT_LOOKUP_COUNT];
   private int recentIndex;
   private long contentBytes;
-  private long indexedMs;
 
   /** Creates a cache that never evicts a segment for which {@code isNeeded} holds. */
   public SegmentCache(
@@ -169,6 +175,7 @@ public final class SegmentCache {
       generation.segment.generations.add(generation);
       generations.put(info.id(), generation);
       activateGeneration(generation);
+      accountSegment(generation.segment, generation.complete);
     }
     return generation;
   }
@@ -183,8 +190,8 @@ public final class SegmentCache {
     segment.generations.forEach(this::removeGeneration);
     segment.generations.clear();
     segment.generations.addAll(listed);
-    indexedMs += manifest.durationMs() - segment.getDurationMs();
     segment.manifestRecord = record;
+    accountSegment(segment, false);
     segment.liveUntilUs =
         manifest.deadlineMs() == 0
             ? Times.NEVER_US
@@ -196,33 +203,26 @@ public final class SegmentCache {
     SegmentState segment = segments.get(id);
     if (segment == null) {
       segment = new SegmentState(id);
-      indexedMs += segment.getDurationMs();
-      // Segments without content go first, so that replayed old records cannot displace video.
-      evictSegments(old -> old.getHeldShare() == 0);
-      evictSegments(old -> true);
+      emptySegments.listExcess(isNeeded).forEach(this::removeSegment);
+      heldSegments.listExcess(isNeeded).forEach(this::removeSegment);
       segments.put(id, segment);
       sortedSegments.put(id, segment);
     }
     return segment;
   }
 
-  /** Evicts the oldest unneeded segments that meet {@code condition} until the index fits. */
-  private void evictSegments(Predicate<SegmentState> condition) {
-    for (Iterator<SegmentState> iterator = segments.values().iterator();
-        indexedMs > MAX_INDEXED_MS && iterator.hasNext(); ) {
-      SegmentState segment = iterator.next();
-      if (condition.test(segment) && !isNeeded.test(segment.id)) {
-        iterator.remove();
-        removeSegment(segment);
-      }
-    }
+  private void accountSegment(SegmentState segment, boolean gainedContent) {
+    emptySegments.removeSegment(segment);
+    (gainedContent || heldSegments.containsSegment(segment) ? heldSegments : emptySegments)
+        .putSegment(segment);
   }
 
   public void removeSegment(SegmentState segment) {
     segment.generations.forEach(this::removeGeneration);
     segments.remove(segment.id);
     sortedSegments.remove(segment.id);
-    indexedMs -= segment.getDurationMs();
+    heldSegments.removeSegment(segment);
+    emptySegments.removeSegment(segment);
   }
 
   private void removeGeneration(GenerationState generation) {
@@ -276,6 +276,7 @@ public final class SegmentCache {
     generation.buffer = null;
     generation.complete = true;
     generation.verified = true;
+    accountSegment(generation.segment, true);
     store.putContent(generation.info.id(), content);
     contentSizes.put(generation.info.id(), content.length);
     contentBytes += content.length;
