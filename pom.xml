@@ -12,6 +12,7 @@
     <module>media</module>
     <module>protocol</module>
     <module>client</module>
+    <module>radio-linux</module>
     <module>server</module>
     <module>player</module>
     <module>emulator</module>

@@ -4,19 +4,20 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import javax.net.ssl.SSLContext;
 import org.gareplay.client.ClientBuilder;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.MulticastRadio;
+import org.gareplay.client.Radio;
+import org.gareplay.client.VenueProfile;
 import org.gareplay.player.FanServer;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.Sha256;
+import org.gareplay.radiolinux.InjectionRadio;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.ResourceStack;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "phone",
-    description = "Run one phone on a LAN, and print the outcome of each live segment.")
+    description = "Run one phone on Wi-Fi or a LAN, and print the outcome of each live segment.")
 final class PhoneCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private DeploymentOptions deployment;
@@ -37,7 +38,7 @@ final class PhoneCommand implements Callable<Integer> {
       names = "--radio",
       required = true,
       paramLabel = "URI",
-      description = "multicast://GROUP:PORT, optionally with ?interface=NAME.")
+      description = "wifi://INTERFACE in monitor mode, or multicast://GROUP:PORT[?interface=NAME].")
   private URI radioUri;
 
   @Option(
@@ -78,9 +79,9 @@ final class PhoneCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    VenueProfile venue = ProfileCommand.readProfile(deployment);
     ClientBuilder builder =
-        new ClientBuilder(ProfileCommand.readProfile(deployment), ticketToken, cacheDirectory)
-            .setCacheBytes(1_000_000L * cacheMb);
+        new ClientBuilder(venue, ticketToken, cacheDirectory).setCacheBytes(1_000_000L * cacheMb);
     DutyLimits limits =
         new DutyLimits(
             !headDutyDeclined,
@@ -90,13 +91,10 @@ final class PhoneCommand implements Callable<Integer> {
         new OutcomePrinter(spec.commandLine().getOut(), new CompletableFuture<>());
     try (ResourceStack resources = new ResourceStack()) {
       GaReplayClient client =
-          resources.addResource(
-              builder.startClient(resources.addResource(MulticastRadio.openRadio(radioUri))));
+          resources.addResource(builder.startClient(resources.addResource(openRadio(venue))));
       client.addListener(printer);
       client.setDutyLimits(limits);
       if (fanPort != null) {
-        SSLContext originTls = deployment.getKeys().createClientTlsContext();
-        List<URI> originApis = deployment.readVenue().listOriginApis();
         FanServer server =
             resources.addResource(
                 FanServer.start(
@@ -104,11 +102,11 @@ final class PhoneCommand implements Callable<Integer> {
                     new FanServer.Options(
                         Address.LOOPBACK_HOST,
                         fanPort,
-                        originApis,
+                        venue.originApis(),
                         ticketToken,
                         stream,
                         limits,
-                        originTls)));
+                        venue.createTlsContext())));
         printer.output.println(
             "Fan page: " + new Address(Address.LOOPBACK_HOST, server.getPort()).toHttpUri() + "/");
       }
@@ -120,6 +118,16 @@ final class PhoneCommand implements Callable<Integer> {
             case WRONG_ORIGIN_KEY -> "signing.pub in --keys is not the key of this venue's origin";
           });
     }
+  }
+
+  private Radio openRadio(VenueProfile venue) throws IOException {
+    return switch (String.valueOf(radioUri.getScheme())) {
+      case "wifi" -> InjectionRadio.openRadio(radioUri, venue.radio());
+      case "multicast" -> MulticastRadio.openRadio(radioUri, venue.radio());
+      default ->
+          throw new IllegalArgumentException(
+              "--radio is " + radioUri + ", expected wifi://INTERFACE or multicast://GROUP:PORT");
+    };
   }
 
   private record OutcomePrinter(PrintWriter output, CompletableFuture<Failure> failure)

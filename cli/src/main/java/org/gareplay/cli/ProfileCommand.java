@@ -35,6 +35,8 @@ final class ProfileCommand implements Callable<Integer> {
             .toList(),
         deployment.getKeys().readPublicKeyHex(),
         Base64.getEncoder()
-            .encodeToString(Files.readAllBytes(deployment.getKeys().path().resolve("ca.crt"))));
+            .encodeToString(Files.readAllBytes(deployment.getKeys().path().resolve("ca.crt"))),
+        venue.toCapacity().radio(),
+        venue.listOriginApis());
   }
 }

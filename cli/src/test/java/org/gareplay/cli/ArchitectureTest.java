@@ -69,7 +69,16 @@ class ArchitectureTest {
   void modulesDependOnlyOnLowerModules() {
     var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        List.of("codec", "media", "protocol", "client", "player", "server", "emulator", "cli")) {
+        List.of(
+            "codec",
+            "media",
+            "protocol",
+            "client",
+            "player",
+            "radiolinux",
+            "server",
+            "emulator",
+            "cli")) {
       architecture = architecture.layer(module).definedBy("org.gareplay." + module + "..");
     }
     architecture
@@ -83,6 +92,10 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("codec", "media", "protocol")
         .whereLayer("player")
         .mayOnlyAccessLayers("media", "protocol", "client")
+        .whereLayer("radiolinux")
+        .mayOnlyAccessLayers("protocol", "client")
+        .whereLayer("radiolinux")
+        .mayOnlyBeAccessedByLayers("cli")
         .whereLayer("server")
         .mayOnlyAccessLayers("codec", "media", "protocol")
         .whereLayer("emulator")

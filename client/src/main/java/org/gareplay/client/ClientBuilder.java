@@ -17,10 +17,14 @@ import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.node.Phone;
 import org.gareplay.protocol.venue.Ticket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Configures and starts a {@link GaReplayClient}. */
 public final class ClientBuilder {
   public static final long DEFAULT_CACHE_BYTES = 200_000_000;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientBuilder.class);
 
   private final VenueProfile venue;
   private final Ticket ticket;
@@ -28,6 +32,7 @@ public final class ClientBuilder {
   private long cacheBytes = DEFAULT_CACHE_BYTES;
   private DoubleSupplier batteryLevel = () -> 1;
   private TowerNetwork towerNetwork = TowerNetwork.DEFAULT;
+  private SuspendSwitch suspendSwitch = new SuspendSwitch(System::nanoTime);
 
   /**
    * Creates a builder.
@@ -67,18 +72,27 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** Lets {@code suspendSwitch} suspend the client that is started next. */
+  public ClientBuilder setSuspendSwitch(SuspendSwitch suspendSwitch) {
+    this.suspendSwitch = suspendSwitch;
+    return this;
+  }
+
   /**
-   * Starts a client, which closes {@code radio} when it is closed.
+   * Starts a client, which closes {@code radio} when it is closed. Logs a warning for each of
+   * {@link VenueProfile#listRadioContradictions}.
    *
    * @throws IOException if the cache directory is not writable or is in use
    */
   public GaReplayClient startClient(Radio radio) throws IOException {
+    venue.listRadioContradictions(radio.getProfile()).forEach(LOGGER::warn);
     Device device =
         new Device(
             radio,
-            new TcpTowerLink(venue.edgeAddresses(), towerNetwork, venue.createTlsFactory()),
+            new TcpTowerLink(
+                venue.edgeAddresses(), towerNetwork, venue.createTlsContext().getSocketFactory()),
             batteryLevel,
-            timeNs -> timeNs / 1000);
+            suspendSwitch::convertTime);
     PhoneConfig config =
         new PhoneConfig(
             ticket,
@@ -103,6 +117,7 @@ public final class ClientBuilder {
             device,
             new PhoneDriver.Monitor() {},
             host -> new Phone(config, host, listeners, store, new RlncContentEngine()));
+    suspendSwitch.setTarget(driver::setPaused);
     return new RunningClient(
         driver::submitCommand,
         listeners,

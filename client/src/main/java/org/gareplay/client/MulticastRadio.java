@@ -8,10 +8,8 @@ import java.net.MulticastSocket;
 import java.net.NetworkInterface;
 import java.net.URI;
 import java.util.Arrays;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.locks.LockSupport;
 import org.gareplay.client.runtime.Threads;
+import org.gareplay.client.runtime.TransmitQueue;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.jspecify.annotations.Nullable;
@@ -20,31 +18,36 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A {@link Radio} on a LAN: one UDP multicast datagram per frame, with a TTL of 1. A socket cannot
- * select a modulation or measure a signal, so the rate only paces transmission, the power is
- * ignored, and frames arrive without a signal strength.
+ * set or read a channel's width, rate or power, so the radio takes them from the venue. It paces
+ * frames at that rate, and they arrive without a signal strength.
  */
 public final class MulticastRadio implements Radio {
   private static final Logger LOGGER = LoggerFactory.getLogger(MulticastRadio.class);
-  private static final RadioProfile PROFILE =
-      new RadioProfile(20, Rate.MBPS_54, 15, /* powerControl= */ false, /* rssi= */ false);
+  private static final RadioProfile DEFAULT_CHANNEL = new RadioProfile(20, Rate.MBPS_54, 15);
   private static final String INTERFACE_PARAMETER = "interface=";
   private static final int RECEIVE_BUFFER_BYTES = 1 << 20;
 
-  private record QueuedFrame(DatagramPacket packet, int airtimeUs) {}
-
+  private final RadioProfile profile;
   private final InetSocketAddress group;
   private final MulticastSocket receiveSocket;
 
   /** Has its own port, which distinguishes this radio's frames from others of the same host. */
   private final MulticastSocket sendSocket;
 
-  private final BlockingQueue<QueuedFrame> transmitQueue =
-      new ArrayBlockingQueue<>(MAX_QUEUED_FRAME_COUNT);
-  private final Thread senderThread;
+  private final TransmitQueue transmitQueue;
 
-  private MulticastRadio(InetSocketAddress group, @Nullable NetworkInterface networkInterface)
+  private MulticastRadio(
+      InetSocketAddress group, @Nullable NetworkInterface networkInterface, RadioProfile channel)
       throws IOException {
     this.group = group;
+    profile =
+        new RadioProfile(
+            channel.widthMhz(),
+            channel.maxRate(),
+            channel.maxPowerDbm(),
+            /* powerControl= */ false,
+            /* rssi= */ false,
+            /* rateControl= */ false);
     receiveSocket = new MulticastSocket(null);
     sendSocket = new MulticastSocket(null);
     try {
@@ -69,11 +72,20 @@ public final class MulticastRadio implements Radio {
               + e.getMessage(),
           e);
     }
-    senderThread = Threads.startDaemon("multicast-sender", this::runSender);
+    transmitQueue = new TransmitQueue("multicast group " + group, this::transmitFrame);
   }
 
-  /** Joins {@code multicast://GROUP:PORT}, optionally followed by {@code ?interface=NAME}. */
+  /** Opens a radio for a channel of 20 MHz, 54 Mbit/s and 15 dBm. */
   public static MulticastRadio openRadio(URI uri) throws IOException {
+    return openRadio(uri, DEFAULT_CHANNEL);
+  }
+
+  /**
+   * Joins {@code multicast://GROUP:PORT}, optionally followed by {@code ?interface=NAME}.
+   *
+   * @param channel {@link VenueProfile#radio}
+   */
+  public static MulticastRadio openRadio(URI uri, RadioProfile channel) throws IOException {
     String query = uri.getQuery();
     if (!"multicast".equals(uri.getScheme())
         || uri.getHost() == null
@@ -96,12 +108,13 @@ public final class MulticastRadio implements Radio {
             "radio interface " + name + " does not exist or has no address");
       }
     }
-    return new MulticastRadio(new InetSocketAddress(address, uri.getPort()), networkInterface);
+    return new MulticastRadio(
+        new InetSocketAddress(address, uri.getPort()), networkInterface, channel);
   }
 
   @Override
   public RadioProfile getProfile() {
-    return PROFILE;
+    return profile;
   }
 
   @Override
@@ -111,44 +124,26 @@ public final class MulticastRadio implements Radio {
 
   @Override
   public void sendFrame(byte[] frame, Rate rate, int powerDbm) {
-    Radio.checkFrameLength(frame);
-    int airtimeUs = PROFILE.getAirtimeUs(rate, frame.length + RadioProfile.LINK_HEADER_BYTES);
-    transmitQueue.offer(new QueuedFrame(new DatagramPacket(frame, frame.length, group), airtimeUs));
+    transmitQueue.addFrame(frame, profile.limitRate(rate));
   }
 
   @Override
   public int getQueuedFrameCount() {
-    return transmitQueue.size();
+    return transmitQueue.getFrameCount();
   }
 
   @Override
   public void close() {
+    transmitQueue.close();
     receiveSocket.close();
     sendSocket.close();
-    senderThread.interrupt();
   }
 
-  private void runSender() {
-    boolean lastSendFailed = false;
-    while (!sendSocket.isClosed()) {
-      try {
-        QueuedFrame frame = transmitQueue.take();
-        // Receivers expect a frame at the end of its airtime.
-        long endNs = System.nanoTime() + 1000L * frame.airtimeUs;
-        while (endNs - System.nanoTime() > 0) {
-          LockSupport.parkNanos(endNs - System.nanoTime());
-        }
-        sendSocket.send(frame.packet);
-        lastSendFailed = false;
-      } catch (IOException e) {
-        if (!lastSendFailed && !sendSocket.isClosed()) {
-          LOGGER.warn("cannot send to multicast group {}: {}", group, e.toString());
-        }
-        lastSendFailed = true;
-      } catch (InterruptedException e) {
-        return;
-      }
-    }
+  private void transmitFrame(byte[] frame, Rate rate) throws IOException {
+    // Receivers expect a frame at the end of its airtime.
+    TransmitQueue.awaitAirtime(
+        profile.getAirtimeUs(rate, frame.length + RadioProfile.LINK_HEADER_BYTES));
+    sendSocket.send(new DatagramPacket(frame, frame.length, group));
   }
 
   private void runReceiver(Receiver receiver) {

@@ -20,6 +20,7 @@ public interface Radio extends AutoCloseable {
     void onFrame(byte[] frame, float rssiDbm, long receivedAtNs);
   }
 
+  /** Returns the channel, and which of rate, power and signal strength the radio supports. */
   RadioProfile getProfile();
 
   /** Starts reception. Called once, before any frame is sent. */

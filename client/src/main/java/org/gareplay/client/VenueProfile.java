@@ -5,18 +5,22 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.venue.VenueMap;
 
 /**
@@ -24,15 +28,36 @@ import org.gareplay.protocol.venue.VenueMap;
  * holds no secret, but it is the app's root of trust.
  *
  * @param edgeAddresses indexed by edge identifier
- * @param caCertificateBase64 the PEM certificate of the only authority that may identify an edge
+ * @param caCertificateBase64 the PEM certificate of the only authority that may identify an edge or
+ *     an origin replica
+ * @param radio the radio that the edges assume when they plan airtime
+ * @param originApis the base URL at which fans reach each origin replica
  */
 public record VenueProfile(
     VenueMap map,
     List<InetSocketAddress> edgeAddresses,
     String originPublicKeyHex,
-    String caCertificateBase64) {
+    String caCertificateBase64,
+    RadioProfile radio,
+    List<URI> originApis) {
   private static final String FORMAT_VERSION = "1";
   private static final String NUMBER = "(-?\\d+(?:\\.\\d+)?(?:E-?\\d+)?)";
+  private static final RadioProfile DEFAULT_RADIO = new RadioProfile(20, Rate.MBPS_54, 15);
+
+  /** Creates a profile with the default radio and without origin replicas. */
+  public VenueProfile(
+      VenueMap map,
+      List<InetSocketAddress> edgeAddresses,
+      String originPublicKeyHex,
+      String caCertificateBase64) {
+    this(
+        map,
+        edgeAddresses,
+        originPublicKeyHex,
+        caCertificateBase64,
+        DEFAULT_RADIO,
+        Collections.emptyList());
+  }
 
   /**
    * Parses the output of {@link #formatProfile}, which has the syntax of {@link Properties}.
@@ -70,12 +95,21 @@ public record VenueProfile(
       edges.add(
           InetSocketAddress.createUnresolved(fields.group(1), Integer.parseInt(fields.group(2))));
     }
+    List<URI> originApis = new ArrayList<>();
+    for (int index = 0; properties.containsKey("origin." + index); index++) {
+      originApis.add(
+          URI.create(
+              matchValue(properties, "origin." + index, "https?://[\\w.:\\[\\]-]+", "a base URL")
+                  .group()));
+    }
     return new VenueProfile(
         new VenueMap(blocks, edgesPerSector),
         edges,
         matchValue(properties, "origin_public_key", "\\p{XDigit}{64}", "64 hexadecimal digits")
             .group(),
-        matchValue(properties, "ca_certificate", "[A-Za-z0-9+/=]+", "Base64").group());
+        matchValue(properties, "ca_certificate", "[A-Za-z0-9+/=]+", "Base64").group(),
+        properties.containsKey("radio") ? parseRadio(properties) : DEFAULT_RADIO,
+        originApis);
   }
 
   public String formatProfile() {
@@ -83,6 +117,19 @@ public record VenueProfile(
     lines.add("version=" + FORMAT_VERSION);
     lines.add("origin_public_key=" + originPublicKeyHex);
     lines.add("ca_certificate=" + caCertificateBase64);
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "radio=%d %d %d %b %b %b",
+            radio.widthMhz(),
+            radio.maxRate().getMbps(),
+            radio.maxPowerDbm(),
+            radio.powerControl(),
+            radio.rssi(),
+            radio.rateControl()));
+    for (int index = 0; index < originApis.size(); index++) {
+      lines.add("origin." + index + "=" + originApis.get(index));
+    }
     lines.add("edges_per_sector=" + map.edgesPerSector());
     for (int index = 0; index < edgeAddresses.size(); index++) {
       InetSocketAddress edge = edgeAddresses.get(index);
@@ -96,7 +143,13 @@ public record VenueProfile(
     return String.join("\n", lines) + "\n";
   }
 
-  SSLSocketFactory createTlsFactory() {
+  /** Returns one message for each key of the venue file that {@code actualRadio} contradicts. */
+  public List<String> listRadioContradictions(RadioProfile actualRadio) {
+    return RadioComparison.listContradictions(actualRadio, radio);
+  }
+
+  /** Returns a context that trusts only the venue's certificate authority. */
+  public SSLContext createTlsContext() {
     try {
       KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
       trustStore.load(null);
@@ -110,11 +163,28 @@ public record VenueProfile(
       trust.init(trustStore);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
-      return context.getSocketFactory();
+      return context;
     } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "venue profile: ca_certificate is not an X.509 certificate", e);
     }
+  }
+
+  private static RadioProfile parseRadio(Properties properties) {
+    Matcher fields =
+        matchValue(
+            properties,
+            "radio",
+            "(20|40|80) +(6|9|12|18|24|36|48|54) +(-?\\d{1,2})"
+                + " +(true|false) +(true|false) +(true|false)",
+            "WIDTH_MHZ MAX_RATE_MBPS MAX_POWER_DBM POWER_CONTROL RSSI RATE_CONTROL");
+    return new RadioProfile(
+        Integer.parseInt(fields.group(1)),
+        Rate.findAtMost(Integer.parseInt(fields.group(2))),
+        Integer.parseInt(fields.group(3)),
+        Boolean.parseBoolean(fields.group(4)),
+        Boolean.parseBoolean(fields.group(5)),
+        Boolean.parseBoolean(fields.group(6)));
   }
 
   private static int parseCount(Properties properties, String key) {

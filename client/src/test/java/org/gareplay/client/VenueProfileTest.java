@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.List;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +21,9 @@ class VenueProfileTest {
               InetSocketAddress.createUnresolved("edge0.example", 7100),
               InetSocketAddress.createUnresolved("::1", 7101)),
           "ab".repeat(32),
-          "AAA=");
+          "AAA=",
+          new RadioProfile(40, Rate.MBPS_24, -3, false, true, true),
+          List.of(URI.create("https://origin-0.example:8443"), URI.create("http://[::1]:8100")));
 
   @Test
   void profileSurvivesByteOrderMarkAndCrLf() {
@@ -30,6 +35,8 @@ class VenueProfileTest {
   @ParameterizedTest
   @CsvSource({
     "version=2, version is 2",
+    "radio=30 54 15 true true true, radio is 30 54",
+    "origin.1=file:///etc, origin.1 is file",
     "block.1=4 2, block.1 is 4 2",
     "edges_per_sector=2, edge.2 is missing",
     "origin_public_key=ab, origin_public_key is ab"
@@ -41,9 +48,49 @@ class VenueProfileTest {
   }
 
   @Test
+  void profileOfThePreviousReleaseHasTheDefaultRadioAndNoOrigins() {
+    VenueProfile profile =
+        VenueProfile.parseProfile(
+            PROFILE.formatProfile().replaceAll("(?m)^(radio|origin\\.\\d)=.*\n", ""));
+
+    assertThat(profile.radio()).isEqualTo(new RadioProfile(20, Rate.MBPS_54, 15));
+    assertThat(profile.originApis()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "40, MBPS_54, -3, true, true, true, ''",
+    "20, MBPS_24, -3, false, true, true, width_mhz",
+    "40, MBPS_18, -3, false, true, true, max_rate_mbps",
+    "40, MBPS_24, 20, false, false, true, max_power_dbm rssi",
+    "40, MBPS_24, -3, false, true, false, rate_control",
+    "40, MBPS_54, -3, false, true, false, max_rate_mbps rate_control"
+  })
+  void reportsEachKeyThatTheRadioContradicts(
+      int widthMhz,
+      Rate maxRate,
+      int maxPowerDbm,
+      boolean powerControl,
+      boolean rssi,
+      boolean rateControl,
+      String expectedKeys) {
+    List<String> messages =
+        PROFILE.listRadioContradictions(
+            new RadioProfile(widthMhz, maxRate, maxPowerDbm, powerControl, rssi, rateControl));
+
+    assertThat(
+            String.join(
+                " ",
+                messages.stream()
+                    .map(message -> message.replaceAll("radio\\.(\\w+) .*", "$1"))
+                    .toList()))
+        .isEqualTo(expectedKeys);
+  }
+
+  @Test
   void invalidCertificateIsRefused() {
     assertThatIllegalArgumentException()
-        .isThrownBy(PROFILE::createTlsFactory)
+        .isThrownBy(PROFILE::createTlsContext)
         .withMessageContaining("ca_certificate");
   }
 }

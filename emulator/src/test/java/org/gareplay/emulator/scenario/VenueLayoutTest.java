@@ -23,7 +23,7 @@ class VenueLayoutTest {
   private static final VenueFile VENUE =
       new VenueFile(
           VenueFile.VERSION,
-          new VenueFile.Radio(40, 24, 12, false, true),
+          new VenueFile.Radio(40, 24, 12, false, true, true),
           new VenueFile.Tower(1, 60, 25),
           List.of(NODE),
           Collections.nCopies(3, NODE),

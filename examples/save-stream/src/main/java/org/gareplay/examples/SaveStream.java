@@ -30,7 +30,7 @@ public final class SaveStream implements PhoneListener {
     VenueProfile venue = VenueProfile.parseProfile(Files.readString(Path.of(arguments[0])));
     SaveStream listener = new SaveStream(Files.createDirectories(Path.of(arguments[3])));
     Path cacheDirectory = listener.outputDirectory.resolve("cache");
-    try (Radio radio = MulticastRadio.openRadio(URI.create(arguments[2]));
+    try (Radio radio = MulticastRadio.openRadio(URI.create(arguments[2]), venue.radio());
         GaReplayClient client =
             new ClientBuilder(venue, arguments[1], cacheDirectory).startClient(radio)) {
       client.addListener(listener);

@@ -5,9 +5,15 @@ package org.gareplay.protocol.radio;
  *
  * @param powerControl if false, every frame leaves at {@code maxPowerDbm}
  * @param rssi if false, every frame arrives with the signal strength {@link #NO_RSSI}
+ * @param rateControl if false, every frame leaves at {@code maxRate}
  */
 public record RadioProfile(
-    int widthMhz, Rate maxRate, int maxPowerDbm, boolean powerControl, boolean rssi) {
+    int widthMhz,
+    Rate maxRate,
+    int maxPowerDbm,
+    boolean powerControl,
+    boolean rssi,
+    boolean rateControl) {
   /** The signal strength of a frame that the radio did not measure; see {@link Float#isNaN}. */
   public static final float NO_RSSI = Float.NaN;
 
@@ -20,6 +26,12 @@ public record RadioProfile(
   /** Creates the profile of a radio that controls its power and measures signal strengths. */
   public RadioProfile(int widthMhz, Rate maxRate, int maxPowerDbm) {
     this(widthMhz, maxRate, maxPowerDbm, true, true);
+  }
+
+  /** Creates the profile of a radio that selects each frame's rate. */
+  public RadioProfile(
+      int widthMhz, Rate maxRate, int maxPowerDbm, boolean powerControl, boolean rssi) {
+    this(widthMhz, maxRate, maxPowerDbm, powerControl, rssi, true);
   }
 
   /** Returns how many frames one transmission may aggregate; also the data rate multiplier. */
@@ -49,8 +61,8 @@ public record RadioProfile(
     return -94 + 3.01 * Integer.numberOfTrailingZeros(getAggregation());
   }
 
-  /** Returns {@code rate}, lowered to {@link #maxRate} if necessary. */
+  /** Returns the rate at which a frame leaves if {@code rate} is requested. */
   public Rate limitRate(Rate rate) {
-    return rate.compareTo(maxRate) <= 0 ? rate : maxRate;
+    return rateControl && rate.compareTo(maxRate) <= 0 ? rate : maxRate;
   }
 }

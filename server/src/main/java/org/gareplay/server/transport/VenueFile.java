@@ -46,9 +46,14 @@ public record VenueFile(
 
   /** The channel that all phones share; see {@link RadioProfile}. */
   public record Radio(
-      int widthMhz, int maxRateMbps, int maxPowerDbm, boolean powerControl, boolean rssi) {
+      int widthMhz,
+      int maxRateMbps,
+      int maxPowerDbm,
+      boolean powerControl,
+      boolean rssi,
+      boolean rateControl) {
     public Radio(int widthMhz, int maxRateMbps, int maxPowerDbm) {
-      this(widthMhz, maxRateMbps, maxPowerDbm, true, true);
+      this(widthMhz, maxRateMbps, maxPowerDbm, true, true, true);
     }
 
     public Radio {
@@ -162,7 +167,8 @@ public record VenueFile(
             radio.maxRate().getMbps(),
             radio.maxPowerDbm(),
             radio.powerControl(),
-            radio.rssi()),
+            radio.rssi(),
+            radio.rateControl()),
         new Tower(map.edgesPerSector(), capacity.sectorMbps(), capacity.sectorDownloaderLimit()),
         origins,
         edges,
@@ -192,6 +198,7 @@ public record VenueFile(
       checkField(root.isObject(), path + ": must be a JSON object", root.getNodeType());
       if (root.path("radio") instanceof ObjectNode radio) {
         radio.putIfAbsent("power_control", BooleanNode.TRUE);
+        radio.putIfAbsent("rate_control", BooleanNode.TRUE);
         radio.putIfAbsent("rssi", BooleanNode.TRUE);
       }
       for (String key : List.of("origins", "edges")) {
@@ -235,7 +242,8 @@ public record VenueFile(
             Rate.findAtMost(radio.maxRateMbps()),
             radio.maxPowerDbm(),
             radio.powerControl(),
-            radio.rssi()),
+            radio.rssi(),
+            radio.rateControl()),
         tower.sectorMbps(),
         tower.sectorDownloaderLimit());
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.client.Radio;
+import org.gareplay.client.RadioContractTest;
 import org.gareplay.client.runtime.PolledRadio;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.channel.ChannelConfig;
@@ -62,7 +63,7 @@ class EmulatedRadioTest extends RadioContractTest {
   }
 
   @Override
-  Radio openRadio(int index) {
+  protected Radio openRadio(int index) {
     PolledRadio radio = (index == 0 ? singleClient : sharedClient).createRadio(index);
     var unused =
         mediumThread.scheduleWithFixedDelay(radio::pollFrames, 0, 1, TimeUnit.MILLISECONDS);

@@ -227,7 +227,7 @@ final class PlanSelector {
       boolean known =
           getSuccessShare(plan.rate(), reports) > 0 || (constrained && Math.abs(step) == 1);
       if (known
-          && rate.compareTo(radio.maxRate()) <= 0
+          && radio.limitRate(rate) == rate
           && kbps > bestKbps
           && !rejectedAtUsByPlan.containsKey(candidate)) {
         best = candidate;

@@ -1,9 +1,7 @@
-package org.gareplay.emulator.realtime.radio;
+package org.gareplay.client;
 
 import java.io.IOException;
 import java.net.URI;
-import org.gareplay.client.MulticastRadio;
-import org.gareplay.client.Radio;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 
 @EnabledIfEnvironmentVariable(
@@ -12,7 +10,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
     disabledReason = "scripts/test-multicast runs it in a private network namespace")
 class MulticastRadioTest extends RadioContractTest {
   @Override
-  Radio openRadio(int index) throws IOException {
+  protected Radio openRadio(int index) throws IOException {
     return MulticastRadio.openRadio(URI.create(System.getenv("GAREPLAY_TEST_RADIO")));
   }
 }

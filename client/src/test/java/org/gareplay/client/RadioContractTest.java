@@ -1,4 +1,4 @@
-package org.gareplay.emulator.realtime.radio;
+package org.gareplay.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.gareplay.client.Radio;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.junit.jupiter.api.AfterEach;
@@ -21,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The behaviour that every {@link Radio} has on a channel without loss. */
 @Timeout(60)
-abstract class RadioContractTest {
+public abstract class RadioContractTest {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Reception(byte[] frame, float rssiDbm, long receivedAtNs) {}
 
@@ -41,7 +40,12 @@ abstract class RadioContractTest {
   private Station third;
 
   /** Opens radio {@code index} of three that are within range of each other. */
-  abstract Radio openRadio(int index) throws IOException;
+  protected abstract Radio openRadio(int index) throws IOException;
+
+  /** Returns false if the medium under test delivers frames without delay. */
+  protected boolean hasAirtime() {
+    return true;
+  }
 
   @BeforeEach
   void startStations() throws IOException {
@@ -87,7 +91,7 @@ abstract class RadioContractTest {
       assertThat(reception.rssiDbm).isNaN();
     }
     assertThat(reception.receivedAtNs - sentAtNs)
-        .isBetween(airtimeNs, System.nanoTime() - sentAtNs);
+        .isBetween(hasAirtime() ? airtimeNs : 0, System.nanoTime() - sentAtNs);
   }
 
   @Test

@@ -1,0 +1,50 @@
+package org.gareplay.client;
+
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Suspends a client while its device may sleep. {@link System#nanoTime} stops in Android's deep
+ * sleep, so the client's clock advances by the time slept when it resumes.
+ */
+public final class SuspendSwitch {
+  private final LongSupplier bootClockNs;
+  private final long initialOffsetNs;
+  private volatile long sleptNs;
+  private boolean suspended;
+  private Consumer<Boolean> target = unused -> {};
+
+  /**
+   * Creates a switch that is not suspended.
+   *
+   * @param bootClockNs a monotonic clock that includes sleep, such as Android's {@code
+   *     SystemClock.elapsedRealtimeNanos}
+   */
+  public SuspendSwitch(LongSupplier bootClockNs) {
+    this.bootClockNs = bootClockNs;
+    initialOffsetNs = measureOffsetNs();
+  }
+
+  /** A suspended client neither sends nor plays. Other phones replace it if it was a head. */
+  public synchronized void setSuspended(boolean suspended) {
+    if (this.suspended && !suspended) {
+      sleptNs = Math.max(sleptNs, measureOffsetNs() - initialOffsetNs);
+    }
+    this.suspended = suspended;
+    target.accept(suspended);
+  }
+
+  synchronized void setTarget(Consumer<Boolean> target) {
+    this.target = target;
+    target.accept(suspended);
+  }
+
+  /** Converts a {@link System#nanoTime} value to the phone's microseconds. */
+  long convertTime(long timeNs) {
+    return (timeNs + sleptNs) / 1000;
+  }
+
+  private long measureOffsetNs() {
+    return bootClockNs.getAsLong() - System.nanoTime();
+  }
+}
