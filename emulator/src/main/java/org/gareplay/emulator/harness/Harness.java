@@ -116,7 +116,7 @@ public final class Harness implements TransmitListener, Closeable {
    * Writes the history before {@code timeUs}. The driver must report nothing earlier afterwards.
    */
   public void flushHistory(long timeUs) {
-    history.flushBefore(headMonitor.writeStartsBefore(timeUs));
+    history.flushBefore(headMonitor.writeEventsBefore(timeUs));
   }
 
   @Override

@@ -7,9 +7,11 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.gareplay.emulator.harness.Vacancies.Vacancy;
 import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.scenario.Action;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,17 +22,8 @@ final class HeadMonitor {
   private static final long ROLE_POLL_INTERVAL_US = 500_000;
   private static final long UPDATE_INTERVAL_US = 10_000;
 
-  /** A start that is not in the history yet, so that a loss that is detected late can claim it. */
-  private static final class Start {
-    final ShareTrial trial;
-    final @Nullable Integer predecessor;
-    @Nullable Integer replaces;
-
-    Start(ShareTrial trial, @Nullable Integer predecessor) {
-      this.trial = trial;
-      this.predecessor = predecessor;
-    }
-  }
+  /** The removal of a healthy head, which the edge reported as a planned handover. */
+  private record Handover(long timeUs, HeadTerm term) {}
 
   private final RunContext context;
   private final RecentTransmissions transmissions;
@@ -41,12 +34,17 @@ final class HeadMonitor {
   /** By phone, oldest first. */
   private final Map<Integer, ShareTrial> trials = new LinkedHashMap<>();
 
-  private final List<Start> unwrittenStarts = new ArrayList<>();
+  /** The starts that are not in the history yet, so that a loss detected late can claim them. */
+  private final List<HeadTerm> unwrittenStarts = new ArrayList<>();
+
+  /** By phone, its current or latest term. */
+  private final Map<Integer, HeadTerm> terms = new HashMap<>();
+
+  /** By phone, oldest first. Each waits for the end of its successor's trial. */
+  private final Map<Integer, Handover> unverifiedHandovers = new LinkedHashMap<>();
 
   /** The heads that have started in their current term. */
   private final BitSet startedHeads = new BitSet();
-
-  private final long[] startedAtUs;
 
   /** Former heads, which may still be transmitting their queues. */
   private final BitSet resignedHeads = new BitSet();
@@ -68,8 +66,12 @@ final class HeadMonitor {
     this.context = context;
     this.transmissions = transmissions;
     roles = new HeadRoles(context);
-    clocks = new FailoverClocks(context, hasVideoToReceive);
-    startedAtUs = new long[context.phones.size()];
+    clocks =
+        new FailoverClocks(
+            context,
+            hasVideoToReceive,
+            phone -> startedHeads.get(phone) && !roles.isRemoved(phone),
+            phone -> roles.isRemoved(phone) ? null : trials.get(phone));
     context.scheduler.scheduleRepeatedTask(
         ROLE_POLL_INTERVAL_US,
         () -> startedHeads.stream().boxed().toList().forEach(this::pollRole));
@@ -98,6 +100,9 @@ final class HeadMonitor {
       endTerm(phone.index);
     } else if (!wasServiceable && phone.canServe()) {
       staleRoleEndsUs.replace(phone.index, context.getActionTimeUs() + HeadRoles.REACTION_US);
+    }
+    if (phone.hasAction(Action.Walk.class)) {
+      clocks.onPhoneWalking(phone);
     }
     roles.onPhoneChanged(phone);
   }
@@ -160,21 +165,26 @@ final class HeadMonitor {
             timeUs, phone, context.getCurrentCluster(context.phones.get(phone)));
       }
       endTerm(phone);
+    } else if (roles.isHealthy(phone, timeUs) && startedHeads.get(phone)) {
+      unverifiedHandovers.putIfAbsent(
+          phone, new Handover(timeUs, Objects.requireNonNull(terms.get(phone))));
     }
   }
 
   void stopClocksOfDisabledClusters() {
-    vacancies.listVacancies().forEach(clocks::stopClockIfClusterIsDisabled);
+    vacancies.forEachCluster(clocks::stopClocksIfClusterIsDisabled);
   }
 
   /**
-   * Writes the starts before {@code timeUs} or an earlier undecided trial, and returns that time.
+   * Writes the starts and the changes of clocks before {@code timeUs} or an earlier undecided
+   * trial, and returns that time.
    */
-  long writeStartsBefore(long timeUs) {
+  long writeEventsBefore(long timeUs) {
     long endUs =
         trials.isEmpty() ? timeUs : Math.min(timeUs, trials.values().iterator().next().startUs);
-    for (Iterator<Start> starts = unwrittenStarts.iterator(); starts.hasNext(); ) {
-      Start start = starts.next();
+    clocks.writeChangesBefore(endUs);
+    for (Iterator<HeadTerm> starts = unwrittenStarts.iterator(); starts.hasNext(); ) {
+      HeadTerm start = starts.next();
       if (start.trial.startUs < endUs) {
         starts.remove();
         context.history.accept(
@@ -187,6 +197,7 @@ final class HeadMonitor {
 
   void finishRun() {
     List.copyOf(trials.keySet()).forEach(this::endTrial);
+    verifyHandoversBefore(Long.MAX_VALUE);
   }
 
   private boolean mayStart(PhoneState phone, long timeUs) {
@@ -201,26 +212,28 @@ final class HeadMonitor {
     boolean hadStarted = startedHeads.get(phone.index);
     Long staleRoleEndUs = staleRoleEndsUs.put(phone.index, Long.MAX_VALUE);
     boolean wasAlreadyLost = staleRoleEndUs != null && timeUs <= staleRoleEndUs;
-    if (vacancies.isVacant(phone.index)
-        || (!hadStarted
-            && (wasAlreadyLost || vacancies.absorbLostSuccessor(timeUs, phone.index, cluster)))) {
+    vacancies.onHeadLost(phone.index);
+    if (!hadStarted
+        && (wasAlreadyLost
+            || vacancies.isVacant(phone.index)
+            || vacancies.absorbLostSuccessor(timeUs, phone.index, cluster))) {
       return;
     }
     HistoryEvent.HeadLost loss =
         new HistoryEvent.HeadLost(timeUs, phone.index, cluster, phone.isOperational());
     context.history.accept(loss);
+    HeadTerm term = terms.get(phone.index);
+    long startUs = term == null ? 0 : term.trial.startUs;
     vacancies.addVacancy(
-        new Vacancy(
-            loss, transmissions.getBytesPerUs(phone.index, startedAtUs[phone.index], timeUs)));
+        new Vacancy(loss, transmissions.getBytesPerUs(phone.index, startUs, timeUs)));
     context.getClusterPhones(cluster).stream()
         .filter(other -> other != phone)
         .forEach(other -> pollRole(other.index));
-    for (Start start : unwrittenStarts) {
+    for (HeadTerm start : unwrittenStarts) {
       if (start.replaces == null && start.trial.startUs > timeUs) {
         fillVacancy(
             start,
             vacancies.findVacancy(
-                start.trial.phone,
                 start.trial.cluster,
                 start.predecessor,
                 vacancy -> vacancy.loss.timeUs() < start.trial.startUs));
@@ -240,6 +253,9 @@ final class HeadMonitor {
   }
 
   private void endTerm(int phone) {
+    if (startedHeads.get(phone)) {
+      Objects.requireNonNull(terms.get(phone)).endUs = context.getActionTimeUs();
+    }
     startedHeads.clear(phone);
     mistakenStandbys.clear(phone);
     vacancies.removePredecessor(phone);
@@ -265,13 +281,26 @@ final class HeadMonitor {
         endTrial(trial, vacancy);
       }
     }
-    for (Vacancy vacancy : vacancies.listVacancies()) {
-      clocks.updateClock(
-          vacancy,
-          phone ->
-              trials.containsKey(phone)
-                  ? vacancy.equals(assignments.get(trials.get(phone)))
-                  : !startedHeads.get(phone) || roles.isRemoved(phone));
+    vacancies.forEachCluster(clocks::takeSample);
+    verifyHandoversBefore(context.getNowUs() - ShareTrial.DURATION_US);
+  }
+
+  /**
+   * Counts a reported handover as a false takeover unless a successor started first, or the phone
+   * is still a head, at another edge.
+   */
+  private void verifyHandoversBefore(long endUs) {
+    for (Handover handover : List.copyOf(unverifiedHandovers.values())) {
+      if (handover.timeUs() >= endUs) {
+        return;
+      }
+      int phone = handover.term().trial.phone;
+      unverifiedHandovers.remove(phone);
+      if ((roles.isRemoved(phone) || resignedHeads.get(phone))
+          && terms.values().stream()
+              .noneMatch(term -> term.hasRelieved(handover.term(), handover.timeUs()))) {
+        roles.onHealthyHeadRemoved(handover.timeUs(), phone);
+      }
     }
   }
 
@@ -285,13 +314,15 @@ final class HeadMonitor {
 
   private void endTrial(ShareTrial trial, @Nullable Vacancy vacancy) {
     trials.remove(trial.phone);
-    if (!trial.hasPassed()) {
+    trial.endTrial();
+    if (!trial.isAccepted()) {
       return;
     }
     startedHeads.set(trial.phone);
-    startedAtUs[trial.phone] = trial.startUs;
     staleRoleEndsUs.remove(trial.phone);
-    Start start = new Start(trial, vacancies.removePredecessor(trial.phone));
+    vacancies.onHeadStarted(trial.phone);
+    HeadTerm start = new HeadTerm(trial, vacancies.removePredecessor(trial.phone));
+    terms.put(trial.phone, start);
     unwrittenStarts.add(start);
     fillVacancy(start, vacancy);
     if (mistakenStandbys.get(trial.phone) && vacancy == null && start.predecessor != null) {
@@ -299,10 +330,10 @@ final class HeadMonitor {
     }
   }
 
-  private void fillVacancy(Start start, @Nullable Vacancy vacancy) {
+  private void fillVacancy(HeadTerm start, @Nullable Vacancy vacancy) {
     if (vacancy != null) {
       start.replaces = vacancy.loss.phone();
-      vacancies.removeVacancy(vacancy);
+      vacancies.fillVacancy(vacancy, start.trial.startUs);
     }
   }
 }

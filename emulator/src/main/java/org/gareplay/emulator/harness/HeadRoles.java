@@ -86,8 +86,13 @@ final class HeadRoles {
     appointmentCounts[phone] = Math.max(0, appointmentCounts[phone] - 1);
     removedAtUs[phone] = timeUs;
     if (!planned && isHealthy(phone, timeUs)) {
-      countFalseTakeover(timeUs, phone, falseRemovalsUs, falseStandbyStartsUs);
+      onHealthyHeadRemoved(timeUs, phone);
     }
+  }
+
+  /** Handles a removal outside a planned handover. */
+  void onHealthyHeadRemoved(long timeUs, int phone) {
+    countFalseTakeover(timeUs, phone, falseRemovalsUs, falseStandbyStartsUs);
   }
 
   /** Handles a standby that transmits a head's share in place of the healthy {@code phone}. */

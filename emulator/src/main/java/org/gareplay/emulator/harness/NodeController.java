@@ -222,6 +222,7 @@ final class NodeController {
       node.isStarted = true;
       node.isWipePending = false;
       node.startCount++;
+      node.startedAtUs = context.getNowUs();
     }
     if (node.isStarted && node.isPaused != node.hasAction(Action.Pause.class)) {
       node.isPaused = !node.isPaused;

@@ -20,6 +20,7 @@ class NodeState {
   boolean isPaused;
   boolean isWipePending;
   int startCount;
+  long startedAtUs;
 
   /** The copy of its disk on which a replica restarts; see {@link Driver#copyDisk}. */
   @Nullable Integer pendingDiskCopy;

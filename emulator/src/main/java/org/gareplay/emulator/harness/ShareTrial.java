@@ -9,7 +9,7 @@ package org.gareplay.emulator.harness;
  * journal/failover-clock.md.
  */
 final class ShareTrial {
-  private static final long DURATION_US = 1_000_000;
+  static final long DURATION_US = 1_000_000;
   private static final double MIN_SHARE = 0.25;
 
   /** Longer than the gap between two frames of one turn, including send jitter. */
@@ -24,6 +24,7 @@ final class ShareTrial {
   private int frameCount;
   private double meanPeerBytes;
   private double predecessorBytes;
+  private boolean isAccepted;
 
   ShareTrial(int phone, int cluster, long startUs, boolean followsLoneFrame) {
     this.followsLoneFrame = followsLoneFrame;
@@ -65,8 +66,14 @@ final class ShareTrial {
     return nowUs - startUs >= DURATION_US;
   }
 
-  boolean hasPassed() {
-    return frameCount > 1 && !isBehind();
+  /** Judges the transmissions so far. */
+  void endTrial() {
+    isAccepted = frameCount > 1 && !isBehind();
+  }
+
+  /** Returns whether the trial has ended, and the phone started as a head at {@link #startUs}. */
+  boolean isAccepted() {
+    return isAccepted;
   }
 
   /** Returns the reference for a head that replaces no lost head, whose load may be light. */

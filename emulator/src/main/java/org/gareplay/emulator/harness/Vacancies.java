@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class Vacancies {
 
     private long successorLostAtUs = HeadRoles.NEVER_US;
     boolean isClockRunning = true;
+    long filledAtUs = Long.MAX_VALUE;
 
     Vacancy(HistoryEvent.HeadLost loss, double bytesPerUs) {
       this.loss = loss;
@@ -47,17 +49,32 @@ final class Vacancies {
 
   private final Map<Integer, Deque<HealthyRemoval>> healthyRemovalsByCluster = new HashMap<>();
 
-  List<Vacancy> listVacancies() {
-    return vacanciesByCluster.values().stream().flatMap(List::stream).toList();
+  /** The phones that have started as heads, and have not been lost since. */
+  private final Set<Integer> healthyHeads = new HashSet<>();
+
+  /** Passes each cluster that has vacancies, and a copy of them, oldest first. */
+  void forEachCluster(BiConsumer<Integer, List<Vacancy>> action) {
+    vacanciesByCluster.forEach(
+        (cluster, vacancies) -> action.accept(cluster, List.copyOf(vacancies)));
+  }
+
+  void onHeadStarted(int phone) {
+    healthyHeads.add(phone);
+  }
+
+  void onHeadLost(int phone) {
+    healthyHeads.remove(phone);
   }
 
   void addVacancy(Vacancy vacancy) {
-    vacanciesByCluster
-        .computeIfAbsent(vacancy.loss.cluster(), key -> new ArrayList<>())
-        .add(vacancy);
+    List<Vacancy> vacancies =
+        vacanciesByCluster.computeIfAbsent(vacancy.loss.cluster(), key -> new ArrayList<>());
+    vacancies.add(vacancy);
+    vacancies.sort(Comparator.comparingLong(other -> other.loss.timeUs()));
   }
 
-  void removeVacancy(Vacancy vacancy) {
+  void fillVacancy(Vacancy vacancy, long timeUs) {
+    vacancy.filledAtUs = timeUs;
     vacanciesByCluster.computeIfPresent(
         vacancy.loss.cluster(),
         (cluster, vacancies) -> {
@@ -106,7 +123,6 @@ final class Vacancies {
     for (ShareTrial trial : trials) {
       Vacancy vacancy =
           findVacancy(
-              trial.phone,
               trial.cluster,
               predecessors.get(trial.phone),
               candidate ->
@@ -126,7 +142,6 @@ final class Vacancies {
   boolean absorbLostSuccessor(long timeUs, int phone, int cluster) {
     Vacancy vacancy =
         findVacancy(
-            phone,
             cluster,
             predecessors.get(phone),
             candidate -> candidate.loss.timeUs() < timeUs && candidate.successorLostAtUs != timeUs);
@@ -138,21 +153,17 @@ final class Vacancies {
   }
 
   /**
-   * A head fills its own vacancy if it returns, else that of its named predecessor. Without a name
-   * it fills the oldest, preferring those that have no named successor.
+   * A head fills the vacancy of its named predecessor, or else the oldest. It fills none if it
+   * succeeds a healthy head.
    */
   @Nullable Vacancy findVacancy(
-      int phone, int cluster, @Nullable Integer predecessor, Predicate<Vacancy> isEligible) {
-    return vacanciesByCluster.getOrDefault(cluster, List.of()).stream()
-        .filter(isEligible)
-        .filter(
-            vacancy ->
-                vacancy.loss.phone() == phone
-                    || predecessor == null
-                    || vacancy.holders.contains(predecessor))
-        .min(
-            Comparator.comparing((Vacancy vacancy) -> vacancy.loss.phone() != phone)
-                .thenComparing(vacancy -> predecessors.containsValue(vacancy.loss.phone())))
-        .orElse(null);
+      int cluster, @Nullable Integer predecessor, Predicate<Vacancy> isEligible) {
+    List<Vacancy> vacancies =
+        vacanciesByCluster.getOrDefault(cluster, List.of()).stream().filter(isEligible).toList();
+    return vacancies.stream()
+        .filter(vacancy -> vacancy.holders.contains(predecessor))
+        .findFirst()
+        .orElse(
+            vacancies.isEmpty() || healthyHeads.contains(predecessor) ? null : vacancies.get(0));
   }
 }

@@ -1,8 +1,8 @@
 package org.gareplay.emulator.history;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +13,7 @@ import org.gareplay.emulator.history.HistoryEvent.Fault;
 import org.gareplay.emulator.history.HistoryEvent.HeadLost;
 import org.gareplay.emulator.history.HistoryEvent.HeadStarted;
 import org.gareplay.emulator.history.HistoryEvent.RunStarted;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pairs each lost head with the {@code head_started} that {@code replaces} it.
@@ -51,7 +52,10 @@ public final class FailoverTimer implements HistoryAnalyser {
   }
 
   private final Consumer<Failover> sink;
-  private final Map<Integer, Clock> clocksByLostHead = new LinkedHashMap<>();
+
+  /** Oldest first. A head that returns to replace another can have several. */
+  private final List<Clock> clocks = new ArrayList<>();
+
   private final Map<Integer, Integer> clusterByHead = new HashMap<>();
   private final Set<Integer> stoppedClusters = new HashSet<>();
   private boolean hasExplicitLosses;
@@ -87,14 +91,14 @@ public final class FailoverTimer implements HistoryAnalyser {
 
   @Override
   public void finishHistory(long endUs) {
-    List.copyOf(clocksByLostHead.values()).forEach(clock -> endLoss(clock, endUs, false));
+    List.copyOf(clocks).forEach(clock -> endLoss(clock, endUs, false));
   }
 
-  /** A head that is lost again before its replacement keeps its first clock. */
+  /** A head that is lost again before it starts again keeps its first clock. */
   private void addLoss(HeadLost loss) {
-    if (clusterByHead.remove(loss.phone()) != null || namesReplacedHeads) {
-      clocksByLostHead.putIfAbsent(
-          loss.phone(), new Clock(loss, !stoppedClusters.contains(loss.cluster())));
+    if (clusterByHead.remove(loss.phone()) != null
+        || (namesReplacedHeads && findHeadClocks(loss.phone()).findAny().isEmpty())) {
+      clocks.add(new Clock(loss, !stoppedClusters.contains(loss.cluster())));
     }
   }
 
@@ -102,9 +106,9 @@ public final class FailoverTimer implements HistoryAnalyser {
     clusterByHead.put(head.phone(), head.cluster());
     namesReplacedHeads |= head.replaces() != null;
     Clock clock =
-        namesReplacedHeads
-            ? clocksByLostHead.get(head.replaces())
-            : findClocks(head.cluster()).findFirst().orElse(null);
+        (namesReplacedHeads ? findHeadClocks(head.replaces()) : findClocks(head.cluster()))
+            .findFirst()
+            .orElse(null);
     if (clock != null) {
       endLoss(clock, head.timeUs(), true);
     }
@@ -112,7 +116,8 @@ public final class FailoverTimer implements HistoryAnalyser {
 
   private void updateClocks(FailoverClock change) {
     if (change.phone() != null) {
-      Stream.ofNullable(clocksByLostHead.get(change.phone()))
+      findHeadClocks(change.phone())
+          .filter(clock -> change.lostAtUs() == null || change.lostAtUs() == clock.loss.timeUs())
           .forEach(clock -> clock.setRunning(change.timeUs(), change.running()));
       return;
     }
@@ -126,11 +131,15 @@ public final class FailoverTimer implements HistoryAnalyser {
   }
 
   private Stream<Clock> findClocks(int cluster) {
-    return clocksByLostHead.values().stream().filter(clock -> clock.loss.cluster() == cluster);
+    return clocks.stream().filter(clock -> clock.loss.cluster() == cluster);
+  }
+
+  private Stream<Clock> findHeadClocks(@Nullable Integer phone) {
+    return clocks.stream().filter(clock -> phone != null && clock.loss.phone() == phone);
   }
 
   private void endLoss(Clock clock, long nowUs, boolean replaced) {
-    clocksByLostHead.remove(clock.loss.phone());
+    clocks.remove(clock);
     clock.setRunning(nowUs, false);
     sink.accept(new Failover(clock.loss, clock.elapsedUs, replaced));
   }

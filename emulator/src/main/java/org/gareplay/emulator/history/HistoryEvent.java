@@ -155,7 +155,9 @@ public sealed interface HistoryEvent {
    * The failover clock of a lost head stops or starts; initially it runs.
    *
    * @param phone the lost head, or null for all of the cluster's, present and future
+   * @param lostAtUs selects one of that head's losses; null selects all
    */
-  record FailoverClock(long timeUs, @Nullable Integer phone, int cluster, boolean running)
+  record FailoverClock(
+      long timeUs, @Nullable Integer phone, @Nullable Long lostAtUs, int cluster, boolean running)
       implements HistoryEvent {}
 }

@@ -144,6 +144,7 @@ public final class HistoryReader {
           new FailoverClock(
               timeUs,
               readOptionalInt(event, "phone"),
+              event.getMember("lost_ms").isPresent() ? readTimeUs(event, "lost_ms") : null,
               readInt(event, "cluster"),
               event.getMember("running").getBoolean());
       case RUN_STARTED ->

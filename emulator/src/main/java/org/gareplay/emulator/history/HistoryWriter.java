@@ -110,6 +110,9 @@ public final class HistoryWriter implements Consumer<HistoryEvent>, Closeable {
       }
     } else if (event instanceof FailoverClock clock) {
       writeOptionalNumber("phone", clock.phone());
+      if (clock.lostAtUs() != null) {
+        writeTime("lost_ms", clock.lostAtUs());
+      }
       generator.writeNumberField("cluster", clock.cluster());
       generator.writeBooleanField("running", clock.running());
     } else if (event instanceof RunStarted run) {

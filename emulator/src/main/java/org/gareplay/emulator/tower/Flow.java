@@ -26,6 +26,7 @@ final class Flow {
   int epoch;
 
   long lastArrivalUs;
+  long lastDeliveryUs = Long.MIN_VALUE;
   long activeUs;
   long transferredBytes;
 

@@ -100,6 +100,7 @@ public final class Tower {
       if (arrival.timeUs() < flow.stalledUntilUs) {
         arrivals.add(new Arrival(flow.stalledUntilUs, arrival.sequence(), message));
       } else if (flow.isDownlink) {
+        flow.lastDeliveryUs = arrival.timeUs();
         listener.onDownlinkMessage(arrival.timeUs(), message.edgeId(), flow.phone, message.bytes());
       } else {
         listener.onUplinkMessage(arrival.timeUs(), flow.phone, message.edgeId(), message.bytes());
@@ -171,6 +172,11 @@ public final class Tower {
   /** Returns for how long the phone's downlink has been transferring. */
   public long getDownloadUs(int phone) {
     return downlinks[phone].activeUs;
+  }
+
+  /** Returns when a message last reached the phone, or {@link Long#MIN_VALUE}. */
+  public long getLastDownlinkUs(int phone) {
+    return downlinks[phone].lastDeliveryUs;
   }
 
   public long getDownlinkBytes(int phone) {

@@ -185,11 +185,11 @@ class HistoryCheckerTest {
   void failoverExcludesTheTimeInWhichItsOwnClockIsStopped() {
     history
         .addEvent(new HeadLost(3_000_000, 5, 0, false))
-        .addEvent(new FailoverClock(3_600_000, 5, 0, false))
-        .addEvent(new FailoverClock(3_700_000, 6, 0, true))
+        .addEvent(new FailoverClock(3_600_000, 5, null, 0, false))
+        .addEvent(new FailoverClock(3_700_000, 6, null, 0, true))
         .addEvent(new HeadStarted(9_500_000, 0, 0, 5));
     assertHeld();
-    history.addEvent(new FailoverClock(9_000_000, 5, 0, true));
+    history.addEvent(new FailoverClock(9_000_000, 5, null, 0, true));
     assertBroken(Promise.FAILOVER, "replaced after 1100 ms");
   }
 
@@ -200,10 +200,10 @@ class HistoryCheckerTest {
         .addEvent(new RunStarted(0, 1, 3, 2000, 0))
         .addEvent(new HeadStarted(1_000_000, 5, 0, null))
         .addEvent(new HeadLost(3_000_000, 5, 0, false))
-        .addEvent(new FailoverClock(3_600_000, null, 0, false));
+        .addEvent(new FailoverClock(3_600_000, null, null, 0, false));
     history.addEvent(new HeadStarted(9_500_000, 0, 0, null));
     assertHeld();
-    history.addEvent(new FailoverClock(9_000_000, null, 0, true));
+    history.addEvent(new FailoverClock(9_000_000, null, null, 0, true));
     assertBroken(Promise.FAILOVER, "replaced after 1100 ms");
   }
 

@@ -286,12 +286,6 @@ class FailoverMeasurementTest extends HarnessFixture {
     assertThat(finishRun().getNumber("failover_max_ms")).isCloseTo(300, within(1.0));
   }
 
-  private void startAppointedHead(double timeS, int phone, int symbolBytes) {
-    advanceTo(timeS);
-    harness.onHeadAppointed(phone);
-    transmitAsHead(timeS, phone, symbolBytes);
-  }
-
   /** Reports a removal by the edge; the phone's sample still has the head role. */
   private void removeHead(double timeS, int phone) {
     advanceTo(timeS);

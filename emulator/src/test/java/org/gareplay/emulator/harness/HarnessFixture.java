@@ -70,6 +70,12 @@ abstract class HarnessFixture {
     transmitHeadFrames(timeS, phone, symbolBytes);
   }
 
+  void startAppointedHead(double timeS, int phone, int symbolBytes) {
+    advanceTo(timeS);
+    harness.onHeadAppointed(phone);
+    transmitAsHead(timeS, phone, symbolBytes);
+  }
+
   void transmitHeadFrames(double timeS, int phone, int symbolBytes) {
     transmitHeadFrame(timeS, phone, symbolBytes);
     symbolBytesByHead.put(phone, symbolBytes);

@@ -24,7 +24,7 @@ final class RecordingDriver implements Driver {
   final List<LayerChunk> chunks = new ArrayList<>();
   final Set<Integer> heads = new HashSet<>();
   final Map<Integer, Long> clockOffsetsUs = new HashMap<>();
-  private final Map<Integer, Integer> clustersByPhone = new HashMap<>();
+  final Map<Integer, Integer> clustersByPhone = new HashMap<>();
   EdgeConfig.Capacity capacity;
   int feedEndCount;
   int leader = 1;

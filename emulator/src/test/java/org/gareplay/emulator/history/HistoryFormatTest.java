@@ -40,7 +40,7 @@ class HistoryFormatTest {
             new Fault(1_234_567, "cut", true, List.of(1), List.of("edge-0"), List.of("tower")))
         .addEvent(new HeadStarted(5, 1, 0, 2))
         .addEvent(new HeadLost(6, 1, 0, true))
-        .addEvent(new FailoverClock(7, 1, 0, false))
+        .addEvent(new FailoverClock(7, 1, 6L, 0, false))
         .getSortedEvents();
   }
 
