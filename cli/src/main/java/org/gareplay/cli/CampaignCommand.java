@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "campaign",
     description =
-        "Simulates random venues and faults of the operating envelope (default: seeds 1-20) and keeps the files of those that fail.")
+        "Simulates random venues and faults of the operating envelope (default: seeds 1-20), or summarizes finished runs.")
 final class CampaignCommand implements Callable<Integer> {
   private static final List<Long> DEFAULT_SEEDS = LongStream.rangeClosed(1, 20).boxed().toList();
 
@@ -50,9 +50,19 @@ final class CampaignCommand implements Callable<Integer> {
       description = "Writes each seed's scenario without running it.")
   private boolean scenarioOnly;
 
+  @Option(
+      names = "--summarize",
+      description = "Runs nothing, and judges every seed-N directory at any depth below --out.")
+  private boolean summarize;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
+    if (summarize) {
+      List<SeedResult> results = Campaign.readResults(options.getOutputDirectory());
+      results.forEach(result -> output.println(result.formatLine()));
+      return printTotals(output, results);
+    }
     if (segmentMs != null
         && (segmentMs < StreamFormat.MIN_SEGMENT_MS || segmentMs > StreamFormat.MAX_SEGMENT_MS)) {
       throw new IllegalArgumentException(
@@ -79,12 +89,17 @@ final class CampaignCommand implements Callable<Integer> {
     List<SeedResult> results =
         ParallelJobs.runJobs(
             options.getJobCount(),
-            seeds,
+            campaign.sortByCost(seeds),
             seed -> {
               SeedResult result = campaign.runSeed(seed);
               output.println(result.formatLine());
               return result;
             });
+    return printTotals(output, results);
+  }
+
+  /** Returns the exit code. */
+  private int printTotals(PrintWriter output, List<SeedResult> results) {
     output.println(SeedResult.formatTotals(results));
     if (results.stream().allMatch(result -> result.failures().isEmpty())) {
       return 0;

@@ -5,14 +5,20 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gareplay.emulator.experiment.ScenarioRunner;
 import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.report.RunRecorder;
 import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.emulator.scenario.ScenarioParser;
 
 /**
  * Runs generated scenarios of the operating envelope.
@@ -25,17 +31,20 @@ public record Campaign(
     ScenarioGenerator.Options options,
     boolean shrink) {
   private static final String SCENARIO_FILE_NAME = "scenario.json";
+  private static final String EXCEPTION_FILE_NAME = "exception.txt";
+  private static final Pattern SEED_DIRECTORY_NAME = Pattern.compile("seed-\\d+");
+  private static final int MAX_FRAME_COUNT = 6;
 
   /**
-   * Runs one seed. Only a failing seed keeps its scenario, history and reports, in {@code
-   * outputDirectory/seed-N}.
+   * Runs one seed in {@code outputDirectory/seed-N}. Only a failing seed keeps its history and its
+   * page beside its scenario and report.
    */
   public SeedResult runSeed(long seed) throws IOException {
     Scenario scenario = ScenarioGenerator.generateScenario(seed, options);
     Path directory = getSeedDirectory(seed);
     SeedResult result = runScenario(scenario, directory);
     if (result.failures().isEmpty()) {
-      deleteRunFiles(directory);
+      deleteFiles(directory, RunRecorder.PAGE_FILE_NAME, RunRecorder.HISTORY_FILE_NAME);
     } else if (shrink) {
       shrinkScenario(
           scenario, result.failures().keySet().iterator().next(), directory.resolve("shrunk"));
@@ -46,6 +55,54 @@ public record Campaign(
   /** Writes a seed's scenario without running it, and returns the file. */
   public Path writeSeed(long seed) throws IOException {
     return writeScenario(ScenarioGenerator.generateScenario(seed, options), getSeedDirectory(seed));
+  }
+
+  /** Orders seeds by descending phone count, so that no long run starts last. */
+  public List<Long> sortByCost(List<Long> seeds) {
+    Map<Long, Integer> phoneCounts = new HashMap<>();
+    seeds.forEach(
+        seed ->
+            phoneCounts.put(
+                seed, ScenarioGenerator.generateScenario(seed, options).getPhoneCount()));
+    return seeds.stream().sorted(Comparator.comparing(phoneCounts::get).reversed()).toList();
+  }
+
+  /**
+   * Judges every {@code seed-N} directory at any depth below {@code root}, whichever machine or
+   * build ran it. A seed without a report counts as an exception.
+   */
+  public static List<SeedResult> readResults(Path root) throws IOException {
+    List<Path> directories;
+    try (Stream<Path> paths = Files.walk(root.toRealPath())) {
+      directories =
+          paths
+              .filter(path -> Files.isRegularFile(path.resolve(SCENARIO_FILE_NAME)))
+              .filter(path -> SEED_DIRECTORY_NAME.matcher(path.getFileName().toString()).matches())
+              .toList();
+    }
+    Map<Long, SeedResult> results = new TreeMap<>();
+    for (Path directory : directories) {
+      SeedResult result = readResult(directory);
+      if (results.put(result.seed(), result) != null) {
+        throw new IllegalArgumentException(
+            directory + ": seed " + result.seed() + " occurs twice below " + root);
+      }
+    }
+    if (results.isEmpty()) {
+      throw new IllegalArgumentException(root + ": found no seed-N/" + SCENARIO_FILE_NAME);
+    }
+    return List.copyOf(results.values());
+  }
+
+  private static SeedResult readResult(Path directory) throws IOException {
+    Scenario scenario = ScenarioParser.readFile(directory.resolve(SCENARIO_FILE_NAME), List.of());
+    if (Files.exists(directory.resolve(Report.FILE_NAME))) {
+      return SeedResult.ofReport(scenario, Report.readFile(directory));
+    }
+    Path exceptionFile = directory.resolve(EXCEPTION_FILE_NAME);
+    return SeedResult.ofException(
+        scenario,
+        Files.exists(exceptionFile) ? Files.readString(exceptionFile) : "the run did not finish");
   }
 
   private Path getSeedDirectory(long seed) {
@@ -78,30 +135,37 @@ public record Campaign(
     } catch (UncheckedIOException e) {
       throw e;
     } catch (RuntimeException | AssertionError e) {
-      return SeedResult.ofException(scenario, e);
+      String description = describeRootCause(e);
+      Files.writeString(directory.resolve(EXCEPTION_FILE_NAME), description);
+      return SeedResult.ofException(scenario, description);
     }
   }
 
+  private static String describeRootCause(Throwable error) {
+    Throwable cause = error.getCause();
+    return cause != null
+        ? describeRootCause(cause)
+        : Stream.of(error.getStackTrace())
+            .limit(MAX_FRAME_COUNT)
+            .map(frame -> " at " + frame)
+            .collect(Collectors.joining("", error.toString(), ""));
+  }
+
+  /**
+   * Also deletes the verdict of an earlier run, which {@link #readResults} would take for this
+   * one's.
+   */
   private static Path writeScenario(Scenario scenario, Path directory) throws IOException {
     Files.createDirectories(directory);
+    deleteFiles(directory, Report.FILE_NAME, EXCEPTION_FILE_NAME);
     return Files.writeString(
         directory.resolve(SCENARIO_FILE_NAME),
         Json.MAPPER.readTree(scenario.json()).toPrettyString() + "\n");
   }
 
-  private static void deleteRunFiles(Path directory) throws IOException {
-    for (String name :
-        List.of(
-            SCENARIO_FILE_NAME,
-            Report.FILE_NAME,
-            RunRecorder.PAGE_FILE_NAME,
-            RunRecorder.HISTORY_FILE_NAME)) {
+  private static void deleteFiles(Path directory, String... names) throws IOException {
+    for (String name : names) {
       Files.deleteIfExists(directory.resolve(name));
-    }
-    try (Stream<Path> remainingFiles = Files.list(directory)) {
-      if (remainingFiles.findAny().isEmpty()) {
-        Files.delete(directory);
-      }
     }
   }
 }

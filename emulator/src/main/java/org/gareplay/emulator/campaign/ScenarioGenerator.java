@@ -24,8 +24,8 @@ public final class ScenarioGenerator {
   /** Leaves more than the 30 s after which the durability checker judges a request. */
   private static final int DURATION_S = QUIET_START_S + 32;
 
-  /** Every fourth seed has a large layout, so that any range of seeds has its share of them. */
-  private static final int LARGE_SEED_INTERVAL = 4;
+  /** The size of a still picture, relative to the nominal bitrate. */
+  private static final double QUIET_SCENE_SIZE_FACTOR = 0.05;
 
   private static final int MAX_BLOCKS_PER_SECTOR = 10;
   private static final int BLOCKS_PER_FOREIGN_TRANSMITTER = 34;
@@ -52,8 +52,7 @@ public final class ScenarioGenerator {
 
   public static Scenario generateScenario(long seed, Options options) {
     ScenarioGenerator generator = new ScenarioGenerator(seed, options);
-    generator.document.set(
-        "layout", LayoutGenerator.generateLayout(generator.draws, seed % LARGE_SEED_INTERVAL == 0));
+    generator.document.set("layout", LayoutGenerator.generateLayout(generator.draws, seed));
     generator.addRadio();
     generator.addPhones();
     generator.addServers(generator.parseDocument().getClusterCount());
@@ -61,6 +60,7 @@ public final class ScenarioGenerator {
     Scenario scenario = generator.parseDocument();
     ArrayNode events = generator.document.putArray("events");
     generator.addForeignTransmitters(events, scenario.drawVenue().clusters());
+    generator.addQuietScenes(events);
     events.addAll(new FaultGenerator(generator.draws, scenario).generateEvents());
     return generator.parseDocument();
   }
@@ -143,7 +143,6 @@ public final class ScenarioGenerator {
     if (!options.oneRendition()) {
       ladder.forEach(format.putArray("renditions_mbps")::add);
     }
-    // FORMAT
     ArrayNode streams = document.putArray("streams");
     streams
         .addObject()
@@ -177,6 +176,19 @@ public final class ScenarioGenerator {
             .put("first", 2000 * draws.drawInt(0, 2) / segmentMs)
             .put("last", 2000 * draws.drawInt(3, 4) / segmentMs - 1);
       }
+    }
+  }
+
+  /** Quiet scenes are a property of the stream, so they also occur after the faults have ended. */
+  private void addQuietScenes(ArrayNode events) {
+    for (int count = draws.drawChoice(List.of(0, 0, 1, 2)); count > 0; count--) {
+      events
+          .addObject()
+          .put("at_s", draws.drawNumber(0, DURATION_S - 14))
+          .put("duration_s", draws.drawNumber(2, 10))
+          .put("action", "set")
+          .putObject("values")
+          .put("streams.0.size_factor", QUIET_SCENE_SIZE_FACTOR);
     }
   }
 

@@ -12,6 +12,7 @@ import org.gareplay.emulator.scenario.Range;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioEvent;
 import org.gareplay.emulator.scenario.Target;
+import org.gareplay.emulator.scenario.Venue;
 
 /** Describes a generated scenario in one line of {@code key=value} words. */
 final class ScenarioSummary {
@@ -21,13 +22,16 @@ final class ScenarioSummary {
     ChannelSettings radio = scenario.radio();
     PhoneSettings phones = scenario.phones();
     Map<String, Object> values = new LinkedHashMap<>();
-    values.put(
-        "layout", scenario.layout().get(0).getClass().getSimpleName().toLowerCase(Locale.ROOT));
-    values.put(
-        "blocks",
-        scenario.drawVenue().clusters().stream().filter(block -> block.phoneCount() > 0).count()
-            + "/"
-            + scenario.getClusterCount());
+    int[] blockSizes =
+        scenario.drawVenue().clusters().stream()
+            .mapToInt(Venue.Cluster::phoneCount)
+            .filter(count -> count > 0)
+            .sorted()
+            .toArray();
+    String shape = scenario.layout().get(0).getClass().getSimpleName().toLowerCase(Locale.ROOT);
+    values.put("layout", shape.equals("grid") && scenario.layout().size() > 1 ? "stands" : shape);
+    values.put("blocks", blockSizes.length + "/" + scenario.getClusterCount());
+    values.put("median_block", blockSizes[(blockSizes.length - 1) / 2]);
     values.put("phones", scenario.getPhoneCount());
     values.put("mhz", radio.widthMhz());
     values.put("rate", radio.maxRate().getMbps());
@@ -49,7 +53,6 @@ final class ScenarioSummary {
     values.put("downlink", formatRange(phones.downlinkMbps()));
     values.put("delay_ms", formatRange(scenario.tower().delayMs()));
     values.put("limit_factor", scenario.declared().downloaderLimitFactor());
-    // FORMAT
     values.put("segment_ms", scenario.streams().get(0).encoding().segmentMs());
     values.put("clips", scenario.clips().size());
     values.put(

@@ -2,13 +2,13 @@ package org.gareplay.emulator.campaign;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.gareplay.emulator.check.Promise;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.Scenario;
@@ -18,16 +18,28 @@ import org.gareplay.emulator.scenario.Scenario;
  *
  * @param failures a description of the first failure of each kind
  * @param figures the main figures of the report, as text
+ * @param totals the values of {@link #TOTAL_POINTERS}; empty after an exception
  */
 public record SeedResult(
-    long seed, String properties, String figures, Map<Failure, String> failures) {
+    long seed,
+    String properties,
+    String figures,
+    Map<Failure, String> failures,
+    Map<String, Double> totals) {
   private static final int RECOVERED_BY_S = ScenarioGenerator.QUIET_START_S + 10;
   private static final double MIN_RECOVERED_MOTION_SHARE = 0.99;
-  private static final int MAX_FRAME_COUNT = 6;
   private static final Map<String, Double> IDLE_LIMITS_BY_SERIES =
       new TreeMap<>(Map.of("tower_downlink_mbps", 1.0, "airtime_share", 0.1));
   private static final List<String> FIGURE_KEYS =
       List.of("played_mbps", "tower_copies", "failover_max_ms", "false_takeovers", "wall_s");
+
+  private static final List<String> TOTAL_POINTERS =
+      List.of(
+          "/played_mbps",
+          "/violation_counts/failover",
+          "/failover_count",
+          "/false_takeovers",
+          "/wall_s");
 
   static SeedResult ofReport(Scenario scenario, Report report) {
     Map<Failure, String> failures = new EnumMap<>(Failure.class);
@@ -70,24 +82,21 @@ public record SeedResult(
                 Collectors.joining(
                     " ", String.format(Locale.ROOT, "quiet_motion=%.4f ", motionShare), ""));
     return new SeedResult(
-        scenario.seed(), ScenarioSummary.formatProperties(scenario), figures, failures);
+        scenario.seed(),
+        ScenarioSummary.formatProperties(scenario),
+        figures,
+        failures,
+        TOTAL_POINTERS.stream()
+            .collect(Collectors.toMap(key -> key, key -> report.json().at(key).asDouble())));
   }
 
-  static SeedResult ofException(Scenario scenario, Throwable error) {
-    Throwable cause = error.getCause();
-    if (cause != null) {
-      return ofException(scenario, cause);
-    }
-    String frames =
-        Stream.of(error.getStackTrace())
-            .limit(MAX_FRAME_COUNT)
-            .map(frame -> " at " + frame)
-            .collect(Collectors.joining());
+  static SeedResult ofException(Scenario scenario, String description) {
     return new SeedResult(
         scenario.seed(),
         ScenarioSummary.formatProperties(scenario),
         "",
-        Map.of(Failure.EXCEPTION, error + frames));
+        Map.of(Failure.EXCEPTION, description),
+        Map.of());
   }
 
   /** Returns whether no promise broke, the tower never collapsed and every request was served. */
@@ -132,11 +141,22 @@ public record SeedResult(
             + " hold and "
             + results.stream().filter(SeedResult::recovers).count()
             + " recover.");
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Mean played_mbps %.4f; %.0f late failovers of %.0f; %.0f false takeovers; %.0f s of simulation.",
+            summarizeFigure(results, "/played_mbps").getAverage(),
+            summarizeFigure(results, "/violation_counts/failover").getSum(),
+            summarizeFigure(results, "/failover_count").getSum(),
+            summarizeFigure(results, "/false_takeovers").getSum(),
+            summarizeFigure(results, "/wall_s").getSum()));
     for (Failure failure : Failure.values()) {
       List<String> seeds =
           results.stream()
               .filter(result -> result.failures.containsKey(failure))
-              .map(result -> Long.toString(result.seed))
+              .map(SeedResult::seed)
+              .sorted()
+              .map(String::valueOf)
               .toList();
       lines.add(
           String.format(
@@ -148,5 +168,12 @@ public record SeedResult(
               .stripTrailing());
     }
     return String.join("\n", lines);
+  }
+
+  /** A seed without the figure, for example after an exception, counts as 0. */
+  private static DoubleSummaryStatistics summarizeFigure(List<SeedResult> results, String pointer) {
+    return results.stream()
+        .mapToDouble(result -> result.totals.getOrDefault(pointer, 0.0))
+        .summaryStatistics();
   }
 }

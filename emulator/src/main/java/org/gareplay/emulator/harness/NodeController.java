@@ -87,12 +87,14 @@ final class NodeController {
   /** Applies a change of {@link SettingOverrides#globalActions}. */
   void reconcileGlobalSettings() {
     Scenario scenario = context.overrides.getGlobalScenario();
+    boolean hasRadioChanged =
+        !scenario.radio().getRadioProfile().equals(context.channel.getRadioProfile());
     context.channel.setSettings(scenario.radio());
     context.tower.setSettings(context.getNowUs(), scenario.tower());
     context.replicas.forEach(this::reconcileNode);
     reconcileStalls();
     for (NodeState edge : context.edges) {
-      if (edge.isStarted) {
+      if (edge.isStarted && hasRadioChanged) {
         context.driver.setEdgeCapacity(edge.id.index(), createCapacity(edge.id.index()));
       }
     }
@@ -276,13 +278,16 @@ final class NodeController {
     }
   }
 
-  /** Returns the figures that an operator would configure for the edge's sector. */
+  /**
+   * Returns the figures that an operator would configure for the edge's sector. The tower's
+   * capacity is the initial one: an edge must measure a change.
+   */
   private EdgeConfig.Capacity createCapacity(int edgeId) {
     Scenario scenario = context.overrides.getGlobalScenario();
     int phoneCount = context.venue.getSectorPhoneCount(edgeId / scenario.tower().edgesPerSector());
     return new EdgeConfig.Capacity(
         scenario.radio().getRadioProfile(),
-        scenario.tower().sectorMbps(),
+        context.scenario.tower().sectorMbps(),
         scenario.declared().getDeclaredLimit(Tower.getDownloaderLimit(phoneCount)));
   }
 

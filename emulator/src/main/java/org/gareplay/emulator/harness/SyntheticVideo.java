@@ -10,13 +10,17 @@ import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.server.ingest.VideoFormat;
 
 /** One group of pictures of random bytes, in every rendition. */
 final class SyntheticVideo {
   private static final int CHUNK_MS = 200;
   private static final double CLIP_KEY_SHARE = 0.15;
 
-  /** The key layer of a segment without a key frame holds only its audio and framing. */
+  /**
+   * The key layer of a segment without a key frame holds only its audio and framing: this share of
+   * its bytes, but at least the encoder's audio bitrate, which is the same in every rendition.
+   */
   private static final double LATER_KEY_SHARE = 0.02;
 
   private final List<Double> renditionMbps;
@@ -96,7 +100,10 @@ final class SyntheticVideo {
     int keyBytes =
         elapsedMs == 0
             ? keyFrameBytes
-            : (int) Math.max(1, Math.round(otherBytes * LATER_KEY_SHARE));
+            : (int)
+                Math.max(
+                    VideoFormat.AUDIO_KBPS * lengthMs / 8,
+                    Math.round(otherBytes * LATER_KEY_SHARE));
     int dependentBytes = elapsedMs == 0 ? otherBytes : Math.max(0, otherBytes - keyBytes);
     List<LayerChunk> chunks = new ArrayList<>();
     for (int index = 0; index < chunkCount; index++) {

@@ -1,8 +1,10 @@
 package org.gareplay.emulator.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.gareplay.emulator.experiment.ScenarioRunner;
@@ -27,11 +29,33 @@ class CampaignTest {
   @TempDir Path directory;
 
   @Test
-  void passingSeedLeavesNoFiles() throws IOException {
+  void passingSeedKeepsNoHistory() throws IOException {
     SeedResult result = runWithReport(PASSING_REPORT);
 
     assertThat(result.formatLine()).startsWith("seed 1 holds=yes recovers=yes | layout=");
-    assertThat(directory).isEmptyDirectory();
+    assertThat(directory.resolve("seed-1").toFile().list())
+        .containsExactlyInAnyOrder("scenario.json", "report.json");
+  }
+
+  @Test
+  void summaryMergesShardsAndCountsUnfinishedSeedsAsFailures() throws IOException {
+    createCampaign("a", PASSING_REPORT.replace("{", "{\"played_mbps\": 3, ")).runSeed(1);
+    SeedResult collapsed =
+        createCampaign("b", PASSING_REPORT.replace("collapses\": 0", "collapses\": 1")).runSeed(2);
+    Campaign interrupted = createCampaign("b", PASSING_REPORT);
+    interrupted.runSeed(3);
+    interrupted.writeSeed(3);
+
+    List<SeedResult> results = Campaign.readResults(directory);
+
+    assertThat(results.get(1)).isEqualTo(collapsed);
+    assertThat(SeedResult.formatTotals(results))
+        .startsWith("Of 3 seeds, 1 hold and 2 recover.\nMean played_mbps 1.0000;")
+        .containsPattern("exception +1  3")
+        .containsPattern("collapse +1  2");
+    createCampaign("c", PASSING_REPORT).runSeed(1);
+    assertThatThrownBy(() -> Campaign.readResults(directory))
+        .hasMessageContaining("seed 1 occurs twice");
   }
 
   @ParameterizedTest
@@ -74,6 +98,7 @@ class CampaignTest {
     assertThat(result.holds()).isFalse();
     assertThat(result.failures().get(Failure.EXCEPTION))
         .startsWith("java.lang.AssertionError: overflow");
+    assertThat(Campaign.readResults(directory)).containsExactly(result);
     assertThat(ScenarioParser.readFile(directory.resolve("seed-7/scenario.json"), List.of()).json())
         .isEqualTo(ScenarioGenerator.generateScenario(7, WHOLE_ENVELOPE).json());
   }
@@ -81,7 +106,7 @@ class CampaignTest {
   @Test
   void shrinkingKeepsOnlyTheEventThatCausesTheFailure() throws IOException {
     List<ScenarioEvent> events = ScenarioGenerator.generateScenario(6, WHOLE_ENVELOPE).events();
-    ScenarioEvent cause = events.get(1);
+    ScenarioEvent cause = events.get(events.size() - 1);
     Report passingReport = new Report(Json.MAPPER.readTree(PASSING_REPORT));
     ScenarioRunner runner =
         (scenario, output) -> {
@@ -100,7 +125,15 @@ class CampaignTest {
   }
 
   private SeedResult runWithReport(String json) throws IOException {
-    Report report = new Report(Json.MAPPER.readTree(json));
-    return new Campaign((scenario, output) -> report, directory, WHOLE_ENVELOPE, false).runSeed(1);
+    return createCampaign("", json).runSeed(1);
+  }
+
+  private Campaign createCampaign(String shard, String reportJson) {
+    ScenarioRunner runner =
+        (scenario, output) -> {
+          Files.writeString(output.resolve("history.jsonl"), "");
+          return Report.readFile(Files.writeString(output.resolve("report.json"), reportJson));
+        };
+    return new Campaign(runner, directory.resolve(shard), WHOLE_ENVELOPE, false);
   }
 }

@@ -3,10 +3,12 @@ package org.gareplay.emulator.campaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.Encoding;
+import org.gareplay.emulator.scenario.Point;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioEvent;
 import org.gareplay.emulator.scenario.Target;
@@ -31,7 +33,7 @@ class ScenarioGeneratorTest {
         .hasSameSizeAs(Action.class.getPermittedSubclasses());
     assertThat(events).extracting(event -> event.target().role()).contains(Target.Role.values());
     assertThat(events)
-        .filteredOn(event -> event.durationS() != null)
+        .filteredOn(event -> event.durationS() != null && !isQuietScene(event))
         .allMatch(
             event ->
                 event.atS().max() + event.durationS().max() <= ScenarioGenerator.QUIET_START_S);
@@ -56,6 +58,49 @@ class ScenarioGeneratorTest {
                 / (double) scenario.getClusterCount(),
         0,
         0.7);
+  }
+
+  @Test
+  void medianOccupiedBlockHasSixtyPhonesInAThirdOfTheSeeds() {
+    assertThat(SCENARIOS)
+        .filteredOn(
+            scenario -> {
+              List<Venue.Cluster> blocks = scenario.drawVenue().clusters();
+              return 2 * blocks.stream().filter(block -> block.phoneCount() >= 60).count()
+                  > blocks.stream().filter(block -> block.phoneCount() > 0).count();
+            })
+        .hasSizeGreaterThan(SCENARIOS.size() / 3);
+    assertThat(SCENARIOS).allMatch(scenario -> scenario.getPhoneCount() <= 2400);
+  }
+
+  @Test
+  void standsAroundAPitchAreSeparateAndUnequal() {
+    List<Scenario> grounds =
+        SCENARIOS.stream()
+            .filter(
+                scenario -> ScenarioSummary.formatProperties(scenario).startsWith("layout=stands"))
+            .toList();
+
+    assertThat(grounds).hasSizeGreaterThan(SCENARIOS.size() / 5);
+    for (Scenario ground : grounds) {
+      List<Point> centres =
+          ground.drawVenue().clusters().stream().map(Venue.Cluster::centre).toList();
+      assertThat(centres).doesNotHaveDuplicates();
+      assertThat(centres)
+          .allMatch(centre -> Math.abs(centre.xM()) > 20 || Math.abs(centre.yM()) > 13);
+      assertThat(centres).anyMatch(centre -> centre.yM() < -13);
+      assertThat(centres)
+          .filteredOn(centre -> centre.yM() > 13)
+          .hasSizeGreaterThan(centres.size() / 2);
+    }
+  }
+
+  @Test
+  void quietScenesOccurBeforeAndAfterTheFaultsEnd() {
+    assertThat(SCENARIOS.stream().flatMap(scenario -> scenario.events().stream()))
+        .filteredOn(ScenarioGeneratorTest::isQuietScene)
+        .anyMatch(event -> event.atS().max() < ScenarioGenerator.QUIET_START_S)
+        .anyMatch(event -> event.atS().min() > ScenarioGenerator.QUIET_START_S + 10);
   }
 
   @Test
@@ -84,6 +129,10 @@ class ScenarioGeneratorTest {
       assertThat(narrowed.streams().get(0).encoding()).isEqualTo(Encoding.DEFAULT);
       assertThat(narrowed.events()).isEqualTo(scenario.events());
     }
+  }
+
+  private static boolean isQuietScene(ScenarioEvent event) {
+    return event.action().equals(new Action.SetValues(Map.of("streams.0.size_factor", "0.05")));
   }
 
   private static void assertSpan(ToDoubleFunction<Scenario> property, double min, double max) {

@@ -126,12 +126,28 @@ class EventTest extends HarnessFixture {
     assertThat(harness.getTower().isReachable(0)).isTrue();
     assertThat(harness.getTower().isReachable(10)).isFalse();
     assertThat(harness.getChannel().getSettings().maxRate()).isEqualTo(Rate.MBPS_6);
-    assertThat(driver.capacity.sectorMbps()).isEqualTo(7);
+    assertThat(driver.capacity.radio().maxRate()).isEqualTo(Rate.MBPS_6);
     assertThat(driver.fsyncUsByReplica.values()).containsExactly(5000L, 80_000L, 5000L);
     advanceTo(3);
     assertThat(harness.getTower().isReachable(10)).isTrue();
     assertThat(driver.capacity.radio().maxRate()).isEqualTo(Rate.MBPS_54);
     assertThat(driver.fsyncUsByReplica.values()).containsOnly(5000L);
+  }
+
+  @Test
+  void changeOfTowerCapacity_reachesNoEdge() throws IOException {
+    startRun(
+        """
+        {'at_s': 1, 'action': 'set', 'values': {'tower.sector_mbps': 7}},
+        {'at_s': 2, 'duration_s': 1, 'action': 'crash', 'target': {'role': 'edge'}},
+        {'at_s': 4, 'action': 'set', 'values': {'radio.max_rate_mbps': 6}}""");
+    driver.capacity = null;
+    advanceTo(1.5);
+    assertThat(driver.capacity).isNull();
+    advanceTo(3.5);
+    assertThat(driver.capacity.sectorMbps()).isEqualTo(100);
+    advanceTo(4.5);
+    assertThat(driver.capacity.sectorMbps()).isEqualTo(100);
   }
 
   @Test

@@ -11,6 +11,8 @@ import org.gareplay.emulator.report.Report;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MeasurementTest extends HarnessFixture {
   @Test
@@ -86,10 +88,19 @@ class MeasurementTest extends HarnessFixture {
         .containsExactly(7500 + 8500, 1875 + 2125);
     assertThat(captures.get(6).renditions())
         .extracting(HistoryEvent.Rendition::byteCount)
-        .containsExactly(8500, 2125);
+        .containsExactly(8500, 2400);
     assertThat(driver.chunks.subList(5, 7))
         .extracting(chunk -> chunk.keyBytes().length - Layers.ENTRY_HEADER_BYTES)
-        .containsExactly(7500, 170);
+        .containsExactly(7500, 2400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 3400", "0.4, 2400", "0.02, 2400"})
+  void keyLayerWithoutKeyFrame_isTwoPercentButAtLeastTheAudio(double mbps, int expectedBytes)
+      throws IOException {
+    startRun("", "streams.0.size_factor=1", "streams.0.segment_ms=200", "streams.0.mbps=" + mbps);
+    advanceTo(0.4);
+    assertThat(driver.chunks.get(1).keyBytes()).hasSize(Layers.ENTRY_HEADER_BYTES + expectedBytes);
   }
 
   @Test

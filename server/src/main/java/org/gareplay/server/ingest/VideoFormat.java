@@ -16,7 +16,7 @@ import org.gareplay.media.StreamFormat;
 public record VideoFormat(int width, int height, StreamFormat stream, int maxFramesPerSecond) {
   public static final int MIN_KBPS = 200;
   public static final int MAX_KBPS = 40_000;
-  static final int AUDIO_KBPS = 96;
+  public static final int AUDIO_KBPS = 96;
   static final int BASE_FRAMES_PER_SECOND = 30;
 
   /** Headers of five fragments a second, and an init segment every second. */
