@@ -204,6 +204,7 @@ public final class Harness implements TransmitListener, Closeable {
     flushHistory(getEndUs() + 1);
     TowerTotals towerTotals = context.tower.getTotals();
     Map<String, Object> allExtras = new LinkedHashMap<>(extras);
+    allExtras.put("stand_in_count", headMonitor.getStandInCount());
     allExtras.put("tower_counters", towerTotals.toMap());
     allExtras.put("phone_counters", sumCounters(context.phones));
     allExtras.put("edge_counters", sumCounters(context.edges));

@@ -1,13 +1,17 @@
 package org.gareplay.emulator.harness;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.gareplay.emulator.harness.Vacancies.Vacancy;
 import org.gareplay.emulator.history.HistoryEvent;
@@ -22,8 +26,12 @@ final class HeadMonitor {
   private static final long ROLE_POLL_INTERVAL_US = 500_000;
   private static final long UPDATE_INTERVAL_US = 10_000;
 
-  /** The removal of a healthy head, which the edge reported as a planned handover. */
-  private record Handover(long timeUs, HeadTerm term) {}
+  /**
+   * The possible removal of a healthy head.
+   *
+   * @param isPlanned whether an edge reported a planned handover; otherwise a standby took over
+   */
+  private record Handover(long timeUs, HeadTerm term, boolean isPlanned) {}
 
   private final RunContext context;
   private final RecentTransmissions transmissions;
@@ -40,8 +48,8 @@ final class HeadMonitor {
   /** By phone, its current or latest term. */
   private final Map<Integer, HeadTerm> terms = new HashMap<>();
 
-  /** By phone, oldest first. Each waits for the end of its successor's trial. */
-  private final Map<Integer, Handover> unverifiedHandovers = new LinkedHashMap<>();
+  /** Each waits for the end of a successor's trial, and for the head's reaction. */
+  private final Queue<Handover> unverifiedHandovers = new ArrayDeque<>();
 
   /** The heads that have started in their current term. */
   private final BitSet startedHeads = new BitSet();
@@ -57,7 +65,10 @@ final class HeadMonitor {
   /** For each lost head that has not started again, when it has certainly learned of its loss. */
   private final Map<Integer, Long> staleRoleEndsUs = new HashMap<>();
 
+  private final Set<HeadTerm> falselyEndedTerms = new HashSet<>();
   private long startedHeadBytes;
+  private int standInCount;
+  private int falseTakeoverCount;
 
   HeadMonitor(
       RunContext context,
@@ -79,7 +90,12 @@ final class HeadMonitor {
   }
 
   int getFalseTakeoverCount() {
-    return roles.getFalseTakeoverCount();
+    return falseTakeoverCount;
+  }
+
+  /** Returns how many standbys started in place of a healthy head, whether or not it stayed. */
+  int getStandInCount() {
+    return standInCount;
   }
 
   /** Returns the phone's sample if it runs as a head, otherwise null. */
@@ -156,18 +172,20 @@ final class HeadMonitor {
   }
 
   void onHeadRemoved(long timeUs, int phone, boolean planned) {
-    roles.onRemoved(timeUs, phone, planned);
+    roles.onRemoved(timeUs, phone);
     // After a planned removal the head may continue at another edge, which is no new start.
     if (!planned) {
       endTrial(phone);
+      if (roles.isHealthy(phone, timeUs)) {
+        countFalseTakeover(startedHeads.get(phone) ? terms.get(phone) : null);
+      }
       if (roles.isHealthy(phone, timeUs) && startedHeads.get(phone)) {
         vacancies.onHealthyHeadRemoved(
             timeUs, phone, context.getCurrentCluster(context.phones.get(phone)));
       }
       endTerm(phone);
     } else if (roles.isHealthy(phone, timeUs) && startedHeads.get(phone)) {
-      unverifiedHandovers.putIfAbsent(
-          phone, new Handover(timeUs, Objects.requireNonNull(terms.get(phone))));
+      addHandover(timeUs, phone, true);
     }
   }
 
@@ -285,23 +303,36 @@ final class HeadMonitor {
     verifyHandoversBefore(context.getNowUs() - ShareTrial.DURATION_US);
   }
 
+  /** Two edges, or a standby and an edge, can report the same handover. */
+  private void addHandover(long timeUs, int phone, boolean isPlanned) {
+    HeadTerm term = terms.get(phone);
+    if (term != null && unverifiedHandovers.stream().noneMatch(other -> other.term() == term)) {
+      unverifiedHandovers.add(new Handover(timeUs, term, isPlanned));
+    }
+  }
+
   /**
-   * Counts a reported handover as a false takeover unless a successor started first, or the phone
-   * is still a head, at another edge.
+   * Counts a false takeover if the head has lost its role, unless the handover was planned and a
+   * successor started first. A head keeps its role if it changes edges, or beside a stand-in.
    */
   private void verifyHandoversBefore(long endUs) {
-    for (Handover handover : List.copyOf(unverifiedHandovers.values())) {
-      if (handover.timeUs() >= endUs) {
-        return;
-      }
-      int phone = handover.term().trial.phone;
-      unverifiedHandovers.remove(phone);
-      if ((roles.isRemoved(phone) || resignedHeads.get(phone))
-          && terms.values().stream()
-              .noneMatch(term -> term.hasRelieved(handover.term(), handover.timeUs()))) {
-        roles.onHealthyHeadRemoved(handover.timeUs(), phone);
+    while (!unverifiedHandovers.isEmpty() && unverifiedHandovers.element().timeUs() < endUs) {
+      Handover handover = unverifiedHandovers.remove();
+      HeadTerm term = handover.term();
+      int phone = term.trial.phone;
+      boolean isRelieved =
+          handover.isPlanned()
+              && terms.values().stream()
+                  .anyMatch(other -> other.hasRelieved(term, handover.timeUs()));
+      if ((roles.isRemoved(phone) || resignedHeads.get(phone)) && !isRelieved) {
+        countFalseTakeover(term);
       }
     }
+  }
+
+  /** Counts each term once. An appointee that has not started has none. */
+  private void countFalseTakeover(@Nullable HeadTerm term) {
+    falseTakeoverCount += term == null || falselyEndedTerms.add(term) ? 1 : 0;
   }
 
   /** Judges a phone's trial, if it has one, on its transmissions so far. */
@@ -326,7 +357,8 @@ final class HeadMonitor {
     unwrittenStarts.add(start);
     fillVacancy(start, vacancy);
     if (mistakenStandbys.get(trial.phone) && vacancy == null && start.predecessor != null) {
-      roles.onHealthyHeadReplaced(trial.startUs, start.predecessor);
+      standInCount++;
+      addHandover(context.getNowUs(), start.predecessor, false);
     }
   }
 

@@ -1,11 +1,9 @@
 package org.gareplay.emulator.harness;
 
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The appointments and removals of heads that edges and phones report, and false takeovers. */
+/** The appointments and removals of heads that edges and phones report. */
 final class HeadRoles {
   /** How long a removed head may transmit before the edge's message reaches it. */
   private static final long REMOVAL_LATENCY_US = 200_000;
@@ -23,22 +21,12 @@ final class HeadRoles {
 
   private final long[] degradedUntilUs;
 
-  /** By head, the time of a false takeover that only an edge, or only a standby, has reported. */
-  private final Map<Integer, Long> falseRemovalsUs = new HashMap<>();
-
-  private final Map<Integer, Long> falseStandbyStartsUs = new HashMap<>();
-  private int falseTakeoverCount;
-
   HeadRoles(RunContext context) {
     this.context = context;
     removedAtUs = new long[context.phones.size()];
     appointmentCounts = new int[context.phones.size()];
     Arrays.fill(removedAtUs, NEVER_US);
     degradedUntilUs = removedAtUs.clone();
-  }
-
-  int getFalseTakeoverCount() {
-    return falseTakeoverCount;
   }
 
   /** Returns the phone's sample if it runs as a head, otherwise null. */
@@ -82,31 +70,8 @@ final class HeadRoles {
     removedAtUs[phone] = NEVER_US;
   }
 
-  void onRemoved(long timeUs, int phone, boolean planned) {
+  void onRemoved(long timeUs, int phone) {
     appointmentCounts[phone] = Math.max(0, appointmentCounts[phone] - 1);
     removedAtUs[phone] = timeUs;
-    if (!planned && isHealthy(phone, timeUs)) {
-      onHealthyHeadRemoved(timeUs, phone);
-    }
-  }
-
-  /** Handles a removal outside a planned handover. */
-  void onHealthyHeadRemoved(long timeUs, int phone) {
-    countFalseTakeover(timeUs, phone, falseRemovalsUs, falseStandbyStartsUs);
-  }
-
-  /** Handles a standby that transmits a head's share in place of the healthy {@code phone}. */
-  void onHealthyHeadReplaced(long timeUs, int phone) {
-    countFalseTakeover(timeUs, phone, falseStandbyStartsUs, falseRemovalsUs);
-  }
-
-  /** A standby's takeover and the edge's removal of the same head count once. */
-  private void countFalseTakeover(
-      long timeUs, int phone, Map<Integer, Long> ownReportsUs, Map<Integer, Long> otherReportsUs) {
-    Long otherUs = otherReportsUs.remove(phone);
-    if (otherUs == null || Math.abs(timeUs - otherUs) > REACTION_US) {
-      ownReportsUs.put(phone, timeUs);
-      falseTakeoverCount++;
-    }
   }
 }

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.gareplay.emulator.history.FailoverTimer;
 import org.gareplay.emulator.history.FailoverTimer.Failover;
 import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.tower.TowerListener;
 import org.junit.jupiter.api.Test;
@@ -219,6 +220,22 @@ class FailoverClockTest extends HarnessFixture {
       handOver(12, 0);
     }
     assertThat(finishRun().getNumber("false_takeovers")).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void takeoverOfHealthyHead_isFalseOnlyIfTheHeadLosesItsRole(boolean resigns, int expectedCount)
+      throws IOException {
+    startCluster(1, 1);
+    advanceTo(7);
+    harness.onPhoneOutput(new PhoneOutput.Takeover(7_000_000, 1, 0));
+    transmitAsHead(7, 1, 1000);
+    if (resigns) {
+      driver.heads.remove(0);
+    }
+    Report report = finishRun();
+    assertThat(report.getNumber("false_takeovers")).isEqualTo(expectedCount);
+    assertThat(report.getNumber("stand_in_count")).isEqualTo(1);
   }
 
   @Test
