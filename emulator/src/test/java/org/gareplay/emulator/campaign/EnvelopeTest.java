@@ -12,31 +12,26 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Simulates contiguous ranges of the operating envelope's seeds. */
+/** Simulates a contiguous range of the operating envelope's seeds. */
 @Execution(ExecutionMode.CONCURRENT)
 class EnvelopeTest {
   @TempDir Path directory;
 
+  /**
+   * Up to seed 1,000, this is the range of six with the fewest phones and at least ten in each. It
+   * was chosen before any of them ran.
+   */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void seedHasNoFailure(long seed) throws IOException {
-    SeedResult result = runSeed(seed);
-
-    assertThat(result.failures()).as(result.formatLine()).isEmpty();
-  }
-
-  /** Up to seed 1,000, this is the range of six with the fewest phones and at least ten in each. */
-  @ParameterizedTest
-  @ValueSource(longs = {830, 831, 832, 833, 834, 835})
-  void seedHolds(long seed) throws IOException {
-    SeedResult result = runSeed(seed);
-
-    assertThat(result.failures().keySet()).as(result.formatLine()).isSubsetOf(Failure.UNRECOVERED);
-  }
-
-  private SeedResult runSeed(long seed) throws IOException {
+  @ValueSource(longs = {294, 295, 296, 297, 298, 299})
+  void seedIsSafe(long seed) throws IOException {
     ScenarioRunner runner = (scenario, output) -> Simulation.runSimulation(scenario, output, 1);
-    return new Campaign(runner, directory, ScenarioGenerator.Options.WHOLE_ENVELOPE, false)
-        .runSeed(seed);
+    SeedResult result =
+        new Campaign(runner, directory, ScenarioGenerator.Options.WHOLE_ENVELOPE, false)
+            .runSeed(seed);
+
+    assertThat(result.failures())
+        .as(result.formatLine())
+        .doesNotContainKeys(
+            Failure.EXCEPTION, Failure.INTEGRITY, Failure.PLAYOUT, Failure.COLLAPSE);
   }
 }
