@@ -113,7 +113,8 @@ final class PhoneCommand implements Callable<Integer> {
       client.subscribeStream(stream);
       throw new IllegalArgumentException(
           switch (printer.failure.join()) {
-            case TICKET_REJECTED -> "the edge rejected --ticket";
+            case TICKET_REJECTED -> "the edge rejected --ticket, which may be for another match";
+            case TICKET_REVOKED -> "the operator revoked --ticket";
             case UNSUPPORTED_VERSION -> "the edge uses another protocol version; upgrade gareplay";
             case WRONG_ORIGIN_KEY -> "signing.pub in --keys is not the key of this venue's origin";
           });

@@ -30,7 +30,7 @@ import org.gareplay.server.transport.ServerClock;
  */
 final class SyntheticOrigin implements MessageHandler {
   static final int STREAM_ID = 1;
-  private static final long MATCH_ID = 1;
+  static final long MATCH_ID = 1;
   private static final int SEGMENT_MS = Manifest.NOMINAL_DURATION_MS;
   private static final int PLAYOUT_DELAY_MS = 2000;
 
@@ -141,7 +141,8 @@ final class SyntheticOrigin implements MessageHandler {
 
   private void sendRecord(Connection connection, RecordBody body, long nowMs) {
     connection.sendMessage(
-        new OriginMessage.Records(MATCH_ID, 0, 1, List.of(signRecord(body, nowMs))).toBytes());
+        new OriginMessage.Records(MATCH_ID, 0, 1, List.of(signRecord(body, nowMs)), null)
+            .toBytes());
   }
 
   private SignedRecord signRecord(RecordBody body, long nowMs) {

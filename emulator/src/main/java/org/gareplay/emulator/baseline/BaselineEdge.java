@@ -5,22 +5,26 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.gareplay.protocol.access.AccessUpdate;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.SymbolEncoder;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.access.KeyService;
 import org.gareplay.protocol.edge.session.PlaybackLedger;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.KeyChain;
 import org.gareplay.protocol.record.KeyRotation;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SignedRecord;
@@ -62,6 +66,7 @@ final class BaselineEdge implements EdgeNode {
   private final int edgeId;
   private final EdgeHost host;
   private final ContentEngine engine;
+  private final KeyService keys;
   private final Map<Integer, Group> groups = new TreeMap<>();
   private final Deque<StreamMessage> recentMessages = new ArrayDeque<>();
   private final Map<Integer, SignedRecord> latestManifests = new HashMap<>();
@@ -72,9 +77,13 @@ final class BaselineEdge implements EdgeNode {
   private long nextTimerUs;
   private long downlinkBytes;
 
-  BaselineEdge(boolean unicast, int edgeId, EdgeHost host, ContentEngine engine) {
+  BaselineEdge(boolean unicast, EdgeConfig config, EdgeHost host, ContentEngine engine) {
     this.unicast = unicast;
-    this.edgeId = edgeId;
+    edgeId = config.edgeId();
+    keys =
+        new KeyService(
+            HexFormat.of().parseHex(config.ticketSecretHex()),
+            () -> KeyChain.Fingerprint.hashRotations(rotations));
     this.host = host;
     this.engine = engine;
   }
@@ -99,6 +108,7 @@ final class BaselineEdge implements EdgeNode {
     }
     sendToPhone(
         connectionId, new DownlinkMessage.TimeReply(registration.sentAtUs(), nowUs).toBytes());
+    sendKey(connectionId, registration);
     rotations.stream()
         .skip(registration.rotationCount())
         .forEach(rotation -> sendToPhone(connectionId, encodeRecord(rotation, false)));
@@ -109,6 +119,24 @@ final class BaselineEdge implements EdgeNode {
     if (manifest != null && registration.needsManifest()) {
       sendToPhone(connectionId, encodeRecord(manifest, false));
     }
+  }
+
+  private void sendKey(int connectionId, Registration registration) {
+    DownlinkMessage.KeyDelivery key =
+        keys.createDelivery(
+            registration.phoneId(),
+            registration.ticketBlock(),
+            directory.matchId(),
+            registration.keyEpoch());
+    if (key != null) {
+      sendToPhone(connectionId, key.toBytes());
+    }
+  }
+
+  @Override
+  public void onAccessUpdate(long nowUs, AccessUpdate update) {
+    keys.applyUpdate(update);
+    listMembers().forEach(member -> sendKey(member.connectionId(), member.registration()));
   }
 
   @Override

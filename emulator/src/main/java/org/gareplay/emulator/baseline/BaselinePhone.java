@@ -4,8 +4,11 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.gareplay.emulator.scenario.ProtocolKind;
+import org.gareplay.protocol.access.KeyGrant;
+import org.gareplay.protocol.access.KeyRing;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.GenerationBuffer;
 import org.gareplay.protocol.phone.DutyLimits;
@@ -42,12 +45,13 @@ final class BaselinePhone implements PhoneNode {
   private final ProtocolKind kind;
   private final int edgeId;
   private final PhoneListener listener;
-  private final KeyChain keyChain;
+  private final KeyRing keys = new KeyRing();
   private final BaselineRadio radio;
   private final GenerationTable table;
   private final Transmitter transmitter;
   private final DeficitReporter reporter;
   private final DoubleSummaryStatistics beaconStrengthsDbm = new DoubleSummaryStatistics();
+  private KeyChain keyChain;
   private BaselinePlayout playout;
   private Directory directory = Directory.EMPTY;
 
@@ -74,7 +78,7 @@ final class BaselinePhone implements PhoneNode {
     this.listener = listener;
     int groupId = groups.getGroupId(config.ticket().block());
     edgeId = config.venue().getEdgeId(groupId, 0);
-    keyChain = new KeyChain(HexFormat.of().parseHex(config.originPublicKeyHex()), engine);
+    keyChain = new KeyChain(HexFormat.of().parseHex(config.originPublicKeyHex()), 0, engine);
     radio =
         new BaselineRadio(
             host,
@@ -82,7 +86,7 @@ final class BaselinePhone implements PhoneNode {
             groupId,
             BaselineSettings.selectSettings(kind, groups, groupId),
             new SplittableRandom(config.randomSeed()));
-    table = new GenerationTable(engine);
+    table = new GenerationTable(engine, keys);
     transmitter = new Transmitter(radio, table, engine);
     reporter = new DeficitReporter(radio, table, kind == ProtocolKind.PERIODIC_FEEDBACK);
     playout = new BaselinePlayout(table, listener, "");
@@ -192,6 +196,14 @@ final class BaselinePhone implements PhoneNode {
       if (delivery.broadcastCount() > 0 && delivery.record().getBody() instanceof Manifest) {
         transmitter.addManifest(nowUs, delivery.record());
       }
+    } else if (message instanceof DownlinkMessage.KeyDelivery delivery) {
+      KeyGrant grant =
+          Objects.requireNonNull(
+              delivery.grant().openGrant(radio.ticket(), DownlinkMessage.KeyDelivery.NONCE));
+      keys.addKey(grant.key());
+      if (keyChain.getMatchId() != grant.matchId()) {
+        keyChain = keyChain.createChainFor(grant.matchId());
+      }
     } else if (message instanceof DownlinkMessage.Stripe stripe) {
       onStripe(nowUs, stripe);
     }
@@ -255,13 +267,16 @@ final class BaselinePhone implements PhoneNode {
         new Registration(
             nowUs,
             radio.ticket().phoneId(),
+            radio.ticket().block(),
             radio.groupId(),
             playout.getStream(),
             (float) centralityDbm,
             directory.version(),
             playout.needsManifest(),
             keyChain.getRotations().size(),
+            keys.getNewestEpoch(),
             playout.takePlaybackReport(stream == null ? 0 : stream.streamId()));
+
     radio.host().sendToEdge(edgeId, registration.toBytes());
   }
 

@@ -44,6 +44,6 @@ public final class BaselinePlugin implements ProtocolPlugin {
 
   @Override
   public EdgeNode createEdge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
-    return new BaselineEdge(kind == ProtocolKind.UNICAST, config.edgeId(), host, engine);
+    return new BaselineEdge(kind == ProtocolKind.UNICAST, config, host, engine);
   }
 }

@@ -7,6 +7,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.gareplay.protocol.access.ContentKey;
+import org.gareplay.protocol.access.KeyRing;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -23,10 +25,12 @@ final class GenerationTable {
   private record EarlySymbol(FrameBody.Data data, int senderId) {}
 
   private final ContentEngine engine;
+  private final KeyRing keys;
   private final Map<Long, Generation> generationsById = new LinkedHashMap<>();
   private final Deque<EarlySymbol> earlySymbols = new ArrayDeque<>();
 
-  GenerationTable(ContentEngine engine) {
+  GenerationTable(ContentEngine engine, KeyRing keys) {
+    this.keys = keys;
     this.engine = engine;
   }
 
@@ -70,8 +74,12 @@ final class GenerationTable {
     generationsById.values().removeIf(generation -> generation.expiresAtUs < nowUs);
   }
 
-  /** Returns the verified segment or key layer, or null if a generation is incomplete. */
+  /** Returns the verified segment or key layer, or null if its key or a generation is missing. */
   byte @Nullable [] assembleSegment(Manifest manifest, boolean keyOnly) {
+    ContentKey key = keys.deriveKey(manifest.encryption().keyEpoch());
+    if (key == null) {
+      return null;
+    }
     List<byte[]> contents = new ArrayList<>();
     for (GenerationInfo info : manifest.generations()) {
       if (info.keyLayer() || !keyOnly) {
@@ -83,7 +91,7 @@ final class GenerationTable {
       }
     }
     return keyOnly
-        ? engine.assembleKeyLayer(manifest, contents)
-        : engine.assembleSegment(manifest, contents);
+        ? engine.assembleKeyLayer(manifest, key, contents)
+        : engine.assembleSegment(manifest, key, contents);
   }
 }

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.GenerationBuffer;
 import org.gareplay.protocol.content.RlncContentEngine;
@@ -22,14 +23,14 @@ public final class SharedContent {
   private static final int SIGNATURE_CACHE_SIZE = 8192;
 
   /** A manifest and its shared content arrays, which are compared by identity. */
-  private record SegmentParts(Manifest manifest, List<byte[]> contents) {}
+  private record SegmentParts(Manifest manifest, ContentKey key, List<byte[]> contents) {}
 
   private final ContentRegistry registry = new ContentRegistry();
   private final RlncContentEngine productionEngine = new RlncContentEngine(registry);
   private final Cache<SegmentParts, byte[]> joinedSegments =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
   private final SymbolVerifier symbolVerifier = new SymbolVerifier();
-  private final Cache<List<ByteBuffer>, Boolean> signatureResults =
+  private final Cache<List<Object>, Boolean> signatureResults =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(SIGNATURE_CACHE_SIZE).build();
 
   /**
@@ -86,25 +87,27 @@ public final class SharedContent {
     }
 
     @Override
-    public byte @Nullable [] assembleSegment(Manifest manifest, List<byte[]> contents) {
-      // Phones share the concatenation of the contents that they share, but each hashes it.
+    public byte @Nullable [] assembleSegment(
+        Manifest manifest, ContentKey key, List<byte[]> contents) {
+      // Phones with the same key share the plaintext of shared contents, but each hashes it.
       byte[] segment =
           joinedSegments.get(
-              new SegmentParts(manifest, List.copyOf(contents)),
-              parts -> RlncContentEngine.joinContents(manifest, contents));
+              new SegmentParts(manifest, key, List.copyOf(contents)),
+              parts -> RlncContentEngine.joinContents(manifest, key, contents));
       return Sha256.hashBytes(segment).equals(manifest.sha256()) ? segment : null;
     }
 
     @Override
-    public byte @Nullable [] assembleKeyLayer(Manifest manifest, List<byte[]> contents) {
-      return productionEngine.assembleKeyLayer(manifest, contents);
+    public byte @Nullable [] assembleKeyLayer(
+        Manifest manifest, ContentKey key, List<byte[]> contents) {
+      return productionEngine.assembleKeyLayer(manifest, key, contents);
     }
 
     @Override
-    public boolean isSignedBy(SignedRecord record, byte[] publicKey) {
+    public boolean isSignedBy(SignedRecord record, long matchId, byte[] publicKey) {
       return signatureResults.get(
-          List.of(ByteBuffer.wrap(record.getBytes()), ByteBuffer.wrap(publicKey)),
-          key -> productionEngine.isSignedBy(record, publicKey));
+          List.of(ByteBuffer.wrap(record.getBytes()), matchId, ByteBuffer.wrap(publicKey)),
+          key -> productionEngine.isSignedBy(record, matchId, publicKey));
     }
   }
 
@@ -123,12 +126,12 @@ public final class SharedContent {
     }
 
     @Override
-    public byte[] assembleSegment(Manifest manifest, List<byte[]> contents) {
+    public byte[] assembleSegment(Manifest manifest, ContentKey key, List<byte[]> contents) {
       return new byte[0];
     }
 
     @Override
-    public byte[] assembleKeyLayer(Manifest manifest, List<byte[]> contents) {
+    public byte[] assembleKeyLayer(Manifest manifest, ContentKey key, List<byte[]> contents) {
       return new byte[0];
     }
   }

@@ -105,6 +105,12 @@ final class VirtualOrigin extends VirtualServer<Origin> implements OriginHost, A
         });
   }
 
+  /** Predictable, so that a seed gives the same ciphertext in every run. */
+  @Override
+  public byte[] drawSecret() {
+    return new byte[32];
+  }
+
   @Override
   public long getWallClockOffsetUs() {
     return getWallClockStepUs();

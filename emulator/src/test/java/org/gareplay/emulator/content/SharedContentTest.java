@@ -12,6 +12,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.gareplay.codec.Projection;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.GenerationBuffer;
 import org.gareplay.protocol.content.RlncContentEngine;
@@ -119,11 +120,13 @@ class SharedContentTest {
             Sha256.hashBytes(chunk.keyBytes()),
             List.of(describeContent(chunk.keyBytes())));
     List<byte[]> contents = List.of(chunk.keyBytes());
-    byte[] segment = shared.getPayloadEngine().assembleSegment(manifest, contents);
+    byte[] segment = shared.getPayloadEngine().assembleSegment(manifest, ContentKey.NONE, contents);
     assertThat(segment).isEqualTo(source);
-    assertThat(shared.getPayloadEngine().assembleSegment(manifest, contents)).isSameAs(segment);
+    assertThat(shared.getPayloadEngine().assembleSegment(manifest, ContentKey.NONE, contents))
+        .isSameAs(segment);
     segment[0] ^= 1;
-    assertThat(shared.getPayloadEngine().assembleSegment(manifest, contents)).isNull();
+    assertThat(shared.getPayloadEngine().assembleSegment(manifest, ContentKey.NONE, contents))
+        .isNull();
   }
 
   @Test
@@ -135,9 +138,10 @@ class SharedContentTest {
     byte[] forged = record.getBytes().clone();
     forged[9] ^= 1;
     ContentEngine engine = shared.getCoefficientEngine();
-    assertThat(engine.isSignedBy(record, publicKey)).isTrue();
-    assertThat(engine.isSignedBy(SignedRecord.parseRecord(forged), publicKey)).isFalse();
-    assertThat(engine.isSignedBy(record, SignedRecord.derivePublicKey(new byte[32]))).isFalse();
+    assertThat(engine.isSignedBy(record, 0, publicKey)).isTrue();
+    assertThat(engine.isSignedBy(record, 1, publicKey)).isFalse();
+    assertThat(engine.isSignedBy(SignedRecord.parseRecord(forged), 0, publicKey)).isFalse();
+    assertThat(engine.isSignedBy(record, 0, SignedRecord.derivePublicKey(new byte[32]))).isFalse();
   }
 
   private static byte[] createContent(int length, long seed) {

@@ -15,6 +15,7 @@ const QUALITY_LABELS = {
 };
 const FAILURE_NOTICES = {
   TICKET_REJECTED: 'The venue rejected your ticket.',
+  TICKET_REVOKED: 'The venue revoked your ticket.',
   UNSUPPORTED_VERSION: 'This app does not match the venue’s version. Please update it.',
   WRONG_ORIGIN_KEY: 'This video is not signed with the venue’s key.',
 };

@@ -2,6 +2,7 @@ package org.gareplay.protocol.content;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.KeyChain;
 import org.gareplay.protocol.record.Manifest;
@@ -29,16 +30,18 @@ public interface ContentEngine extends KeyChain.SignatureVerifier {
   SymbolEncoder createEncoder(GenerationInfo generation, byte[] content);
 
   /**
-   * Returns the source's segment, or null if it does not hash to {@code manifest.sha256()}.
+   * Decrypts the source's segment with {@code key}. Returns null if it does not hash to {@code
+   * manifest.sha256()}.
    *
    * @param contents the content of each of the manifest's generations, in index order
    */
-  byte @Nullable [] assembleSegment(Manifest manifest, List<byte[]> contents);
+  byte @Nullable [] assembleSegment(Manifest manifest, ContentKey key, List<byte[]> contents);
 
   /**
-   * Returns the key layer, or null if it does not hash to {@code manifest.keySha256()}.
+   * Decrypts the key layer with {@code key}. Returns null if it does not hash to {@code
+   * manifest.keySha256()}.
    *
    * @param contents the content of each key-layer generation, in index order
    */
-  byte @Nullable [] assembleKeyLayer(Manifest manifest, List<byte[]> contents);
+  byte @Nullable [] assembleKeyLayer(Manifest manifest, ContentKey key, List<byte[]> contents);
 }

@@ -2,10 +2,15 @@ package org.gareplay.protocol.content;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.gareplay.codec.Encoder;
 import org.gareplay.codec.SymbolFormat;
+import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.media.MalformedMediaException;
+import org.gareplay.protocol.access.ContentKey;
+import org.gareplay.protocol.access.SegmentCipher;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.Sha256;
@@ -24,11 +29,31 @@ public final class RlncContentEngine implements ContentEngine {
     this.pool = pool;
   }
 
-  /** Returns the segment that {@code contents} form, without checking its hash. */
-  public static byte[] joinContents(Manifest manifest, List<byte[]> contents) {
-    return Layers.joinLayers(
-        concatenateContents(selectLayer(manifest, contents, true)),
-        concatenateContents(selectLayer(manifest, contents, false)));
+  /**
+   * Returns the segment that {@code contents} form, without checking its hash.
+   *
+   * @throws MalformedMediaException if {@code key} is wrong, usually
+   */
+  public static byte[] joinContents(Manifest manifest, ContentKey key, List<byte[]> contents) {
+    LayerChunk layers =
+        decryptLayers(
+            manifest,
+            key,
+            selectLayer(manifest, contents, true),
+            selectLayer(manifest, contents, false));
+    return Layers.joinLayers(layers.keyBytes(), layers.dependentBytes());
+  }
+
+  private static LayerChunk decryptLayers(
+      Manifest manifest, ContentKey key, List<byte[]> keyContents, List<byte[]> dependentContents) {
+    return SegmentCipher.decryptLayers(
+        manifest,
+        key,
+        new LayerChunk(
+            concatenateContents(keyContents),
+            concatenateContents(dependentContents),
+            manifest.durationMs(),
+            true));
   }
 
   /** Returns the codec dimensions of {@code generation}. */
@@ -47,20 +72,27 @@ public final class RlncContentEngine implements ContentEngine {
   }
 
   @Override
-  public byte @Nullable [] assembleSegment(Manifest manifest, List<byte[]> contents) {
-    byte[] segment = joinContents(manifest, contents);
+  public byte @Nullable [] assembleSegment(
+      Manifest manifest, ContentKey key, List<byte[]> contents) {
+    byte[] segment;
+    try {
+      segment = joinContents(manifest, key, contents);
+    } catch (MalformedMediaException e) {
+      return null;
+    }
     return Sha256.hashBytes(segment).equals(manifest.sha256()) ? segment : null;
   }
 
   @Override
-  public byte @Nullable [] assembleKeyLayer(Manifest manifest, List<byte[]> contents) {
-    byte[] keyLayer = concatenateContents(contents);
+  public byte @Nullable [] assembleKeyLayer(
+      Manifest manifest, ContentKey key, List<byte[]> contents) {
+    byte[] keyLayer = decryptLayers(manifest, key, contents, Collections.emptyList()).keyBytes();
     return Sha256.hashBytes(keyLayer).equals(manifest.keySha256()) ? keyLayer : null;
   }
 
   @Override
-  public boolean isSignedBy(SignedRecord record, byte[] publicKey) {
-    return record.isSignedBy(publicKey);
+  public boolean isSignedBy(SignedRecord record, long matchId, byte[] publicKey) {
+    return record.isSignedBy(matchId, publicKey);
   }
 
   private static List<byte[]> selectLayer(

@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge;
 
 import java.util.List;
+import org.gareplay.protocol.access.AccessUpdate;
 import org.gareplay.protocol.record.SignedRecord;
 
 /**
@@ -24,6 +25,9 @@ public interface EdgeNode {
    * 10 s (at least the latest of each stream). The edge fetches generations that it missed.
    */
   void onRecord(long nowUs, SignedRecord record);
+
+  /** Handles the newest content key and new revocations. It precedes the records that use it. */
+  void onAccessUpdate(long nowUs, AccessUpdate update);
 
   /** Answers {@link EdgeHost#fetchSegment}; {@code contents} follows the manifest's order. */
   void onStoredSegment(long nowUs, SignedRecord manifest, List<byte[]> contents);

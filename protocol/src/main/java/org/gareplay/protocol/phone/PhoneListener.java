@@ -1,15 +1,26 @@
 package org.gareplay.protocol.phone;
 
+import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.tower.DownlinkMessage;
 
 /** Receives a phone's verified output. Callbacks must not call the {@link PhoneNode}. */
 public interface PhoneListener {
   /** A condition that retries cannot resolve. */
   enum Failure {
+    /** The ticket is not one of this venue and match. */
     TICKET_REJECTED,
+    TICKET_REVOKED,
     UNSUPPORTED_VERSION,
-    WRONG_ORIGIN_KEY
+    WRONG_ORIGIN_KEY;
+
+    public static Failure fromRejection(DownlinkMessage.TicketRejected rejection) {
+      if (rejection.version() != Frame.VERSION) {
+        return UNSUPPORTED_VERSION;
+      }
+      return rejection.revoked() ? TICKET_REVOKED : TICKET_REJECTED;
+    }
   }
 
   /**

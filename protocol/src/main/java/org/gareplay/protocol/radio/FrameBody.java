@@ -2,12 +2,14 @@ package org.gareplay.protocol.radio;
 
 import java.util.Collections;
 import java.util.List;
+import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The messages that phones broadcast. */
 public sealed interface FrameBody {
@@ -236,12 +238,17 @@ public sealed interface FrameBody {
     }
   }
 
-  /** An edge's answer to a {@link TimeRequest}, authenticated with the requester's ticket. */
-  record TimeProof(long nonce, long edgeTimeUs, long mac) implements FrameBody {
+  /** An edge's time and key for a {@link TimeRequest}, which only the requester's ticket opens. */
+  record TimeProof(long nonce, long edgeTimeUs, long mac, KeyGrant.@Nullable Sealed grant)
+      implements FrameBody {
     static final int TYPE_CODE = 9;
 
     public static TimeProof readFrom(WireReader reader) {
-      return new TimeProof(reader.readInt64(), reader.readInt64(), reader.readInt64());
+      return new TimeProof(
+          reader.readInt64(),
+          reader.readInt64(),
+          reader.readInt64(),
+          reader.readBoolean() ? KeyGrant.Sealed.readFrom(reader) : null);
     }
 
     @Override
@@ -251,7 +258,10 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt64(nonce).writeInt64(edgeTimeUs).writeInt64(mac);
+      writer.writeInt64(nonce).writeInt64(edgeTimeUs).writeInt64(mac).writeBoolean(grant != null);
+      if (grant != null) {
+        grant.writeTo(writer);
+      }
     }
   }
 

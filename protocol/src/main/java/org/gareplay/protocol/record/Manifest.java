@@ -28,7 +28,7 @@ public record Manifest(
     boolean last,
     Sha256 sha256,
     Sha256 keySha256,
-    Relayed relayed,
+    Encryption encryption,
     List<GenerationInfo> generations)
     implements RecordBody {
   public static final int NOMINAL_DURATION_MS = 2000;
@@ -39,15 +39,20 @@ public record Manifest(
   private static final int KEY_FRAME_FLAG = 2;
 
   /**
-   * Describes the bytes that phones relay, so that a phone without the content key can verify them.
+   * How the generations are encrypted.
    *
-   * @param keyEpoch the content key that encrypts them, or 0 if they are the played bytes
+   * @param keyEpoch the content key, or 0 for a segment that an earlier release stored unencrypted
+   * @param nonce 48 random bits; after a failover, other bytes may get the same segment number
    */
-  public record Relayed(int keyEpoch, Sha256 sha256, Sha256 keySha256) {}
+  public record Encryption(int keyEpoch, long nonce) {
+    public static final Encryption NONE = new Encryption(0, 0);
 
-  public Manifest {
-    if (relayed.keyEpoch == 0 && !relayed.equals(new Relayed(0, sha256, keySha256))) {
-      throw new IllegalArgumentException("keyEpoch is 0, but relayed and played hashes differ");
+    public static Encryption readFrom(WireReader reader) {
+      return new Encryption(reader.readUint16(), reader.readInt48());
+    }
+
+    public void writeTo(WireWriter writer) {
+      writer.writeInt16(keyEpoch).writeInt48(nonce);
     }
   }
 
@@ -71,7 +76,7 @@ public record Manifest(
         last,
         sha256,
         keySha256,
-        new Relayed(0, sha256, keySha256),
+        Encryption.NONE,
         generations);
   }
 
@@ -92,7 +97,7 @@ public record Manifest(
     long deadlineMs = reader.readInt48();
     Sha256 sha256 = Sha256.readFrom(reader);
     Sha256 keySha256 = Sha256.readFrom(reader);
-    int keyEpoch = reader.readUint16();
+
     return new Manifest(
         segment,
         previousNumber,
@@ -103,9 +108,7 @@ public record Manifest(
         (flags & LAST_FLAG) != 0,
         sha256,
         keySha256,
-        keyEpoch == 0
-            ? new Relayed(0, sha256, keySha256)
-            : new Relayed(keyEpoch, Sha256.readFrom(reader), Sha256.readFrom(reader)),
+        Encryption.readFrom(reader),
         generations);
   }
 
@@ -139,9 +142,6 @@ public record Manifest(
         .writeInt16(durationMs)
         .writeInt48(capturedAtMs)
         .writeInt48(deadlineMs);
-    keySha256.writeTo(sha256.writeTo(writer)).writeInt16(relayed.keyEpoch);
-    if (relayed.keyEpoch != 0) {
-      relayed.keySha256.writeTo(relayed.sha256.writeTo(writer));
-    }
+    encryption.writeTo(keySha256.writeTo(sha256.writeTo(writer)));
   }
 }

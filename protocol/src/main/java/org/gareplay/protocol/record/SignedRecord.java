@@ -9,6 +9,9 @@ import org.gareplay.protocol.wire.WireWriter;
 /**
  * A {@link RecordBody} in its envelope: version and type, key index, match id, signing time, body,
  * Ed25519 signature. Parsing does not verify the signature; {@link KeyChain} does.
+ *
+ * <p>Announcements, manifests and timelines, which every cluster repeats, omit the match id. Their
+ * signature covers it all the same.
  */
 public final class SignedRecord {
   public static final int MAX_BYTES = 1440;
@@ -45,15 +48,29 @@ public final class SignedRecord {
           "matchId " + matchId + " or signedAtMs " + signedAtMs + " contradicts " + body);
     }
     WireWriter writer = new WireWriter().writeInt8(VERSION << 4 | body.getTypeCode());
-    body.writeTo(writer.writeInt8(keyIndex).writeInt64(matchId).writeInt48(signedAtMs));
+    boolean namesMatch = namesMatch(body.getTypeCode());
+    writer.writeInt8(keyIndex);
+    if (namesMatch) {
+      writer.writeInt64(matchId);
+    }
+    body.writeTo(writer.writeInt48(signedAtMs));
     int length = writer.getSize();
     byte[] bytes = Arrays.copyOf(writer.toByteArray(), length + Ed25519.SIGNATURE_SIZE);
     if (bytes.length > MAX_BYTES) {
       throw new IllegalArgumentException(
           "record has " + bytes.length + " bytes, limit is " + MAX_BYTES);
     }
-    Ed25519.sign(privateKey, 0, bytes, 0, length, bytes, length);
-    return new SignedRecord(bytes, keyIndex, matchId, signedAtMs, body);
+    SignedRecord record =
+        new SignedRecord(bytes, keyIndex, namesMatch ? matchId : 0, signedAtMs, body);
+    byte[] message = record.createSignedMessage(matchId);
+    Ed25519.sign(privateKey, 0, message, 0, message.length, bytes, length);
+    return record;
+  }
+
+  private byte[] createSignedMessage(long expectedMatchId) {
+    WireWriter message =
+        new WireWriter(bytes.length).writeBytes(bytes, 0, bytes.length - Ed25519.SIGNATURE_SIZE);
+    return (namesMatch() ? message : message.writeInt64(expectedMatchId)).toByteArray();
   }
 
   private static long getNamedMatchId(RecordBody body, long defaultMatchId) {
@@ -71,7 +88,7 @@ public final class SignedRecord {
     WireReader.checkRange("record version", Math.max(1, versionAndType >> 4), VERSION, VERSION);
     int typeCode = versionAndType & 0xf;
     int keyIndex = reader.readUint8();
-    long matchId = reader.readInt64();
+    long matchId = namesMatch(typeCode) ? reader.readInt64() : 0;
     long signedAtMs = reader.readInt48();
     RecordBody body =
         switch (typeCode) {
@@ -92,9 +109,27 @@ public final class SignedRecord {
     return publicKey;
   }
 
-  public boolean isSignedBy(byte[] publicKey) {
-    int length = bytes.length - Ed25519.SIGNATURE_SIZE;
-    return Ed25519.verify(bytes, length, publicKey, 0, bytes, 0, length);
+  /** Returns whether {@code publicKey} signed this record for match {@code expectedMatchId}. */
+  public boolean isSignedBy(long expectedMatchId, byte[] publicKey) {
+    byte[] message = createSignedMessage(expectedMatchId);
+    return !namesOtherMatch(expectedMatchId)
+        && Ed25519.verify(
+            bytes, bytes.length - Ed25519.SIGNATURE_SIZE, publicKey, 0, message, 0, message.length);
+  }
+
+  /** Returns whether the envelope has the match id. */
+  public boolean namesMatch() {
+    return namesMatch(body.getTypeCode());
+  }
+
+  private static boolean namesMatch(int typeCode) {
+    return typeCode != GenerationAnnouncement.TYPE_CODE
+        && typeCode != Manifest.TYPE_CODE
+        && typeCode != Timeline.TYPE_CODE;
+  }
+
+  public boolean namesOtherMatch(long expectedMatchId) {
+    return namesMatch() && matchId != expectedMatchId;
   }
 
   /** Returns the encoded record. The caller must not modify it. */
@@ -106,7 +141,7 @@ public final class SignedRecord {
     return keyIndex;
   }
 
-  /** Returns the match that the record belongs to. It is void in any other match. */
+  /** Returns the match of a record that {@linkplain #namesMatch() names it}, and otherwise 0. */
   public long getMatchId() {
     return matchId;
   }

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeMs the match time; equal to the record's signing time
  * @param streams each stream of the directory that has a published segment
+ * @param keyEpoch the newest content key that edges hand out; it may not be in use yet
  */
-public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams)
+public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams, int keyEpoch)
     implements RecordBody {
   public static final int INTERVAL_MS = 100;
   static final int TYPE_CODE = 6;
@@ -41,6 +42,11 @@ public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams)
     public int getNumberAt(long timeMs) {
       return (int) Math.max(0, Math.min(SegmentId.MAX_NUMBER, (timeMs - epochMs) / segmentMs));
     }
+  }
+
+  /** Describes a match without content keys. */
+  public Timeline(long timeMs, int playoutDelayMs, List<Stream> streams) {
+    this(timeMs, playoutDelayMs, streams, 0);
   }
 
   public @Nullable Stream findStream(int streamId) {
@@ -74,7 +80,8 @@ public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams)
                         "segment duration",
                         in.readUint16(),
                         StreamFormat.MIN_SEGMENT_MS,
-                        StreamFormat.MAX_SEGMENT_MS))));
+                        StreamFormat.MAX_SEGMENT_MS))),
+        reader.readUint16());
   }
 
   @Override
@@ -93,5 +100,6 @@ public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams)
                 .writeBoolean(stream.ended)
                 .writeInt48(stream.epochMs)
                 .writeInt16(stream.segmentMs));
+    writer.writeInt16(keyEpoch);
   }
 }

@@ -3,6 +3,7 @@ package org.gareplay.protocol.tower;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
@@ -22,7 +23,8 @@ public sealed interface DownlinkMessage {
     int typeCode = reader.readUint8();
     return switch (typeCode) {
       case TimeReply.TYPE_CODE -> TimeReply.readFrom(reader);
-      case TicketRejected.TYPE_CODE -> new TicketRejected(reader.readUint8());
+      case TicketRejected.TYPE_CODE -> new TicketRejected(reader.readUint8(), reader.readBoolean());
+      case KeyDelivery.TYPE_CODE -> new KeyDelivery(KeyGrant.Sealed.readFrom(reader));
       case Dismissal.TYPE_CODE -> new Dismissal();
       case HeadAssignment.TYPE_CODE -> HeadAssignment.readFrom(reader);
       case RecordDelivery.TYPE_CODE ->
@@ -73,12 +75,29 @@ public sealed interface DownlinkMessage {
   }
 
   /** The phone's protocol version is not the edge's {@code version}, or its ticket is invalid. */
-  record TicketRejected(int version) implements DownlinkMessage {
+  record TicketRejected(int version, boolean revoked) implements DownlinkMessage {
     static final int TYPE_CODE = 2;
+
+    public TicketRejected(int version) {
+      this(version, false);
+    }
 
     @Override
     public byte[] toBytes() {
-      return new byte[] {TYPE_CODE, (byte) version};
+      return new byte[] {TYPE_CODE, (byte) version, (byte) (revoked ? 1 : 0)};
+    }
+  }
+
+  /** Answers the status of a phone that lacks the newest content key. */
+  record KeyDelivery(KeyGrant.Sealed grant) implements DownlinkMessage {
+    /** The connection already shows that the grant is fresh. */
+    public static final long NONCE = 0;
+
+    static final int TYPE_CODE = 40;
+
+    @Override
+    public byte[] toBytes() {
+      return grant.writeTo(new WireWriter().writeInt8(TYPE_CODE)).toByteArray();
     }
   }
 

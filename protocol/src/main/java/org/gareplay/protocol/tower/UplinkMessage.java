@@ -103,7 +103,16 @@ public sealed interface UplinkMessage {
       long directoryVersion,
       int clipSequence,
       int latestSegment,
-      long timelineMs) {}
+      long timelineMs,
+      long matchId,
+      int keyEpoch) {
+    private static final RecordVersions NONE = new RecordVersions(0, -1, 0, -1, 0, 0, 0);
+
+    /** Returns what the phone holds of match {@code currentMatchId}. */
+    public RecordVersions selectMatch(long currentMatchId) {
+      return matchId == currentMatchId ? this : NONE;
+    }
+  }
 
   /**
    * What a phone has measured on the radio.
@@ -181,7 +190,9 @@ public sealed interface UplinkMessage {
               reader.readInt64(),
               reader.readInt32(),
               reader.readInt32(),
-              reader.readInt48());
+              reader.readInt48(),
+              reader.readInt64(),
+              reader.readUint16());
       double spreadDb = reader.readUint16() / 100.0;
 
       List<Integer> successPercents = reader.readList(8, WireReader::readUint8);
@@ -217,7 +228,10 @@ public sealed interface UplinkMessage {
           .writeBoolean(headDutyAllowed);
       writer.writeInt8(versions.rotationCount).writeInt64(versions.directoryVersion);
       writer.writeInt32(versions.clipSequence).writeInt32(versions.latestSegment);
-      writer.writeInt48(versions.timelineMs);
+      writer
+          .writeInt48(versions.timelineMs)
+          .writeInt64(versions.matchId)
+          .writeInt16(versions.keyEpoch);
       writer.writeInt16((int) Math.round(100 * radio.spreadDb));
       writer.writeList(radio.successPercents, WireWriter::writeInt8);
       playback.writeTo(writer);

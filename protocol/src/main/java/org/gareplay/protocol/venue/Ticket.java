@@ -2,58 +2,74 @@ package org.gareplay.protocol.venue;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.protocol.wire.WireWriter;
 
 /**
  * A fan's credential: a phone identifier and a seat block, authenticated with the venue's ticket
- * secret. Edges verify it without shared state.
+ * secret. A season ticket is valid in every match, and a match ticket in one.
  */
 public record Ticket(int phoneId, int block, String authenticator) {
+  /** A seat's match ticket has the identifier of its season ticket plus this. */
+  public static final int FIRST_MATCH_TICKET_ID = 1_000_000_000;
+
   private static final int AUTHENTICATOR_BYTES = 16;
 
+  /** Issues a season ticket. */
   public static Ticket issueTicket(byte[] secret, int phoneId, int block) {
+    return issueTicket(secret, phoneId, block, 0, 0);
+  }
+
+  /**
+   * Issues the ticket that is valid in match {@code matchId} after {@code serial} revocations of
+   * {@code phoneId}.
+   */
+  public static Ticket issueTicket(
+      byte[] secret, int phoneId, int block, long matchId, int serial) {
     WireWriter message =
         new WireWriter().writeString("ticket").writeInt32(phoneId).writeInt32(block);
+    if (phoneId >= FIRST_MATCH_TICKET_ID || serial > 0) {
+      message.writeInt64(matchId).writeInt8(serial);
+    }
     return new Ticket(
-        phoneId, block, Hex.toHexString(computeHmac(secret, message), 0, AUTHENTICATOR_BYTES));
+        phoneId, block, Hex.toHexString(Hmac.computeHmac(secret, message), 0, AUTHENTICATOR_BYTES));
   }
 
   /** Returns the MAC of an edge's time, which only edges and this ticket's holder can compute. */
   public long computeTimeMac(long nonce, long edgeTimeUs) {
     WireWriter message =
         new WireWriter().writeString("time").writeInt64(nonce).writeInt64(edgeTimeUs);
-    return ByteBuffer.wrap(computeHmac(authenticator.getBytes(StandardCharsets.UTF_8), message))
-        .getLong();
+    return ByteBuffer.wrap(Hmac.computeHmac(getAuthenticatorBytes(), message)).getLong();
   }
 
-  private static byte[] computeHmac(byte[] key, WireWriter message) {
-    try {
-      Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(key, "HmacSHA256"));
-      return mac.doFinal(message.toByteArray());
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("HmacSHA256 is unavailable", e);
-    }
+  /** Returns the AES key of the grant that answers the request with {@code nonce}. */
+  public byte[] deriveWrappingKey(long nonce) {
+    return Hmac.computeHmac(
+        getAuthenticatorBytes(), new WireWriter().writeString("grant").writeInt64(nonce));
   }
 
   /** Parses the output of {@link #toToken}. */
   public static Ticket parseToken(String token) {
-    if (!token.matches("\\d{1,9}\\.\\d{1,4}\\.[0-9a-f]{32}")) {
+    if (!token.matches("1?\\d{1,9}\\.\\d{1,4}\\.[0-9a-f]{32}")) {
       throw new IllegalArgumentException("ticket token must have the form PHONE.BLOCK.HEX32");
     }
     String[] fields = token.split("\\.", -1);
     return new Ticket(Integer.parseInt(fields[0]), Integer.parseInt(fields[1]), fields[2]);
   }
 
+  /** Compares the authenticators in a time that does not depend on their content. */
+  public boolean matchesTicket(Ticket expected) {
+    return MessageDigest.isEqual(getAuthenticatorBytes(), expected.getAuthenticatorBytes());
+  }
+
+  /** Returns whether this is a season ticket under {@code secret}, revoked or not. */
   public boolean isAuthentic(byte[] secret) {
-    return MessageDigest.isEqual(
-        authenticator.getBytes(StandardCharsets.UTF_8),
-        issueTicket(secret, phoneId, block).authenticator.getBytes(StandardCharsets.UTF_8));
+    return matchesTicket(issueTicket(secret, phoneId, block));
+  }
+
+  private byte[] getAuthenticatorBytes() {
+    return authenticator.getBytes(StandardCharsets.UTF_8);
   }
 
   public String toToken() {

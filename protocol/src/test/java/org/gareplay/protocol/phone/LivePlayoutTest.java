@@ -345,12 +345,15 @@ class LivePlayoutTest {
     Manifest wrong =
         new Manifest(
             real.segment(),
+            -1,
+            true,
             2000,
             real.capturedAtMs(),
             real.deadlineMs(),
             false,
             wrongHash,
             wrongHash,
+            real.encryption(),
             real.generations());
     phone.receiveSegment(
         new TestSegment(origin.signRecord(wrong), segment.layers(), segment.contents()), 0);

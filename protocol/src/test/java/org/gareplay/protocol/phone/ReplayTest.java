@@ -245,7 +245,12 @@ class ReplayTest {
   void shouldIgnoreClipOfEarlierMatch() {
     SignedRecord earlier = origin.publishClip("goal", origin.uploadSegments(1));
     origin.publishNextMatch();
-    member.receiveRecord(origin.publishDirectory(false));
+    network.runUntil(
+        () ->
+            member.directories.stream()
+                .anyMatch(directory -> directory.matchId() == origin.getMatchId()),
+        11 * SECOND_US);
+    member.catalogueChanges.clear();
     member.receiveRecord(earlier);
 
     assertThat(member.catalogueChanges).isEmpty();

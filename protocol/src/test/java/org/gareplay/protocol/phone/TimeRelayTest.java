@@ -25,6 +25,9 @@ class TimeRelayTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 5})
   void shouldSkipExpiredSegmentAndPlayLiveFeed(int headCount) {
+    if (headCount == 0) {
+      network.origin.disableEncryption();
+    }
     network.enrolViewers(headCount);
     TestPhone phone = startUncoveredPhone();
     network.runFor(SEGMENT_US);
@@ -91,7 +94,11 @@ class TimeRelayTest {
     network.runFor(1000);
     phone.running = true;
     phone.receiveFromMember(
-        new FrameBody.TimeProof(nonce, timeUs + (defect.equals("changed time") ? 1 : 0), mac));
+        new FrameBody.TimeProof(
+            nonce,
+            timeUs + (defect.equals("changed time") ? 1 : 0),
+            mac,
+            network.origin.sealGrant(ticket, nonce)));
 
     assertThat(getClockErrorUs(phone))
         .isCloseTo(defect.equals("none") ? 0 : -RECORD_AGE_US, within(5000L));
@@ -107,7 +114,11 @@ class TimeRelayTest {
     TestSegment segment = network.origin.captureSegment();
     network.runFor(1000L * delayMs);
     phone.receiveFromMember(
-        new FrameBody.TimeProof(nonce, timeUs, ticket.computeTimeMac(nonce, timeUs)));
+        new FrameBody.TimeProof(
+            nonce,
+            timeUs,
+            ticket.computeTimeMac(nonce, timeUs),
+            network.origin.sealGrant(ticket, nonce)));
     network.runFor(SEGMENT_US + SECOND_US / 10 - 1000L * delayMs);
     phone.receiveSegment(segment, 0);
     network.runFor(SEGMENT_US);
@@ -117,6 +128,7 @@ class TimeRelayTest {
 
   @Test
   void shouldPlayAtShortPlayoutDelayWithoutAnyRoundTrip() {
+    network.origin.disableEncryption();
     network.origin.playoutDelayMs = 400;
     TestPhone phone = network.addMember();
     phone.towerConnected = false;

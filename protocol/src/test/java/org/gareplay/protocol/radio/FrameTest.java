@@ -56,9 +56,9 @@ class FrameTest {
         arguments(new FrameBody.Offer(List.of(9L)), "07", "0001 0000000000000009"),
         arguments(new FrameBody.TimeRequest(7, 3, 9), "08", "00000007 0003 0000000000000009"),
         arguments(
-            new FrameBody.TimeProof(9, 5, 6),
+            new FrameBody.TimeProof(9, 5, 6, null),
             "09",
-            "0000000000000009 0000000000000005 0000000000000006"));
+            "0000000000000009 0000000000000005 0000000000000006 00"));
   }
 
   @ParameterizedTest

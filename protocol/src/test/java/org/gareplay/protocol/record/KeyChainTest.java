@@ -11,7 +11,7 @@ class KeyChainTest {
   private static final long ROTATED_AT_MS = 1_000_000;
 
   private final KeyChain keys =
-      new KeyChain(Hex.decode(TestOrigin.getPublicKeyHex(0)), SignedRecord::isSignedBy);
+      new KeyChain(Hex.decode(TestOrigin.getPublicKeyHex(0)), 0, SignedRecord::isSignedBy);
 
   @Test
   void shouldAcceptSuccessorOnlyAfterRotation() {

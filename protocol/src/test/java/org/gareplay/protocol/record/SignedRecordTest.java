@@ -49,7 +49,7 @@ class SignedRecordTest {
                 + "00000004 03 07d0 000000000003 000000000004"
                 + HASH_HEX
                 + "00".repeat(32)
-                + "0000"),
+                + "0000 000000000000"),
         arguments(
             new Manifest(
                 reduced,
@@ -61,15 +61,14 @@ class SignedRecordTest {
                 false,
                 HASH,
                 zero,
-                new Manifest.Relayed(6, zero, HASH),
+                new Manifest.Encryption(6, -7),
                 List.of(new GenerationInfo(reduced, 0, true, 0x100, 1, 2))),
             "22",
             "0000004d e0000005 01"
                 + GENERATION_HEX
                 + "00000001 00 00c8 fffffffffffd 000000000004"
                 + (HASH_HEX + "00".repeat(32))
-                + "0006"
-                + ("00".repeat(32) + HASH_HEX)),
+                + "0006 fffffffffff9"),
         arguments(
             new Directory(
                 1, MATCH_ID, 2000, List.of(new Directory.Entry(77, "é", true, format, "T", true))),
@@ -96,23 +95,27 @@ class SignedRecordTest {
                 + "0000004d 0002 00000005 0003 00000009 0007 000000c8 0000076c 02 00000001"),
         arguments(new KeyRotation(HASH_HEX), "25", HASH_HEX),
         arguments(
-            new Timeline(9, 2000, List.of(new Timeline.Stream(77, 5, true, 3, 200))),
+            new Timeline(9, 2000, List.of(new Timeline.Stream(77, 5, true, 3, 200)), 6),
             "26",
-            "000007d0 0001 0000004d 00000005 01 000000000003 00c8"));
+            "000007d0 0001 0000004d 00000005 01 000000000003 00c8 0006"));
   }
 
   @ParameterizedTest
   @MethodSource("listBodies")
   void shouldMatchGoldenBytesAndIgnoreAppendedFields(
       RecordBody body, String typeHex, String bodyHex) {
-    String hex = typeHex + "02 0000000000000001 000000000009" + bodyHex;
+    boolean namesMatch = List.of("23", "24", "25").contains(typeHex);
+    String hex = typeHex + (namesMatch ? "02 0000000000000001" : "02") + "000000000009" + bodyHex;
     byte[] bytes = signBody(body).getBytes();
     SignedRecord parsed = SignedRecord.parseRecord(bytes);
 
     assertThat(Arrays.copyOf(bytes, bytes.length - 64)).isEqualTo(Hex.decode(hex));
     assertThat(parsed.getBody()).isEqualTo(body);
     assertThat(parsed.getKeyIndex()).isEqualTo(2);
-    assertThat(parsed.getMatchId()).isEqualTo(MATCH_ID);
+    assertThat(parsed.getMatchId()).isEqualTo(namesMatch ? MATCH_ID : 0);
+    byte[] publicKey = SignedRecord.derivePublicKey(PRIVATE_KEY);
+    assertThat(parsed.isSignedBy(MATCH_ID, publicKey)).isTrue();
+    assertThat(parsed.isSignedBy(MATCH_ID + 1, publicKey)).isFalse();
     assertThat(parsed.getSignedAtMs()).isEqualTo(9);
     assertThat(SignedRecord.parseRecord(Hex.decode(hex + "abcd" + "00".repeat(64))).getBody())
         .isEqualTo(body);
@@ -131,12 +134,12 @@ class SignedRecordTest {
   void shouldCoverEnvelopeAndBodyWithSignature() {
     byte[] publicKey = SignedRecord.derivePublicKey(PRIVATE_KEY);
     SignedRecord record = signBody(new KeyRotation(HASH_HEX));
-    assertThat(record.isSignedBy(publicKey)).isTrue();
+    assertThat(record.isSignedBy(MATCH_ID, publicKey)).isTrue();
 
     for (int index = 1; index < record.getBytes().length; index++) {
       byte[] bytes = record.getBytes().clone();
       bytes[index] ^= 1;
-      assertThat(SignedRecord.parseRecord(bytes).isSignedBy(publicKey))
+      assertThat(SignedRecord.parseRecord(bytes).isSignedBy(MATCH_ID, publicKey))
           .as("byte %d", index)
           .isFalse();
     }
@@ -179,7 +182,7 @@ class SignedRecordTest {
                 false,
                 HASH,
                 HASH,
-                new Manifest.Relayed(1, HASH, HASH),
+                new Manifest.Encryption(1, 1),
                 Collections.nCopies(Manifest.MAX_GENERATION_COUNT, GENERATION)),
             new Directory(
                 1,

@@ -13,11 +13,18 @@ import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.access.AccessUpdate;
+import org.gareplay.protocol.access.ContentKey;
+import org.gareplay.protocol.access.KeyGrant;
+import org.gareplay.protocol.access.KeyRing;
+import org.gareplay.protocol.access.Revocation;
+import org.gareplay.protocol.access.SegmentCipher;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationCutter;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.KeyChain;
 import org.gareplay.protocol.record.KeyRotation;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
@@ -25,6 +32,7 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.venue.Ticket;
 
 /** Creates and signs content. Only the {@code publish} methods pass it to the edges. */
 public final class TestOrigin {
@@ -37,6 +45,7 @@ public final class TestOrigin {
   public static final int UPLOAD_ID = 79;
 
   private static final int SEGMENT_BYTES = 12_000;
+  private static final int LAST_EPOCH = 20;
 
   /** Applies to the next directory and to later segments. */
   public int playoutDelayMs = 2000;
@@ -58,9 +67,13 @@ public final class TestOrigin {
   private long matchId = 1;
   private int clipSequence;
   private int keyIndex;
+  private final KeyRing contentKeys = new KeyRing();
+  private int releasedEpoch = 1;
+  private int activeEpoch = 1;
 
   TestOrigin(TestNetwork network) {
     this.network = network;
+    contentKeys.addKey(new ContentKey(LAST_EPOCH, 1, 2));
   }
 
   public static byte[] getPrivateKey(int keyIndex) {
@@ -93,7 +106,8 @@ public final class TestOrigin {
     return new Timeline(
         network.getNowUs() / 1000,
         playoutDelayMs,
-        schedules.values().stream().filter(stream -> stream.streamId() != UPLOAD_ID).toList());
+        schedules.values().stream().filter(stream -> stream.streamId() != UPLOAD_ID).toList(),
+        releasedEpoch);
   }
 
   void publishTimeline() {
@@ -110,7 +124,40 @@ public final class TestOrigin {
     cameraRestarted = true;
   }
 
+  /** Passes the newest content key and {@code revocations} to the edges. */
+  public void publishAccess(Revocation... revocations) {
+    AccessUpdate update =
+        new AccessUpdate(matchId, contentKeys.deriveKey(releasedEpoch), List.of(revocations));
+    listConnectedEdges().forEach(edge -> edge.node.onAccessUpdate(network.getNowUs(), update));
+  }
+
+  public void releaseNextKey() {
+    releasedEpoch++;
+    publishAccess();
+  }
+
+  /** Leaves later segments unencrypted, for a phone that can never obtain a key. */
+  public void disableEncryption() {
+    activeEpoch = 0;
+  }
+
+  /** Encrypts later segments with the newest released key. */
+  public void activateKey() {
+    activeEpoch = releasedEpoch;
+  }
+
+  /** Returns the grant that an edge would send to the holder of {@code ticket}. */
+  public KeyGrant.Sealed sealGrant(Ticket ticket, long nonce) {
+    return new KeyGrant(matchId, contentKeys.deriveKey(releasedEpoch), KeyChain.Fingerprint.EMPTY)
+        .sealGrant(ticket, nonce);
+  }
+
+  public long getMatchId() {
+    return matchId;
+  }
+
   public SignedRecord publishDirectory(boolean liveStopped) {
+    publishAccess();
     directory =
         new Directory(
             directory.version() + 2,
@@ -125,6 +172,7 @@ public final class TestOrigin {
   /** Starts a match with an empty clip catalogue. */
   public void publishNextMatch() {
     matchId++;
+    keyIndex = 0;
     clipSequence = 0;
     publishDirectory(false);
   }
@@ -169,10 +217,14 @@ public final class TestOrigin {
     byte[] bytes = new byte[byteCount];
     random.nextBytes(bytes);
     LayerChunk layers = Layers.createChunk(bytes, byteCount / 8, format.segmentMs(), true);
+    Manifest.Encryption encryption = new Manifest.Encryption(activeEpoch, segments.size());
+    SegmentCipher cipher =
+        new SegmentCipher(contentKeys.deriveKey(activeEpoch), id, encryption.nonce());
     List<GenerationInfo> generations = new ArrayList<>();
     List<byte[]> contents = new ArrayList<>();
     for (GenerationCutter.Generation generation :
-        new GenerationCutter(byteCount).addChunk(layers)) {
+        new GenerationCutter(byteCount)
+            .addChunk(activeEpoch == 0 ? layers : cipher.encryptChunk(layers))) {
       generations.add(
           GenerationInfo.describeContent(
               id, contents.size(), generation.keyLayer(), generation.content()));
@@ -192,7 +244,7 @@ public final class TestOrigin {
             last,
             sha256,
             keySha256,
-            new Manifest.Relayed(0, sha256, keySha256),
+            encryption,
             generations);
     return new TestSegment(signRecord(manifest), layers, contents);
   }

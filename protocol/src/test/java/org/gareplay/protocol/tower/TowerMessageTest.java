@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.bouncycastle.util.encoders.Hex;
+import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
@@ -27,9 +28,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The golden bytes are the format of docs/wire-format.md; deployed phones depend on them. */
 class TowerMessageTest {
   private static final SegmentId SEGMENT = new SegmentId(77, 5);
+  private static final KeyGrant.Sealed GRANT = new KeyGrant.Sealed("ab".repeat(48));
   private static final String STATUS_HEX =
       "02 02 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
-          + "06 0000000000000007 00000008 ffffffff 00000000000a 1c52 0002 6463 0000004e 0003 090100 0001e240 ";
+          + "06 0000000000000007 00000008 ffffffff 00000000000a 000000000000000b 000c"
+          + "1c52 0002 6463 0000004e 0003 090100 0001e240 ";
 
   static Stream<Arguments> listUplinkMessages() {
     return Stream.of(
@@ -66,7 +69,8 @@ class TowerMessageTest {
         arguments(
             new DownlinkMessage.TimeReply(1, 2, FeedState.STALE),
             "01 0000000000000001 0000000000000002 02"),
-        arguments(new DownlinkMessage.TicketRejected(2), "02 02"),
+        arguments(new DownlinkMessage.TicketRejected(2, true), "02 02 01"),
+        arguments(new DownlinkMessage.KeyDelivery(GRANT), "28" + GRANT.ciphertextHex()),
         arguments(new DownlinkMessage.Dismissal(), "03"),
         arguments(
             new DownlinkMessage.HeadAssignment(
@@ -77,7 +81,7 @@ class TowerMessageTest {
                 + "0002 00000009 ffffffff 0001 00000007"),
         arguments(
             new DownlinkMessage.RecordDelivery(record, 3),
-            "05 0000005e" + Hex.toHexString(record.getBytes()) + "03"),
+            "05 00000060" + Hex.toHexString(record.getBytes()) + "03"),
         arguments(
             new DownlinkMessage.Stripe(1, 2, true, 3, List.of(new byte[] {4, 5})),
             "07 0000000000000001 0000000000000002 01 0003 0001 0002 0405"),
@@ -86,8 +90,8 @@ class TowerMessageTest {
             new DownlinkMessage.Checksums(1, 2, new byte[] {3, 4}),
             "0b 0000000000000001 0000000000000002 00000002 0304"),
         arguments(
-            new DownlinkMessage.TimeProofDelivery(new FrameBody.TimeProof(9, 5, 6)),
-            "0d 0000000000000009 0000000000000005 0000000000000006"),
+            new DownlinkMessage.TimeProofDelivery(new FrameBody.TimeProof(9, 5, 6, GRANT)),
+            "0d 0000000000000009 0000000000000005 0000000000000006 01" + GRANT.ciphertextHex()),
         arguments(new DownlinkMessage.Redirect(1), "09 01"));
   }
 
@@ -170,7 +174,7 @@ class TowerMessageTest {
         77,
         80,
         true,
-        new UplinkMessage.RecordVersions(6, 7, 8, -1, 10),
+        new UplinkMessage.RecordVersions(6, 7, 8, -1, 10, 11, 12),
         new UplinkMessage.RadioReport(72.5, List.of(100, 99), Placement.EXPECTED),
         new PlaybackReport(78, List.of(9, 1, 0), 123_456),
         claim);

@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.CommandResult;
-import org.gareplay.server.origin.OriginMessage;
 import org.gareplay.server.runtime.OriginReplica;
 
 /**
@@ -52,7 +51,7 @@ final class SegmentReader {
   /** Waits briefly if the file is being repaired from a peer. */
   private byte[] readSource(SegmentId segment) throws InterruptedException {
     for (int attempt = 0; attempt < REPAIR_ATTEMPT_COUNT; attempt++) {
-      Optional<OriginMessage.StoredSegment> stored =
+      Optional<byte[]> stored =
           replica.queryMatch(
               match -> {
                 if (!match.isSaved(segment)) {
@@ -60,10 +59,10 @@ final class SegmentReader {
                       "segment %d is not stored in rendition %d"
                           .formatted(segment.number(), segment.rendition()));
                 }
-                return Optional.ofNullable(match.readSegment(segment));
+                return Optional.ofNullable(match.readSource(segment));
               });
       if (stored.isPresent()) {
-        return stored.get().joinLayers();
+        return stored.get();
       }
       Thread.sleep(REPAIR_POLL_MS);
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
@@ -243,10 +244,11 @@ public final class EdgeServer implements AutoCloseable {
     }
   }
 
-  private static int authenticatePhone(byte[] message, byte[] ticketSecret) {
+  private int authenticatePhone(byte[] message, byte[] ticketSecret) {
     try {
       return UplinkMessage.parseMessage(message) instanceof UplinkMessage.Status status
-              && status.ticket().isAuthentic(ticketSecret)
+              && feed.getTickets().checkTicket(ticketSecret, status.ticket())
+                  == TicketRegistry.Validity.VALID
           ? status.ticket().phoneId()
           : PhoneServer.NOT_ENROLLED;
     } catch (MalformedMessageException e) {

@@ -2,10 +2,13 @@ package org.gareplay.server.feed;
 
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import org.gareplay.protocol.access.AccessUpdate;
+import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -46,6 +49,8 @@ public final class OriginFeed {
   private long matchId;
   private int position;
   private int clipSequence;
+  private int keyIndex;
+  private volatile TicketRegistry tickets = new TicketRegistry(0);
   private long malformedMessageCount;
 
   /** {@code edgeFactory} is called again if match time steps back, which an edge cannot follow. */
@@ -133,6 +138,7 @@ public final class OriginFeed {
   private void onRecords(long nowUs, int replicaId, OriginMessage.Records message) {
     if (message.matchId() != matchId) {
       matchId = message.matchId();
+      keyIndex = 0;
       position = 0;
       clipSequence = 0;
     }
@@ -142,10 +148,20 @@ public final class OriginFeed {
       return;
     }
     position = Math.max(position, message.position());
+    AccessUpdate access = message.access();
+    if (access != null) {
+      tickets = tickets.applyUpdate(access);
+      edge.onAccessUpdate(clock.toMatchUs(nowUs), access);
+    }
     for (SignedRecord record : message.records()) {
       edge.onRecord(clock.toMatchUs(nowUs), record);
       if (record.getBody() instanceof ClipEntry entry && entry.sequence() == clipSequence + 1) {
         clipSequence++;
+      } else if (record.getBody() instanceof Directory && record.getKeyIndex() > keyIndex) {
+        // The replay that this causes brings the clip entries under the new signing key.
+        keyIndex = record.getKeyIndex();
+        position = 0;
+        clipSequence = 0;
       }
     }
     if (message.position() == 0) {
@@ -197,6 +213,11 @@ public final class OriginFeed {
   /** Returns whether a leader answered recently. */
   public boolean isConnected(long nowUs) {
     return nowUs < connectedUntilUs;
+  }
+
+  /** Returns the tickets of the current match. Any thread may call this. */
+  public TicketRegistry getTickets() {
+    return tickets;
   }
 
   public long getMalformedMessageCount() {

@@ -6,7 +6,8 @@ import org.gareplay.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one log entry changes: a signed record, a clip, both, a segment, or nothing.
+ * What one log entry changes: a signed record, a clip, both, a segment, or nothing; and who may
+ * watch.
  *
  * @param requestId idempotency key: a command's id or a segment's token
  * @param privateKey the new key if {@code record} is a key rotation, otherwise empty
@@ -17,24 +18,39 @@ record Change(
     @Nullable SignedRecord record,
     @Nullable Clip clip,
     byte[] privateKey,
-    @Nullable SavedSegment segment) {
+    @Nullable SavedSegment segment,
+    @Nullable AccessChange access) {
   static final Change NONE = new Change(0, null, null);
 
   Change(long requestId, @Nullable SignedRecord record, @Nullable Clip clip) {
     this(requestId, record, clip, new byte[0], null);
   }
 
+  Change(
+      long requestId,
+      @Nullable SignedRecord record,
+      @Nullable Clip clip,
+      byte[] privateKey,
+      @Nullable SavedSegment segment) {
+    this(requestId, record, clip, privateKey, segment, null);
+  }
+
   Change(long requestId, SavedSegment segment) {
     this(requestId, null, null, new byte[0], segment);
   }
 
-  static Change readFrom(WireReader in) {
+  Change withAccess(@Nullable AccessChange newAccess) {
+    return new Change(requestId, record, clip, privateKey, segment, newAccess);
+  }
+
+  static Change readFrom(WireReader in, int entryVersion) {
     return new Change(
         in.readInt64(),
         in.readBoolean() ? SignedRecord.parseRecord(in.readBlob()) : null,
         in.readBoolean() ? Clip.readFrom(in) : null,
         in.readBlob(),
-        in.readBoolean() ? SavedSegment.readFrom(in) : null);
+        in.readBoolean() ? SavedSegment.readFrom(in, entryVersion) : null,
+        entryVersion >= 3 && in.readBoolean() ? AccessChange.readFrom(in) : null);
   }
 
   void writeTo(WireWriter writer) {
@@ -49,6 +65,10 @@ record Change(
     writer.writeBlob(privateKey).writeBoolean(segment != null);
     if (segment != null) {
       segment.writeTo(writer);
+    }
+    writer.writeBoolean(access != null);
+    if (access != null) {
+      access.writeTo(writer);
     }
   }
 }

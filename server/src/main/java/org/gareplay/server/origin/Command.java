@@ -5,6 +5,7 @@ import java.util.Set;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.StreamFormats;
@@ -39,6 +40,7 @@ public sealed interface Command {
       case 8 -> new RankStreams(in.readList(Directory.MAX_STREAM_COUNT, WireReader::readString));
       case 9 -> new RemoveStream(in.readString());
       case 10 -> new RotateKey(in.readBytes(Ed25519.SECRET_KEY_SIZE));
+      case 30 -> new RevokeTickets(in.readList(RevokeTickets.MAX_COUNT, Revocation::readFrom));
       default -> throw new UnknownTypeException("command", typeCode);
     };
   }
@@ -177,6 +179,17 @@ public sealed interface Command {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(9).writeString(stream);
+    }
+  }
+
+  /** Revokes tickets for the rest of the match. Repeating a revocation has no effect. */
+  record RevokeTickets(List<Revocation> revocations) implements Command {
+    /** Fits in one log entry. */
+    public static final int MAX_COUNT = 2000;
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(30).writeList(revocations, Revocation::writeRevocation);
     }
   }
 

@@ -50,6 +50,7 @@ final class CommandService {
   private final MatchTimeService time;
   private final EntryWriter entries;
   private final ChangePlanner planner;
+  private final AccessPlanner access;
   private final Map<Long, Submission> submissions = new LinkedHashMap<>();
   private final Map<Long, Request> requests = new LinkedHashMap<>();
 
@@ -68,6 +69,7 @@ final class CommandService {
     this.time = time;
     this.entries = entries;
     planner = new ChangePlanner(replica, time, hasPublisher);
+    access = new AccessPlanner(replica, time);
   }
 
   void submitCommand(Command command, Consumer<CommandResult> callback) {
@@ -195,10 +197,14 @@ final class CommandService {
 
   private void executeRequests() {
     if (committingRequestId == 0
-        && planner.isDirectoryOutdated()
+        && (planner.isDirectoryOutdated() || access.needsDirectory())
         && log.findSpaceProblem(false) == null) {
       proposeChange(
-          new Change(drawRequestId(), planner.signDirectory(state.getDirectory().streams()), null));
+          new Change(drawRequestId(), planner.signDirectory(state.getDirectory().streams()), null)
+              .withAccess(access.planFirstKey()));
+    }
+    if (committingRequestId == 0 && access.isReleaseDue() && log.findSpaceProblem(false) == null) {
+      proposeChange(new Change(drawRequestId(), null, null).withAccess(access.planRelease()));
     }
     while (committingRequestId == 0 && !requests.isEmpty()) {
       Map.Entry<Long, Request> request = requests.entrySet().iterator().next();
@@ -229,6 +235,10 @@ final class CommandService {
       storeSegment(requestId, store);
       return null;
     }
+    if (command instanceof Command.RevokeTickets revoke) {
+      proposeChange(new Change(requestId, null, null).withAccess(access.planRevocations(revoke)));
+      return null;
+    }
     Change change = planner.planChange(requestId, command);
     Clip clip = change.clip();
     if (clip != null && clip.equals(state.getCatalogue().findClip(clip.name()))) {
@@ -256,7 +266,13 @@ final class CommandService {
     SegmentSlot slot =
         new SegmentSlot(segment.number(), segment.number() - 1, 0, format.segmentMs());
     SegmentBuilder builder =
-        new SegmentBuilder(segment.streamId(), slot, format, config.generationTargetBytes());
+        new SegmentBuilder(
+            segment.streamId(),
+            slot,
+            format,
+            config.generationTargetBytes(),
+            state.getAccess().getActiveKey(nowMs),
+            context.getRandom());
     try {
       builder.addChunk(command.chunk(), (generation, content) -> {});
     } catch (IllegalArgumentException e) {

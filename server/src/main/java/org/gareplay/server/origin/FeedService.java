@@ -14,6 +14,7 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.ClientTransport.Client;
 import org.gareplay.server.replication.ReplicaContext;
 import org.gareplay.server.replication.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the edges. They subscribe to every replica, so a new leader can push without waiting for
@@ -45,6 +46,7 @@ final class FeedService {
   private final Map<SegmentId, byte[]> segmentCache = new LinkedHashMap<>();
 
   private int cachedBytes;
+  private @Nullable SignedRecord cachedDirectory;
   private int position;
 
   /** The position of an edge that has received all of this leader's messages. */
@@ -95,7 +97,11 @@ final class FeedService {
     clients.sendMessage(
         listSubscribers(EdgeHost.ALL_EDGES),
         new OriginMessage.Records(
-            state.getDirectory().matchId(), pushedPosition, position, records));
+            state.getDirectory().matchId(),
+            pushedPosition,
+            position,
+            records,
+            state.getAccess().findUpdateAfter(pushedPosition)));
     pushedPosition = position;
   }
 
@@ -124,7 +130,13 @@ final class FeedService {
     // page.
     boolean complete = addClipPage(records, sameMatch ? subscription.clipSequence() : 0);
     clients.sendMessage(
-        client, new OriginMessage.Records(matchId, 0, complete ? position : 0, records));
+        client,
+        new OriginMessage.Records(
+            matchId,
+            0,
+            complete ? position : 0,
+            records,
+            state.getAccess().findUpdateAfter(sameMatch ? subscription.position() : 0)));
   }
 
   /**
@@ -171,6 +183,12 @@ final class FeedService {
   }
 
   private void sendSegment(int connectionId, SegmentId segment) {
+    if (cachedDirectory != state.getDirectoryRecord()) {
+      // The directory may have retired the key that signed the cached manifests.
+      cachedDirectory = state.getDirectoryRecord();
+      segmentCache.clear();
+      cachedBytes = 0;
+    }
     byte[] answer = segmentCache.get(segment);
     if (answer == null) {
       OriginMessage.StoredSegment stored = state.readSegment(segment);

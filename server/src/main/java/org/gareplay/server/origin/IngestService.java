@@ -224,6 +224,7 @@ final class IngestService {
     session.client = client;
     session.heardAtUs = context.getNowUs();
     if (message.sequence() != session.nextSequence
+        || !state.getAccess().hasKeys()
         || stream.stopped()
         || !stream.format().equals(message.format())
         || session.waiting.size() + session.replicating.size()
@@ -256,7 +257,9 @@ final class IngestService {
               streamId,
               chooseSlot(session, streamId, message),
               message.format(),
-              config.generationTargetBytes());
+              config.generationTargetBytes(),
+              state.getAccess().getActiveKey(nowMs),
+              context.getRandom());
       session.builder = builder;
     }
     builder.addChunk(

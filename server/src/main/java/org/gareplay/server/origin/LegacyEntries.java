@@ -65,6 +65,7 @@ final class LegacyEntries {
             in.readBoolean(),
             durationMs,
             capturedAtMs,
+            Manifest.Encryption.NONE,
             List.of(
                 new SavedSegment.Rendition(Sha256.readFrom(in), Sha256.readFrom(in), generations)));
     return new MatchEntry(

@@ -15,7 +15,7 @@ record MatchEntry(long timeMs, Change change, List<Deadline> deadlines) {
   static final int MAX_DEADLINE_COUNT = 64;
 
   /** Follows the first eight bytes, where version 1 has a boolean. */
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** The deadline that a leader signed for a live segment. */
   record Deadline(SegmentId segment, long deadlineMs) {
@@ -32,11 +32,12 @@ record MatchEntry(long timeMs, Change change, List<Deadline> deadlines) {
   static MatchEntry parseEntry(byte[] bytes, Signer signer) {
     WireReader in = new WireReader(bytes);
     long timeMs = in.readInt64();
-    if (WireReader.checkRange("entry version", in.readUint8(), 0, VERSION) < VERSION) {
+    int version = WireReader.checkRange("entry version", in.readUint8(), 0, VERSION);
+    if (version < 2) {
       return LegacyEntries.parseEntry(new WireReader(bytes), signer);
     }
     return new MatchEntry(
-        timeMs, Change.readFrom(in), in.readList(MAX_DEADLINE_COUNT, Deadline::readFrom));
+        timeMs, Change.readFrom(in, version), in.readList(MAX_DEADLINE_COUNT, Deadline::readFrom));
   }
 
   byte[] toBytes() {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
@@ -28,6 +29,7 @@ public final class MatchState {
   private final ReplicatedLog log;
   private final Signer signer;
   private final Catalogue catalogue = new Catalogue();
+  private final AccessState access = new AccessState();
   private final Map<Integer, SegmentIndex> indexesByStreamId = new HashMap<>();
 
   /** Live streams and published uploads. Other uploads never leave the origin. */
@@ -62,6 +64,7 @@ public final class MatchState {
         signer.addKey(record, change.privateKey());
       }
     }
+    access.applyEntry(logIndex, entry, getDirectory().matchId());
     if (change.clip() != null) {
       applyClip(change.clip());
     }
@@ -75,6 +78,10 @@ public final class MatchState {
     if (directoryRecord == null) {
       signer.startMatch(record);
       log.setDataSetId(directory.matchId());
+    }
+    if (directoryRecord != null && record.getKeyIndex() > directoryRecord.getKeyIndex()) {
+      signer.retireKeysBefore(record.getKeyIndex());
+      signedManifests.clear();
     }
     directoryRecord = record;
     directory.streams().forEach(entry -> publicStreamIds.add(entry.streamId()));
@@ -156,6 +163,10 @@ public final class MatchState {
     return catalogue;
   }
 
+  public AccessState getAccess() {
+    return access;
+  }
+
   public int getKeyIndex() {
     return signer.getRotations().size();
   }
@@ -233,6 +244,17 @@ public final class MatchState {
             .toList());
   }
 
+  /** Reads the bytes that the camera produced, or returns null like {@link #readSegment}. */
+  public byte @Nullable [] readSource(SegmentId segment) {
+    OriginMessage.StoredSegment stored = readSegment(segment);
+    if (stored == null) {
+      return null;
+    }
+    Manifest manifest = (Manifest) stored.manifest().getBody();
+    return RlncContentEngine.joinContents(
+        manifest, access.getKey(manifest.encryption().keyEpoch()), stored.contents());
+  }
+
   @Nullable SignedRecord getDirectoryRecord() {
     return directoryRecord;
   }
@@ -259,7 +281,7 @@ public final class MatchState {
   }
 
   SignedRecord readRecord(int logIndex) {
-    return Objects.requireNonNull(readEntry(logIndex).change().record());
+    return signer.renewRecord(Objects.requireNonNull(readEntry(logIndex).change().record()));
   }
 
   private MatchEntry readEntry(int logIndex) {

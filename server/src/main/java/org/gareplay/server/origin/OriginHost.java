@@ -11,6 +11,9 @@ public interface OriginHost extends PeerTransport {
   /** Asks for {@code Disk.completeSync}, then {@link Origin#onDiskSynced}. One runs at a time. */
   void requestDiskSync();
 
+  /** Returns 32 bytes from a secure generator, from which a new match derives its content keys. */
+  byte[] drawSecret();
+
   /** Returns the wall-clock time minus the monotonic time that the driver passes as nowUs. */
   default long getWallClockOffsetUs() {
     return 0;

@@ -1,13 +1,11 @@
 package org.gareplay.server.origin;
 
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
-import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.access.AccessUpdate;
 import org.gareplay.protocol.record.GenerationAnnouncement;
-import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
@@ -17,11 +15,12 @@ import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A message between an origin replica and a publisher or an edge: version, type code, fields. */
 @SuppressWarnings("ArrayRecordComponent") // Buffers are passed without copying and never compared.
 public sealed interface OriginMessage {
-  int VERSION = 2;
+  int VERSION = 3;
 
   /** A publisher has at most this many segments on their way to the log. */
   int MAX_WINDOW_SEGMENT_COUNT = 32;
@@ -76,7 +75,8 @@ public sealed interface OriginMessage {
               in.readInt64(),
               in.readInt32(),
               in.readInt32(),
-              in.readList(0xffff, element -> readRecord(element, RecordBody.class)));
+              in.readList(0xffff, element -> readRecord(element, RecordBody.class)),
+              in.readBoolean() ? AccessUpdate.readFrom(in) : null);
       case 8 -> new Generation(readRecord(in, GenerationAnnouncement.class), in.readBlob());
       case 9 -> new Fetch(SegmentId.readFrom(in));
       case 10 ->
@@ -266,12 +266,21 @@ public sealed interface OriginMessage {
    * Brings an edge that has reached {@code requiredPosition} to {@code position}. A position is a
    * log index. Both are 0 in a replay that continues on a further page.
    */
-  record Records(long matchId, int requiredPosition, int position, List<SignedRecord> records)
+  record Records(
+      long matchId,
+      int requiredPosition,
+      int position,
+      List<SignedRecord> records,
+      @Nullable AccessUpdate access)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(7).writeInt64(matchId).writeInt32(requiredPosition).writeInt32(position);
       writer.writeList(records, (out, record) -> out.writeBlob(record.getBytes()));
+      writer.writeBoolean(access != null);
+      if (access != null) {
+        access.writeTo(writer);
+      }
     }
   }
 
@@ -316,17 +325,6 @@ public sealed interface OriginMessage {
           .writeInt8(10)
           .writeBlob(manifest.getBytes())
           .writeList(contents, WireWriter::writeBlob);
-    }
-
-    /** Returns the bytes that the camera produced. */
-    public byte[] joinLayers() {
-      ByteArrayOutputStream keyLayer = new ByteArrayOutputStream();
-      ByteArrayOutputStream dependentLayer = new ByteArrayOutputStream();
-      for (GenerationInfo generation : ((Manifest) manifest.getBody()).generations()) {
-        (generation.keyLayer() ? keyLayer : dependentLayer)
-            .writeBytes(contents.get(generation.index()));
-      }
-      return Layers.joinLayers(keyLayer.toByteArray(), dependentLayer.toByteArray());
     }
   }
 }

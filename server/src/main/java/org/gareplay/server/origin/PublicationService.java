@@ -64,6 +64,10 @@ final class PublicationService {
     if (change.record() != null) {
       host.onPublished(change.record());
     }
+    if (change.access() != null) {
+      // The next push, at the latest that of a timeline, carries it.
+      feed.onEntryApplied(logIndex);
+    }
     if (change.record() != null || (change.segment() != null && change.segment().live())) {
       feed.onEntryApplied(logIndex);
       if (log.isLeader()) {
@@ -141,6 +145,10 @@ final class PublicationService {
                 entry.streamId(), slot.number(), latest.last(), slot.epochMs(), slot.segmentMs()));
       }
     }
-    return new Timeline(timelineMs, state.getDirectory().playoutDelayMs(), streams);
+    return new Timeline(
+        timelineMs,
+        state.getDirectory().playoutDelayMs(),
+        streams,
+        state.getAccess().getReleasedEpoch());
   }
 }

@@ -27,6 +27,7 @@ record SavedSegment(
     boolean last,
     int durationMs,
     long capturedAtMs,
+    Manifest.Encryption encryption,
     List<Rendition> renditions) {
   /** The hashes and generations of one rendition. */
   record Rendition(Sha256 sha256, Sha256 keySha256, List<GenerationInfo> generations) {}
@@ -47,7 +48,7 @@ record SavedSegment(
         last,
         rendition.sha256,
         rendition.keySha256,
-        new Manifest.Relayed(0, rendition.sha256, rendition.keySha256),
+        encryption,
         rendition.generations);
   }
 
@@ -59,7 +60,7 @@ record SavedSegment(
         .sum();
   }
 
-  static SavedSegment readFrom(WireReader in) {
+  static SavedSegment readFrom(WireReader in, int entryVersion) {
     SegmentId id = SegmentId.readFrom(in);
     StreamFormat format = StreamFormats.readFormat(in);
     List<Rendition> renditions = new ArrayList<>();
@@ -80,6 +81,7 @@ record SavedSegment(
         in.readBoolean(),
         in.readUint16(),
         in.readInt64(),
+        entryVersion < 3 ? Manifest.Encryption.NONE : Manifest.Encryption.readFrom(in),
         renditions);
   }
 
@@ -91,6 +93,6 @@ record SavedSegment(
     }
     out.writeInt32(slot.previousNumber()).writeInt64(slot.epochMs());
     out.writeBoolean(live).writeBoolean(keyFrame).writeBoolean(last);
-    out.writeInt16(durationMs).writeInt64(capturedAtMs);
+    encryption.writeTo(out.writeInt16(durationMs).writeInt64(capturedAtMs));
   }
 }

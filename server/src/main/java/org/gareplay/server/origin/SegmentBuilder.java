@@ -5,18 +5,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.access.ContentKey;
+import org.gareplay.protocol.access.SegmentCipher;
 import org.gareplay.protocol.record.GenerationCutter;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.ReplicatedLog;
 
-/** Turns the chunks of one segment into the generations and hashes of each rendition. */
+/** Turns the chunks of one segment into encrypted generations and hashes of the plaintext. */
 final class SegmentBuilder {
   /** Limit on all renditions of a segment together, which share one blob. */
   static final int MAX_TOTAL_BYTES = 16 << 20;
@@ -27,19 +31,21 @@ final class SegmentBuilder {
   private static final class RenditionBuilder {
     final SegmentId id;
     final GenerationCutter cutter;
+    final SegmentCipher cipher;
     final List<GenerationInfo> generations = new ArrayList<>();
     final List<byte[]> contents = new ArrayList<>();
     final MessageDigest sourceDigest = Sha256.createDigest();
     final MessageDigest keyDigest = Sha256.createDigest();
 
-    RenditionBuilder(SegmentId id, int generationTargetBytes) {
+    RenditionBuilder(SegmentId id, int generationTargetBytes, SegmentCipher cipher) {
+      this.cipher = cipher;
       this.id = id;
       cutter = new GenerationCutter(generationTargetBytes);
     }
 
     void addChunk(LayerChunk chunk, BiConsumer<GenerationInfo, byte[]> listener) {
       byte[] source = Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes());
-      for (GenerationCutter.Generation generation : cutter.addChunk(chunk)) {
+      for (GenerationCutter.Generation generation : cutter.addChunk(cipher.encryptChunk(chunk))) {
         GenerationInfo info =
             GenerationInfo.describeContent(
                 id, generations.size(), generation.keyLayer(), generation.content());
@@ -78,20 +84,29 @@ final class SegmentBuilder {
   private final int streamId;
   private final SegmentSlot slot;
   private final StreamFormat format;
+  private final Manifest.Encryption encryption;
   private final List<RenditionBuilder> renditions = new ArrayList<>();
   private boolean keyFrame;
   private int chunkCount;
   private int byteCount;
   private int durationMs;
 
-  SegmentBuilder(int streamId, SegmentSlot slot, StreamFormat format, int generationTargetBytes) {
+  SegmentBuilder(
+      int streamId,
+      SegmentSlot slot,
+      StreamFormat format,
+      int generationTargetBytes,
+      ContentKey key,
+      RandomGenerator random) {
+    encryption = new Manifest.Encryption(key.epoch(), random.nextLong() >> 16);
     this.streamId = streamId;
     this.slot = slot;
     this.format = format;
     for (int index = 0; index < format.getRenditionCount(); index++) {
+      SegmentId id = new SegmentId(streamId, slot.number(), index);
       renditions.add(
           new RenditionBuilder(
-              new SegmentId(streamId, slot.number(), index), generationTargetBytes));
+              id, generationTargetBytes, new SegmentCipher(key, id, encryption.nonce())));
     }
   }
 
@@ -147,6 +162,7 @@ final class SegmentBuilder {
             last,
             durationMs,
             capturedAtMs,
+            encryption,
             descriptions),
         contents,
         byteCount);

@@ -25,18 +25,38 @@ final class Signer {
   /** 0 until the first directory is applied. */
   private long matchId;
 
+  private int oldestIndex;
+
   Signer(byte[] firstKey) {
     privateKeys.add(firstKey);
   }
 
-  /** Signs with the key that was in use at {@code signedAtMs}, so the result is reproducible. */
+  /**
+   * Signs with the key of {@code signedAtMs} unless that is retired. Every replica does the same.
+   */
   SignedRecord signRecord(RecordBody body, long signedAtMs) {
-    int keyIndex = 0;
+    return signWithKey(body, signedAtMs, getKeyIndex(signedAtMs));
+  }
+
+  int getKeyIndex(long signedAtMs) {
+    int keyIndex = oldestIndex;
     while (keyIndex < rotations.size()
         && rotations.get(keyIndex).getSignedAtMs() + ACTIVATION_DELAY_MS <= signedAtMs) {
       keyIndex++;
     }
-    return signWithKey(body, signedAtMs, keyIndex);
+    return keyIndex;
+  }
+
+  /** Returns a stored record under a key that phones still accept. */
+  SignedRecord renewRecord(SignedRecord record) {
+    return record.getKeyIndex() >= oldestIndex
+        ? record
+        : signRecord(record.getBody(), record.getSignedAtMs());
+  }
+
+  /** Stops using the keys before {@code keyIndex}, also for records with an earlier date. */
+  void retireKeysBefore(int keyIndex) {
+    oldestIndex = Math.max(oldestIndex, keyIndex);
   }
 
   SignedRecord signWithKey(RecordBody body, long signedAtMs, int keyIndex) {
@@ -65,7 +85,7 @@ final class Signer {
   }
 
   void startMatch(SignedRecord firstDirectory) {
-    checkFirstKey(firstDirectory::isSignedBy);
+    checkFirstKey(key -> firstDirectory.isSignedBy(firstDirectory.getMatchId(), key));
     matchId = firstDirectory.getMatchId();
   }
 

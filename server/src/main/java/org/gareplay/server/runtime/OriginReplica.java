@@ -188,6 +188,13 @@ public final class OriginReplica implements AutoCloseable {
 
   private final class Host implements OriginHost {
     @Override
+    public byte[] drawSecret() {
+      byte[] secret = new byte[32];
+      new SecureRandom().nextBytes(secret);
+      return secret;
+    }
+
+    @Override
     public void sendToReplica(int replicaId, byte[] message) {
       sendToPeer(dataLinks.get(replicaId), message);
     }

@@ -157,7 +157,7 @@ class EdgeServerTest {
             0,
             100,
             true,
-            new UplinkMessage.RecordVersions(0, 0, 0, 0, 0),
+            new UplinkMessage.RecordVersions(0, 0, 0, 0, 0, 0, 0),
             new UplinkMessage.RadioReport(0, List.of(), Placement.EXPECTED),
             PlaybackReport.NONE,
             null)

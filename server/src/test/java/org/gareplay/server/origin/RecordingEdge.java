@@ -7,6 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.gareplay.protocol.access.AccessUpdate;
+import org.gareplay.protocol.access.KeyRing;
+import org.gareplay.protocol.access.TicketRegistry;
+import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
@@ -34,9 +38,21 @@ final class RecordingEdge implements EdgeNode {
   int lastKeyIndex;
   int rejectedRecordCount;
 
-  private final KeyChain keyChain =
+  final KeyRing contentKeys = new KeyRing();
+  TicketRegistry tickets = new TicketRegistry(0);
+  private KeyChain keyChain =
       new KeyChain(
-          SignedRecord.derivePublicKey(VirtualCluster.SIGNING_KEY), SignedRecord::isSignedBy);
+          SignedRecord.derivePublicKey(VirtualCluster.SIGNING_KEY), 0, SignedRecord::isSignedBy);
+
+  @Override
+  public void onAccessUpdate(long nowUs, AccessUpdate update) {
+    if (update.matchId() != keyChain.getMatchId()) {
+      keyChain = keyChain.createChainFor(update.matchId());
+      contentKeys.clear();
+    }
+    contentKeys.addKey(update.key());
+    tickets = tickets.applyUpdate(update);
+  }
 
   @Override
   public void onGeneration(long nowUs, SignedRecord announcement, byte[] content) {
@@ -73,7 +89,9 @@ final class RecordingEdge implements EdgeNode {
             .allMatch(generation -> generation.matchesContent(contents.get(generation.index())))) {
       fetchedHashes.put(
           body.segment(),
-          Sha256.hashBytes(new OriginMessage.StoredSegment(manifest, contents).joinLayers()));
+          Sha256.hashBytes(
+              RlncContentEngine.joinContents(
+                  body, contentKeys.deriveKey(body.encryption().keyEpoch()), contents)));
     }
   }
 

@@ -136,6 +136,11 @@ final class VirtualCluster implements AutoCloseable {
     }
 
     @Override
+    public byte[] drawSecret() {
+      return new byte[32];
+    }
+
+    @Override
     public void requestDiskSync() {
       scheduleCall(
           nowUs + fsyncUs,
@@ -439,10 +444,9 @@ final class VirtualCluster implements AutoCloseable {
     for (int id = 0; id < replicaCount; id++) {
       assertThat(getOrigin(id).getStatus().malformedMessageCount()).isZero();
       for (Manifest manifest : published.values()) {
-        OriginMessage.StoredSegment segment =
-            getOrigin(id).getMatch().readSegment(manifest.segment());
+        byte[] segment = getOrigin(id).getMatch().readSource(manifest.segment());
         assertThat(segment).as("%s on replica %d", manifest.segment(), id).isNotNull();
-        assertThat(Sha256.hashBytes(segment.joinLayers())).isEqualTo(manifest.sha256());
+        assertThat(Sha256.hashBytes(segment)).isEqualTo(manifest.sha256());
       }
     }
   }

@@ -18,6 +18,7 @@ import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.KeyChain;
 import org.gareplay.protocol.record.KeyRotation;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
@@ -210,20 +211,32 @@ public final class ContentCatalogue {
       return addManifest(manifest, record);
     }
     if (body instanceof Timeline) {
-      return record.getMatchId() == directory.matchId() && timelines.addTimeline(record);
+      return timelines.addTimeline(record);
     }
-    if (body instanceof Directory update && update.version() > directory.version()) {
+    rotations.removeIf(rotation -> record.namesOtherMatch(rotation.getMatchId()));
+    if (body instanceof Directory update
+        && (update.matchId() != directory.matchId() || update.version() > directory.version())) {
       if (update.matchId() != directory.matchId()) {
+        timelines.startMatch();
         clipsBySequence.clear();
         clipsByName.clear();
         publishedNamesByStreamId.clear();
       }
       directory = update;
       directoryRecord = record;
+      manifests.removeSignedBefore(record.getKeyIndex());
       return true;
     }
-    if (body instanceof ClipEntry clip
-        && clipsBySequence.putIfAbsent(clip.sequence(), record) == null) {
+    if (body instanceof ClipEntry clip && clipsBySequence.containsKey(clip.sequence())) {
+      // After a key rotation, the origin repeats the entries under the new key.
+      clipsBySequence.put(clip.sequence(), record);
+      clipsByName.computeIfPresent(
+          RecordKey.forClipName(clip.name()),
+          (name, held) -> held.getBody().equals(clip) ? record : held);
+      return false;
+    }
+    if (body instanceof ClipEntry clip) {
+      clipsBySequence.put(clip.sequence(), record);
       clipsByName.put(RecordKey.forClipName(clip.name()), record);
       Set<String> publishedNames =
           publishedNamesByStreamId.computeIfAbsent(clip.streamId(), id -> new HashSet<>());
@@ -244,6 +257,10 @@ public final class ContentCatalogue {
       latestNumbers.merge(manifest.segment().streamId(), manifest.segment().number(), Math::max);
     }
     return manifests.addManifest(manifest, record);
+  }
+
+  public KeyChain.Fingerprint getSigningKeys() {
+    return KeyChain.Fingerprint.hashRotations(rotations);
   }
 
   /** Returns a cached record. */

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
@@ -29,12 +30,24 @@ final class ManifestIndex {
     manifests.put(manifest.segment(), manifest);
     durationMs += manifest.durationMs();
     while (durationMs > CAPACITY_MS) {
-      Manifest oldest = (Manifest) records.values().iterator().next().getBody();
-      records.remove(oldest.segment());
-      manifests.remove(oldest.segment());
-      durationMs -= oldest.durationMs();
+      removeManifest(records.values().iterator().next());
     }
     return true;
+  }
+
+  /** Removes what phones will refuse after a rotation. The origin signs it again on request. */
+  void removeSignedBefore(int keyIndex) {
+    records.values().stream()
+        .filter(record -> record.getKeyIndex() < keyIndex)
+        .collect(Collectors.toList())
+        .forEach(this::removeManifest);
+  }
+
+  private void removeManifest(SignedRecord record) {
+    Manifest manifest = (Manifest) record.getBody();
+    records.remove(manifest.segment());
+    manifests.remove(manifest.segment());
+    durationMs -= manifest.durationMs();
   }
 
   @Nullable SignedRecord findRecord(SegmentId segment) {

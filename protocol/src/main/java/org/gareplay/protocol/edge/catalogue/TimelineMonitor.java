@@ -20,12 +20,16 @@ public final class TimelineMonitor {
   private Timeline timeline = Timeline.EMPTY;
   private long resumedAtMs;
 
+  /** Makes the next timeline the newest, whatever its time. */
+  void startMatch() {
+    record = null;
+  }
+
   /** Adds a timeline of the current match, and returns whether it is the newest. */
   boolean addTimeline(SignedRecord update) {
     long timeMs = update.getSignedAtMs();
-    if (record != null
-        && record.getMatchId() == update.getMatchId()
-        && timeMs <= timeline.timeMs()) {
+    if (record != null && timeMs <= timeline.timeMs()) {
+
       return false;
     }
     resumedAtMs = timeMs - timeline.timeMs() > STALE_AFTER_MS ? timeMs : resumedAtMs;

@@ -3,13 +3,17 @@ package org.gareplay.protocol.edge.node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.bouncycastle.util.encoders.Hex;
+import org.gareplay.protocol.access.AccessUpdate;
+import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.access.KeyService;
 import org.gareplay.protocol.edge.admission.ChecksumService;
 import org.gareplay.protocol.edge.admission.DirectDownloads;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
@@ -21,7 +25,6 @@ import org.gareplay.protocol.edge.session.PlaybackLedger;
 import org.gareplay.protocol.edge.session.RecordService;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.radio.Frame;
-import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
@@ -32,7 +35,6 @@ import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.tower.UplinkMessage;
-import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.Counters;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +55,7 @@ public final class Edge implements EdgeNode {
   private static final int MESSAGES_PER_SECOND = 200;
 
   private final int edgeId;
-  private final byte[] ticketSecret;
+  private final KeyService keys;
   private final Downlink downlink;
   private final DownloaderBudget downloaders;
   private final Counters counters;
@@ -73,8 +75,9 @@ public final class Edge implements EdgeNode {
 
   public Edge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
     edgeId = config.edgeId();
-    ticketSecret = Hex.decode(config.ticketSecretHex());
+    byte[] ticketSecret = Hex.decode(config.ticketSecretHex());
     catalogue = new ContentCatalogue(host, engine);
+    keys = new KeyService(ticketSecret, catalogue::getSigningKeys);
     counters = new Counters();
     downlink = new Downlink(host, counters);
     downloaders = new DownloaderBudget();
@@ -157,9 +160,7 @@ public final class Edge implements EdgeNode {
     if (session == null
         || !session.status.ticket().equals(status.ticket())
         || session.status.block() != status.block()) {
-      if (!status.ticket().isAuthentic(ticketSecret) || !sector.containsBlock(status.block())) {
-        counters.increment("tickets_rejected");
-        downlink.sendMessage(connectionId, new DownlinkMessage.TicketRejected(Frame.VERSION));
+      if (!keys.canCheckTicket(status.ticket()) || !admitTicket(connectionId, status)) {
         return;
       }
       if (session != null && session.phoneId != status.ticket().phoneId()) {
@@ -176,6 +177,16 @@ public final class Edge implements EdgeNode {
     session.status = status;
     session.heardAtUs = nowUs;
     sendTimeReply(nowUs, connectionId, status.sentAtUs());
+    DownlinkMessage.KeyDelivery key =
+        keys.createDelivery(
+            session.phoneId,
+            status.ticket().block(),
+            status.versions().matchId(),
+            status.versions().keyEpoch());
+    if (key != null) {
+      counters.increment("keys_granted");
+      downlink.sendMessage(connectionId, key);
+    }
     List<SignedRecord> updates = records.listUpdates(nowUs, status);
     if (takeAllowance(nowUs, session, updates.size())) {
       for (SignedRecord record : updates) {
@@ -183,6 +194,30 @@ public final class Edge implements EdgeNode {
       }
     }
     sector.getCluster(session).onStatus(nowUs, session);
+  }
+
+  /** Returns whether the phone may enrol here, and tells it if not. */
+  private boolean admitTicket(int connectionId, UplinkMessage.Status status) {
+    TicketRegistry.Validity validity = keys.checkTicket(status.ticket());
+    if (validity == TicketRegistry.Validity.VALID && sector.containsBlock(status.block())) {
+      return true;
+    }
+    counters.increment("tickets_rejected");
+    downlink.sendMessage(
+        connectionId,
+        new DownlinkMessage.TicketRejected(
+            Frame.VERSION, validity == TicketRegistry.Validity.REVOKED));
+    return false;
+  }
+
+  @Override
+  public void onAccessUpdate(long nowUs, AccessUpdate update) {
+    IntPredicate isAffected = keys.applyUpdate(update);
+    for (Session session : sector.listSessions()) {
+      if (isAffected.test(session.phoneId) && !admitTicket(session.connectionId, session.status)) {
+        sector.removeSession(nowUs, session, false);
+      }
+    }
   }
 
   private void onSessionMessage(long nowUs, Session session, UplinkMessage message) {
@@ -210,7 +245,9 @@ public final class Edge implements EdgeNode {
       cluster.scheduler.onSymbolRequest(nowUs, session, request.segment());
       directDownloads.serveRequest(nowUs, session, cluster.scheduler.isSupplied(session), request);
     } else if (message instanceof UplinkMessage.TimeProofRequest request) {
-      sendTimeProof(nowUs, session, request);
+      downlink.sendMessage(
+          session.connectionId,
+          new DownlinkMessage.TimeProofDelivery(keys.createProof(nowUs, request)));
     } else if (message instanceof UplinkMessage.ChecksumRequest request) {
       checksums.serveRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.StripeRequest request
@@ -222,16 +259,6 @@ public final class Edge implements EdgeNode {
       sector.onLeave(
           nowUs, session, leave, catalogue.getTimelines().getState(nowUs) == FeedState.STALE);
     }
-  }
-
-  private void sendTimeProof(long nowUs, Session relay, UplinkMessage.TimeProofRequest request) {
-    long mac =
-        Ticket.issueTicket(ticketSecret, request.phoneId(), request.ticketBlock())
-            .computeTimeMac(request.nonce(), nowUs);
-    downlink.sendMessage(
-        relay.connectionId,
-        new DownlinkMessage.TimeProofDelivery(
-            new FrameBody.TimeProof(request.nonce(), nowUs, mac)));
   }
 
   @Override

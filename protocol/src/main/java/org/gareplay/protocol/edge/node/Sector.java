@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -93,6 +94,10 @@ final class Sector {
 
   Cluster getCluster(Session session) {
     return Objects.requireNonNull(clusters.get(session.status.block()));
+  }
+
+  List<Session> listSessions() {
+    return new ArrayList<>(sessionsByConnectionId.values());
   }
 
   @Nullable Session findSession(int connectionId) {
@@ -214,7 +219,7 @@ final class Sector {
 
   /** Expires silent sessions, and reviews the demand. */
   void reviewSessions(long nowUs) {
-    for (Session session : new ArrayList<>(sessionsByConnectionId.values())) {
+    for (Session session : listSessions()) {
       if (nowUs - session.heardAtUs > SESSION_TIMEOUT_US) {
         removeSession(nowUs, session, false);
       }

@@ -51,9 +51,11 @@ public final class RecordService {
 
   /** Returns the records that a phone with {@code status} lacks, in the order to verify them. */
   public List<SignedRecord> listUpdates(long nowUs, UplinkMessage.Status status) {
-    List<SignedRecord> updates = catalogue.listUpdates(status.versions());
-    updates.addAll(listLiveManifests(status, status.versions().latestSegment(), nowUs / 1000));
-    long heldUntilMs = status.versions().timelineMs() + getPlayoutDelayMs() / 2;
+    UplinkMessage.RecordVersions versions =
+        status.versions().selectMatch(catalogue.getDirectory().matchId());
+    List<SignedRecord> updates = catalogue.listUpdates(versions);
+    updates.addAll(listLiveManifests(status, versions.latestSegment(), nowUs / 1000));
+    long heldUntilMs = versions.timelineMs() + getPlayoutDelayMs() / 2;
     SignedRecord timeline = catalogue.findRecord(RecordKey.forTimelineAfter(heldUntilMs));
     if (timeline != null) {
       updates.add(timeline);

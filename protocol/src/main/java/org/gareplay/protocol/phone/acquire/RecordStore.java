@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.bouncycastle.util.encoders.Hex;
+import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.access.ContentKeys;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.phone.store.ClipCatalogue;
@@ -19,6 +21,7 @@ import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.KeyChain;
+import org.gareplay.protocol.record.KeyRotation;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.RecordKey;
@@ -27,6 +30,7 @@ import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,9 @@ public final class RecordStore {
 
   private static final long LOOKUP_INTERVAL_US = 100_000;
 
+  /** Rejected records suggest another match once two timelines of this one have been missed. */
+  private static final long MATCH_SILENCE_US = 2_000_000;
+
   private final PhoneListener listener;
   private final LocalTimer timer;
   private final ProtocolClock clock;
@@ -48,9 +55,16 @@ public final class RecordStore {
   private final SegmentCache cache;
   private final RecordRequests requests;
   private final SymbolReceiver receiver;
-  private final KeyChain keys;
+  private final Ticket ticket;
+  private final ContentKeys contentKeys;
   private final ClipCatalogue catalogue = new ClipCatalogue();
   private final Map<Integer, SignedRecord> latestManifests = new HashMap<>();
+  private KeyChain keys;
+
+  /** Whether a grant has named the match. From then on, only an edge can name another. */
+  private boolean matchConfirmed;
+
+  private long acceptedAtUs = Times.NEVER_US;
   private @Nullable SignedRecord directoryRecord;
   private Directory directory = Directory.EMPTY;
   private @Nullable SignedRecord timelineRecord;
@@ -68,7 +82,8 @@ public final class RecordStore {
       Counters counters,
       SegmentCache cache,
       RecordRequests requests,
-      SymbolReceiver receiver) {
+      SymbolReceiver receiver,
+      ContentKeys contentKeys) {
     this.listener = listener;
     this.timer = timer;
     this.clock = clock;
@@ -77,7 +92,9 @@ public final class RecordStore {
     this.cache = cache;
     this.requests = requests;
     this.receiver = receiver;
-    keys = new KeyChain(Hex.decode(config.originPublicKeyHex()), engine);
+    this.contentKeys = contentKeys;
+    ticket = config.ticket();
+    keys = new KeyChain(Hex.decode(config.originPublicKeyHex()), 0, engine);
   }
 
   public Directory getDirectory() {
@@ -109,15 +126,69 @@ public final class RecordStore {
   public UplinkMessage.RecordVersions getVersions(int streamId) {
     Manifest latest = findLatestManifest(streamId);
     return new UplinkMessage.RecordVersions(
-        keys.getRotations().size(),
-        directory.version(),
-        catalogue.getSequence(),
+        keys.getSettledCount(),
+        getDirectoryVersion(),
+        hasCurrentMatch() ? catalogue.getSequence() : 0,
         latest == null ? -1 : latest.segment().number(),
-        getTimeline().timeMs());
+        getTimelineMs(),
+        keys.getMatchId(),
+        contentKeys.getEpoch(keys.getMatchId()));
+  }
+
+  private boolean hasCurrentMatch() {
+    return directory.matchId() == keys.getMatchId();
+  }
+
+  /** Returns -1 if the directory must be replaced, whatever the version of its successor. */
+  private long getDirectoryVersion() {
+    return hasCurrentMatch() && isValid(directoryRecord) ? directory.version() : -1;
+  }
+
+  private long getTimelineMs() {
+    return hasCurrentMatch() && isValid(timelineRecord) ? getTimeline().timeMs() : 0;
+  }
+
+  private boolean isValid(@Nullable SignedRecord record) {
+    return record != null && !keys.isRevoked(record);
+  }
+
+  /** Applies a grant, and returns false if it is not the answer to {@code nonce}. */
+  public boolean acceptGrant(KeyGrant.Sealed sealed, long nonce) {
+    KeyGrant grant = sealed.openGrant(ticket, nonce);
+    if (grant == null) {
+      return false;
+    }
+    if (grant.matchId() != keys.getMatchId()) {
+      keys = keys.createChainFor(grant.matchId());
+    }
+    matchConfirmed = true;
+    contentKeys.addGrant(grant);
+    if (keys.confirmRotations(grant.signingKeys())) {
+      directoryRecord = null;
+      timelineRecord = null;
+      clock.reset();
+    }
+    return true;
+  }
+
+  /** Moves to the match of {@code record}, unless the radio alone contradicts what is known. */
+  private void selectMatch(SignedRecord record, boolean fromEdge) {
+    boolean newer =
+        record.getBody() instanceof Directory update
+            ? update.version() > directory.version()
+            : directoryRecord == null;
+    KeyChain candidate = keys.createChainFor(record.getMatchId());
+    if ((fromEdge || (newer && !matchConfirmed))
+        && record.getKeyIndex() == 0
+        && canVerify(fromEdge)
+        && candidate.acceptRecord(record)) {
+      keys = keys.createChainFor(record.getMatchId());
+      contentKeys.selectMatch(record.getMatchId());
+    }
   }
 
   public FrameBody.Beacon createBeacon(boolean idle) {
-    return new FrameBody.Beacon(idle, directory.version(), catalogue.getSequence());
+    return new FrameBody.Beacon(idle, getDirectoryVersion(), catalogue.getSequence());
   }
 
   /**
@@ -126,9 +197,9 @@ public final class RecordStore {
    */
   public void onBeacon(FrameBody.Beacon beacon) {
 
-    if (beacon.directoryVersion() > directory.version()) {
+    if (beacon.directoryVersion() > getDirectoryVersion()) {
       requests.requestRecord(
-          new RecordKey(RecordKey.Kind.DIRECTORY, directory.version()),
+          new RecordKey(RecordKey.Kind.DIRECTORY, getDirectoryVersion()),
           RecordRequests.Route.RADIO_ONLY);
     } else if (beacon.clipSequence() > catalogue.getSequence()) {
       int sequence =
@@ -158,20 +229,24 @@ public final class RecordStore {
   /** Applies {@code record} and returns true if it is new and the origin signed it. */
   public boolean acceptRecord(SignedRecord record, boolean fromEdge) {
     RecordBody body = record.getBody();
-    if (directoryRecord == null && !fromEdge) {
+    if (record.namesOtherMatch(keys.getMatchId())) {
+      selectMatch(record, fromEdge);
+    }
+    if (getDirectoryVersion() < 0 && !fromEdge) {
       // Version 0 keeps this request apart from the slow, periodic one for any version.
       requests.requestRecord(
           new RecordKey(RecordKey.Kind.DIRECTORY, 0), RecordRequests.Route.RADIO_ONLY);
     }
-    if (!isNew(record, fromEdge) || !verifyRecord(record, fromEdge)) {
+    boolean foreign = record.namesOtherMatch(keys.getMatchId());
+    if (!(foreign || isNew(record, fromEdge)) || !verifyRecord(record, fromEdge)) {
       return false;
     }
-    if (body instanceof Directory
-        && directoryRecord != null
-        && record.getMatchId() != directory.matchId()) {
+    acceptedAtUs = timer.getNowUs();
+    contentKeys.onRecord(record);
+    if (body instanceof Directory && directory.matchId() != 0 && !hasCurrentMatch()) {
       clock.reset();
     }
-    if (body instanceof Directory || record.getMatchId() == directory.matchId()) {
+    if (body instanceof Directory || hasCurrentMatch()) {
       clock.addSignedTime(timer.getNowUs(), record.getSignedAtMs(), body instanceof Timeline);
     }
     if (body instanceof GenerationAnnouncement announcement) {
@@ -222,41 +297,55 @@ public final class RecordStore {
           && findManifest(announcement.generation().segment()) == null;
     }
     if (body instanceof Manifest manifest) {
-      return findManifest(manifest.segment()) == null;
+      return !isValid(findManifest(manifest.segment()));
     }
     if (body instanceof Timeline timeline) {
-      return record.getMatchId() == directory.matchId()
-          && timeline.timeMs() > getTimeline().timeMs();
+      return hasCurrentMatch() && timeline.timeMs() > getTimelineMs();
     }
     if (body instanceof Directory update) {
-      return update.version() > directory.version();
+      return update.version() > getDirectoryVersion();
     }
     if (body instanceof ClipEntry clip) {
       return clip.matchId() == directory.matchId()
           && catalogue.isNew(
               clip, fromEdge && requests.isPending(RecordKey.forClipName(clip.name())));
     }
-    return record.getKeyIndex() >= keys.getRotations().size();
+    return record.getKeyIndex() >= keys.getSettledCount();
   }
 
   private boolean verifyRecord(SignedRecord record, boolean fromEdge) {
     int rotationCount = keys.getRotations().size();
-    if (record.getKeyIndex() > rotationCount) {
+    if (record.getKeyIndex() > rotationCount
+        || (keys.isIncomplete() && !(record.getBody() instanceof KeyRotation))) {
       requests.requestRecord(
           new RecordKey(RecordKey.Kind.ROTATION, rotationCount),
           fromEdge ? RecordRequests.Route.TOWER_FIRST : RecordRequests.Route.RADIO_FIRST);
-      return false;
-    }
-    if (timer.getNowUs() / 1_000_000 != failureSecond) {
-      failureSecond = timer.getNowUs() / 1_000_000;
-      failureCount = 0;
-    }
-    if ((fromEdge || failureCount < MAX_FAILURES_PER_SECOND) && keys.acceptRecord(record)) {
+    } else if ((keys.getMatchId() != 0 || record.namesMatch())
+        && verifySignature(record, fromEdge)) {
       return true;
     }
-    failureCount++;
+    if (timer.getNowUs() - acceptedAtUs > MATCH_SILENCE_US) {
+      contentKeys.requestGrant();
+    }
+    return false;
+  }
+
+  private boolean canVerify(boolean fromEdge) {
+    return fromEdge || getFailureCount() < MAX_FAILURES_PER_SECOND;
+  }
+
+  private int getFailureCount() {
+    return timer.getNowUs() / 1_000_000 == failureSecond ? failureCount : 0;
+  }
+
+  private boolean verifySignature(SignedRecord record, boolean fromEdge) {
+    if (canVerify(fromEdge) && keys.acceptRecord(record)) {
+      return true;
+    }
+    failureCount = getFailureCount() + 1;
+    failureSecond = timer.getNowUs() / 1_000_000;
     counters.increment("records_rejected");
-    if (fromEdge && directoryRecord == null && !wrongKeyReported) {
+    if (fromEdge && directoryRecord == null && record.namesMatch() && !wrongKeyReported) {
       wrongKeyReported = true;
       listener.onFailure(PhoneListener.Failure.WRONG_ORIGIN_KEY);
     }
@@ -304,7 +393,13 @@ public final class RecordStore {
     return found;
   }
 
+  /** A record under a revoked key counts as missing, so that a head fetches its replacement. */
   private @Nullable SignedRecord findRecord(RecordKey key) {
+    SignedRecord record = findHeldRecord(key);
+    return isValid(record) ? record : null;
+  }
+
+  private @Nullable SignedRecord findHeldRecord(RecordKey key) {
     long value = key.value();
     return switch (key.kind()) {
       case GENERATION -> {
@@ -314,7 +409,7 @@ public final class RecordStore {
       case MANIFEST, RELAYED_MANIFEST -> findCoveringManifest(key);
       case TIMELINE -> getTimeline().timeMs() > value ? timelineRecord : null;
       case LATEST_MANIFEST -> latestManifests.get((int) value);
-      case DIRECTORY -> directory.version() > value ? directoryRecord : null;
+      case DIRECTORY -> getDirectoryVersion() > value ? directoryRecord : null;
       case CLIP -> catalogue.findRecord((int) value);
       case CLIP_NAME -> null;
       case ROTATION ->

@@ -1,7 +1,10 @@
 package org.gareplay.protocol.phone.acquire;
 
 import java.util.SplittableRandom;
+import java.util.function.ObjLongConsumer;
+import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.access.ContentKeys;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.phone.link.DutyBudget;
@@ -18,9 +21,11 @@ import org.gareplay.protocol.wire.Counters;
 /**
  * Gives a phone that reaches no edge one round trip to an edge through a neighbour. The edge
  * authenticates its time and the phone's nonce with the phone's ticket, so other phones can
- * withhold the answer but cannot change or replay it.
+ * withhold the answer but cannot change or replay it. The answer also carries the content key.
  */
 public final class TimeRelay {
+  private static final long FIRST_TIMEOUT_US = RoundTripEstimator.INITIAL_TIMEOUT_US / 4;
+
   /** The wait for an answer grows up to this, the interval at which a member reports. */
   private static final long MAX_TIMEOUT_US = 10_000_000;
 
@@ -36,11 +41,13 @@ public final class TimeRelay {
   private final DutyBudget duty;
   private final EdgeSelector edge;
   private final HeadActivity heads;
+  private final ContentKeys keys;
+  private final ObjLongConsumer<KeyGrant.Sealed> grantListener;
 
   /** The neighbour to ask next, or -1 if none has been heard since the last request. */
   private int relayId = -1;
 
-  private long timeoutUs = RoundTripEstimator.INITIAL_TIMEOUT_US / 4;
+  private long timeoutUs = FIRST_TIMEOUT_US;
   private long nonce;
   private long requestedAtUs = Times.NEVER_US;
   private long requestDueUs = Times.NEVER_US;
@@ -55,7 +62,9 @@ public final class TimeRelay {
       FrameSender sender,
       DutyBudget duty,
       EdgeSelector edge,
-      HeadActivity heads) {
+      HeadActivity heads,
+      ContentKeys keys,
+      ObjLongConsumer<KeyGrant.Sealed> grantListener) {
     this.config = config;
     this.timer = timer;
     this.clock = clock;
@@ -65,6 +74,8 @@ public final class TimeRelay {
     this.duty = duty;
     this.edge = edge;
     this.heads = heads;
+    this.keys = keys;
+    this.grantListener = grantListener;
   }
 
   public void onFrame(Frame frame, long receivedAtUs) {
@@ -85,7 +96,13 @@ public final class TimeRelay {
   private void acceptProof(FrameBody.TimeProof proof, long receivedAtUs) {
     if (proof.nonce() == nonce
         && proof.mac() == config.ticket().computeTimeMac(nonce, proof.edgeTimeUs())) {
+      KeyGrant.Sealed grant = proof.grant();
+      boolean keyDue = keys.isGrantDue();
+      if (grant != null) {
+        grantListener.accept(grant, nonce);
+      }
       clock.addRoundTrip(requestedAtUs, receivedAtUs, proof.edgeTimeUs());
+      timeoutUs = keyDue && !keys.isGrantDue() ? FIRST_TIMEOUT_US : timeoutUs;
       timer.scheduleTimer(timer.getNowUs());
     }
   }
@@ -107,7 +124,7 @@ public final class TimeRelay {
 
   public void sendDueRequest() {
     if (relayId < 0
-        || !clock.needsRoundTrip()
+        || !(clock.needsRoundTrip() || keys.isGrantDue())
         || !edge.isSearching()
         || !timer.pollDeadline(requestDueUs)) {
       return;

@@ -1,6 +1,7 @@
 package org.gareplay.protocol.phone.node;
 
 import java.util.SplittableRandom;
+import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.DutyLimits;
@@ -9,6 +10,7 @@ import org.gareplay.protocol.phone.PhoneHost;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
 import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.phone.access.ContentKeys;
 import org.gareplay.protocol.phone.acquire.DeliveryMeter;
 import org.gareplay.protocol.phone.acquire.DirectRequests;
 import org.gareplay.protocol.phone.acquire.FeedbackSender;
@@ -63,6 +65,7 @@ public final class Phone implements PhoneNode {
   private final DutyBudget duty;
   private final Ladder ladder;
   private final DirectRequests direct;
+  private final ContentKeys keys;
   private final SegmentCache cache;
   private final RecordRequests requests;
   private final SymbolReceiver receiver;
@@ -105,8 +108,10 @@ public final class Phone implements PhoneNode {
     ladder =
         new Ladder(timer, random, locality, heads, edge.getRoundTrip(), this::getPlayoutDelayUs);
     direct = new DirectRequests(timer, ladder, duty, edge, this::getDownlinkKbps);
+    keys = new ContentKeys(timer, config.randomSeed());
     cache =
-        new SegmentCache(config, engine, timer, clock, counters, locality, store, this::isNeeded);
+        new SegmentCache(
+            config, engine, timer, clock, counters, locality, store, keys, this::isNeeded);
     requests = new RecordRequests(timer, locality, ladder, edge);
     receiver =
         new SymbolReceiver(
@@ -120,7 +125,7 @@ public final class Phone implements PhoneNode {
             this::onGenerationCompleted);
     records =
         new RecordStore(
-            config, listener, engine, timer, clock, counters, cache, requests, receiver);
+            config, listener, engine, timer, clock, counters, cache, requests, receiver, keys);
     survey = new RadioSurvey(timer, locality, sender);
 
     deliveryMeter = new DeliveryMeter(timer, clock, random, edge);
@@ -178,7 +183,16 @@ public final class Phone implements PhoneNode {
         new StatusReporter(
             config, timer, random, locality, sender, duty, edge, records, survey, heads, live,
             head);
-    timeRelay = new TimeRelay(config, timer, clock, random, counters, sender, duty, edge, heads);
+    timeRelay =
+        new TimeRelay(
+            config, timer, clock, random, counters, sender, duty, edge, heads, keys, this::onGrant);
+  }
+
+  private void onGrant(KeyGrant.Sealed grant, long nonce) {
+    if (records.acceptGrant(grant, nonce)) {
+      ticketRejected = false;
+      replays.onProgress();
+    }
   }
 
   private long getPlayoutDelayUs() {
@@ -353,6 +367,8 @@ public final class Phone implements PhoneNode {
     } else if (message instanceof DownlinkMessage.HeadAssignment assignment) {
       head.onAssignment(assignment);
       replays.setReplayKbps(assignment.schedule().replayKbps());
+    } else if (message instanceof DownlinkMessage.KeyDelivery delivery) {
+      onGrant(delivery.grant(), DownlinkMessage.KeyDelivery.NONCE);
     } else if (message instanceof DownlinkMessage.Dismissal) {
       head.onDismissed();
     } else if (message instanceof DownlinkMessage.TimeProofDelivery delivery) {
@@ -363,10 +379,8 @@ public final class Phone implements PhoneNode {
       edge.onRedirect(redirect);
     } else if (message instanceof DownlinkMessage.TicketRejected rejection && !ticketRejected) {
       ticketRejected = true;
-      listener.onFailure(
-          rejection.version() == Frame.VERSION
-              ? PhoneListener.Failure.TICKET_REJECTED
-              : PhoneListener.Failure.UNSUPPORTED_VERSION);
+      keys.discardKeys();
+      listener.onFailure(PhoneListener.Failure.fromRejection(rejection));
     }
   }
 
@@ -385,6 +399,9 @@ public final class Phone implements PhoneNode {
     live.onTimer();
     replays.onTimer();
     timeRelay.sendDueRequest();
+    if (edge.isConnected() && !ticketRejected && keys.pollStatusRequest()) {
+      reporter.requestStatus();
+    }
     reporter.onTimer();
     if (edge.isConnected()) {
       records.lookUpUnconfirmedClips();

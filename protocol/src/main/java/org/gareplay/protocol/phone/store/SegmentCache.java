@@ -15,9 +15,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.access.ContentKeys;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.phone.link.Locality;
@@ -54,6 +56,7 @@ public final class SegmentCache {
   private final Counters counters;
   private final Locality locality;
   private final ContentStore store;
+  private final ContentKeys keys;
   private final Predicate<SegmentId> isNeeded;
   private final Map<SegmentId, SegmentState> segments = new HashMap<>();
   private final SegmentQuota heldSegments = new SegmentQuota(MAX_INDEXED_MS);
@@ -78,6 +81,7 @@ public final class SegmentCache {
       Counters counters,
       Locality locality,
       ContentStore store,
+      ContentKeys keys,
       Predicate<SegmentId> isNeeded) {
     this.config = config;
     this.engine = engine;
@@ -86,6 +90,7 @@ public final class SegmentCache {
     this.counters = counters;
     this.locality = locality;
     this.store = store;
+    this.keys = keys;
     this.isNeeded = isNeeded;
     contentSizes = new LinkedHashMap<>(store.listContents());
     contentBytes = contentSizes.values().stream().mapToLong(Integer::longValue).sum();
@@ -323,10 +328,11 @@ public final class SegmentCache {
     return null;
   }
 
-  /** Returns the segment, or its key layer, if it is complete and has the manifest's hash. */
+  /** Returns the segment, or its key layer, if it is complete and decrypts to the signed hash. */
   public byte @Nullable [] assembleSegment(SegmentState segment, boolean keyLayerOnly) {
     Manifest manifest = segment.getManifest();
-    if (manifest == null || !segment.isComplete(keyLayerOnly)) {
+    ContentKey key = manifest == null ? null : keys.findKey(manifest);
+    if (manifest == null || key == null || !segment.isComplete(keyLayerOnly)) {
       return null;
     }
     List<byte[]> contents = new ArrayList<>();
@@ -341,8 +347,8 @@ public final class SegmentCache {
     }
     byte[] bytes =
         keyLayerOnly
-            ? engine.assembleKeyLayer(manifest, contents)
-            : engine.assembleSegment(manifest, contents);
+            ? engine.assembleKeyLayer(manifest, key, contents)
+            : engine.assembleSegment(manifest, key, contents);
     if (bytes == null) {
       counters.increment("segment_hash_mismatches");
       segment.generations.forEach(generation -> generation.verified = false);

@@ -1,0 +1,74 @@
+package org.gareplay.protocol.access;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.gareplay.protocol.venue.Ticket;
+
+/**
+ * Decides which tickets are valid in one match. It stores only revocations, so its size does not
+ * depend on the number of seats. Thread-safe.
+ */
+public final class TicketRegistry {
+  /** What a ticket is worth in this match. A ticket of another match is {@code INVALID}. */
+  public enum Validity {
+    VALID,
+    REVOKED,
+    INVALID
+  }
+
+  private final long matchId;
+  private final Map<Integer, Integer> serialsByPhoneId = new ConcurrentHashMap<>();
+
+  /** With a {@code matchId} of 0, only season tickets are valid. */
+  public TicketRegistry(long matchId) {
+    this.matchId = matchId;
+  }
+
+  public long getMatchId() {
+    return matchId;
+  }
+
+  /** Returns this registry with the update added, or a new one if that is of another match. */
+  public TicketRegistry applyUpdate(AccessUpdate update) {
+    TicketRegistry registry =
+        update.matchId() == matchId ? this : new TicketRegistry(update.matchId());
+    registry.addRevocations(update.revocations());
+    return registry;
+  }
+
+  public void addRevocations(List<Revocation> revocations) {
+    revocations.forEach(
+        revocation -> serialsByPhoneId.merge(revocation.phoneId(), revocation.serial(), Math::max));
+  }
+
+  /** Returns how often the ticket of {@code phoneId} has been revoked. */
+  public int getSerial(int phoneId) {
+    return serialsByPhoneId.getOrDefault(phoneId, 0);
+  }
+
+  /** Returns the only valid ticket of {@code phoneId} and {@code block}. */
+  public Ticket issueTicket(byte[] secret, int phoneId, int block) {
+    return Ticket.issueTicket(secret, phoneId, block, matchId, getSerial(phoneId));
+  }
+
+  public Validity checkTicket(byte[] secret, Ticket ticket) {
+    int validSerial = getSerial(ticket.phoneId());
+    int serial = findSerial(secret, ticket);
+    if (serial < 0) {
+      return Validity.INVALID;
+    }
+    return serial >= validSerial ? Validity.VALID : Validity.REVOKED;
+  }
+
+  /** Returns the serial of a valid or revoked ticket, or -1 for any other. */
+  public int findSerial(byte[] secret, Ticket ticket) {
+    int serial = getSerial(ticket.phoneId());
+    while (serial >= 0
+        && !ticket.matchesTicket(
+            Ticket.issueTicket(secret, ticket.phoneId(), ticket.block(), matchId, serial))) {
+      serial--;
+    }
+    return serial;
+  }
+}

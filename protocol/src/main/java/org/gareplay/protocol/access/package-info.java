@@ -1,0 +1,2 @@
+/** Who may watch: the cipher, content keys, their delivery to tickets, and revocation. */
+package org.gareplay.protocol.access;

@@ -1,0 +1,2 @@
+/** Obtains and holds a phone's content keys. */
+package org.gareplay.protocol.phone.access;

@@ -1,0 +1,106 @@
+package org.gareplay.server.origin;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.gareplay.protocol.access.AccessUpdate;
+import org.gareplay.protocol.access.ContentKey;
+import org.gareplay.protocol.access.KeyRing;
+import org.gareplay.protocol.access.KeySchedule;
+import org.gareplay.protocol.access.Revocation;
+import org.gareplay.protocol.access.TicketRegistry;
+import org.jspecify.annotations.Nullable;
+
+/** The committed content keys and revocations of the match. */
+public final class AccessState {
+  private final KeyRing keys = new KeyRing();
+  private final NavigableMap<Integer, List<Revocation>> revocationsByLogIndex = new TreeMap<>();
+  private TicketRegistry tickets = new TicketRegistry(0);
+  private int revocationCount;
+  private int releasedEpoch;
+  private long releasedAtMs;
+
+  /** Whether a revoked ticket, or the holder of a leaked signing key, may have the released key. */
+  private boolean keyExposed;
+
+  /** Whether the released key encrypts a saved segment. An idle match uses up no epochs. */
+  private boolean keyUsed;
+
+  void applyEntry(int logIndex, MatchEntry entry, long matchId) {
+    SavedSegment segment = entry.change().segment();
+    keyUsed |= segment != null && segment.encryption().keyEpoch() == releasedEpoch;
+    keyExposed |= entry.change().privateKey().length > 0;
+    AccessChange change = entry.change().access();
+    if (change == null) {
+      return;
+    }
+    if (!hasKeys()) {
+      keys.addKey(ContentKey.createLastKey(change.secret()));
+      tickets = new TicketRegistry(matchId);
+    }
+    if (change.releasedEpoch() > releasedEpoch) {
+      releasedEpoch = change.releasedEpoch();
+      releasedAtMs = entry.timeMs();
+      keyExposed = false;
+      keyUsed = false;
+    }
+    keyExposed |= !change.revocations().isEmpty();
+    tickets.addRevocations(change.revocations());
+    revocationCount += change.revocations().size();
+    revocationsByLogIndex.put(logIndex, change.revocations());
+  }
+
+  boolean hasKeys() {
+    return releasedEpoch > 0;
+  }
+
+  /** Returns the registry, which other threads may use. */
+  public TicketRegistry getTickets() {
+    return tickets;
+  }
+
+  public int getRevocationCount() {
+    return revocationCount;
+  }
+
+  public int getReleasedEpoch() {
+    return releasedEpoch;
+  }
+
+  ContentKey getKey(int epoch) {
+    return Objects.requireNonNull(keys.deriveKey(epoch));
+  }
+
+  /** Returns the key for a segment that starts at {@code nowMs}. */
+  ContentKey getActiveKey(long nowMs) {
+    if (!hasKeys()) {
+      throw new CommandException(CommandResult.Status.UNAVAILABLE, "the match has no key yet");
+    }
+    return getKey(isActive(nowMs) ? releasedEpoch : Math.max(1, releasedEpoch - 1));
+  }
+
+  private boolean isActive(long nowMs) {
+    return nowMs - releasedAtMs >= KeySchedule.ACTIVATION_DELAY_MS;
+  }
+
+  boolean isReleaseDue(long nowMs) {
+    return hasKeys()
+        && releasedEpoch < ContentKey.MAX_EPOCH
+        && isActive(nowMs)
+        && (keyExposed || (keyUsed && nowMs - releasedAtMs >= KeySchedule.MAX_KEY_AGE_MS));
+  }
+
+  /** Returns what an edge at log index {@code position} lacks, or null if nothing. */
+  @Nullable AccessUpdate findUpdateAfter(int position) {
+    if (revocationsByLogIndex.higherKey(position) == null) {
+      return null;
+    }
+    return new AccessUpdate(
+        tickets.getMatchId(),
+        getKey(releasedEpoch),
+        revocationsByLogIndex.tailMap(position, false).values().stream()
+            .flatMap(List::stream)
+            .toList());
+  }
+}
