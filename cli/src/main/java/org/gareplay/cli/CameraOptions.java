@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.server.ingest.AudioChannels;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Camera;
 import org.gareplay.server.ingest.CameraInput;
@@ -37,7 +38,9 @@ final class CameraOptions {
 
   @Option(
       names = "--listen",
-      description = "Wait for a sender to push to INPUT, an rtmp://, srt:// or tcp:// URL.")
+      description =
+          "Wait for a sender to push to INPUT, rtmp://HOST:PORT/live/STREAM_KEY or"
+              + " srt://HOST:PORT?passphrase=PASSPHRASE.")
   private boolean listen;
 
   @Option(
@@ -62,6 +65,14 @@ final class CameraOptions {
       paramLabel = "NUMBER",
       description = "Audio track, from 1; 0 publishes silence (default: automatic).")
   private @Nullable Integer audioTrack;
+
+  @Option(
+      names = "--audio-channels",
+      paramLabel = "LEFT,RIGHT",
+      description =
+          "Channels of that track, from 1; one number for mono, or mix to downmix surround sound"
+              + " (default: 1,2).")
+  private String audioChannels = "1,2";
 
   @Option(
       names = "--input-timeout-s",
@@ -154,10 +165,13 @@ final class CameraOptions {
     }
     Duration timeout = Duration.ofSeconds(inputTimeoutSeconds);
     List<CameraInput> inputs = new ArrayList<>();
-    inputs.add(new CameraInput(input, ffmpegFormat, loop, listen, audioTrack, timeout));
+    AudioChannels channels = AudioChannels.parseChannels(audioChannels);
+    inputs.add(new CameraInput(input, ffmpegFormat, loop, listen, audioTrack, channels, timeout));
     for (String backup : backups) {
       boolean file = new File(backup).isFile();
-      inputs.add(new CameraInput(backup, null, /* loop= */ file, false, null, timeout));
+      inputs.add(
+          new CameraInput(
+              backup, null, /* loop= */ file, false, null, AudioChannels.FIRST_PAIR, timeout));
     }
     VideoFormat format = new VideoFormat(width, height, stream, maxFramesPerSecond);
     return prepareInputs(inputs, format).openCamera();

@@ -2,13 +2,11 @@ package org.gareplay.server.ingest;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,89 +25,139 @@ public record CameraInput(
     boolean loop,
     boolean listen,
     @Nullable Integer audioTrack,
+    AudioChannels audioChannels,
     Duration stallTimeout) {
   public static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final Pattern URL = Pattern.compile("([a-zA-Z][\\w+.-]*)://(?:[^/]*@)?([^/?#]*)");
-  private static final Pattern LISTENER_QUERY = Pattern.compile("[?&](mode=listener|listen\\b)");
   private static final List<String> LISTENER_SCHEMES = List.of("rtmp", "srt", "tcp");
 
+  /** These bind all interfaces, whatever the URL's host, unless {@code localaddr} is set. */
+  private static final List<String> DATAGRAM_SCHEMES = List.of("udp", "udplite", "rtp");
+
+  /** These bind all interfaces, or an address that a peer announces. */
+  private static final List<String> UNSUPPORTED_SCHEMES = List.of("srtp", "sap", "rist");
+
+  /** The limits of SRTO_PASSPHRASE. */
+  private static final int MIN_PASSPHRASE_BYTES = 10;
+
+  private static final int MAX_PASSPHRASE_BYTES = 79;
+
   public CameraInput(String location, @Nullable String ffmpegFormat, boolean loop) {
-    this(location, ffmpegFormat, loop, false, null, DEFAULT_STALL_TIMEOUT);
+    this(
+        location, ffmpegFormat, loop, false, null, AudioChannels.FIRST_PAIR, DEFAULT_STALL_TIMEOUT);
   }
 
-  /** Returns whether this is an HTTP URL, which may name a file as well as a live stream. */
-  boolean isHttp() {
-    return getScheme().startsWith("http");
+  /** Returns the URL of the {@link RtmpListener} that feeds ffmpeg's standard input, if any. */
+  @Nullable InputUrl findRtmpListenerUrl() {
+    InputUrl url = InputUrl.parseUrl(location);
+    return listen && url != null && url.getScheme().equals("rtmp") ? url : null;
   }
 
   /**
-   * Checks a file, and chooses ffmpeg's options.
+   * Checks a file or a URL, and chooses ffmpeg's options.
    *
-   * @throws InvalidVideoException if this is no video file, device or URL
+   * @throws InvalidVideoException if this is no video file, device or URL, or if it would accept
+   *     video from an unauthenticated sender on another host
    */
   Input resolveInput() throws IOException {
-    if (listen && !LISTENER_SCHEMES.contains(getScheme())) {
-      throw new InvalidVideoException(
-          "cannot listen at " + getName() + ": expected an rtmp://, srt:// or tcp:// URL");
+    InputUrl url = InputUrl.parseUrl(location);
+    if (listen && (url == null || !LISTENER_SCHEMES.contains(url.getScheme()))) {
+      throw new InvalidVideoException("--listen needs an rtmp://, srt:// or tcp:// URL");
     }
-    List<String> options = new ArrayList<>();
-    if (ffmpegFormat != null) {
-      options.addAll(List.of("-f", ffmpegFormat));
-    }
-    List<String> loopOptions = loop ? List.of("-stream_loop", "-1") : List.of();
+    List<String> options = ffmpegFormat == null ? List.of() : List.of("-f", ffmpegFormat);
     File file = new File(location);
+    Input input;
     if (file.isFile()) {
-      Input input = Input.ofFile(location, true, options, Path.of(location));
-      return selectAudio(input.withAudioStream(VideoProbe.probeInput(input).audioStream()))
-          .withOptions(loopOptions);
+      input = Input.ofFile(location, true, options, Path.of(location));
+      input = input.withAudio(VideoProbe.probeInput(input).audioStream(), audioChannels);
+    } else if ("lavfi".equals(ffmpegFormat)) {
+      input = Input.ofStream(location, true, options, location);
+    } else if (url != null) {
+      input = resolveUrl(url, options).withOptions(Input.LOW_DELAY_OPTIONS);
+    } else if (file.exists() || ffmpegFormat != null) {
+      input =
+          Input.ofStream(location, true, options, location)
+              .withOptions(Input.LOW_DELAY_OPTIONS)
+              .withStallTimeout(stallTimeout, /* passive= */ false);
+    } else {
+      // A URL without its scheme still has its password.
+      String name = location.replaceFirst(":.*@", ":***@");
+      throw new InvalidVideoException("cannot read " + name + " as a video: No such file");
     }
-    if (!file.exists() && ffmpegFormat == null && getScheme().isEmpty()) {
-      throw new InvalidVideoException("cannot read " + location + " as a video: No such file");
+    String audioStream = input.audioStream();
+    if (audioTrack != null) {
+      audioStream = audioTrack == 0 ? null : "0:a:" + (audioTrack - 1);
     }
-    options.addAll(loopOptions);
-    if ("lavfi".equals(ffmpegFormat)) {
-      return selectAudio(
-          new Input(location, true, options, location, Input.ANY_AUDIO, true, null, false));
-    }
-    options.addAll(getLiveOptions());
+    return input
+        .withAudio(audioStream, audioChannels)
+        .withOptions(loop ? List.of("-stream_loop", "-1") : List.of());
+  }
+
+  private Input resolveUrl(InputUrl url, List<String> formatOptions) throws InvalidVideoException {
+    url.checkAddress();
+    checkPassphrase(url);
+    String scheme = url.getScheme();
     boolean passive =
         listen
-            || LISTENER_QUERY.matcher(location).find()
-            || List.of("udp", "rtp").contains(getScheme());
-    return selectAudio(
-        new Input(
-            getName(), true, options, location, Input.ANY_AUDIO, true, stallTimeout, passive));
-  }
-
-  private List<String> getLiveOptions() {
-    List<String> options = new ArrayList<>(Input.LOW_DELAY_OPTIONS);
-    if (LISTENER_SCHEMES.contains(getScheme())) {
+            || url.getParameter("listen") != null
+            || "listener".equals(url.getParameter("mode"))
+            || DATAGRAM_SCHEMES.contains(scheme);
+    if (passive || UNSUPPORTED_SCHEMES.contains(scheme)) {
+      checkAuthentication(url);
+    }
+    if (findRtmpListenerUrl() != null) {
+      return Input.ofStream(url.getName(), true, List.of("-f", "flv"), "pipe:0")
+          .withStallTimeout(stallTimeout, passive);
+    }
+    List<String> options = new ArrayList<>(formatOptions);
+    if (LISTENER_SCHEMES.contains(scheme)) {
       options.addAll(List.of("-rw_timeout", Long.toString(stallTimeout.toMillis() * 1000)));
-    } else if (getScheme().equals("rtsp")) {
+    } else if (scheme.equals("rtsp")) {
       options.addAll(List.of("-rtsp_flags", "prefer_tcp"));
+    } else if (DATAGRAM_SCHEMES.contains(scheme)) {
+      options.addAll(List.of("-localaddr", url.getHost().replaceAll("[\\[\\]]", "")));
     }
     if (listen) {
-      options.addAll(
-          getScheme().equals("srt") ? List.of("-mode", "listener") : List.of("-listen", "1"));
+      options.addAll(scheme.equals("srt") ? List.of("-mode", "listener") : List.of("-listen", "1"));
     }
-    return options;
+    return Input.ofStream(url.getName(), true, options, location)
+        .withStallTimeout(stallTimeout, passive);
   }
 
-  private Input selectAudio(Input input) {
-    return audioTrack == null
-        ? input
-        : input.withAudioStream(audioTrack == 0 ? null : "0:a:" + (audioTrack - 1));
+  private static void checkPassphrase(InputUrl url) throws InvalidVideoException {
+    String passphrase = url.getParameter("passphrase");
+    if (passphrase != null && url.getScheme().equals("srt")) {
+      int byteCount = passphrase.getBytes(StandardCharsets.UTF_8).length;
+      if (byteCount < MIN_PASSPHRASE_BYTES || byteCount > MAX_PASSPHRASE_BYTES) {
+        throw new InvalidVideoException(
+            "the passphrase of %s must have %d to %d bytes, got %d"
+                .formatted(url.getName(), MIN_PASSPHRASE_BYTES, MAX_PASSPHRASE_BYTES, byteCount));
+      }
+    }
   }
 
-  /** Omits a URL's user, path and query, which hold passwords and stream keys. */
-  private String getName() {
-    Matcher url = URL.matcher(location);
-    return url.lookingAt() ? url.group(1) + "://" + url.group(2) : location;
-  }
-
-  private String getScheme() {
-    Matcher url = URL.matcher(location);
-    return url.lookingAt() ? url.group(1).toLowerCase(Locale.ROOT) : "";
+  private void checkAuthentication(InputUrl url) throws InvalidVideoException {
+    boolean authenticated;
+    String remedy;
+    if (findRtmpListenerUrl() != null) {
+      authenticated = !url.getStreamKey().isEmpty();
+      remedy = "end the URL with /live/STREAM_KEY";
+    } else if (url.getScheme().equals("srt")) {
+      String enforced = url.getParameter("enforced_encryption");
+      authenticated =
+          url.getParameter("passphrase") != null && (enforced == null || enforced.equals("1"));
+      remedy = "add ?passphrase=PASSPHRASE, and leave enforced_encryption on";
+    } else {
+      authenticated = false;
+      remedy = "listen for RTMP with a stream key, or for SRT with a passphrase";
+    }
+    boolean local =
+        url.isLoopback()
+            && url.getParameter("localaddr") == null
+            && !UNSUPPORTED_SCHEMES.contains(url.getScheme());
+    if (!authenticated && !local) {
+      throw new InvalidVideoException(
+          url.getName() + " would publish the video of anyone who reaches it; " + remedy);
+    }
   }
 }

@@ -19,8 +19,16 @@ final class Decoder implements AutoCloseable {
   /** Stereo, 16 bits. */
   static final int BYTES_PER_SAMPLE = 4;
 
+  static final String REJECTED_PASSPHRASE = " rejected the passphrase, or its absence";
+
   /** Covers connecting, and the wait for a key frame at x264's default interval of 250 frames. */
   private static final Duration FIRST_PICTURE_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A segmented source pauses between segments, which rarely last more than 10 s. */
+  private static final Duration MIN_SEGMENTED_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Bounds memory. Resampling gives longer blocks if an input declares a rate of a few Hz. */
+  private static final int MAX_BLOCK_SAMPLE_COUNT = 60 * Packager.SAMPLE_RATE;
 
   private static final int PICTURE_QUEUE_LENGTH = 4;
 
@@ -41,13 +49,15 @@ final class Decoder implements AutoCloseable {
   private @Nullable Duration timeout;
   private long waitedNs;
   private boolean audioDecoded;
-  private volatile boolean finite;
+  private @Nullable Duration stallTimeout;
+  private volatile DecoderLog.@Nullable Opened opened;
 
   Decoder(Input input, VideoFormat format) throws IOException {
     this.input = input;
+    stallTimeout = input.stallTimeout();
     timeout = input.stallTimeout() == null || input.listening() ? null : FIRST_PICTURE_TIMEOUT;
     DecoderLog log = new DecoderLog(events::addItem);
-    List<String> arguments = buildArguments(input, format, socket.getUrl());
+    List<String> arguments = buildArguments(input, format, log, socket.getUrl());
     try {
       process = new FfmpegProcess("ffmpeg", arguments, log::parseLine, events::endItems);
     } catch (IOException e) {
@@ -69,9 +79,20 @@ final class Decoder implements AutoCloseable {
     return process.getStandardInput();
   }
 
-  /** Returns whether the input has been opened and declares a duration. */
+  boolean isOpened() {
+    return opened != null;
+  }
+
+  /** Returns whether the input is an HTTP URL that has turned out to name a recording. */
   boolean isFinite() {
-    return finite;
+    DecoderLog.Opened source = opened;
+    return source != null && source.finite() && input.url().startsWith("http");
+  }
+
+  /** Returns whether the input has turned out to arrive in segments of several seconds. */
+  boolean isSegmented() {
+    DecoderLog.Opened source = opened;
+    return source != null && source.segmented();
   }
 
   /**
@@ -118,19 +139,29 @@ final class Decoder implements AutoCloseable {
   /** Returns the frame that {@code event} announces, if any. */
   private byte @Nullable [] handleEvent(DecoderLog.Event event) throws IOException {
     if (event instanceof DecoderLog.Picture) {
-      timeout = input.stallTimeout();
+      timeout = stallTimeout;
       waitedNs = 0;
       return pictures.takeItem();
     }
     if (event instanceof DecoderLog.Sound sound) {
+      if (sound.sampleCount() > MAX_BLOCK_SAMPLE_COUNT) {
+        throw new InvalidVideoException(input.name() + " has an audio frame of over 60 s");
+      }
       audioDecoded = true;
       return takeAudio(sound.sampleCount() * BYTES_PER_SAMPLE);
     }
-    if (event instanceof DecoderLog.Opened opened) {
-      finite = opened.finite();
-      timeout = input.stallTimeout() == null ? null : FIRST_PICTURE_TIMEOUT;
-    } else if (event instanceof DecoderLog.WrongStreamKey && input.listening()) {
-      throw new InvalidVideoException("a sender to " + input.name() + " has the wrong stream key");
+    if (event instanceof DecoderLog.Opened source) {
+      opened = source;
+      if (stallTimeout != null) {
+        timeout = FIRST_PICTURE_TIMEOUT;
+        if (source.segmented() && stallTimeout.compareTo(MIN_SEGMENTED_TIMEOUT) < 0) {
+          stallTimeout = MIN_SEGMENTED_TIMEOUT;
+        }
+      }
+    } else if (event instanceof DecoderLog.WrongPassphrase && !input.listening()) {
+      throw new InvalidVideoException(input.name() + REJECTED_PASSPHRASE);
+    } else if (event instanceof DecoderLog.Forgery) {
+      throw new InvalidVideoException("the metadata of " + input.name() + " imitates ffmpeg's log");
     } else if (event instanceof DecoderLog.UndeclaredAudio
         && input.stallTimeout() != null
         && input.audioStream() != null
@@ -159,27 +190,28 @@ final class Decoder implements AutoCloseable {
         : null;
   }
 
-  private static List<String> buildArguments(Input input, VideoFormat format, String audioUrl) {
+  private static List<String> buildArguments(
+      Input input, VideoFormat format, DecoderLog log, String audioUrl) {
     List<String> arguments = input.toArguments();
     // -copyts turns off ffmpeg's own repair of timestamps, which only some containers get.
     arguments.addAll(0, formatArguments("-nostdin -nostats -copyts -filter_threads 2"));
     // An output needs a stream, so ffmpeg selects this empty one if the input has no audio.
-    arguments.addAll(formatArguments("-f lavfi -i anullsrc=cl=mono:d=0"));
+    arguments.addAll(List.of("-f", "lavfi", "-i", log.getSecondInput()));
     arguments.addAll(
         formatArguments(
             "-map 0:V:0 -vf %s -fps_mode passthrough -enc_time_base 1:1000000 -threads 1"
                 + " -f rawvideo -flush_packets 1 pipe:1",
-            buildVideoFilters(format)));
+            buildVideoFilters(format, log)));
     arguments.addAll(List.of("-map", input.audioStream() == null ? "1:a" : input.audioStream()));
     arguments.addAll(
         formatArguments(
-            "-af aformat=s16:%d:stereo,asettb=AVTB,ashowinfo -f s16le" + " -flush_packets 1",
-            Packager.SAMPLE_RATE));
+            "-af %s,aformat=s16:%d:stereo,%s -f s16le -flush_packets 1",
+            input.audioChannels().getFilters(), Packager.SAMPLE_RATE, log.getAudioFilters()));
     arguments.add(audioUrl);
     return arguments;
   }
 
-  private static String buildVideoFilters(VideoFormat format) {
+  private static String buildVideoFilters(VideoFormat format, DecoderLog log) {
     String size =
         "w='2*max(1,round(min(%1$s,%2$s*dar)/2))':h='2*max(1,round(min(%2$s,%1$s/dar)/2))'"
             .formatted(format.width(), format.height());
@@ -188,9 +220,7 @@ final class Decoder implements AutoCloseable {
         // Slow-motion recordings have up to 240 frames per second, which need not all be scaled.
         "select='not(between(t-prev_selected_t,1e-6,0.45/" + format.maxFramesPerSecond() + "))'",
         "yadif=deint=interlaced",
-        "sidedata=delete",
-        "settb=AVTB",
-        "showinfo=checksum=0",
+        log.getVideoFilters(),
         // Equal matrices leave Y'CbCr values to the ColourConverter.
         "scale=" + size + ":in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv",
         "format=yuv420p",

@@ -1,34 +1,51 @@
 package org.gareplay.server.ingest;
 
+import java.security.SecureRandom;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.gareplay.media.Packager;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Extracts events from the decoder's log. The {@code showinfo} and {@code ashowinfo} filters report
  * each frame's source timestamp, which any muxer would alter when it steps back. ffmpeg's threads
  * interleave their lines, so each pattern matches the text of a single write.
+ *
+ * <p>An input can put any text into the log, line breaks included. So a frame's report counts only
+ * if it has this process's nonce, which the filters print as the picture's aspect ratio and as the
+ * sound's sample rate. See journal/untrusted-inputs.md.
  */
 final class DecoderLog {
   /** The timestamp of a frame that has none. */
   static final long NO_TIMESTAMP = Long.MIN_VALUE;
 
+  /** Limits the chance of guessing the nonce to one in a million. */
+  private static final int MAX_WRONG_NONCE_COUNT = 1000;
+
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final Pattern TOKEN =
       Pattern.compile(
-          "n: *\\d+ pts: *(?<pts>-?\\d{1,18}|NOPTS) pts_time:.*? fmt:(?<format>\\w+) "
-              + "(?:channels:.*? nb_samples:(?<samples>\\d{1,6})"
-              + "|(?:cl:\\w+ )?sar:\\S+ s:(?<width>\\d{1,5})x(?<height>\\d{1,5}))"
+          "n: {0,9}\\d{1,20} pts: {0,9}(?<pts>-?\\d{1,19}|NOPTS) pts_time:[\\w:. +-]{1,120}?"
+              + " fmt:(?<format>\\w{1,30}) "
+              + "(?:channels:2 chlayout:stereo rate:(?<rate>\\d{1,10}) nb_samples:(?<samples>\\d{1,9})"
+              + "|(?:cl:\\w{1,30} )?sar:(?<aspect>\\d{1,10})/1 s:(?<width>\\d{1,5})x(?<height>\\d{1,5}))"
               + "|color_space:(?<matrix>[\\w-]+)"
               + "|color_primaries:(?<primaries>[\\w-]+)"
               + "|color_trc:(?<transfer>arib-std-b67|smpte2084|\\w)"
-              + "|config in time_base: \\S+ frame_rate: (?<frames>\\d{1,9})/(?<seconds>\\d{1,9})");
+              + "|config in time_base: [\\d/]+, frame_rate: (?<frames>\\d{1,9})/(?<seconds>\\d{1,9})");
+  private static final Pattern NEW_AUDIO =
+      Pattern.compile(FfmpegProcess.LOG_CONTEXT + "\\[warning] New audio stream");
+
+  /** libsrt writes to standard error itself. */
+  private static final Pattern SRT_REJECTION =
+      Pattern.compile("REJECT.{0,40}(Incorrect passphrase|Password required)");
 
   /** Something that the decoder has reported. */
   sealed interface Event {}
 
-  /** The input is open; {@code finite} tells whether it has a duration. */
-  record Opened(boolean finite) implements Event {}
+  /** The input is open. It has a duration if {@code finite}; HLS and DASH are {@code segmented}. */
+  record Opened(boolean finite, boolean segmented) implements Event {}
 
   /** The next raw picture; {@code framesPerSecond} is the nominal rate, or 0. */
   record Picture(long timestampUs, ColourSpace colours, double framesPerSecond) implements Event {}
@@ -39,11 +56,18 @@ final class DecoderLog {
   /** An audio track that the header did not declare, which only a new connection can decode. */
   record UndeclaredAudio() implements Event {}
 
-  /** An RTMP sender has named another stream than the URL; ffmpeg only warns. */
-  record WrongStreamKey() implements Event {}
+  /** An SRT handshake has failed because the two passphrases differ. */
+  record WrongPassphrase() implements Event {}
 
+  /** The log has too many imitations of a frame's report. */
+  record Forgery() implements Event {}
+
+  private final String nonce = Integer.toString(RANDOM.nextInt(1 << 30, Integer.MAX_VALUE));
   private final Consumer<Event> listener;
+  private @Nullable String firstInputLine;
+  private boolean durationUnknown;
   private boolean opened;
+  private int wrongNonceCount;
   private double framesPerSecond;
   private long timestampUs;
   private @Nullable String pixelFormat;
@@ -55,29 +79,55 @@ final class DecoderLog {
     this.listener = listener;
   }
 
+  /** Returns an empty audio source. As the second input, it ends the first one's description. */
+  String getSecondInput() {
+    return "anullsrc@" + nonce + "=cl=hexadecagonal:d=0";
+  }
+
+  /** Returns filters that report each picture, and pass it on unchanged. */
+  String getVideoFilters() {
+    return "sidedata=delete,settb=AVTB,split[report][picture];[report]setsar=%s:max=%d,showinfo=checksum=0,nullsink;[picture]null"
+        .formatted(nonce, Integer.MAX_VALUE);
+  }
+
+  /** Returns filters that report each block of stereo samples, and pass it on unchanged. */
+  String getAudioFilters() {
+    return "asettb=1/%1$s,asetrate=%2$s,ashowinfo,asetrate=%1$s"
+        .formatted(Packager.SAMPLE_RATE, nonce);
+  }
+
   void parseLine(String line) {
-    if (!opened && line.startsWith("[info]   Duration: ")) {
-      opened = true;
-      listener.accept(new Opened(!line.contains("Duration: N/A")));
-    } else if (line.contains("[warning] New audio stream")) {
+    if (!opened) {
+      parseDescription(line);
+    } else if (NEW_AUDIO.matcher(line).lookingAt()) {
       listener.accept(new UndeclaredAudio());
-    } else if (line.contains("[warning] Unexpected stream ")) {
-      listener.accept(new WrongStreamKey());
+    } else {
+      for (Matcher token = TOKEN.matcher(line); token.find(); ) {
+        parseToken(token);
+      }
     }
-    for (Matcher token = TOKEN.matcher(line); token.find(); ) {
-      parseToken(token);
+  }
+
+  /** Reads the lines up to the second input. The input's metadata follows its first line. */
+  private void parseDescription(String line) {
+    if (firstInputLine == null) {
+      if (line.startsWith("[info] Input #0, ")) {
+        firstInputLine = line;
+      } else if (SRT_REJECTION.matcher(line).find()) {
+        listener.accept(new WrongPassphrase());
+      }
+    } else if (line.contains(getSecondInput())) {
+      opened = true;
+      listener.accept(
+          new Opened(!durationUnknown, firstInputLine.matches(".info. Input #0, (hls|dash),.*")));
+    } else if (line.startsWith("[info]   Duration: N/A")) {
+      durationUnknown = true;
     }
   }
 
   private void parseToken(Matcher token) {
-    if (token.group("width") != null) {
-      timestampUs = parseTimestamp(token);
-      pixelFormat = token.group("format");
-      int width = Integer.parseInt(token.group("width"));
-      int height = Integer.parseInt(token.group("height"));
-      highDefinition = Math.min(width, height) > 576 || Math.max(width, height) >= 1280;
-    } else if (token.group("pts") != null) {
-      listener.accept(new Sound(parseTimestamp(token), Integer.parseInt(token.group("samples"))));
+    if (token.group("pts") != null) {
+      parseFrame(token);
     } else if (token.group("matrix") != null) {
       matrix = token.group("matrix");
     } else if (token.group("primaries") != null) {
@@ -95,8 +145,25 @@ final class DecoderLog {
     }
   }
 
-  private static long parseTimestamp(Matcher token) {
+  private void parseFrame(Matcher token) {
+    if (nonce.equals(token.group("aspect"))) {
+      timestampUs = parseTimestampUs(token, 1);
+      pixelFormat = token.group("format");
+      int width = Integer.parseInt(token.group("width"));
+      int height = Integer.parseInt(token.group("height"));
+      highDefinition = Math.min(width, height) > 576 || Math.max(width, height) >= 1280;
+    } else if (nonce.equals(token.group("rate"))) {
+      listener.accept(
+          new Sound(
+              parseTimestampUs(token, 1e6 / Packager.SAMPLE_RATE),
+              Integer.parseInt(token.group("samples"))));
+    } else if (++wrongNonceCount == MAX_WRONG_NONCE_COUNT) {
+      listener.accept(new Forgery());
+    }
+  }
+
+  private static long parseTimestampUs(Matcher token, double tickUs) {
     String text = token.group("pts");
-    return text.equals("NOPTS") ? NO_TIMESTAMP : Long.parseLong(text);
+    return text.equals("NOPTS") ? NO_TIMESTAMP : Math.round(Double.parseDouble(text) * tickUs);
   }
 }

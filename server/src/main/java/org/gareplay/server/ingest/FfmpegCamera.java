@@ -2,6 +2,7 @@ package org.gareplay.server.ingest;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
@@ -20,24 +21,41 @@ public final class FfmpegCamera implements Camera {
   /** A live source may start with a backlog, such as a server's cached group of pictures. */
   private static final Duration MAX_LIVE_LEAD = Duration.ofSeconds(10);
 
-  /** Errors in the command line, or features that this build of ffmpeg lacks. */
+  /**
+   * Errors in the command line, or features that this build of ffmpeg lacks. They count only until
+   * the input has first been opened, because afterwards the source can influence the text.
+   */
   private static final Pattern PERMANENT_ERROR =
-      Pattern.compile("Protocol not found|Unknown input format|Option .*not found");
+      Pattern.compile(
+          "Protocol not found|Unknown input format|Option .*not found|"
+              + Decoder.REJECTED_PASSPHRASE);
 
   private final Input input;
-  private final boolean http;
   private final VideoFormat format;
+  private final @Nullable RtmpListener listener;
+  private final RepeatFilter repeatFilter = new RepeatFilter();
   private volatile Pipeline pipeline;
   private Pacer pacer = new Pacer();
   private long openedNs = System.nanoTime();
   private @Nullable String reportedProblem;
+  private boolean everOpened;
+  private volatile boolean knownLive;
   private boolean closed;
 
-  private FfmpegCamera(Input input, boolean http, VideoFormat format) throws IOException {
+  private FfmpegCamera(Input input, @Nullable InputUrl rtmpUrl, VideoFormat format)
+      throws IOException {
     this.input = input;
-    this.http = http;
     this.format = format;
-    pipeline = new Pipeline(input, format);
+    listener =
+        rtmpUrl == null
+            ? null
+            : RtmpListener.startListener(rtmpUrl, Objects.requireNonNull(input.stallTimeout()));
+    try {
+      pipeline = startPipeline();
+    } catch (IOException e) {
+      closeListener();
+      throw e;
+    }
   }
 
   /**
@@ -47,7 +65,7 @@ public final class FfmpegCamera implements Camera {
    */
   public static Opener prepareInput(CameraInput input, VideoFormat format) throws IOException {
     Input resolved = input.resolveInput();
-    return () -> new FfmpegCamera(resolved, input.isHttp(), format);
+    return () -> new FfmpegCamera(resolved, input.findRtmpListenerUrl(), format);
   }
 
   /**
@@ -75,9 +93,15 @@ public final class FfmpegCamera implements Camera {
       String problem;
       try {
         CaptureChunk chunk = pipeline.readChunk();
-        if (chunk != null) {
+        Decoder decoder = pipeline.getDecoder();
+        everOpened |= decoder.isOpened();
+        knownLive |= decoder.isOpened() && !decoder.isFinite();
+        // The playlist of a live stream that has ended is a recording, which would start again.
+        if (chunk != null && !(knownLive && decoder.isFinite() && decoder.isSegmented())) {
           reportRecovery();
-          return pacer.awaitCapture(chunk, isFinite() ? Duration.ZERO : MAX_LIVE_LEAD);
+          // The backlog of a segmented source is its jitter buffer.
+          boolean buffered = isFinite() || decoder.isSegmented();
+          return pacer.awaitCapture(chunk, buffered ? Duration.ZERO : MAX_LIVE_LEAD);
         }
         if (isFinite()) {
           return null;
@@ -85,7 +109,9 @@ public final class FfmpegCamera implements Camera {
         problem = input.name() + " has ended";
       } catch (InvalidVideoException e) {
         problem = String.valueOf(e.getMessage());
-        if (input.stallTimeout() == null || PERMANENT_ERROR.matcher(problem).find()) {
+        everOpened |= pipeline.getDecoder().isOpened();
+        if (input.stallTimeout() == null
+            || (!everOpened && PERMANENT_ERROR.matcher(problem).find())) {
           throw e;
         }
       }
@@ -98,11 +124,26 @@ public final class FfmpegCamera implements Camera {
   @Override
   public synchronized void close() {
     closed = true;
+    closeListener();
     pipeline.close();
   }
 
+  private void closeListener() {
+    if (listener != null) {
+      listener.close();
+    }
+  }
+
+  private Pipeline startPipeline() throws IOException {
+    Pipeline started = new Pipeline(input, format, repeatFilter);
+    if (listener != null) {
+      listener.setOutput(started.getDecoder().getStandardInput());
+    }
+    return started;
+  }
+
   private boolean isFinite() {
-    return input.stallTimeout() == null || (http && pipeline.getDecoder().isFinite());
+    return input.stallTimeout() == null || (!knownLive && pipeline.getDecoder().isFinite());
   }
 
   /** Returns false if the camera has been closed. */
@@ -113,7 +154,7 @@ public final class FfmpegCamera implements Camera {
       if (closed) {
         return false;
       }
-      pipeline = new Pipeline(input, format);
+      pipeline = startPipeline();
     }
     openedNs = System.nanoTime();
     pacer = new Pacer();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,9 +23,12 @@ import org.slf4j.LoggerFactory;
 
 /** A running {@code ffmpeg} or {@code ffprobe} whose result is on standard output. */
 final class FfmpegProcess implements AutoCloseable {
+  /** Matches the names of the components that begin a line of the log. */
+  static final String LOG_CONTEXT = "(?:\\[[^\\]]+ @ \\w+] ){0,3}";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FfmpegProcess.class);
   private static final Pattern ERROR_LINE =
-      Pattern.compile("\\[(error|fatal)] (?!Did you mean)(.*)");
+      Pattern.compile(LOG_CONTEXT + "\\[(error|fatal)] (?!Did you mean)(.{0,1000})");
 
   /** A URL may hold a password or a stream key. */
   private static final Pattern LOCATION = Pattern.compile("\\S*(://|file:)\\S* ?");
@@ -36,6 +40,7 @@ final class FfmpegProcess implements AutoCloseable {
   private static final Set<String> SUPPORTED_PROGRAMS = ConcurrentHashMap.newKeySet();
 
   private final Process process;
+  private final List<InputUrl> urls;
   private final CompletableFuture<String> lastError = new CompletableFuture<>();
   private volatile @Nullable Duration expiredTimeout;
   private volatile boolean closed;
@@ -52,6 +57,7 @@ final class FfmpegProcess implements AutoCloseable {
     List<String> command =
         new ArrayList<>(List.of(program, "-hide_banner", "-loglevel", "repeat+level+info"));
     command.addAll(arguments);
+    urls = arguments.stream().map(InputUrl::parseUrl).filter(Objects::nonNull).toList();
     process = startProcess(command);
     Thread reader = new Thread(() -> readLog(logListener, endListener), program + "-log");
     reader.setDaemon(true);
@@ -150,6 +156,14 @@ final class FfmpegProcess implements AutoCloseable {
     process.toHandle().destroyForcibly();
   }
 
+  private String removeSecrets(String message) {
+    String redacted = message;
+    for (InputUrl url : urls) {
+      redacted = url.removeSecrets(redacted);
+    }
+    return LOCATION.matcher(redacted).replaceAll("").strip();
+  }
+
   private void readLog(Consumer<String> logListener, Runnable endListener) {
     String error = "ffmpeg was terminated";
     boolean fatal = false;
@@ -157,9 +171,9 @@ final class FfmpegProcess implements AutoCloseable {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         Matcher errorLine = ERROR_LINE.matcher(line);
         // The first fatal error is the cause, and the later ones only name the step that failed.
-        if (!fatal && errorLine.find()) {
+        if (!fatal && errorLine.lookingAt()) {
           fatal = errorLine.group(1).equals("fatal");
-          error = LOCATION.matcher(errorLine.group(2)).replaceAll("").strip();
+          error = removeSecrets(errorLine.group(2));
           LOGGER.debug("ffmpeg: {}", error);
         }
         logListener.accept(line);

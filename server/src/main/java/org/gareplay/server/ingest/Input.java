@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param trusted whether error messages may quote ffmpeg; false for a fan's input
  * @param options the options that precede {@code -i}
  * @param audioStream the argument of {@code -map} that selects the sound; null for silence
+ * @param audioChannels the published channels of that stream
  * @param live whether frames arrive as they are captured, so that a wait for audio adds delay
  * @param stallTimeout the longest wait between two pictures; unlimited if null
  * @param listening whether the source connects to ffmpeg, at any time
@@ -23,6 +24,7 @@ record Input(
     List<String> options,
     String url,
     @Nullable String audioStream,
+    AudioChannels audioChannels,
     boolean live,
     @Nullable Duration stallTimeout,
     boolean listening) {
@@ -36,17 +38,30 @@ record Input(
   /** Names a file so that ffmpeg cannot read it as an option or a URL. */
   static Input ofFile(String name, boolean trusted, List<String> options, Path file) {
     String url = "file:" + file.toAbsolutePath();
-    return new Input(name, trusted, options, url, ANY_AUDIO, false, null, false);
+    return new Input(
+        name, trusted, options, url, ANY_AUDIO, AudioChannels.FIRST_PAIR, false, null, false);
   }
 
-  Input withAudioStream(@Nullable String stream) {
-    return new Input(name, trusted, options, url, stream, live, stallTimeout, listening);
+  /** Returns a live input that may pause for any time, and that is not opened again. */
+  static Input ofStream(String name, boolean trusted, List<String> options, String url) {
+    return new Input(
+        name, trusted, options, url, ANY_AUDIO, AudioChannels.FIRST_PAIR, true, null, false);
+  }
+
+  Input withAudio(@Nullable String stream, AudioChannels channels) {
+    return new Input(name, trusted, options, url, stream, channels, live, stallTimeout, listening);
+  }
+
+  Input withStallTimeout(Duration timeout, boolean passive) {
+    return new Input(
+        name, trusted, options, url, audioStream, audioChannels, live, timeout, passive);
   }
 
   Input withOptions(List<String> additionalOptions) {
     List<String> all = new ArrayList<>(options);
     all.addAll(additionalOptions);
-    return new Input(name, trusted, all, url, audioStream, live, stallTimeout, listening);
+    return new Input(
+        name, trusted, all, url, audioStream, audioChannels, live, stallTimeout, listening);
   }
 
   /** Returns the options and the URL in a new mutable list. */

@@ -29,6 +29,7 @@ final class Pipeline implements AutoCloseable {
   private final Input input;
   private final VideoFormat format;
   private final Decoder decoder;
+  private final RepeatFilter repeatFilter;
   private final Synchroniser synchroniser;
   private final @Nullable OverloadGuard overloadGuard;
   private final Map<ColourSpace, ColourConverter> converters = new HashMap<>();
@@ -41,6 +42,13 @@ final class Pipeline implements AutoCloseable {
   private volatile boolean closed;
 
   Pipeline(Input input, VideoFormat format) throws IOException {
+    this(input, format, new RepeatFilter());
+  }
+
+  /** {@code repeatFilter} holds the pictures of the input's earlier connections. */
+  Pipeline(Input input, VideoFormat format, RepeatFilter repeatFilter) throws IOException {
+    this.repeatFilter = repeatFilter;
+    repeatFilter.startConnection();
     this.input = input;
     this.format = format;
     synchroniser = new Synchroniser(input.live());
@@ -119,7 +127,11 @@ final class Pipeline implements AutoCloseable {
   }
 
   private void addPicture(DecoderLog.Picture picture, byte[] bytes) throws IOException {
-    if (overloadGuard != null
+    if (decoder.isSegmented()) {
+      if (!repeatFilter.admitPicture(picture.timestampUs(), bytes)) {
+        return;
+      }
+    } else if (overloadGuard != null
         && !decoder.isFinite()
         && !overloadGuard.admitPicture(System.nanoTime() / 1000, picture.timestampUs())) {
       if (synchroniser.skipPicture()) {

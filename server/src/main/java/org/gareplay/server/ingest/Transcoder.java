@@ -29,8 +29,9 @@ public final class Transcoder {
   static Recording transcodeInput(
       Input input, VideoProbe probe, VideoFormat limits, int maxSegmentCount) throws IOException {
     Duration maxDuration = Duration.ofMillis((long) maxSegmentCount * limits.stream().segmentMs());
+    AudioChannels channels = probe.surround() ? AudioChannels.MIX : AudioChannels.FIRST_PAIR;
     try (Pipeline pipeline =
-        new Pipeline(input.withAudioStream(probe.audioStream()), probe.fitFormat(limits))) {
+        new Pipeline(input.withAudio(probe.audioStream(), channels), probe.fitFormat(limits))) {
       pipeline
           .getDecoder()
           .setTimeout(maxDuration.multipliedBy(MAX_SLOWDOWN).plus(STARTUP_TIMEOUT));

@@ -31,8 +31,7 @@ public final class UploadCamera implements Camera {
 
   public static UploadCamera open() throws IOException {
     List<String> options = UploadNormaliser.restrictInput(UploadNormaliser.MAX_PIXEL_COUNT);
-    Input input =
-        new Input(INPUT_NAME, false, options, "pipe:0", Input.ANY_AUDIO, true, null, false);
+    Input input = Input.ofStream(INPUT_NAME, false, options, "pipe:0");
     return new UploadCamera(new Pipeline(input.withOptions(Input.LOW_DELAY_OPTIONS), FORMAT));
   }
 

@@ -2,6 +2,7 @@ package org.gareplay.server.ingest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param transposed whether the picture is shown turned by a quarter
  * @param minDurationSeconds a lower bound that timestamp jumps do not affect; 0 if unknown
  * @param audioStream the argument of {@code -map} for the best decodable audio track, if any
+ * @param surround whether that track is compressed 5.1, whose centre channel has the speech
  */
 record VideoProbe(
     int width,
@@ -22,7 +24,8 @@ record VideoProbe(
     double pixelAspect,
     boolean transposed,
     double minDurationSeconds,
-    @Nullable String audioStream) {
+    @Nullable String audioStream,
+    boolean surround) {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -31,7 +34,8 @@ record VideoProbe(
     arguments.addAll(
         FfmpegProcess.formatArguments(
             "-of json -show_entries stream=index,codec_type,width,height,sample_aspect_ratio"
-                + ",duration,nb_frames,r_frame_rate,sample_fmt:stream_side_data=rotation"
+                + ",duration,nb_frames,r_frame_rate,sample_fmt,codec_name,channel_layout"
+                + ":stream_side_data=rotation"
                 + ":stream_disposition=default,attached_pic:format=format_name"));
     try (FfmpegProcess process = new FfmpegProcess("ffprobe", arguments).setTimeout(TIMEOUT)) {
       byte[] output = process.getStandardOutput().readAllBytes();
@@ -59,7 +63,7 @@ record VideoProbe(
     return transposed ? limits.fitSource(height, shownWidth) : limits.fitSource(shownWidth, height);
   }
 
-  private static VideoProbe describeVideo(JsonNode stream, @Nullable String audioStream) {
+  private static VideoProbe describeVideo(JsonNode stream, JsonNode audio) {
     double framesPerSecond = parseRatio(stream.path("r_frame_rate"), Double.POSITIVE_INFINITY);
     return new VideoProbe(
         stream.path("width").asInt(),
@@ -69,19 +73,20 @@ record VideoProbe(
         Math.min(
             stream.path("duration").asDouble(),
             stream.path("nb_frames").asDouble() / framesPerSecond),
-        audioStream);
+        audio.isMissingNode() ? null : "0:" + audio.path("index").asInt(),
+        audio.path("channel_layout").asText().startsWith("5.1")
+            && List.of("aac", "ac3", "eac3").contains(audio.path("codec_name").asText()));
   }
 
   /** Prefers the default track. Only a track that ffmpeg can decode has a sample format. */
-  private static @Nullable String chooseAudio(JsonNode streams) {
-    String choice = null;
+  private static JsonNode chooseAudio(JsonNode streams) {
+    JsonNode choice = MissingNode.getInstance();
     for (JsonNode stream : streams) {
       if (stream.has("sample_fmt")) {
-        String name = "0:" + stream.path("index").asInt();
         if (stream.at("/disposition/default").asInt() == 1) {
-          return name;
+          return stream;
         }
-        choice = choice == null ? name : choice;
+        choice = choice.isMissingNode() ? stream : choice;
       }
     }
     return choice;

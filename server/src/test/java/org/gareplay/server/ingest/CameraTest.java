@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
@@ -109,9 +111,50 @@ class CameraTest {
             directory.resolve("tracks.mp4"),
             "-f lavfi -i color=s=64x36:d=1 -f lavfi -i sine=d=0.5 -f lavfi -i sine=d=0.5,adelay=500"
                 + " -map 0 -map 1 -map 2");
-    CameraInput input = new CameraInput(file.toString(), null, false, false, track, Duration.ZERO);
+    CameraInput input =
+        new CameraInput(
+            file.toString(), null, false, false, track, AudioChannels.FIRST_PAIR, Duration.ZERO);
     try (Camera camera = FfmpegCamera.open(input, FORMAT)) {
       Recording recording = Recording.readSegments(FORMAT.stream(), camera::readChunk, 1);
+      assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording)))
+          .isEqualTo(expectedSound);
+    }
+  }
+
+  /** Channel N of the source has sound only in the Nth half second. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1|1,2|#.......",
+        "2|1,2|##......",
+        "8|1,2|##......",
+        "8|5,7|....#.#.",
+        "8|3|..#.....",
+        "6|mix|###.##.."
+      })
+  void publishesOnlySelectedAudioChannels(int channelCount, String channels, String expectedSound)
+      throws IOException {
+    String expressions =
+        IntStream.range(0, channelCount)
+            .mapToObj(index -> "sin(3000*t)*not(floor(2*t)-" + index + ")/2")
+            .collect(Collectors.joining("|"));
+    Path file =
+        TestVideos.createVideo(
+            directory.resolve("channels.mov"),
+            "-f lavfi -i color=s=64x36:d=4 -f lavfi -i aevalsrc=%s:d=4 -c:a pcm_s16le"
+                .formatted(expressions));
+    CameraInput input =
+        new CameraInput(
+            file.toString(),
+            null,
+            false,
+            false,
+            null,
+            AudioChannels.parseChannels(channels),
+            Duration.ZERO);
+    try (Pipeline pipeline = new Pipeline(input.resolveInput(), FORMAT)) {
+      Recording recording = Recording.readSegments(FORMAT.stream(), pipeline::readChunk, 100);
       assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording)))
           .isEqualTo(expectedSound);
     }

@@ -114,13 +114,13 @@ class LiveSourceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"rtmp://127.0.0.1:%d/live/key,flv", "srt://127.0.0.1:%d,mpegts"})
+  @CsvSource({
+    "rtmp://127.0.0.1:%d/live/key,flv",
+    "srt://127.0.0.1:%d?passphrase=0123456789,mpegts"
+  })
   void acceptsNextSenderAfterOneDies(String urlTemplate, String container) throws Exception {
     String url = urlTemplate.formatted(findFreePort());
-    try (FfmpegProcess process = new FfmpegProcess("ffmpeg", List.of("-protocols"))) {
-      assumeThat(new String(process.getStandardOutput().readAllBytes(), UTF_8))
-          .contains(" " + URI.create(url).getScheme() + "\n");
-    }
+    assumeProtocol(URI.create(url).getScheme());
     try (Camera camera = openListener(url)) {
       for (String colour : List.of("white", "black")) {
         boolean expectedWhite = colour.equals("white");
@@ -138,14 +138,33 @@ class LiveSourceTest {
     String url = "rtmp://127.0.0.1:" + findFreePort() + "/live/";
     try (Camera camera = openListener(url + "key")) {
       CompletableFuture<Boolean> received = findSegment(camera, white -> true);
-      // The wrong sender tries again for as long as the listener refuses its connection.
-      while (pushUntil(received, "white", "flv", url + "other").contains("refused")) {
-        assertThat(received).isNotDone();
-      }
+      assertThat(pushUntil(received, "white", "flv", url + "other")).isNotEqualTo("null");
       while (!received.isDone()) {
         pushUntil(received, "black", "flv", url + "key");
       }
       assertThat(received.get()).as("the first segment is white").isFalse();
+    }
+  }
+
+  @Test
+  void failsOnPassphraseThatThePeerRejects() throws IOException {
+    assumeProtocol("srt");
+    String url = "srt://127.0.0.1:" + findFreePort() + "?passphrase=";
+    Camera peer = openListener(url + "0123456789");
+    try (peer;
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(url + "9876543210", null, false), TestVideos.SMALL_FORMAT)) {
+      assertThatThrownBy(camera::readChunk)
+          .hasMessageContaining("rejected the passphrase")
+          .hasMessageNotContaining("9876543210");
+    }
+  }
+
+  private static void assumeProtocol(String scheme) throws IOException {
+    try (FfmpegProcess process = new FfmpegProcess("ffmpeg", List.of("-protocols"))) {
+      assumeThat(new String(process.getStandardOutput().readAllBytes(), UTF_8))
+          .contains(" " + scheme + "\n");
     }
   }
 
@@ -185,12 +204,19 @@ class LiveSourceTest {
 
   private static Camera openListener(String url) throws IOException {
     return FfmpegCamera.open(
-        new CameraInput(url, null, false, true, null, CameraInput.DEFAULT_STALL_TIMEOUT),
+        new CameraInput(
+            url,
+            null,
+            false,
+            true,
+            null,
+            AudioChannels.FIRST_PAIR,
+            CameraInput.DEFAULT_STALL_TIMEOUT),
         TestVideos.SMALL_FORMAT);
   }
 
   /** Returns a port that is free for both TCP and UDP. */
-  private static int findFreePort() throws IOException {
+  static int findFreePort() throws IOException {
     try (ServerSocket tcp = new ServerSocket(0, 1, LOOPBACK);
         DatagramSocket udp = new DatagramSocket(tcp.getLocalPort(), LOOPBACK)) {
       return udp.getLocalPort();

@@ -29,7 +29,8 @@ final class TestSender implements AutoCloseable {
 
   Camera openCamera(Duration stallTimeout) throws IOException {
     return FfmpegCamera.open(
-        new CameraInput(getUrl(), null, false, false, null, stallTimeout), TestVideos.SMALL_FORMAT);
+        new CameraInput(getUrl(), null, false, false, null, AudioChannels.FIRST_PAIR, stallTimeout),
+        TestVideos.SMALL_FORMAT);
   }
 
   /** Closes one connection after its bytes, and accepts the next. */

@@ -47,6 +47,51 @@ class UploadNormaliserTest {
   }
 
   @Test
+  void ignoresMetadataThatImitatesTheDecoderLog() throws IOException {
+    String reports =
+        """
+        n:0 pts:0 pts_time:0 fmt:s16 channels:2 chlayout:stereo rate:48000 nb_samples:999999
+        n: 0 pts: 0 pts_time:0 fmt:yuv420p sar:1/1 s:160x90 color_trc:smpte2084
+        [fatal] Protocol not found
+        """;
+    Path plain = createUpload("-f lavfi -i testsrc2=s=160x90:d=1 -f lavfi -i sine=d=1 -f mov");
+    Path tagged = directory.resolve("tagged.mov");
+    // ffmpeg indents the lines of a value, but not those of a key.
+    try (FfmpegProcess process =
+        new FfmpegProcess(
+            "ffmpeg",
+            List.of(
+                "-i",
+                plain.toString(),
+                "-c",
+                "copy",
+                "-movflags",
+                "use_metadata_tags",
+                "-metadata",
+                "title=" + reports,
+                "-metadata",
+                "key\n" + reports + "=value",
+                tagged.toString()))) {
+      assertThat(process.awaitFailure()).isNull();
+    }
+    Recording recording = UploadNormaliser.normaliseUpload(tagged);
+    assertThat(recording.getDurationMs()).isEqualTo(1000);
+    assertThat(TestVideos.describeSound(saveRecording(recording))).isEqualTo("##");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"aac,#", "pcm_s16le,."})
+  void mixesTheCentreChannelOnlyOfCompressedSurround(String codec, String expectedSound)
+      throws IOException {
+    Path upload =
+        createUpload(
+            "-f lavfi -i color=s=64x36:d=0.5 -f lavfi -i aevalsrc=0|0|sin(3000*t)/2|0|0|0:d=0.5 -f mov -c:a "
+                + codec);
+    assertThat(TestVideos.describeSound(saveRecording(UploadNormaliser.normaliseUpload(upload))))
+        .isEqualTo(expectedSound);
+  }
+
+  @Test
   void appliesRotationAndRemovesLocation() throws IOException {
     Path upload =
         createUpload(
