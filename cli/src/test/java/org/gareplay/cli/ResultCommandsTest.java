@@ -1,8 +1,11 @@
 package org.gareplay.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.options.BoundingBox;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -103,6 +106,57 @@ class ResultCommandsTest {
       assertThat(page.locator("#table").textContent()).contains("tower_copies");
     }
     assertThat(errors).isEmpty();
+  }
+
+  @Test
+  void reportCountsCrashedHeadsAsCrashed() {
+    Path run =
+        simulateEvent(
+            "heads", "\"action\": \"crash\", \"target\": {\"role\": \"head\", \"count\": 3}");
+    try (TestBrowser browser = new TestBrowser()) {
+      Page page = browser.openPage();
+      page.navigate(run.resolve("report.html").toUri().toString());
+      assertThat(page.locator("#mark-counts").textContent())
+          .isEqualTo("○ lost as a head: 3 · ✕ crashed: 3");
+    }
+  }
+
+  @Test
+  void compareDrawsAnInfiniteWaitAsTheWorst() {
+    Path run =
+        simulateEvent(
+            "cut",
+            "\"action\": \"cut\", \"links\": [\"radio_rx\"], \"target\": {}",
+            "--set=tower.sector_mbps=0.5");
+    Path file = directory.resolve("infinite.html");
+    executeCommand("compare", getRunDirectory("0.2"), run, "--html", file);
+    try (TestBrowser browser = new TestBrowser()) {
+      Page page = browser.openPage();
+      page.navigate(file.toUri().toString());
+      Locator cells = page.locator("tr:has(th:text-is('wait_p99_ms')) td");
+      assertThat(cells.last().textContent()).isEqualTo("∞");
+      assertThat(cells.last().getAttribute("style")).isEqualTo("--bar: 100%;");
+      assertThat(page.locator("#wait .legend span").last().textContent())
+          .contains("infinite above");
+      // Both curves end at the right edge, and the one with infinite waits ends lower.
+      BoundingBox finiteCurve = page.locator("#wait path").first().boundingBox();
+      BoundingBox infiniteCurve = page.locator("#wait path").last().boundingBox();
+      assertThat(infiniteCurve.x + infiniteCurve.width)
+          .isCloseTo(finiteCurve.x + finiteCurve.width, within(1.0));
+      assertThat(infiniteCurve.y).isGreaterThan(finiteCurve.y + 10);
+    }
+  }
+
+  /** Runs the scenario with one event at 5 s, and returns its output directory. */
+  private static Path simulateEvent(String name, String eventFields, String... options) {
+    Path run = directory.resolve(name);
+    List<Object> arguments =
+        new ArrayList<>(List.of("simulate", directory.resolve("small.json"), "--out", run));
+    arguments.add("--set=events=[{\"at_s\": 5, " + eventFields + "}]");
+    arguments.addAll(List.of(options));
+    Execution simulation = executeCommand(arguments.toArray());
+    assertThat(run.resolve("report.html")).as(simulation.output).exists();
+    return run;
   }
 
   @Test

@@ -11,15 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.gareplay.client.GaReplayClient;
+import org.gareplay.emulator.demo.DemoMatch;
 import org.gareplay.emulator.realtime.Emulation;
-import org.gareplay.emulator.realtime.EmulationOptions;
 import org.gareplay.emulator.scenario.Scenario;
-import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.player.FanServer;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.dashboard.DashboardServer;
-import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyDirectory;
@@ -40,17 +38,6 @@ import picocli.CommandLine.Spec;
       "Starts three origin replicas, two edges, the radio medium and the phones, and prints the URLs of the fan page and the dashboard."
     })
 public final class DemoCommand implements Callable<Integer> {
-  private static final String SCENARIO =
-      """
-      {"layout": [{"shape": "disc", "radius_m": 12.5, "phones": 100}],
-       "streams": [{"name": "main", "mbps": 4, "renditions_mbps": [3.2, 2.4, 1.6, 0.8, 0.4],
-                    "segment_ms": 200, "audience": 0.8},
-                   {"name": "goal", "mbps": 1.5, "renditions_mbps": [0.8, 0.4],
-                    "segment_ms": 200, "audience": 0.2}]}
-      """;
-
-  private static final int FULL_SIZE_CORE_COUNT = 4;
-  private static final int REDUCED_PHONE_COUNT = 40;
   private static final int MIN_MATCH_S = 10;
   private static final int MAX_MATCH_S = 86_400;
 
@@ -93,7 +80,7 @@ public final class DemoCommand implements Callable<Integer> {
           spec.commandLine(),
           "--match-s is " + matchDurationS + ", expected " + MIN_MATCH_S + " to " + MAX_MATCH_S);
     }
-    Scenario scenario = createScenario();
+    Scenario scenario = DemoMatch.createScenario(matchDurationS, assignments);
     checkPortIsFree("--fan-port", new Address(Address.LOOPBACK_HOST, fanPort));
     checkPortIsFree("--dashboard-port", new Address(Address.LOOPBACK_HOST, dashboardPort));
     try (ResourceStack resources = new ResourceStack()) {
@@ -121,34 +108,19 @@ public final class DemoCommand implements Callable<Integer> {
         scenario.getPhoneCount());
     try (ResourceStack resources = new ResourceStack()) {
       Path directory = createTemporaryDirectory(resources);
-      Emulation emulation =
-          resources.addResource(
-              Emulation.start(
-                  scenario,
-                  new EmulationOptions(
-                      directory,
-                      EmulationOptions.DEFAULT_PHONES_PER_PROCESS,
-                      /* warmUp= */ false,
-                      /* interactive= */ true,
-                      EmulationOptions.Network.createLoopback(keys))));
-      BuiltInCamera.View[] views = BuiltInCamera.View.values();
-      for (int index = 0; index < scenario.streams().size(); index++) {
-        // Streams are ranked in the order of their first segments.
-        resources
-            .addResource(
-                new DemoCamera(
-                    emulation,
-                    scenario.streams().get(index),
-                    views[index % views.length],
-                    directory.resolve("spool-" + index)))
-            .awaitFirstSegment();
-      }
-      startPages(emulation, scenario, resources);
+      DemoMatch match = new DemoMatch(scenario, keys, directory, resources);
+      startPages(match, scenario, resources);
       output.printf(
           "%nThe demo stops on Ctrl-C. After %.0f s it deletes %s and %s.%n",
           scenario.durationS(), directory, isEndless() ? "starts a new match" : "stops");
-      Thread.sleep(
-          (long) Math.max(0, 1000 * (scenario.durationS() - emulation.getSnapshot().timeS())));
+      match.awaitEnd(this::reportFailure);
+    }
+  }
+
+  /** Ctrl-C also ends the child processes, which is no failure. */
+  private void reportFailure(String failure) {
+    if (!exiting) {
+      spec.commandLine().getErr().println("gareplay: " + failure);
     }
   }
 
@@ -159,8 +131,9 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   /** Starts the fan page and the dashboard, and prints their URLs. */
-  private void startPages(Emulation emulation, Scenario scenario, ResourceStack resources)
+  private void startPages(DemoMatch match, Scenario scenario, ResourceStack resources)
       throws IOException {
+    Emulation emulation = match.getEmulation();
     fanPort =
         resources
             .addResource(
@@ -171,7 +144,7 @@ public final class DemoCommand implements Callable<Integer> {
             new Address(Address.LOOPBACK_HOST, dashboardPort),
             emulation.getVenue(),
             emulation.getKeys(),
-            new DemoVenue(emulation));
+            match.createDashboardVenue());
     dashboardPort = resources.addResource(dashboard).getPort();
     spec.commandLine()
         .getOut()
@@ -180,15 +153,6 @@ public final class DemoCommand implements Callable<Integer> {
             new Address(Address.LOOPBACK_HOST, fanPort).toHttpUri(),
             new Address(Address.LOOPBACK_HOST, dashboardPort).toHttpUri(),
             emulation.getKeys().readToken(Role.ADMIN));
-  }
-
-  private Scenario createScenario() {
-    List<String> allAssignments = new ArrayList<>(assignments);
-    allAssignments.add(0, "duration_s=" + matchDurationS);
-    if (Runtime.getRuntime().availableProcessors() < FULL_SIZE_CORE_COUNT) {
-      allAssignments.add(0, "layout.0.phones=" + REDUCED_PHONE_COUNT);
-    }
-    return ScenarioParser.parseJson(SCENARIO, Path.of(""), allAssignments);
   }
 
   /** Reports a busy port before the processes are started. */

@@ -87,6 +87,13 @@ abstract class DashboardFixture {
     assertThat(pageErrors).isEmpty();
   }
 
+  /** Restarts the dashboard's server on the same port, with another venue file. */
+  void restartDashboard(VenueFile newVenue) throws IOException {
+    Address address = new Address(Address.LOOPBACK_HOST, dashboard.getPort());
+    dashboard.close();
+    dashboard = DashboardServer.start(address, newVenue, keys, null);
+  }
+
   String getUrl() {
     return "http://127.0.0.1:" + dashboard.getPort() + "/";
   }

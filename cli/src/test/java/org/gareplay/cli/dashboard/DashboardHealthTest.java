@@ -14,10 +14,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.gareplay.cli.Main;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.Test;
 
 /** The page, {@code status} and the metrics must agree on what fans receive. */
@@ -34,7 +36,8 @@ class DashboardHealthTest extends DashboardFixture {
             createStream("goal", 2400, Outcome.KEY_ONLY));
     page.navigate(getUrl() + "#token=" + keys.readToken(Role.ADMIN));
     assertThat(page.locator("#problems"))
-        .containsText("demand exceeds the channel in 24 block(s), at up to 130 %");
+        .containsText(
+            "the channel limits the quality in 24 block(s): full quality needs up to 130 %");
     assertThat(page.locator("#problems")).containsText("24 block(s) lack moving video");
     assertThat(page.locator("#tower-load")).hasText("320 Mbit/s");
     assertThat(page.locator("#tower-capacity")).hasText("Busiest sector: 8 % of 4.0 Gbit/s");
@@ -47,7 +50,10 @@ class DashboardHealthTest extends DashboardFixture {
         new Page.ScreenshotOptions().setPath(Path.of("target/screenshots/dashboard-arena.png")));
 
     edge.close();
-    assertThat(page.locator("#problems")).containsText("edge 0: unreachable");
+    assertProblem("Down", "edge 0: unreachable");
+    assertThat(page.locator("#problems li").first())
+        .hasText("sector 0: no edge delivers video to the phones");
+    assertThat(page.locator("#problems li").first()).hasClass("skipped");
     assertThat(page.locator("#seat-map .offline")).hasCount(BLOCK_COUNT);
   }
 
@@ -63,7 +69,7 @@ class DashboardHealthTest extends DashboardFixture {
     assertThat(countProblemsInMetrics()).isZero();
 
     origin.close();
-    assertProblem("origin 0: unreachable");
+    assertProblem("Down", "origin 0: unreachable");
   }
 
   @Test
@@ -71,8 +77,98 @@ class DashboardHealthTest extends DashboardFixture {
     openHealthyDashboard();
     edge.streams =
         List.of(new EdgeStatus.Stream("main", true, FRESH_SEGMENT, 40_000, 0, EARLIER_OUTCOMES, 0));
-    assertProblem("no stream is live");
+    assertProblem("Down", "no stream is live");
     assertThat(page.locator("#full-share")).hasText("0 %");
+  }
+
+  @Test
+  void reportsViewersWhoWaitOnAStoppedStreamBesideALiveOne() throws IOException {
+    openHealthyDashboard();
+    edge.streams =
+        List.of(
+            new EdgeStatus.Stream("main", true, FRESH_SEGMENT, 32, 0, EARLIER_OUTCOMES, 0),
+            createStream("goal", 8, Outcome.FULL));
+    assertProblem("Down", "stream main: it is stopped, and 32 viewer(s) wait");
+    assertThat(page.locator("#full-share")).hasText("20 %");
+  }
+
+  @Test
+  void showsTheMeanPlayedBitrate() throws IOException {
+    edge.streams =
+        List.of(
+            createStream("main", 30_000, Outcome.FULL),
+            createStream("goal", 10_000, Outcome.REDUCED));
+    openHealthyDashboard();
+    assertThat(page.locator("#played-bitrate")).hasText("3.4 Mbit/s");
+    assertThat(page.locator("#stream-health small"))
+        .containsText(new String[] {"4.0 Mbit/s", "1.6 Mbit/s"});
+  }
+
+  @Test
+  void blamesASlowTowerAndNotTheChannel() throws IOException {
+    openHealthyDashboard();
+    edge.towerDemand = 1.9;
+    edge.overloadedBlockCount = 1;
+    assertProblem(
+        "Degraded", "the tower limits the quality in 400 block(s): full quality needs up to 190 %");
+    assertThat(page.locator("#problems")).not().containsText("channel");
+  }
+
+  @Test
+  void showsALostMajorityAboveItsSymptoms() throws IOException {
+    openHealthyDashboard();
+    edge.streams =
+        IntStream.range(0, 12)
+            .mapToObj(
+                index ->
+                    new EdgeStatus.Stream(
+                        "camera-" + index,
+                        false,
+                        new EdgeStatus.LatestSegment(9000, 200, false),
+                        100,
+                        0,
+                        Map.of(),
+                        0))
+            .toList();
+    origin.close();
+    assertThat(page.locator("#problems")).containsText("camera-11");
+    assertProblem(
+        "Down", "the origin has lost its majority: 0 of 1 replicas answer, and it needs 1");
+    assertThat(page.locator("#problems li").first()).containsText("lost its majority");
+    assertThat(page.locator("#problems li").first()).isInViewport();
+  }
+
+  @Test
+  void isConnectingWhileAnEdgeReturns() throws IOException {
+    openHealthyDashboard();
+    edge.sampleCount = 1;
+    edge.blockCount = 0;
+    edge.streams = List.of();
+    assertThat(page.locator("#health")).hasText("Connecting");
+
+    // The phones have enrolled, but have not reported an outcome yet.
+    edge.streams = List.of(new EdgeStatus.Stream("main", false, FRESH_SEGMENT, 40, 0, Map.of(), 0));
+    edge.sampleCount = 15;
+    assertThat(page.locator("#stream-health small")).hasText("40 viewers");
+    assertThat(runStatus(0, "--json")).contains("\"state\" : \"CONNECTING\"");
+  }
+
+  @Test
+  void followsTheCapacityAndTheVenueAcrossRestarts() throws IOException {
+    openHealthyDashboard();
+    edge.sectorMbps = 640;
+    assertThat(page.locator("#tower-capacity")).hasText("Busiest sector: 50 % of 640 Mbit/s");
+
+    restartDashboard(
+        new VenueFile(
+            venue.version(),
+            new VenueFile.Radio(80, 54, 15),
+            venue.tower(),
+            venue.origins(),
+            venue.edges(),
+            venue.blocks().subList(0, 7)));
+    assertThat(page.locator("#channel")).containsText("80 MHz");
+    assertThat(page.locator("#seat-map .full")).hasCount(7);
   }
 
   @Test
@@ -83,7 +179,7 @@ class DashboardHealthTest extends DashboardFixture {
         List.of(
             new EdgeStatus.Stream("main", false, latest, 30_000, 0, EARLIER_OUTCOMES, 0),
             createStream("goal", 10_000, Outcome.FULL));
-    assertProblem("stream main: no video from the camera for 6 s");
+    assertProblem("Down", "stream main: no video from the camera for 6 s");
     assertThat(page.locator("#full-share")).hasText("25 %");
     assertThat(page.locator("#stream-health .badge")).hasText(new String[] {"silent", "live"});
   }
@@ -94,7 +190,7 @@ class DashboardHealthTest extends DashboardFixture {
     edge.streams =
         List.of(
             createStream("main", 39_990, Outcome.FULL), createStream("goal", 10, Outcome.SKIPPED));
-    assertProblem("stream goal: 0.0 % of playback is moving video");
+    assertProblem("Degraded", "stream goal: 0.0 % of playback is moving video");
   }
 
   @Test
@@ -104,7 +200,7 @@ class DashboardHealthTest extends DashboardFixture {
         List.of(
             new EdgeStatus.Stream(
                 "main", false, FRESH_SEGMENT, 40_000, 30_000, EARLIER_OUTCOMES, 0));
-    assertProblem("stream main: 30000 viewer(s) report no playback");
+    assertProblem("Down", "stream main: 30000 viewer(s) report no playback");
     assertThat(page.locator("#full-share")).hasText("25 %");
   }
 
@@ -113,14 +209,15 @@ class DashboardHealthTest extends DashboardFixture {
     edge.streams = List.of(createStream("main", 40_000, Outcome.REDUCED));
     openHealthyDashboard();
     assertThat(page.locator("#outcome-detail")).hasText("100 % reduced");
-    assertThat(runStatus(0)).contains("full quality 0.0 %, moving video 100.0 %");
+    assertThat(runStatus(0))
+        .contains("full quality 0.0 %, moving video 100.0 %, played 1.6 Mbit/s");
   }
 
   @Test
   void reportsASaturatedTower() throws IOException {
     openHealthyDashboard();
     edge.towerMbps = 3900;
-    assertProblem("sector 0: the tower is saturated, at 3900 of 4000 Mbit/s");
+    assertProblem("Degraded", "sector 0: the tower is saturated, at 3900 of 4000 Mbit/s");
   }
 
   @Test
@@ -128,21 +225,22 @@ class DashboardHealthTest extends DashboardFixture {
     edge.earlierPhoneCount = 40_000;
     openHealthyDashboard();
     edge.blockCount = 1;
-    assertProblem("sector 0: 100 phone(s) remain of 40000");
+    assertProblem("Degraded", "sector 0: 100 phone(s) remain of 40000");
   }
 
   @Test
   void reportsClockSkew() throws IOException {
     openHealthyDashboard();
     edge.clockSkewMs = -3000;
-    assertProblem("edge 0: the wall clock differs from the median origin's by -3.0 s; check NTP");
+    assertProblem(
+        "Degraded", "edge 0: the wall clock differs from the median origin's by -3.0 s; check NTP");
   }
 
   @Test
   void reportsAHungEdge() throws IOException {
     openHealthyDashboard();
     edge.hung = true;
-    assertProblem("edge 0: no answer within 3 s");
+    assertProblem("Down", "edge 0: no answer within 3 s");
     assertThat(page.locator("#full-share")).hasText("–");
   }
 
@@ -175,9 +273,9 @@ class DashboardHealthTest extends DashboardFixture {
     assertThat(runStatus(0)).doesNotContain("problem");
   }
 
-  private void assertProblem(String problem) {
+  private void assertProblem(String badge, String problem) {
     assertThat(page.locator("#problems")).containsText(problem);
-    assertThat(page.locator("#health")).hasText("Degraded");
+    assertThat(page.locator("#health")).hasText(badge);
     assertThat(runStatus(1)).contains("problem: " + problem);
     assertThat(countProblemsInMetrics()).isPositive();
   }

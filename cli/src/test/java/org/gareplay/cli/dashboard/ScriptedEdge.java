@@ -29,6 +29,8 @@ final class ScriptedEdge implements AutoCloseable {
   volatile int overloadedBlockCount;
   volatile int towerMbps = 320;
   volatile double towerDemand = 0.1;
+  volatile double sectorMbps = 4000;
+  volatile int sampleCount = 15;
   volatile boolean hung;
   volatile long clockSkewMs;
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -89,11 +91,14 @@ final class ScriptedEdge implements AutoCloseable {
             0, 160_000, streams, clusters, Map.of("downlink_bytes", 125 * DURATION_MS * towerMbps));
     StatusWindow window = new StatusWindow();
     var earlier = new EdgeStatus.Cluster(0, earlierPhoneCount, List.of(), 18, 1.6, 0, 0, Map.of());
-    window.addSample(0, new EdgeStatus(0, 0, List.of(), List.of(earlier), Map.of()));
+    for (int index = 0; index < sampleCount; index++) {
+      window.addSample(0, new EdgeStatus(0, 0, List.of(), List.of(earlier), Map.of()));
+    }
     return new EdgeReport(
         System.currentTimeMillis(),
         true,
         clockSkewMs,
+        sectorMbps,
         status,
         window.measureActivity(DURATION_MS, status));
   }

@@ -18,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.gareplay.client.GaReplayClient;
+import org.gareplay.emulator.demo.DemoCamera;
 import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.realtime.EmulationOptions;
 import org.gareplay.emulator.realtime.Snapshot;

@@ -1,11 +1,13 @@
 package org.gareplay.cli.demo;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Dialog;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import org.assertj.core.util.Files;
 import org.gareplay.cli.Main;
 import org.gareplay.player.TestBrowser;
 import org.junit.jupiter.api.Test;
@@ -24,6 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DemoTest {
+  private static final File LOG_FILE = new File("target", "demo-test.log");
+
   /** Counts the pictures that differ from their predecessor, at and below the top resolution. */
   private static final String COUNT_PICTURES =
       """
@@ -101,9 +106,18 @@ class DemoTest {
         assertThat(row).containsText("stopped");
       }
       assertThat(dashboard.locator("#problems")).containsText("no stream is live");
-      // A phone unsubscribes from a stopped stream, so no viewer remains.
-      assertThat(dashboard.locator("#full-share")).hasText("–");
+      assertThat(dashboard.locator("#stream-health small").first()).containsText("100 % no video");
+      assertThat(dashboard.locator("#full-share")).hasText("0 %");
       children = demo.descendants().toList();
+
+      children.stream()
+          .filter(child -> List.of(child.info().arguments().orElseThrow()).contains("PHONE"))
+          .forEach(ProcessHandle::destroyForcibly);
+      assertThat(dashboard.locator("#problems li").first())
+          .containsText("Process phone-0 ended unexpectedly: exit code 137");
+      assertThat(dashboard.locator("#seat-map .offline")).hasCount(19);
+      dashboard.waitForCondition(
+          () -> Files.contentOf(LOG_FILE, UTF_8).contains("Process phone-0 ended unexpectedly"));
     } finally {
       demo.destroy();
       demo.waitFor();
@@ -226,6 +240,6 @@ class DemoTest {
             "--dashboard-port=0",
             "--set=layout.0.phones=20");
     builder.command().addAll(List.of(extraArguments));
-    return builder.redirectError(Path.of("target", "demo-test.log").toFile()).start();
+    return builder.redirectError(LOG_FILE).start();
   }
 }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.harness.Harness;
 import org.gareplay.emulator.harness.NodeId;
@@ -22,6 +24,7 @@ import org.gareplay.emulator.scenario.ScenarioEvent;
 import org.gareplay.emulator.scenario.Venue;
 import org.gareplay.emulator.tower.TowerListener;
 import org.gareplay.protocol.radio.RadioProfile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the harness, the channel and the tower in step with the wall clock, a fixed delay behind
@@ -45,6 +48,7 @@ final class Medium implements TowerListener {
   private RadioProfile radioProfile;
   private long nextCheckUs;
   private boolean stopped;
+  private @Nullable String failure;
 
   Medium(
       Scenario scenario,
@@ -151,7 +155,8 @@ final class Medium implements TowerListener {
               seat.xM(),
               seat.yM(),
               seat.cluster(),
-              !driver.isStarted(NodeId.ofPhone(phone)),
+              !driver.isStarted(NodeId.ofPhone(phone))
+                  || services.registry().getProcess(NodeId.ofPhone(phone)).exitReason != null,
               sample != null && sample.head(),
               monitor.getLatestOutcome(phone, getTimeUs())));
     }
@@ -164,7 +169,17 @@ final class Medium implements TowerListener {
             timeline.subList(
                 Math.max(0, timeline.size() - Snapshot.MAX_TIMELINE_SIZE), timeline.size())),
         channel.getTotals(),
-        harness.getTower().getTotals());
+        harness.getTower().getTotals(),
+        listFailures());
+  }
+
+  private List<String> listFailures() {
+    return Stream.concat(
+            Stream.ofNullable(failure),
+            services.registry().getProcesses().stream()
+                .map(process -> process.exitReason)
+                .filter(Objects::nonNull))
+        .toList();
   }
 
   Report writeReport(double wallS) throws IOException {
@@ -198,6 +213,7 @@ final class Medium implements TowerListener {
                   runWindow(endUs, (System.nanoTime() - dueNs) / 1000);
                 }
               } catch (RuntimeException e) {
+                failure = "The medium has failed: " + e;
                 ended.completeExceptionally(e);
               }
             });

@@ -40,6 +40,10 @@ final class MessageRouter {
       onNodeHello(registry, connection, hello);
     } else if (message instanceof Message.ProcessExited exited) {
       processFailure = "Process " + exited.process() + " ended unexpectedly: " + exited.reason();
+      RemoteProcess process = registry.findProcess(exited.process(), exited.incarnation());
+      if (process != null) {
+        process.exitReason = processFailure;
+      }
       if (medium != null) {
         medium.addWarning(processFailure);
       }

@@ -39,6 +39,9 @@ final class RemoteProcess {
   /** Whether the process stopped answering for a reason outside the scenario. */
   boolean lost;
 
+  /** Describes an exit that the scenario did not cause. */
+  @Nullable String exitReason;
+
   RemoteProcess(Placement placement, int incarnation, boolean wipe) {
     this.placement = placement;
     this.incarnation = incarnation;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seats by phone
  * @param timeline the latest seconds of airtime and tower load, oldest first
+ * @param failures describes each process that has exited on its own, and a failure of the medium
  */
 public record Snapshot(
     double timeS,
@@ -20,7 +21,8 @@ public record Snapshot(
     List<Seat> seats,
     List<Measurements.Sample> timeline,
     ChannelTotals channel,
-    TowerTotals tower) {
+    TowerTotals tower,
+    List<String> failures) {
   static final int MAX_TIMELINE_SIZE = 120;
 
   /**

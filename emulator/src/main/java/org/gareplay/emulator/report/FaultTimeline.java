@@ -42,12 +42,10 @@ final class FaultTimeline implements Consumer<HistoryEvent> {
     }
   }
 
-  /** Returns what the seat map shows on a phone: {@code head}, {@code crash} or nothing. */
-  String getPhoneMark(int phone) {
-    if (lostHeads.get(phone)) {
-      return "head";
-    }
-    return crashedPhones.get(phone) ? "crash" : "";
+  /** Returns what the seat map shows on a phone: {@code head}, {@code crash}, both or nothing. */
+  String getPhoneMarks(int phone) {
+    return ((lostHeads.get(phone) ? "head " : "") + (crashedPhones.get(phone) ? "crash" : ""))
+        .strip();
   }
 
   /** Adds, for each label, rows of a time in seconds and the node count from then on. */

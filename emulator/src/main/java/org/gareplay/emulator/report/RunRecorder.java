@@ -171,7 +171,7 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
               .add(Math.rint(seat.yM() * 100) / 100)
               .add(seat.cluster());
       liveScorer.getPhoneCounts(phone).appendCounts(row);
-      row.add(faults.getPhoneMark(phone));
+      row.add(faults.getPhoneMarks(phone));
     }
     HtmlPage.writePage(outputDirectory.resolve(PAGE_FILE_NAME), PAGE_FILE_NAME, page);
   }

@@ -1,4 +1,4 @@
-/* exported data, getElement, drawWaitChart, toOutcomePoints, toTimelinePoints, toWaitPoints */
+/* exported data, getElement, drawWaitChart, isInfinite, toOutcomePoints, toTimelinePoints */
 "use strict";
 
 const data = JSON.parse(document.getElementById("data").textContent);
@@ -15,6 +15,11 @@ function appendElement(parent, tag, text = "", attributes = {}) {
 
 function getElement(id) {
   return document.getElementById(id);
+}
+
+/** A report writes a duration that never ended as null. */
+function isInfinite(report, key) {
+  return key.endsWith("_ms") && report[key] === null;
 }
 
 function getMaximum(values) {
@@ -54,10 +59,10 @@ function appendPlot(parent, bottom, maxX, unit) {
 }
 
 /** Draws series of the form {label, color, points: [[x, y], ...]}. */
-function drawLineChart(parent, series, { maxX, unit = "s", height = 120, filled = true }) {
+function drawLineChart(parent, series, { maxX, unit = "s", height = 120, filled = true, minTopY = 0 }) {
   appendLegend(parent, series);
   const { svg, scaleX } = appendPlot(parent, height, maxX, unit);
-  const ticks = createTicks(getMaximum(series.flatMap(({ points }) => points.map(([, y]) => y))), 5);
+  const ticks = createTicks(getMaximum([minTopY, ...series.flatMap(({ points }) => points.map(([, y]) => y))]), 5);
   const scaleY = (y) => height - ((height - CHART.top) * y) / ticks.at(-1);
   for (const tick of ticks) {
     const y = scaleY(tick);
@@ -87,11 +92,20 @@ function toOutcomePoints(rows = [], levelCount = 1) {
   });
 }
 
-function toWaitPoints(percentiles = []) {
-  return percentiles.filter(([, ms]) => ms !== null).map(([percent, ms]) => [ms, percent]);
-}
-
+/**
+ * Draws series whose points are [percent, ms], with null for an infinite wait. Every curve runs to the right
+ * edge on a scale of 100 %, so one that never gets there lies below the others.
+ */
 function drawWaitChart(parent, series, options) {
-  const maxWaitMs = getMaximum(series.flatMap(({ points }) => points.map(([ms]) => ms)));
-  drawLineChart(parent, series, { ...options, maxX: createTicks(maxWaitMs, 8).at(-1), unit: "ms" });
+  const maxX = createTicks(getMaximum(series.flatMap(({ points }) => points.map(([, ms]) => ms ?? 0))), 8).at(-1);
+  const curves = series.map(({ label, color, points }) => {
+    const finite = points.filter(([, ms]) => ms !== null).map(([percent, ms]) => [ms, percent]);
+    const reachedPercent = finite.at(-1)?.[1] ?? 0;
+    return {
+      label: finite.length < points.length ? `${label}: infinite above ${reachedPercent} %` : label,
+      color,
+      points: points.length === 0 ? [] : [...(finite.length > 0 ? finite : [[0, 0]]), [maxX, reachedPercent]],
+    };
+  });
+  drawLineChart(parent, curves, { ...options, maxX, minTopY: 100, unit: "ms" });
 }

@@ -1,5 +1,5 @@
 /* global data, getElement, appendElement, getMaximum, drawLineChart, drawWaitChart */
-/* global toOutcomePoints, toTimelinePoints, toWaitPoints */
+/* global isInfinite, toOutcomePoints, toTimelinePoints */
 "use strict";
 
 const { keys } = data;
@@ -12,7 +12,7 @@ function createSeries(getPoints) {
   return runs.map(({ label, report }, index) => ({
     label,
     color: `hsl(${(175 + index * GOLDEN_ANGLE_DEGREES) % 360} 70% 45%)`,
-    points: getPoints(report.series ?? {}),
+    points: getPoints(report.series ?? {}, report),
   }));
 }
 
@@ -27,7 +27,7 @@ function drawCharts() {
   for (const [id, getPoints] of Object.entries(timelines)) {
     drawLineChart(getElement(id), createSeries(getPoints), options);
   }
-  drawWaitChart(getElement("wait"), createSeries((series) => toWaitPoints(series.wait_percentiles)), options);
+  drawWaitChart(getElement("wait"), createSeries((series, report) => (report.scored_count === 0 ? [] : series.wait_percentiles ?? [])), options);
 }
 
 function drawTable() {
@@ -38,8 +38,9 @@ function drawTable() {
     appendElement(row, "th", key);
     const maximum = getMaximum(runs.map(({ report }) => report[key] ?? 0)) || 1;
     for (const { report, texts } of runs) {
-      const percent = (100 * (report[key] ?? 0)) / maximum;
-      appendElement(row, "td", texts[index]).style.setProperty("--bar", `${percent}%`);
+      const infinite = isInfinite(report, key);
+      const cell = appendElement(row, "td", infinite ? "∞" : texts[index], { class: infinite ? "infinite" : "" });
+      cell.style.setProperty("--bar", `${infinite ? 100 : (100 * (report[key] ?? 0)) / maximum}%`);
     }
   });
   for (const { label, report } of runs) {

@@ -1,5 +1,5 @@
 /* global data, getElement, appendElement, getMaximum, drawLineChart, drawWaitChart */
-/* global CHART, appendPlot, drawSeatMap, toOutcomePoints, toTimelinePoints, toWaitPoints */
+/* global CHART, appendPlot, drawSeatMap, isInfinite, toOutcomePoints, toTimelinePoints */
 "use strict";
 
 const { report, figures, seats } = data;
@@ -33,7 +33,7 @@ function drawFigures() {
     "Moving video": formatPercent(report.motion_share, 3),
     "Played Mbit/s": report.played_mbps?.toFixed(2) ?? "n/a",
     "Worst cluster": formatPercent(report.worst_cluster_full_share, 3),
-    "Wait, p99": report.wait_p99_ms === null ? "∞" : `${Math.round(report.wait_p99_ms)} ms`,
+    "Wait, p99": isInfinite(report, "wait_p99_ms") ? "∞" : `${Math.round(report.wait_p99_ms)} ms`,
     "Tower copies": report.tower_copies?.toFixed(2) ?? "n/a",
     Collisions: formatPercent(report.collision_share, 2),
     "Control airtime": formatPercent(report.control_airtime_share, 2),
@@ -43,9 +43,9 @@ function drawFigures() {
     appendElement(tile, "p", label);
     appendElement(tile, "strong", text);
   }
-  for (const cells of Object.entries(figures)) {
+  for (const [key, text] of Object.entries(figures)) {
     const row = appendElement(getElement("figures"), "div");
-    cells.forEach((cell) => appendElement(row, "span", cell));
+    [key, isInfinite(report, key) ? "∞" : text].forEach((cell) => appendElement(row, "span", cell));
   }
   getElement("scenario").textContent = JSON.stringify(run.scenario, null, 2);
 }
@@ -99,7 +99,7 @@ function drawCharts() {
     { label: "downlink", color: "var(--primary)", points: toTimelinePoints(series.tower_downlink_mbps) },
     { label: "uplink", color: "var(--key-only)", points: toTimelinePoints(series.tower_uplink_mbps) },
   ], options);
-  const points = report.scored_count === 0 ? [] : toWaitPoints(series.wait_percentiles);
+  const points = report.scored_count === 0 ? [] : series.wait_percentiles;
   const label = "played with motion within this time after the end of the capture";
   drawWaitChart(getElement("wait"), [{ label, color: "var(--full)", points }]);
   drawFaultChart(getElement("faults"));

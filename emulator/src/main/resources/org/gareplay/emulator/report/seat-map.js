@@ -34,16 +34,17 @@ function projectSeats(seats, canvas) {
   return `${widthM.toFixed(0)} m × ${heightM.toFixed(0)} m. Point at a phone for its outcomes.`;
 }
 
-/** Draws a ring around each lost head, and a cross on each other phone that crashed. */
+/** Draws a ring around each lost head, and a cross on each phone that crashed. */
 function drawMarks(parent, context, seats, radius) {
   context.strokeStyle = getComputedStyle(parent).getPropertyValue("--text");
   context.lineWidth = Math.max(1, radius / 4);
   context.beginPath();
-  for (const { x, y, mark } of seats) {
-    if (mark === "head") {
+  for (const { x, y, marks } of seats) {
+    if (marks.includes("head")) {
       context.moveTo(x + radius + 4, y);
       context.arc(x, y, radius + 4, 0, 2 * Math.PI);
-    } else if (mark === "crash") {
+    }
+    if (marks.includes("crash")) {
       for (const side of [-radius, radius]) {
         context.moveTo(x - side, y - radius);
         context.lineTo(x + side, y + radius);
@@ -51,17 +52,17 @@ function drawMarks(parent, context, seats, radius) {
     }
   }
   context.stroke();
-  const countMarks = (name) => seats.filter(({ mark }) => mark === name).length;
-  if (countMarks("") < seats.length) {
+  const countMarks = (name) => seats.filter(({ marks }) => marks.includes(name)).length;
+  if (seats.some(({ marks }) => marks.length > 0)) {
     const text = `○ ${MARK_LABELS.head}: ${countMarks("head")} · ✕ ${MARK_LABELS.crash}: ${countMarks("crash")}`;
-    appendElement(parent, "p", text);
+    appendElement(parent, "p", text, { id: "mark-counts" });
   }
 }
 
 /** Draws on a canvas, because 100,000 SVG elements would freeze the page. */
 function drawSeatMap(parent, rows) {
-  const seats = rows.map(([xM, yM, cluster, full, keyOnly, skipped, reduced, mark], phone) => (
-    { phone, xM, yM, cluster, full, reduced, keyOnly, skipped, mark }
+  const seats = rows.map(([xM, yM, cluster, full, keyOnly, skipped, reduced, marks], phone) => (
+    { phone, xM, yM, cluster, full, reduced, keyOnly, skipped, marks: marks.split(" ").filter(Boolean) }
   ));
   const groups = SEAT_CLASSES.map(({ label, variable }, index) => {
     const members = seats.filter((seat) => classifySeat(seat) === index);
@@ -91,6 +92,6 @@ function drawSeatMap(parent, rows) {
     detail.textContent =
       `Phone ${seat.phone}, cluster ${seat.cluster}, at (${seat.xM}, ${seat.yM}) m: ` +
       `${seat.full} full, ${seat.reduced} reduced, ${seat.keyOnly} key-only, ${seat.skipped} skipped` +
-      (seat.mark ? `; ${MARK_LABELS[seat.mark]}` : "");
+      seat.marks.map((mark) => `; ${MARK_LABELS[mark]}`).join("");
   });
 }

@@ -26,7 +26,13 @@ final class DashboardModel {
 
   record EdgeView(int id, boolean healthy, int phoneCount, double towerMbps) {}
 
+  /**
+   * What the page draws.
+   *
+   * @param startedAtMs when the dashboard's process read its venue file
+   */
   record State(
+      long startedAtMs,
       Health health,
       List<DeploymentStatus.Node<OriginStatus>> origins,
       List<EdgeView> edges,
@@ -34,10 +40,12 @@ final class DashboardModel {
       List<Sample> samples,
       EmulatedVenue.@Nullable Snapshot emulation) {}
 
+  private final long startedAtMs;
   private final VenueFile.Tower tower;
   private final Deque<Sample> samples = new ArrayDeque<>();
 
-  DashboardModel(VenueFile.Tower tower) {
+  DashboardModel(long startedAtMs, VenueFile.Tower tower) {
+    this.startedAtMs = startedAtMs;
     this.tower = tower;
   }
 
@@ -45,8 +53,7 @@ final class DashboardModel {
       long timeMs, DeploymentStatus status, EmulatedVenue.@Nullable Snapshot emulation) {
     Health health = Health.assessDeployment(status, tower);
     List<EdgeReport> reports = status.listEdgeReports();
-    List<RecentActivity.Block> blocks =
-        reports.stream().flatMap(report -> report.recent().blocks().stream()).toList();
+    List<RecentActivity.Block> blocks = status.listBlocks();
     samples.addLast(
         new Sample(
             timeMs,
@@ -60,7 +67,8 @@ final class DashboardModel {
       samples.removeFirst();
     }
     List<EdgeView> edges = status.edges().stream().map(DashboardModel::describeEdge).toList();
-    return new State(health, status.origins(), edges, blocks, List.copyOf(samples), emulation);
+    return new State(
+        startedAtMs, health, status.origins(), edges, blocks, List.copyOf(samples), emulation);
   }
 
   private static EdgeView describeEdge(DeploymentStatus.Node<EdgeReport> edge) {
@@ -69,7 +77,7 @@ final class DashboardModel {
         ? new EdgeView(edge.id(), false, 0, 0)
         : new EdgeView(
             edge.id(),
-            Health.listEdgeProblems(report).isEmpty(),
+            ProblemRules.listEdgeProblems(report).isEmpty(),
             report.recent().countPhones(),
             report.recent().towerMbps());
   }

@@ -56,7 +56,7 @@ public final class DashboardServer implements AutoCloseable {
       Address address, VenueFile venue, KeyDirectory keys, @Nullable EmulatedVenue emulatedVenue)
       throws IOException {
     this.emulatedVenue = emulatedVenue;
-    model = new DashboardModel(venue.tower());
+    model = new DashboardModel(System.currentTimeMillis(), venue.tower());
     statusClient = new StatusClient(venue, keys);
     originClient = keys.createHttpClient();
     adminToken = keys.readToken(Role.ADMIN);

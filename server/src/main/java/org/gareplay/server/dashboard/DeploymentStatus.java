@@ -1,9 +1,13 @@
 package org.gareplay.server.dashboard;
 
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.gareplay.server.edge.EdgeReport;
+import org.gareplay.server.edge.RecentActivity;
 import org.gareplay.server.origin.OriginStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -14,5 +18,23 @@ public record DeploymentStatus(List<Node<OriginStatus>> origins, List<Node<EdgeR
 
   List<EdgeReport> listEdgeReports() {
     return edges.stream().map(Node::report).filter(Objects::nonNull).toList();
+  }
+
+  List<RecentActivity.Block> listBlocks() {
+    return listEdgeReports().stream().flatMap(edge -> edge.recent().blocks().stream()).toList();
+  }
+
+  List<Sector> listSectors(int edgesPerSector) {
+    Map<Integer, List<EdgeReport>> reportsBySector = new TreeMap<>();
+    for (Node<EdgeReport> edge : edges) {
+      List<EdgeReport> reports =
+          reportsBySector.computeIfAbsent(edge.id() / edgesPerSector, id -> new ArrayList<>());
+      if (edge.report() != null) {
+        reports.add(edge.report());
+      }
+    }
+    return reportsBySector.entrySet().stream()
+        .map(entry -> new Sector(entry.getKey(), entry.getValue()))
+        .toList();
   }
 }

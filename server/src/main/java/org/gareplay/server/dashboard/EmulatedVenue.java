@@ -28,8 +28,14 @@ public interface EmulatedVenue {
    *
    * @param busyShare mean share of time during which a phone hears a transmission
    * @param collisionShare share of nearby receptions that were lost to overlapping transmissions
+   * @param failures faults of the emulation itself, such as a process that has died
    */
-  record Snapshot(boolean flooding, List<Seat> seats, double busyShare, double collisionShare) {}
+  record Snapshot(
+      boolean flooding,
+      List<Seat> seats,
+      double busyShare,
+      double collisionShare,
+      List<String> failures) {}
 
   /** Called once per second, from one thread. */
   Snapshot takeSnapshot();

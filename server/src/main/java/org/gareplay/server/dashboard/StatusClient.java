@@ -96,8 +96,8 @@ public final class StatusClient {
                 + READER.readTree(response.body()).path("error").asText());
       }
       T report = READER.readValue(response.body(), reportType);
-      if (report instanceof EdgeReport && !READER.readTree(response.body()).has("recent")) {
-        throw new IOException("its report has no field \"recent\"; upgrade the edge");
+      if (report instanceof EdgeReport && !READER.readTree(response.body()).has("sector_mbps")) {
+        throw new IOException("its report has no field \"sector_mbps\"; upgrade the edge");
       }
       return report;
     } catch (IOException e) {

@@ -64,11 +64,18 @@ final class EdgeMetrics {
   private List<Meter> registerStream(String name) {
     Map<String, Function<StreamHealth, @Nullable Number>> gauges =
         Map.of(
-            "live", stream -> stream.state() == StreamHealth.State.LIVE ? 1 : 0,
-            "stopped", stream -> stream.state() == StreamHealth.State.STOPPED ? 1 : 0,
-            "viewers", StreamHealth::viewerCount,
-            "full.share", stream -> stream.playback().computeShare(stream.playback().full()),
-            "motion.share", stream -> stream.playback().computeMotionShare());
+            "live",
+            stream -> stream.state() == StreamHealth.State.LIVE ? 1 : 0,
+            "stopped",
+            stream -> stream.state() == StreamHealth.State.STOPPED ? 1 : 0,
+            "viewers",
+            StreamHealth::viewerCount,
+            "played.mbps",
+            StreamHealth::playedMbps,
+            "full.share",
+            stream -> stream.playback().computeShare(stream.playback().full()),
+            "motion.share",
+            stream -> stream.playback().computeMotionShare());
     List<Meter> meters = new ArrayList<>();
     gauges.forEach(
         (suffix, value) ->

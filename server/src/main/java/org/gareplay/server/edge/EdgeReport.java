@@ -8,10 +8,12 @@ import org.gareplay.protocol.edge.EdgeStatus;
  * @param timeMs the edge's match time when the snapshot was taken
  * @param originConnected whether the origin's leader answered recently
  * @param clockSkewMs how far this machine's wall clock is ahead of the median origin replica's
+ * @param sectorMbps the declared capacity of the edge's tower sector
  */
 public record EdgeReport(
     long timeMs,
     boolean originConnected,
     long clockSkewMs,
+    double sectorMbps,
     EdgeStatus status,
     RecentActivity recent) {}

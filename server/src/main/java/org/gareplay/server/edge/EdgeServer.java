@@ -75,6 +75,7 @@ public final class EdgeServer implements AutoCloseable {
   private final EventLoop loop;
   private final OriginFeed feed;
   private volatile Set<Integer> unreachableReplicas = Set.of();
+  private volatile double sectorMbps;
   private final NodeTimer nodeTimer;
   private final Map<Integer, MessageClient> origins = new ConcurrentHashMap<>();
   private final HttpService http;
@@ -86,6 +87,7 @@ public final class EdgeServer implements AutoCloseable {
   private EdgeServer(Options options) throws IOException {
     VenueFile venue = options.venue();
     clockUs = options.clockUs();
+    sectorMbps = venue.tower().sectorMbps();
     String ticketSecretHex = HexFormat.of().formatHex(options.keys().readTicketSecret());
     EdgeConfig config =
         new EdgeConfig(
@@ -132,6 +134,7 @@ public final class EdgeServer implements AutoCloseable {
   }
 
   public void setCapacity(EdgeConfig.Capacity capacity) {
+    sectorMbps = capacity.sectorMbps();
     loop.execute(
         () -> {
           feed.setCapacity(clockUs.getAsLong(), capacity);
@@ -154,6 +157,7 @@ public final class EdgeServer implements AutoCloseable {
                   feed.getMatchTimeUs(nowUs) / 1000,
                   feed.isConnected(nowUs),
                   feed.getWallClockSkewMs(nowUs, nowUs + ServerClock.getWallClockOffsetUs()),
+                  sectorMbps,
                   status,
                   window.measureActivity(getMonotonicMs(), status));
             },

@@ -1,5 +1,6 @@
 package org.gareplay.server.edge;
 
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,20 @@ public record Playback(
         unreported + other.unreported);
   }
 
+  public double countViewers() {
+    return full + reduced + keyOnly + skipped + unreported;
+  }
+
   /** Returns the share of the audience that {@code viewerCount} is, or null if it is empty. */
   public @Nullable Double computeShare(double viewerCount) {
-    double totalCount = full + reduced + keyOnly + skipped + unreported;
-    return totalCount == 0 ? null : viewerCount / totalCount;
+    return countViewers() == 0 ? null : viewerCount / countViewers();
+  }
+
+  /** Formats a share as a percentage. Rounds down, so that 100 % means all. */
+  public static String formatShare(@Nullable Double share) {
+    return share == null
+        ? "-"
+        : String.format(Locale.ROOT, "%.1f %%", Math.floor(1000 * share + 1e-6) / 10);
   }
 
   /** Returns the share of the audience that receives moving video, or null if it is empty. */

@@ -7,10 +7,15 @@ import java.util.List;
  *
  * @param towerMbps what the edge sent to phones
  * @param peakPhoneCount the most phones that were enrolled at once in the last 5 minutes
+ * @param starting whether the edge is so new that phones may still be on their way to it
  * @param streams in rank order
  */
 public record RecentActivity(
-    double towerMbps, int peakPhoneCount, List<StreamHealth> streams, List<Block> blocks) {
+    double towerMbps,
+    int peakPhoneCount,
+    boolean starting,
+    List<StreamHealth> streams,
+    List<Block> blocks) {
   public int countPhones() {
     return blocks.stream().mapToInt(Block::phoneCount).sum();
   }
@@ -22,5 +27,6 @@ public record RecentActivity(
       int headCount,
       int rateMbps,
       double airtimeDemand,
+      double towerDemand,
       Playback playback) {}
 }

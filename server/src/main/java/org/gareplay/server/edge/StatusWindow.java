@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.edge.session.PlaybackLedger;
 import org.gareplay.protocol.phone.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns an edge's cumulative counters into recent rates and shares. The edge keeps this history, so
@@ -19,6 +20,10 @@ public final class StatusWindow {
   private static final long RATE_WINDOW_MS = 4000;
 
   private static final int PEAK_SAMPLE_COUNT = 300;
+
+  /** Phones that look for an edge have enrolled and reported after this many samples. */
+  private static final long STARTUP_SAMPLE_COUNT =
+      PlaybackLedger.REPORT_TIMEOUT_MS / SAMPLE_INTERVAL_MS;
 
   private record Sample(long timeMs, EdgeStatus status) {}
 
@@ -41,9 +46,9 @@ public final class StatusWindow {
   public RecentActivity measureActivity(long timeMs, EdgeStatus status) {
     Sample current = new Sample(timeMs, status);
     EdgeStatus start = samples.isEmpty() ? status : samples.getFirst().status();
-    Map<String, Map<Outcome, Long>> streamCounts =
+    Map<String, EdgeStatus.Stream> startStreams =
         start.streams().stream()
-            .collect(Collectors.toMap(EdgeStatus.Stream::name, EdgeStatus.Stream::outcomeCounts));
+            .collect(Collectors.toMap(EdgeStatus.Stream::name, stream -> stream));
     Map<Integer, Map<Outcome, Long>> blockCounts =
         start.clusters().stream()
             .collect(
@@ -51,11 +56,9 @@ public final class StatusWindow {
     return new RecentActivity(
         measureTowerMbps(current),
         phoneCounts.stream().reduce(0, Math::max),
+        phoneCounts.size() < STARTUP_SAMPLE_COUNT,
         status.streams().stream()
-            .map(
-                stream ->
-                    StreamHealth.assessStream(
-                        stream, countSince(streamCounts, stream.name(), stream.outcomeCounts())))
+            .map(stream -> assessStream(startStreams.get(stream.name()), stream))
             .toList(),
         status.clusters().stream()
             .map(
@@ -66,9 +69,12 @@ public final class StatusWindow {
                         cluster.headPhoneIds().size(),
                         cluster.rateMbps(),
                         cluster.airtimeDemand(),
+                        cluster.towerDemand(),
                         Playback.divideViewers(
                             cluster.phoneCount(),
-                            countSince(blockCounts, cluster.block(), cluster.outcomeCounts()))))
+                            countSince(
+                                blockCounts.getOrDefault(cluster.block(), Map.of()),
+                                cluster.outcomeCounts()))))
             .toList());
   }
 
@@ -84,10 +90,20 @@ public final class StatusWindow {
     return 8e-3 * (getDownlinkBytes(current) - getDownlinkBytes(start)) / durationMs;
   }
 
-  private static <K> OutcomeCounts countSince(
-      Map<K, Map<Outcome, Long>> startCounts, K key, Map<Outcome, Long> counts) {
-    return OutcomeCounts.fromMap(counts)
-        .countSince(OutcomeCounts.fromMap(startCounts.getOrDefault(key, Map.of())));
+  private static StreamHealth assessStream(
+      EdgeStatus.@Nullable Stream start, EdgeStatus.Stream stream) {
+    OutcomeCounts counts =
+        countSince(start == null ? Map.of() : start.outcomeCounts(), stream.outcomeCounts());
+    boolean countsFromZero = counts.equals(OutcomeCounts.fromMap(stream.outcomeCounts()));
+    return StreamHealth.assessStream(
+        stream,
+        counts,
+        stream.playedKbpsSum() - (start == null || countsFromZero ? 0 : start.playedKbpsSum()));
+  }
+
+  private static OutcomeCounts countSince(
+      Map<Outcome, Long> startCounts, Map<Outcome, Long> counts) {
+    return OutcomeCounts.fromMap(counts).countSince(OutcomeCounts.fromMap(startCounts));
   }
 
   private static long getDownlinkBytes(Sample sample) {

@@ -1,6 +1,7 @@
 package org.gareplay.server.edge;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.gareplay.protocol.edge.EdgeStatus;
@@ -10,9 +11,16 @@ import org.jspecify.annotations.Nullable;
  * Whether a live stream has video, and what its viewers receive.
  *
  * @param publicationAgeMs time since its latest segment was published, or null before the first
+ * @param playedMbps the mean bitrate of the viewers in {@code playback}, or null without any; all
+ *     but moving video counts as 0
  */
 public record StreamHealth(
-    String name, State state, @Nullable Long publicationAgeMs, int viewerCount, Playback playback) {
+    String name,
+    State state,
+    @Nullable Long publicationAgeMs,
+    int viewerCount,
+    Playback playback,
+    @Nullable Double playedMbps) {
   /** How late a segment may be. An election of the origin's leader delays it by less. */
   private static final int MAX_PUBLICATION_DELAY_MS = 3000;
 
@@ -26,7 +34,8 @@ public record StreamHealth(
     SILENT
   }
 
-  static StreamHealth assessStream(EdgeStatus.Stream stream, OutcomeCounts recentCounts) {
+  static StreamHealth assessStream(
+      EdgeStatus.Stream stream, OutcomeCounts recentCounts, long recentKbpsSum) {
     State state = classifyStream(stream);
     int unreportedCount = stream.unreportedViewerCount();
     Playback playback =
@@ -34,13 +43,29 @@ public record StreamHealth(
             ? Playback.divideViewers(stream.viewerCount() - unreportedCount, recentCounts)
                 .addPlayback(new Playback(0, 0, 0, 0, unreportedCount))
             : new Playback(0, 0, 0, stream.viewerCount(), 0);
+    long movingCount = recentCounts.full() + recentCounts.reduced();
+    double movingMbps = movingCount == 0 ? 0 : recentKbpsSum / 1e3 / movingCount;
+    Double motionShare = playback.computeMotionShare();
     EdgeStatus.LatestSegment latest = stream.latestSegment();
     return new StreamHealth(
         stream.name(),
         state,
         latest == null ? null : latest.ageMs(),
         stream.viewerCount(),
-        playback);
+        playback,
+        motionShare == null ? null : motionShare * movingMbps);
+  }
+
+  /** Returns the mean bitrate of the viewers of all {@code streams}, or null without any. */
+  public static @Nullable Double averagePlayedMbps(List<StreamHealth> streams) {
+    double viewerCount = 0;
+    double totalMbps = 0;
+    for (StreamHealth stream : streams) {
+      viewerCount += stream.playback.countViewers();
+      totalMbps +=
+          stream.playback.countViewers() * Objects.requireNonNullElse(stream.playedMbps, 0.0);
+    }
+    return viewerCount == 0 ? null : totalMbps / viewerCount;
   }
 
   private static State classifyStream(EdgeStatus.Stream stream) {
@@ -64,6 +89,7 @@ public record StreamHealth(
             .min(Comparator.naturalOrder())
             .orElse(null),
         viewerCount + other.viewerCount,
-        playback.addPlayback(other.playback));
+        playback.addPlayback(other.playback),
+        averagePlayedMbps(List.of(this, other)));
   }
 }

@@ -30,6 +30,16 @@ class StatusWindowTest {
   }
 
   @Test
+  void isStartingUntilEveryPhoneHasHadTimeToReport() {
+    EdgeStatus status = createStatus(0, 0, 0, 0);
+    for (int second = 0; second < 15; second++) {
+      assertThat(window.measureActivity(1000L * second, status).starting()).isTrue();
+      window.addSample(1000L * second, status);
+    }
+    assertThat(window.measureActivity(15_000, status).starting()).isFalse();
+  }
+
+  @Test
   void metricsFollowEachStreamUntilItIsRemoved() {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     window.addSample(0, createStatus(0, 0, 0, 0));
@@ -40,6 +50,7 @@ class StatusWindowTest {
         .contains(
             "gareplay_edge_stream_live{stream=\"main\"} 1.0",
             "gareplay_edge_stream_motion_share{stream=\"main\"} 0.75",
+            "gareplay_edge_stream_played_mbps{stream=\"main\"} 3.0",
             "gareplay_edge_segments_played_total{outcome=\"full\",stream=\"main\"} 3.0");
 
     metrics.updateMeters(createReport(createStatus(6000, 3, 1, 0)));
@@ -53,7 +64,7 @@ class StatusWindowTest {
   }
 
   private EdgeReport createReport(EdgeStatus status) {
-    return new EdgeReport(0, true, 0, status, window.measureActivity(1000, status));
+    return new EdgeReport(0, true, 0, 100, status, window.measureActivity(1000, status));
   }
 
   private static EdgeStatus createStatus(

@@ -8,10 +8,18 @@ import { drawBlocks, drawSeats } from './seat-map.js';
 
 const POLL_INTERVAL_MS = 1000;
 const MAX_DETAILED_EDGE_COUNT = 6;
-const HEALTH_BADGES = { HEALTHY: ['Healthy', 'full'], IDLE: ['Idle', 'neutral'], DEGRADED: ['Degraded', 'key_only'], UNKNOWN: ['No data', 'skipped'] };
+const HEALTH_BADGES = {
+  HEALTHY: ['Healthy', 'full'],
+  IDLE: ['Idle', 'neutral'],
+  CONNECTING: ['Connecting', 'reduced'],
+  DEGRADED: ['Degraded', 'key_only'],
+  DOWN: ['Down', 'skipped'],
+  UNKNOWN: ['No data', 'skipped'],
+};
 const STREAM_COLORS = { LIVE: 'full', STOPPED: 'neutral', ENDED: 'neutral', SILENT: 'skipped' };
 const main = document.querySelector('main');
 let venue;
+let venueStartedAtMs;
 let drawCharts;
 let contentProblems = [];
 
@@ -25,19 +33,22 @@ function showFigures({ health, samples, blocks, emulation }) {
   const seats = emulation?.seats.filter((seat) => seat.online);
   Object.entries({
     'full-share': formatShare(getOutcomeShare(health.playback, 'full')),
-    'outcome-detail': describeDegradation(health.playback).join(' · ') || 'Of all viewers, in the last 15 s',
+    'outcome-detail': describeDegradation(health.playback).join(' · ') || 'Of all viewers, last 15 s',
+    'played-bitrate': health.played_mbps === null ? '–' : formatRate(health.played_mbps),
+    'motion-share': `${formatShare(getOutcomeShare(health.playback, 'full', 'reduced'))} moving video`,
     'phone-count': formatCount(seats?.length ?? sumField('phone_count')),
     'head-count': `Heads: ${formatCount(seats?.filter((seat) => seat.head).length ?? sumField('head_count'))}`,
     'tower-load': formatRate(sample.tower_mbps),
-    'tower-capacity': `Busiest sector: ${Math.round(100 * health.tower_load_share)} % of ${formatRate(venue.tower.sector_mbps)}`,
+    'tower-capacity': health.tower_capacity_mbps === null ? 'No edge answers' : `Busiest sector: ${Math.round(100 * health.tower_load_share)} % of ${formatRate(health.tower_capacity_mbps)}`,
     'unicast-load': `Unicast would need ${formatRate(sample.unicast_mbps)}`,
     'airtime-demand': blocks.length === 0 ? '–' : `${Math.round(100 * sample.airtime_demand)} %`,
     channel: `Busiest block, ${venue.radio.width_mhz} MHz channel`,
   }).forEach(([id, text]) => (getElement(id).textContent = text));
 }
 
-function createStreamHealthRow({ name, state, viewer_count: viewerCount, playback }) {
-  const details = [`${formatCount(viewerCount)} viewers`, `${formatShare(getOutcomeShare(playback, 'full'))} full`, ...describeDegradation(playback)];
+function createStreamHealthRow({ name, state, viewer_count: viewerCount, playback, played_mbps: playedMbps }) {
+  const details = [`${formatCount(viewerCount)} viewers`];
+  if (playedMbps !== null) details.push(formatRate(playedMbps), `${formatShare(getOutcomeShare(playback, 'full'))} full`, ...describeDegradation(playback));
   const badge = createElement('span', `badge ${STREAM_COLORS[state]}`, state.toLowerCase());
   return createElement('li', 'card row', createDescription(name, details.join(' · ')), badge);
 }
@@ -64,8 +75,9 @@ function showServers({ origins, edges, emulation }) {
   });
 }
 
-function showHealth(state, problems) {
-  updateList(getElement('problems'), problems, (problem) => createElement('li', '', problem));
+function showHealth(state, problems, outages) {
+  const rows = problems.map((text) => ({ text, className: outages.includes(text) ? 'skipped' : 'key_only' }));
+  updateList(getElement('problems'), rows, ({ text, className }) => createElement('li', className, text));
   const [textContent, color] = HEALTH_BADGES[state];
   Object.assign(getElement('health'), { className: `badge ${color}`, textContent });
 }
@@ -94,7 +106,11 @@ function showState(state) {
   drawCharts(state.samples);
   if (state.emulation) showEmulation(state.emulation);
   else drawBlocks(venue.blocks, state.blocks);
-  showHealth(contentProblems.length > 0 ? 'DEGRADED' : state.health.state, [...state.health.problems, ...contentProblems]);
+  const outages = [...(state.emulation?.failures ?? []), ...state.health.outages];
+  const problems = [...new Set([...outages, ...state.health.problems, ...contentProblems])];
+  // The server's assessment does not cover the emulator, or this page's own requests.
+  if (outages.length > 0) showHealth('DOWN', problems, outages);
+  else showHealth(problems.length > 0 && state.health.state !== 'DOWN' ? 'DEGRADED' : state.health.state, problems, outages);
 }
 
 function showFailure(error) {
@@ -102,13 +118,16 @@ function showFailure(error) {
   main.classList.add('stale');
   document.querySelectorAll('.figures b, .figures span').forEach((figure) => (figure.textContent = '–'));
   ['stream-health', 'seat-map', 'origins', 'edges'].forEach((id) => getElement(id).replaceChildren());
-  showHealth('UNKNOWN', [`no current data: ${error.message}`]);
+  const problems = [`no current data: ${error.message}`];
+  showHealth('UNKNOWN', problems, problems);
 }
 
 async function updatePage() {
   try {
-    venue ??= await fetchJson('venue');
     const state = await fetchJson('state');
+    // A restarted server may have read another venue file.
+    if (state.started_at_ms !== venueStartedAtMs) venue = await fetchJson('venue');
+    venueStartedAtMs = state.started_at_ms;
     renderGuarded(() => showState(state));
   } catch (error) {
     renderGuarded(() => showFailure(error));

@@ -4,6 +4,7 @@ import { formatShare, getOutcomeShare } from './outcomes.js';
 const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
 const HEALTHY_SHARE = 0.99;
 const HEAD_MARK_COUNT = 5;
+let measuredBlocks;
 let blockRadiusM;
 
 function createCircle(className, x, y, radius, tooltip = '') {
@@ -75,7 +76,8 @@ function createBlock({ x, y }, block, report) {
 /** Draws every seat block, with one mark for each head. */
 export function drawBlocks(venueBlocks, reports) {
   const points = venueBlocks.map((block) => ({ x: block.x_m, y: block.y_m }));
-  blockRadiusM ??= 0.47 * measureSpacingM(points);
+  if (measuredBlocks !== venueBlocks) blockRadiusM = 0.47 * measureSpacingM(points);
+  measuredBlocks = venueBlocks;
   // During a failover two edges report the same block; the one with more phones is shown.
   const reportsByBlock = new Map(reports.toSorted((first, second) => first.phone_count - second.phone_count).map((report) => [report.block, report]));
   showCircles(getBounds(points), 2 * blockRadiusM, points.flatMap((point, block) => createBlock(point, block, reportsByBlock.get(block))));

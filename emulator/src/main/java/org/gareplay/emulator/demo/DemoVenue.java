@@ -1,4 +1,4 @@
-package org.gareplay.cli.demo;
+package org.gareplay.emulator.demo;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -71,7 +71,8 @@ final class DemoVenue implements EmulatedVenue {
             .average()
             .orElse(0),
         (double) (end.collisionCount() - start.collisionCount())
-            / Math.max(1, end.nearReceptionCount() - start.nearReceptionCount()));
+            / Math.max(1, end.nearReceptionCount() - start.nearReceptionCount()),
+        state.failures());
   }
 
   @Override

@@ -1,4 +1,4 @@
-package org.gareplay.cli.demo;
+package org.gareplay.emulator.demo;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,7 +13,7 @@ import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.runtime.PublisherClient;
 
 /** Publishes one view of the built-in video to an emulated venue until it is closed. */
-final class DemoCamera implements AutoCloseable {
+public final class DemoCamera implements AutoCloseable {
   private static final int PUBLICATION_TIMEOUT_S = 60;
 
   private final String streamName;
@@ -22,7 +22,7 @@ final class DemoCamera implements AutoCloseable {
   private final CountDownLatch firstSegmentSaved = new CountDownLatch(1);
   private final CompletableFuture<Boolean> captureEnded = new CompletableFuture<>();
 
-  DemoCamera(
+  public DemoCamera(
       Emulation emulation, StreamSettings stream, BuiltInCamera.View view, Path spoolDirectory)
       throws IOException {
     streamName = stream.name();
@@ -38,7 +38,7 @@ final class DemoCamera implements AutoCloseable {
     new Thread(this::publishChunks, "camera-" + streamName).start();
   }
 
-  void awaitFirstSegment() throws IOException, InterruptedException {
+  public void awaitFirstSegment() throws IOException, InterruptedException {
     if (!firstSegmentSaved.await(PUBLICATION_TIMEOUT_S, TimeUnit.SECONDS)) {
       throw new IOException(
           "the origin saved no segment of stream "
