@@ -110,8 +110,12 @@ class DemoTest {
       assertThat(dashboard.locator("#full-share")).hasText("0 %");
       children = demo.descendants().toList();
 
+      // ProcessHandle.info() omits a command line of this length.
       children.stream()
-          .filter(child -> List.of(child.info().arguments().orElseThrow()).contains("PHONE"))
+          .filter(
+              child ->
+                  Files.contentOf(new File("/proc/" + child.pid() + "/cmdline"), UTF_8)
+                      .contains("\0PHONE\0"))
           .forEach(ProcessHandle::destroyForcibly);
       assertThat(dashboard.locator("#problems li").first())
           .containsText("Process phone-0 ended unexpectedly: exit code 137");
