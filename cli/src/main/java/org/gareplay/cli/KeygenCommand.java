@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gareplay.protocol.venue.Seat;
 import org.gareplay.server.storage.StagedPath;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyGenerator;
@@ -39,7 +40,7 @@ final class KeygenCommand implements Callable<Integer> {
   @Option(
       names = "--tickets",
       paramLabel = "FILE",
-      description = "Write fans' ticket tokens to this new CSV file.")
+      description = "Write season tickets, which are valid in every match, to this new CSV file.")
   private @Nullable Path ticketFile;
 
   @Option(
@@ -87,12 +88,9 @@ final class KeygenCommand implements Callable<Integer> {
   }
 
   private void checkOptions() {
-    if (ticketsPerBlock < 1 || ticketsPerBlock > TicketTable.SEAT_COUNT) {
+    if (ticketsPerBlock < 1 || ticketsPerBlock > Seat.SEATS_PER_ROW) {
       throw new IllegalArgumentException(
-          "--tickets-per-block must be in [1, "
-              + TicketTable.SEAT_COUNT
-              + "], got "
-              + ticketsPerBlock);
+          "--tickets-per-block must be in [1, " + Seat.SEATS_PER_ROW + "], got " + ticketsPerBlock);
     }
     boolean hasCount = spec.commandLine().getParseResult().hasMatchedOption("--tickets-per-block");
     if (seatFile != null && (ticketFile == null || hasCount)) {

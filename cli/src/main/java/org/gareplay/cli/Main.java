@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       StreamCommand.class,
       ExportCommand.class,
       MatchCommand.class,
+      TicketCommand.class,
       RotateKeyCommand.class,
       EmulateCommand.class,
       MediumCommand.class,

@@ -18,6 +18,10 @@ final class OriginApiOptions {
     return new OriginApiClient(deployment.readVenue(), deployment.getKeys());
   }
 
+  int readBlockCount() throws IOException {
+    return deployment.readVenue().blocks().size();
+  }
+
   void printJson(JsonNode value) {
     spec.commandLine().getOut().println(value);
   }

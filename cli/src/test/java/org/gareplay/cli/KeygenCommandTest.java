@@ -75,7 +75,8 @@ class KeygenCommandTest {
                 .map(line -> Ticket.parseToken(line.split(",", -1)[2])))
         .hasSize(3)
         .doesNotHaveDuplicates()
-        .allMatch(ticket -> ticket.isAuthentic(secret));
+        .allMatch(
+            ticket -> ticket.equals(Ticket.issueTicket(secret, ticket.phoneId(), ticket.block())));
   }
 
   @ParameterizedTest

@@ -52,6 +52,11 @@ public final class TicketRegistry {
     return Ticket.issueTicket(secret, phoneId, block, matchId, getSerial(phoneId));
   }
 
+  /** Returns false for a match ticket while the match is unknown. */
+  public boolean canCheckTicket(Ticket ticket) {
+    return matchId != 0 || ticket.phoneId() < Ticket.FIRST_MATCH_TICKET_ID;
+  }
+
   public Validity checkTicket(byte[] secret, Ticket ticket) {
     int validSerial = getSerial(ticket.phoneId());
     int serial = findSerial(secret, ticket);

@@ -63,11 +63,6 @@ public record Ticket(int phoneId, int block, String authenticator) {
     return MessageDigest.isEqual(getAuthenticatorBytes(), expected.getAuthenticatorBytes());
   }
 
-  /** Returns whether this is a season ticket under {@code secret}, revoked or not. */
-  public boolean isAuthentic(byte[] secret) {
-    return matchesTicket(issueTicket(secret, phoneId, block));
-  }
-
   private byte[] getAuthenticatorBytes() {
     return authenticator.getBytes(StandardCharsets.UTF_8);
   }

@@ -109,6 +109,24 @@ public final class TestNetwork {
     return phone;
   }
 
+  /** Starts a viewer whose ticket is valid only in the current match. */
+  public TestPhone addMatchTicketHolder() {
+    PhoneConfig config = createConfig(0, 16 << 20);
+    Ticket ticket =
+        Ticket.issueTicket(
+            TICKET_SECRET, Ticket.FIRST_MATCH_TICKET_ID + phones.size(), 0, origin.getMatchId(), 0);
+    TestPhone phone =
+        addPhone(
+            new PhoneConfig(
+                ticket,
+                venue,
+                config.originPublicKeyHex(),
+                config.cacheBytes(),
+                config.randomSeed()));
+    phone.subscribeStream("live");
+    return phone;
+  }
+
   /** Starts a viewer that declines head duty. */
   public TestPhone addMember() {
     TestPhone phone = addViewer();

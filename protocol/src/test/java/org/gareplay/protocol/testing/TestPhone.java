@@ -31,6 +31,7 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
+import org.gareplay.protocol.venue.Ticket;
 
 /**
  * Hosts a real {@link Phone} on a clock with its own epoch, and records its traffic and output. It
@@ -90,7 +91,7 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   TestPhone(TestNetwork network, PhoneConfig config) {
     this.network = network;
     this.config = config;
-    id = config.ticket().phoneId();
+    id = config.ticket().phoneId() % Ticket.FIRST_MATCH_TICKET_ID;
     restartNode();
   }
 

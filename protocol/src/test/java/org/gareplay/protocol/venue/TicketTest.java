@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.gareplay.protocol.access.TicketRegistry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,7 +18,7 @@ class TicketTest {
   void shouldMatchGoldenToken() {
     assertThat(TICKET.toToken()).isEqualTo("1234.56." + AUTHENTICATOR);
     assertThat(Ticket.parseToken(TICKET.toToken())).isEqualTo(TICKET);
-    assertThat(TICKET.isAuthentic(SECRET)).isTrue();
+    assertThat(isValid(TICKET)).isTrue();
   }
 
   @Test
@@ -29,7 +30,11 @@ class TicketTest {
                 new Ticket(1234, 56, AUTHENTICATOR.substring(0, 30)),
                 new Ticket(1234, 56, ""),
                 Ticket.issueTicket(new byte[] {1}, 1234, 56)))
-        .noneMatch(ticket -> ticket.isAuthentic(SECRET));
+        .noneMatch(TicketTest::isValid);
+  }
+
+  private static boolean isValid(Ticket ticket) {
+    return new TicketRegistry(1).checkTicket(SECRET, ticket) == TicketRegistry.Validity.VALID;
   }
 
   @ParameterizedTest

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.FfmpegMissingException;
 import org.gareplay.server.ingest.InvalidVideoException;
@@ -32,6 +34,7 @@ final class ApiRouter {
   private final String adminToken;
   private final String monitorToken;
   private final byte[] ticketSecret;
+  private final Supplier<TicketRegistry> tickets;
   private final List<String> routes = new ArrayList<>();
 
   // Together fewer than the 250 server threads, so no pool starves another or the health checks.
@@ -39,7 +42,9 @@ final class ApiRouter {
   private final RequestPool fanTransfers = new RequestPool("video transfers", 40, 2);
   private final RequestPool operatorRequests = new RequestPool("requests", 50, 50);
 
-  ApiRouter(HttpService http, KeyDirectory keys) throws IOException {
+  ApiRouter(HttpService http, KeyDirectory keys, Supplier<TicketRegistry> tickets)
+      throws IOException {
+    this.tickets = tickets;
     this.http = http;
     adminToken = keys.readToken(Role.ADMIN);
     monitorToken = keys.readToken(Role.MONITOR);
@@ -99,6 +104,12 @@ final class ApiRouter {
         });
   }
 
+  /** Adds an operator's route whose handler limits the size of the body itself. */
+  void addBulkRoute(String route, Handler handler) {
+    allowStreamedBody(route);
+    addOperatorRoute(route, handler);
+  }
+
   /** Adds a route that accepts a ticket token or the admin token. */
   void addFanRoute(String route, Handler handler) {
     addRoute(route, fanRequests, handler);
@@ -106,9 +117,13 @@ final class ApiRouter {
 
   /** Adds a fan route whose handler streams a large body, at a pace that the client chooses. */
   void addTransferRoute(String route, Handler handler) {
+    allowStreamedBody(route);
+    addRoute(route, fanTransfers, handler);
+  }
+
+  private void allowStreamedBody(String route) {
     String path = PREFIX + route.substring(route.indexOf(' ') + 1);
     http.allowStreamedBody("^" + path.replace("{name}", "[^/]+") + "$");
-    addRoute(route, fanTransfers, handler);
   }
 
   private void addRoute(String route, RequestPool fanPool, Handler handler) {
@@ -149,16 +164,26 @@ final class ApiRouter {
     if (hasStaffToken(context, adminToken)) {
       return Clip.OPERATOR;
     }
+    TicketRegistry.Validity validity = TicketRegistry.Validity.INVALID;
     try {
       Ticket ticket = Ticket.parseToken(readToken(context));
-      if (ticket.isAuthentic(ticketSecret)) {
+      TicketRegistry registry = tickets.get();
+      if (!registry.canCheckTicket(ticket)) {
+        throw new CommandException(
+            CommandResult.Status.UNAVAILABLE, "the replica has not loaded the match yet");
+      }
+      validity = registry.checkTicket(ticketSecret, ticket);
+      if (validity == TicketRegistry.Validity.VALID) {
         return ticket.phoneId();
       }
     } catch (IllegalArgumentException ignored) {
       // A malformed token gets the same answer as a wrong one.
     }
     context.header("WWW-Authenticate", "Bearer");
-    throw new UnauthorizedResponse("the bearer token is missing or invalid");
+    throw new UnauthorizedResponse(
+        validity == TicketRegistry.Validity.REVOKED
+            ? "the ticket has been revoked"
+            : "the bearer token is missing or invalid");
   }
 
   /** Returns the caller's phone id, or {@link Clip#OPERATOR}. */

@@ -47,13 +47,14 @@ public final class OriginServer implements AutoCloseable {
             node.fanPort(),
             options.keys(),
             config -> config.http.prefer405over404 = true);
-    router = new ApiRouter(http, options.keys());
+    router = new ApiRouter(http, options.keys(), replica::getTickets);
     feeds = new FeedRoutes(replica);
     feeds.addRoutes(router);
     new StreamRoutes(replica, downloads).addRoutes(router);
     new ClipRoutes(replica).addRoutes(router);
     new PreviewRoutes(replica, feeds, downloads, temporaryDirectory).addRoutes(router);
     new UploadRoutes(replica, temporaryDirectory).addRoutes(router);
+    new TicketRoutes(replica).addRoutes(router);
     addServerRoutes();
     registerMeters(http.getRegistry());
     http.setHealthCheck(() -> replica.getStatus().problem() == null);

@@ -32,8 +32,12 @@ final class Requests {
   }
 
   static <T> T readJson(Context context, Class<T> type) throws IOException {
+    return readJson(context, type, HttpService.MAX_BODY_BYTES);
+  }
+
+  static <T> T readJson(Context context, Class<T> type, int maxBytes) throws IOException {
     try {
-      T value = Json.MAPPER.readValue(readBody(context, HttpService.MAX_BODY_BYTES), type);
+      T value = Json.MAPPER.readValue(readBody(context, maxBytes), type);
       if (value != null) {
         return value;
       }

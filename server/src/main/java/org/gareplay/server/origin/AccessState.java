@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class AccessState {
   private final KeyRing keys = new KeyRing();
   private final NavigableMap<Integer, List<Revocation>> revocationsByLogIndex = new TreeMap<>();
-  private TicketRegistry tickets = new TicketRegistry(0);
+  private volatile TicketRegistry tickets = new TicketRegistry(0);
   private int revocationCount;
   private int releasedEpoch;
   private long releasedAtMs;
@@ -55,7 +55,7 @@ public final class AccessState {
     return releasedEpoch > 0;
   }
 
-  /** Returns the registry, which other threads may use. */
+  /** Any thread may call this. */
   public TicketRegistry getTickets() {
     return tickets;
   }

@@ -2,6 +2,7 @@ package org.gareplay.server.origin;
 
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.origin.ClientTransport.Client;
@@ -173,6 +174,11 @@ public final class Origin {
           CommandResult.Status.UNAVAILABLE, "the replica has not caught up with its peers yet");
     }
     return state;
+  }
+
+  /** Returns the tickets as far as this replica has applied the log. Any thread may call this. */
+  public TicketRegistry getTickets() {
+    return state.getAccess().getTickets();
   }
 
   public OriginStatus getStatus() {

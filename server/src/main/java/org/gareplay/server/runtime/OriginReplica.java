@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.record.GenerationCutter;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.WireWriter;
@@ -111,6 +112,11 @@ public final class OriginReplica implements AutoCloseable {
     } else if (message.length > 0 && !options.hooks().peerLinksCut().getAsBoolean()) {
       origin.onReplicaMessage(nowUs, message[0], Arrays.copyOfRange(message, 1, message.length));
     }
+  }
+
+  /** Does not block. */
+  public TicketRegistry getTickets() {
+    return origin.getTickets();
   }
 
   public OriginOptions getOptions() {

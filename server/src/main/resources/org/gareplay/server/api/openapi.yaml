@@ -248,10 +248,75 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Clip"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/tickets:
+    get:
+      operationId: getTicketStatus
+      summary: Read the match that tickets are issued for, its revocations and its content key epoch.
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  match_id: {type: string, description: 16 hexadecimal digits.}
+                  revocation_count: {type: integer}
+                  key_epoch: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: issueTickets
+      summary: Return each seat's ticket for this match. It is the same until it is revoked.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [seats]
+              properties:
+                seats: {$ref: "#/components/schemas/Seats"}
+      responses:
+        "200":
+          description: One token for each seat, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  match_id: {type: string}
+                  tokens: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/tickets/revoke:
+    post:
+      operationId: revokeTickets
+      summary: Revoke tokens, or the current match and season tickets of seats, for this match.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              description: Exactly one of the two lists.
+              properties:
+                tokens: {type: array, maxItems: 1000, items: {type: string}}
+                seats: {$ref: "#/components/schemas/Seats"}
+      responses:
+        "200":
+          description: One result for each token or seat, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  results: {type: array, items: {enum: [revoked, already_revoked, invalid]}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/keys/rotate:
     post:
       operationId: rotateKey
-      summary: Announce a new random signing key, which is first used 5 s later.
+      summary: Announce a new random signing key, which is first used 5 s later, and revoke the old one.
       responses:
         "200":
           description: The new key.
@@ -314,6 +379,17 @@ components:
               playout_delay_ms: {type: integer}
               streams: {type: array, items: {$ref: "#/components/schemas/Stream"}}
   schemas:
+    Seats:
+      type: array
+      maxItems: 1000
+      items:
+        type: object
+        additionalProperties: false
+        required: [block, seat]
+        properties:
+          block: {type: integer, description: An index into the venue file's blocks.}
+          row: {oneOf: [{type: integer}, {type: string}], description: "0 to 199, or one letter."}
+          seat: {type: integer, minimum: 0, maximum: 999}
     Name:
       type: string
       description: At most 48 characters for a stream, and 80 for a clip.

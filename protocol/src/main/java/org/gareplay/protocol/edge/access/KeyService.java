@@ -42,7 +42,7 @@ public final class KeyService {
 
   /** Returns false for a match ticket until the origin has said which match this is. */
   public boolean canCheckTicket(Ticket ticket) {
-    return tickets.getMatchId() != 0 || ticket.phoneId() < Ticket.FIRST_MATCH_TICKET_ID;
+    return tickets.canCheckTicket(ticket);
   }
 
   public TicketRegistry.Validity checkTicket(Ticket ticket) {

@@ -307,8 +307,9 @@ public final class RecordStore {
     }
     if (body instanceof ClipEntry clip) {
       return clip.matchId() == directory.matchId()
-          && catalogue.isNew(
-              clip, fromEdge && requests.isPending(RecordKey.forClipName(clip.name())));
+          && (isRevokedClip(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))
+              || catalogue.isNew(
+                  clip, fromEdge && requests.isPending(RecordKey.forClipName(clip.name()))));
     }
     return record.getKeyIndex() >= keys.getSettledCount();
   }
@@ -375,10 +376,16 @@ public final class RecordStore {
   /** Fetches the requested manifests that this head lacks: the requester may reach no edge. */
   public void forwardRequests(List<RecordKey> requestedKeys) {
     for (RecordKey key : requestedKeys) {
-      if (key.kind() == RecordKey.Kind.MANIFEST && findRecord(key) == null) {
+      if (findRecord(key) == null
+          && (key.kind() == RecordKey.Kind.MANIFEST || isRevokedClip(key))) {
         requests.requestRecord(key, RecordRequests.Route.FORWARDED);
       }
     }
+  }
+
+  private boolean isRevokedClip(RecordKey key) {
+    SignedRecord held = key.kind() == RecordKey.Kind.CLIP ? findHeldRecord(key) : null;
+    return held != null && keys.isRevoked(held);
   }
 
   /** Returns those of the requested records that this phone holds. */

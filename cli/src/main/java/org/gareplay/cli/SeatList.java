@@ -1,0 +1,48 @@
+package org.gareplay.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gareplay.protocol.venue.Seat;
+
+/** The distinct seats of a spreadsheet, one for each of its data rows. */
+record SeatList(Spreadsheet sheet, List<Seat> seats) {
+  static final String SEAT_COLUMN_PATTERN = "(venue_)?seat";
+  static final String TOKEN_COLUMN = "token";
+
+  static SeatList readFile(Path file, int blockCount) throws IOException {
+    return Spreadsheet.readFile(file, SEAT_COLUMN_PATTERN, sheet -> parseSheet(sheet, blockCount));
+  }
+
+  static SeatList parseSheet(Spreadsheet sheet, int blockCount) {
+    // The columns that plan adds take precedence over the venue's own numbering.
+    boolean planned = sheet.hasColumn("venue_seat");
+    String blockColumn = planned ? "venue_block" : "block";
+    String seatColumn = planned ? "venue_seat" : "seat";
+    sheet.checkColumns(List.of(blockColumn, seatColumn), List.of("row"), List.of());
+    List<Seat> seats = new ArrayList<>();
+    Map<Integer, Integer> rowNumbersByPhoneId = new HashMap<>();
+    sheet.forEachRow(
+        row -> {
+          Seat seat =
+              new Seat(
+                  Seat.parseIndex(blockColumn + " must be", row.getCell(blockColumn), blockCount),
+                  planned ? 0 : Seat.parseRow(row.getCell("row")),
+                  Seat.parseIndex(
+                      seatColumn + " must be", row.getCell(seatColumn), Seat.SEATS_PER_ROW));
+          seats.add(seat);
+          Integer earlierNumber =
+              rowNumbersByPhoneId.putIfAbsent(seat.getSeasonPhoneId(), row.number());
+          Spreadsheet.checkInput(earlierNumber == null, "the same seat as row " + earlierNumber);
+        });
+    return new SeatList(sheet, seats);
+  }
+
+  /** Encodes the spreadsheet with a column that holds each seat's token. */
+  byte[] formatWithTokens(List<String> tokens) throws IOException {
+    return sheet.formatWithColumns(List.of(TOKEN_COLUMN), tokens.stream().map(List::of).toList());
+  }
+}

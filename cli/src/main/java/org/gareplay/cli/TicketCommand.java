@@ -1,0 +1,147 @@
+package org.gareplay.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.gareplay.protocol.venue.Seat;
+import org.gareplay.server.api.OriginApiClient;
+import org.gareplay.server.api.TicketRoutes;
+import org.gareplay.server.storage.StagedPath;
+import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.KeyGenerator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code ticket} command. */
+@Command(name = "ticket", description = "Issue or revoke tickets for the running match.")
+final class TicketCommand {
+  /** What to revoke. {@code labels} name each item in an error message. */
+  private record RevocationList(String field, List<?> items, List<String> labels) {}
+
+  @Command(
+      name = "issue",
+      description = {
+        "Write a seat list with a token column. The tickets are valid in this match only.",
+        "A seat's token stays the same until it is revoked; then this issues its replacement."
+      })
+  void issueTickets(
+      @Mixin OriginApiOptions api,
+      @Option(
+              names = "--seats",
+              paramLabel = "FILE",
+              required = true,
+              description = "A CSV file with the columns block, seat and optionally row.")
+          Path seatFile,
+      @Parameters(paramLabel = "OUTPUT", description = "The new CSV file.") Path ticketFile)
+      throws IOException {
+    SeatList list = SeatList.readFile(seatFile, api.readBlockCount());
+    try (StagedPath staged = new StagedPath(ticketFile)) {
+      List<JsonNode> responses =
+          sendBatches(api.connect(), "tickets", "seats", describeSeats(list.seats()));
+      if (responses.stream().map(response -> response.path("match_id")).distinct().count() > 1) {
+        throw new IOException("a new match began while the tickets were issued; try again");
+      }
+      KeyGenerator.writeSecretFile(
+          staged.getPath(), list.formatWithTokens(listValues(responses, "tokens")));
+      staged.commitContent();
+      api.printJson(
+          Json.MAPPER
+              .createObjectNode()
+              .put("match_id", responses.get(0).path("match_id").asText())
+              .put("issued", list.seats().size()));
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Revoke tickets for the rest of this match. They stop working within 60 s.")
+  void revokeTickets(
+      @Mixin OriginApiOptions api,
+      @Option(
+              names = "--seats",
+              paramLabel = "FILE",
+              description =
+                  "Revoke this CSV file's token column or, without one, all tickets of its seats.")
+          @Nullable Path file,
+      @Parameters(paramLabel = "TOKEN", arity = "0..*") @Nullable List<String> tokens)
+      throws IOException {
+    RevocationList list;
+    if (tokens != null && file == null) {
+      List<String> labels =
+          IntStream.rangeClosed(1, tokens.size()).mapToObj(number -> "token " + number).toList();
+      list = new RevocationList("tokens", tokens, labels);
+    } else if (file != null && tokens == null) {
+      list = readRevocations(file, api.readBlockCount());
+    } else {
+      throw new IllegalArgumentException("expected either tokens or --seats");
+    }
+    List<String> results =
+        listValues(sendBatches(api.connect(), "tickets/revoke", list.field, list.items), "results");
+    ObjectNode counts = Json.MAPPER.createObjectNode();
+    List.of(TicketRoutes.REVOKED, TicketRoutes.ALREADY_REVOKED, TicketRoutes.INVALID)
+        .forEach(result -> counts.put(result, Collections.frequency(results, result)));
+    api.printJson(counts);
+    int invalidIndex = results.indexOf(TicketRoutes.INVALID);
+    if (invalidIndex >= 0) {
+      throw new IllegalArgumentException(
+          list.labels.get(invalidIndex)
+              + " is not a ticket of this match; every valid ticket was revoked");
+    }
+  }
+
+  @Command(name = "status", description = "Print the match, its revocations and its key epoch.")
+  void printStatus(@Mixin OriginApiOptions api) throws IOException {
+    api.printJson(api.connect().sendRequest("GET", "tickets", null));
+  }
+
+  private static RevocationList readRevocations(Path file, int blockCount) throws IOException {
+    return Spreadsheet.readFile(
+        file,
+        SeatList.TOKEN_COLUMN + "|" + SeatList.SEAT_COLUMN_PATTERN,
+        sheet -> {
+          List<String> labels = new ArrayList<>();
+          List<String> tokens = new ArrayList<>();
+          sheet.forEachRow(
+              row -> {
+                labels.add(file + ": row " + row.number());
+                tokens.add(row.getCell(SeatList.TOKEN_COLUMN));
+              });
+          return sheet.hasColumn(SeatList.TOKEN_COLUMN)
+              ? new RevocationList("tokens", tokens, labels)
+              : new RevocationList(
+                  "seats", describeSeats(SeatList.parseSheet(sheet, blockCount).seats()), labels);
+        });
+  }
+
+  private static List<TicketRoutes.SeatView> describeSeats(List<Seat> seats) {
+    return seats.stream()
+        .map(seat -> new TicketRoutes.SeatView(seat.block(), seat.formatRow(), seat.number()))
+        .toList();
+  }
+
+  private static List<JsonNode> sendBatches(
+      OriginApiClient client, String path, String field, List<?> items) throws IOException {
+    List<JsonNode> responses = new ArrayList<>();
+    for (int start = 0; start < items.size(); start += TicketRoutes.MAX_ITEM_COUNT) {
+      int end = Math.min(items.size(), start + TicketRoutes.MAX_ITEM_COUNT);
+      responses.add(client.sendRequest("POST", path, Map.of(field, items.subList(start, end))));
+    }
+    return responses;
+  }
+
+  private static List<String> listValues(List<JsonNode> responses, String field) {
+    List<String> values = new ArrayList<>();
+    responses.forEach(
+        response -> response.path(field).forEach(value -> values.add(value.asText())));
+    return values;
+  }
+}

@@ -1,0 +1,167 @@
+package org.gareplay.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.Role;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class TicketCommandTest {
+  private static final String SEATS = "Block;Row;Seat\n0;A;1\n0;7;2\n";
+
+  @TempDir Path directory;
+  private TestDeployment deployment;
+  private OriginServer origin;
+  private int fileCount;
+
+  @BeforeEach
+  void startDeployment() throws Exception {
+    deployment = new TestDeployment(directory);
+    startOrigin("first");
+  }
+
+  @AfterEach
+  void stopOrigin() {
+    origin.close();
+  }
+
+  private void startOrigin(String dataDirectory) throws Exception {
+    origin = deployment.startOrigin(directory.resolve(dataDirectory));
+  }
+
+  @Test
+  void shouldIssueTicketsForOneMatchAndSeasonTicketsForAll() throws Exception {
+    String matchToken = issueTokens(SEATS, "ticket", "issue").get(0);
+    String seasonToken = issueTokens(SEATS, "keygen", "--tickets").get(0);
+    assertThat(getStatusCode(matchToken)).isEqualTo(200);
+
+    stopOrigin();
+    startOrigin("second");
+    String nextToken = issueTokens(SEATS, "ticket", "issue").get(0);
+
+    assertThat(getStatusCode(matchToken)).isEqualTo(401);
+    assertThat(getStatusCode(nextToken)).isEqualTo(200);
+    assertThat(getStatusCode(seasonToken)).isEqualTo(200);
+  }
+
+  @Test
+  void shouldRevokeOneTicketDurablyAndIssueItsReplacement() throws Exception {
+    List<String> tokens = issueTokens(SEATS, "ticket", "issue");
+    assertThat(deployment.runCommand("ticket", "revoke", tokens.get(0)).output())
+        .contains("\"revoked\":1");
+    stopOrigin();
+    startOrigin("first");
+    List<String> reissued = issueTokens(SEATS, "ticket", "issue");
+
+    assertThat(deployment.runCommand("ticket", "revoke", tokens.get(0)).output())
+        .contains("\"already_revoked\":1");
+    assertThat(sendRequest(tokens.get(0), "GET streams", "").body()).contains("has been revoked");
+    assertThat(getStatusCode(tokens.get(0))).isEqualTo(401);
+    assertThat(getStatusCode(reissued.get(0))).isEqualTo(200);
+    assertThat(reissued.get(1)).isEqualTo(tokens.get(1));
+    assertThat(getStatusCode(tokens.get(1))).isEqualTo(200);
+    assertThat(deployment.runCommand("ticket", "status").output())
+        .contains("\"revocation_count\":1");
+  }
+
+  @Test
+  void shouldRevokeBothTicketsOfEachListedSeatInSeveralRequests() throws Exception {
+    String seats =
+        IntStream.range(0, 2500)
+            .mapToObj(index -> "0;" + index / 100 + ";" + index % 100 + "\n")
+            .collect(Collectors.joining("", "block;row;seat\n", ""));
+    List<String> matchTokens = issueTokens(seats + "0;Z;0\n", "ticket", "issue");
+    List<String> seasonTokens = issueTokens(seats, "keygen", "--tickets");
+
+    assertThat(deployment.runCommand("ticket", "revoke", "--seats", writeFile(seats)).output())
+        .contains("\"revoked\":2500");
+
+    assertThat(matchTokens).hasSize(2501).doesNotHaveDuplicates();
+    assertThat(getStatusCode(matchTokens.get(2499))).isEqualTo(401);
+    assertThat(getStatusCode(seasonTokens.get(2499))).isEqualTo(401);
+    assertThat(getStatusCode(matchTokens.get(2500))).isEqualTo(200);
+  }
+
+  @Test
+  void shouldRevokeValidTokensOfListAndNameTheInvalidRow() throws Exception {
+    String token = issueTokens(SEATS, "ticket", "issue").get(0);
+
+    TestDeployment.Result result =
+        deployment.runCommand("ticket", "revoke", "--seats", writeFile("Token\ntypo\n" + token));
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.error()).contains("row 2 is not a ticket of this match");
+    assertThat(getStatusCode(token)).isEqualTo(401);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "POST tickets | {} | seats",
+        "POST tickets | {'seats': [null]} | seats[0]: block must be",
+        "POST tickets | {'seats': [{'block': 1, 'seat': 0}]} | block must be an integer from 0 to 0",
+        "POST tickets | {'seats': [{'block': 0, 'row': 'AA', 'seat': 0}]} | row must be one letter",
+        "POST tickets/revoke | {'seats': [], 'tokens': []} | expected either"
+      })
+  void shouldRefuseInvalidRequestsAndFans(String route, String json, String expectedError)
+      throws Exception {
+    String fanToken = issueTokens(SEATS, "ticket", "issue").get(0);
+    String adminToken = new KeyDirectory(directory.resolve("keys")).readToken(Role.ADMIN);
+
+    HttpResponse<String> response = sendRequest(adminToken, route, json.replace('\'', '"'));
+
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains(expectedError);
+    assertThat(sendRequest(fanToken, route, "{}").statusCode()).isEqualTo(403);
+  }
+
+  /** Runs a command that takes the output file after its first two words. */
+  private List<String> issueTokens(String seats, String command, String word) throws IOException {
+    Path output = directory.resolve("tickets-" + fileCount);
+    TestDeployment.Result result =
+        deployment.runCommand(command, word, output.toString(), "--seats", writeFile(seats));
+    assertThat(result.exitCode()).as(result.error()).isZero();
+    return Files.readAllLines(output).stream().skip(1).map(line -> line.split(";", -1)[3]).toList();
+  }
+
+  private String writeFile(String text) throws IOException {
+    return Files.writeString(directory.resolve("list-" + fileCount++), text).toString();
+  }
+
+  private int getStatusCode(String token) throws Exception {
+    return sendRequest(token, "GET streams", "").statusCode();
+  }
+
+  private HttpResponse<String> sendRequest(String token, String route, String body)
+      throws Exception {
+    String[] words = route.split(" ", 2);
+    URI uri = URI.create("https://localhost:" + origin.getHttpPort() + "/api/v1/" + words[1]);
+    return new KeyDirectory(directory.resolve("keys"))
+        .createHttpClient()
+        .send(
+            HttpRequest.newBuilder(uri)
+                .header("Authorization", "Bearer " + token)
+                .method(words[0], HttpRequest.BodyPublishers.ofString(body))
+                .build(),
+            HttpResponse.BodyHandlers.ofString());
+  }
+}
