@@ -54,6 +54,7 @@ final class ExportCommand implements Callable<Integer> {
               downloader.downloadStream(stream == null ? "live" : stream, output);
             }
           },
+          clip == null ? null : downloader.getClipRange(clip),
           staged.getPath());
       staged.commitContent();
     }

@@ -75,6 +75,9 @@ class ExportCommandTest {
         .allSatisfy(
             track -> assertThat(track.path("duration").asDouble()).isCloseTo(3, within(0.03)));
     assertThat(outputDirectory.toFile().list()).hasSize(1);
+    assertThat(probe.at("/streams/0/codec_tag_string").asText()).isEqualTo("avc3");
+    assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).split("mdat", 2)[0])
+        .contains("moov");
   }
 
   @Test
@@ -85,6 +88,7 @@ class ExportCommandTest {
     deployment.runCommand("export", "--clip=goal", "--rendition=1", lower.toString());
     assertThat(probeFile(top).path("frames").findValuesAsText("width")).hasSize(30);
     assertThat(probeFile(lower).path("frames").findValuesAsText("width")).hasSize(30);
+    assertThat(probeFile(top).at("/streams/0/codec_tag_string").asText()).isEqualTo("avc1");
     assertThat(Files.size(lower)).isLessThan(Files.size(top));
   }
 
@@ -113,7 +117,7 @@ class ExportCommandTest {
   private static JsonNode probeFile(Path file) throws Exception {
     return Json.MAPPER.readTree(
         runProgram(
-            "ffprobe -v error -of json -show_entries frame=width:stream=codec_name,duration",
+            "ffprobe -v error -of json -show_entries frame=width:stream=codec_name,codec_tag_string,duration",
             file));
   }
 

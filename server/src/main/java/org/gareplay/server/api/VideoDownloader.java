@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Mp4Writer;
+import org.gareplay.server.ingest.Remuxer;
 import org.gareplay.server.origin.Names;
 
 /** Downloads one rendition of a clip or a stream as fragmented MP4, one segment at a time. */
@@ -20,13 +21,20 @@ public final class VideoDownloader {
     this.rendition = rendition;
   }
 
-  public void downloadClip(String name, OutputStream output) throws IOException {
-    String path = "clips/" + Names.checkClipName(name);
-    if (client.sendRequest("GET", path, null).path("kind").asText().equals("fan_feed")) {
+  /** Returns the part of {@link #downloadClip}'s output between the clip's in and out points. */
+  public Remuxer.Range getClipRange(String name) throws IOException {
+    JsonNode clip = client.sendRequest("GET", "clips/" + Names.checkClipName(name), null);
+    if (clip.path("kind").asText().equals("fan_feed")) {
       throw new IllegalArgumentException(
           "\"" + name + "\" is a live feed; once approved, it is the stream of that name");
     }
-    client.downloadBody(path + "/preview?rendition=" + rendition, output);
+    long inMs = clip.path("in_ms").asLong();
+    return new Remuxer.Range(inMs, inMs + clip.path("duration_ms").asLong());
+  }
+
+  public void downloadClip(String name, OutputStream output) throws IOException {
+    client.downloadBody(
+        "clips/" + Names.checkClipName(name) + "/preview?rendition=" + rendition, output);
   }
 
   /** Writes all segments that are saved when the download reaches the stream's end. */
