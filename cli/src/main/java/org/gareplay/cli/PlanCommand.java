@@ -27,9 +27,7 @@ import picocli.CommandLine.Spec;
     })
 final class PlanCommand implements Callable<Integer> {
   private static final List<Integer> WIDTHS_MHZ = List.of(20, 40, 80);
-  private static final int MIN_DURATION_S = 20;
-  private static final int DEFAULT_DURATION_S = 44;
-  private static final int LARGE_GROUND_BLOCK_COUNT = 500;
+  private static final int MAX_TIME_LIMIT_MIN = 10_000;
 
   @Spec private CommandSpec spec;
 
@@ -68,14 +66,20 @@ final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--sample",
       paramLabel = "COUNT",
-      description = "Maximum number of simulated phones per block (default: ${DEFAULT-VALUE}).")
-  private int sampleSize = 10;
+      description = "Simulated phones per block (default: every seat, or as many as time allows).")
+  private @Nullable Integer sampleSize;
+
+  @Option(
+      names = "--time-limit-min",
+      paramLabel = "MINUTES",
+      description = "Approximate duration on 8 cores (default: ${DEFAULT-VALUE}).")
+  private int timeLimitMin = 10;
 
   @Option(
       names = "--duration",
       paramLabel = "SECONDS",
       description =
-          "Simulated time, of which 14 s are not scored (default: 44, or 20 above 500 blocks).")
+          "Simulated time, of which 14 s are not scored (default: 20 to 44, as time allows).")
   private @Nullable Integer durationS;
 
   @Option(
@@ -89,12 +93,7 @@ final class PlanCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     SeatSurvey survey = SeatSurvey.readFile(seatFile);
     Ground ground = survey.ground();
-    Planner.Options options = getOptions(ground.listBlocks().size());
-    checkRange(
-        "the phone count that --sample gives",
-        ground.countPhones(sampleSize),
-        1,
-        Limits.MAX_PHONE_COUNT);
+    Planner.Options options = getOptions();
     Files.createDirectories(outputDirectory.toAbsolutePath().resolveSibling(""));
     Plan plan;
     try (StagedPath staged = StagedPath.replaceEmptyDirectory(outputDirectory)) {
@@ -120,11 +119,9 @@ final class PlanCommand implements Callable<Integer> {
     return plan.meetsTarget() ? 0 : 1;
   }
 
-  private Planner.Options getOptions(int blockCount) {
-    int defaultDurationS =
-        blockCount > LARGE_GROUND_BLOCK_COUNT ? MIN_DURATION_S : DEFAULT_DURATION_S;
-    int effectiveDurationS = durationS == null ? defaultDurationS : durationS;
-    checkRange("--duration", effectiveDurationS, MIN_DURATION_S, Limits.MAX_DURATION_S);
+  private Planner.Options getOptions() {
+    checkRange("--duration", durationS, Planner.MIN_DURATION_S, Limits.MAX_DURATION_S);
+    checkRange("--time-limit-min", timeLimitMin, 1, MAX_TIME_LIMIT_MIN);
     checkRange("--target-mbps", targetMbps, 0, 4);
     checkRange("--sector-mbps", sectorMbps, 1, 1_000_000);
     checkRange("--sample", sampleSize, 4, 1000);
@@ -136,14 +133,15 @@ final class PlanCommand implements Callable<Integer> {
     return new Planner.Options(
         WIDTHS_MHZ.stream().filter(widthsMhz::contains).toList(),
         sampleSize,
-        effectiveDurationS,
+        durationS,
         targetMbps,
         sectorMbps,
+        timeLimitMin,
         threadCount);
   }
 
-  private static void checkRange(String name, Number value, int min, int max) {
-    if (!(value.doubleValue() >= min && value.doubleValue() <= max)) {
+  private static void checkRange(String name, @Nullable Number value, int min, int max) {
+    if (value != null && !(value.doubleValue() >= min && value.doubleValue() <= max)) {
       throw new IllegalArgumentException(
           name + " must be from " + min + " to " + max + ", got " + value);
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.Scenario;
@@ -33,7 +34,8 @@ class PlanCommandTest {
 
   @Test
   void twoTiers_getBlocksTicketsAndSimulatedBitrates() throws IOException {
-    assertThat(runCommand(createSeats(), "--widths=40,20", "--duration=20")).isZero();
+    assertThat(runCommand(createSeats(), "--widths=40,20", "--duration=20", "--sample=10"))
+        .isZero();
     Path plan = directory.resolve("plan");
     VenueFile venue = VenueFile.readFile(plan.resolve("venue.json"));
     assertThat(venue.radio().widthMhz()).isEqualTo(20);
@@ -48,10 +50,11 @@ class PlanCommandTest {
     assertThat(output.toString())
         .contains(
             "20 MHz is the narrowest",
-            "Confirm with --sample 1000 --widths 20",
+            "A sample can misjudge",
+            "Mbit/s in each of 1 sectors meets the target at 20 MHz",
             ", 0 violations",
             "Simulated 20 phones for 100 seats in 2 blocks");
-    Matcher mean = Pattern.compile("40 MHz: mean ([0-9.]+)").matcher(output.toString());
+    Matcher mean = Pattern.compile("40 MHz, 20 phones: mean ([0-9.]+)").matcher(output.toString());
     assertThat(mean.find()).isTrue();
     assertThat(Double.parseDouble(mean.group(1)))
         .isCloseTo(Report.readFile(plan.resolve("40mhz")).getNumber("played_mbps"), within(0.05));
@@ -83,9 +86,14 @@ class PlanCommandTest {
 
   @Test
   void insufficientTower_exitsWithCode1AndKeepsThePlan() throws IOException {
-    assertThat(runCommand(createSeats(), "--widths=20", "--sector-mbps=1", "--duration=20"))
-        .isEqualTo(1);
-    assertThat(output.toString()).contains("no simulated width");
+    String seats = createSeats().lines().limit(13).collect(Collectors.joining("\n"));
+    assertThat(runCommand(seats, "--widths=20", "--sector-mbps=1", "--duration=20")).isEqualTo(1);
+    assertThat(output.toString())
+        .contains(
+            "no simulated width",
+            "Below the target at 20 MHz: " + STAND + ", from 0 m (",
+            "The tower is the limit, not the channel",
+            "Simulated 12 phones for 12 seats");
     assertThat(directory.resolve("plan/plan.html")).isNotEmptyFile();
   }
 

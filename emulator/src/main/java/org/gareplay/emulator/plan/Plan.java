@@ -11,8 +11,18 @@ import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.json.JsonField;
 import org.gareplay.emulator.report.HtmlPage;
 
-/** The results of all simulated widths, and their presentation. */
-public record Plan(Ground ground, Planner.Options options, List<WidthResult> results) {
+/**
+ * The results of all simulated widths, and their presentation.
+ *
+ * @param fullTimeLimitMin the time limit with which every run would include every seat
+ */
+public record Plan(
+    Ground ground,
+    Planner.Options options,
+    int durationS,
+    List<WidthResult> results,
+    TowerSearch.Result tower,
+    int fullTimeLimitMin) {
   public static final String PAGE_FILE_NAME = "plan.html";
 
   public WidthResult getSelectedResult() {
@@ -30,8 +40,9 @@ public record Plan(Ground ground, Planner.Options options, List<WidthResult> res
       lines.add(
           String.format(
               Locale.ROOT,
-              "%d MHz: mean %.2f Mbit/s, worst stand %.2f Mbit/s, motion share %.3f, tower peak %.1f Mbit/s, %d violations",
-              result.widthMhz(),
+              "%d MHz, %d phones: mean %.2f Mbit/s, worst stand %.2f Mbit/s, motion share %.3f, tower peak %.1f Mbit/s, %d violations",
+              result.run().widthMhz(),
+              countPhones(result),
               result.total().playedMbps(),
               result.getWorstStandMbps(),
               result.total().motionShare(),
@@ -45,13 +56,19 @@ public record Plan(Ground ground, Planner.Options options, List<WidthResult> res
   void writePage(Path directory) throws IOException {
     ObjectNode page = Json.MAPPER.createObjectNode();
     listConclusions().forEach(page.putArray("conclusions")::add);
-    page.put("selectedWidthMhz", getSelectedResult().widthMhz());
+    page.put("selectedWidthMhz", getSelectedResult().run().widthMhz());
     ArrayNode resultNodes = page.putArray("results");
     results.forEach(result -> describeResult(result, resultNodes.addObject()));
     ArrayNode blocks = page.putArray("blocks");
     for (SeatBlock block : ground.listBlocks()) {
       ArrayNode seats =
-          blocks.addObject().put("stand", block.stand()).put("zM", block.zM()).putArray("seats");
+          blocks
+              .addObject()
+              .put("stand", block.stand())
+              .put("xM", block.xM())
+              .put("yM", block.yM())
+              .put("zM", block.zM())
+              .putArray("seats");
       for (Seat seat : block.seats()) {
         seats
             .addArray()
@@ -62,8 +79,9 @@ public record Plan(Ground ground, Planner.Options options, List<WidthResult> res
     HtmlPage.writePage(directory.resolve(PAGE_FILE_NAME), PAGE_FILE_NAME, page);
   }
 
-  private static void describeResult(WidthResult result, ObjectNode node) {
-    node.put("widthMhz", result.widthMhz())
+  private void describeResult(WidthResult result, ObjectNode node) {
+    node.put("widthMhz", result.run().widthMhz())
+        .put("phoneCount", countPhones(result))
         .put("towerPeakMbps", result.towerPeakMbps())
         .put("violationCount", result.violationCount());
     ArrayNode blockMbps = node.putArray("blockMbps");
@@ -78,50 +96,106 @@ public record Plan(Ground ground, Planner.Options options, List<WidthResult> res
     result.stands().forEach(stand -> describeStand(stand, stands));
   }
 
-  private static void describeStand(WidthResult.Stand stand, ArrayNode stands) {
+  private void describeStand(WidthResult.Stand stand, ArrayNode stands) {
     stands
         .addObject()
         .put("name", stand.name())
         .put("seatCount", stand.seatCount())
         .put("playedMbps", stand.playedMbps())
-        .put("motionShare", stand.motionShare());
+        .put("motionShare", stand.motionShare())
+        .put("meetsTarget", stand.meetsTarget(options.targetMbps()));
+  }
+
+  private int countPhones(WidthResult result) {
+    return ground.countPhones(result.run().sampleSize());
   }
 
   private List<String> listConclusions() {
-    WidthResult selected = getSelectedResult();
+    List<String> conclusions = new ArrayList<>(List.of(describeChannel()));
+    for (WidthResult result : results) {
+      List<String> misses =
+          result.stands().stream()
+              .filter(stand -> !stand.meetsTarget(options.targetMbps()))
+              .map(Plan::describeMiss)
+              .toList();
+      if (!misses.isEmpty()) {
+        conclusions.add(
+            "Below the target at %d MHz: %s."
+                .formatted(result.run().widthMhz(), String.join("; ", misses)));
+      }
+    }
+    conclusions.add(describeTower());
+    conclusions.add(describeSimulation());
+    return conclusions;
+  }
+
+  /** Rounds down, so that a miss never looks like the target. */
+  private static String describeMiss(WidthResult.Stand stand) {
+    return String.format(
+        Locale.ROOT,
+        "%s (%.2f Mbit/s, %.1f %% in motion)",
+        stand.name(),
+        Math.floor(100 * stand.playedMbps()) / 100,
+        Math.floor(1000 * stand.motionShare()) / 10);
+  }
+
+  private String describeChannel() {
     String target =
         String.format(
             Locale.ROOT,
-            "every stand %s Mbit/s with %.0f %% of segments in motion",
+            "every stand %s Mbit/s with %.0f %% of segments in motion, with %s Mbit/s per sector",
             JsonField.formatNumber(options.targetMbps()),
-            100 * WidthResult.MIN_MOTION_SHARE);
-    List<SeatBlock> blocks = ground.listBlocks();
-    int seatCount = selected.total().seatCount();
-    int phoneCount = ground.countPhones(options.sampleSize());
-    return List.of(
-        meetsTarget()
-            ? "Channel: "
-                + selected.widthMhz()
-                + " MHz is the narrowest simulated width that gives "
-                + target
-                + "."
-            : "Channel: no simulated width gives "
-                + target
-                + "; "
-                + selected.widthMhz()
-                + " MHz has the highest bitrate in the worst stand.",
-        String.format(
-            Locale.ROOT,
-            "Tower: %d sectors; the simulated phones needed up to %.1f of a sector's %s Mbit/s.",
-            ground.sectors().size(),
-            selected.towerPeakMbps(),
-            JsonField.formatNumber(options.sectorMbps())),
-        "Simulated %d phones for %d seats in %d blocks, for %d s."
-                .formatted(phoneCount, seatCount, blocks.size(), options.durationS())
-            + (phoneCount < seatCount
-                ? " A sample can misjudge the bitrate by a rendition, and a full ground can need several times its tower load. Confirm with --sample 1000 --widths "
-                    + selected.widthMhz()
-                    + "."
-                : ""));
+            100 * WidthResult.MIN_MOTION_SHARE,
+            JsonField.formatNumber(options.sectorMbps()));
+    int widthMhz = getSelectedResult().run().widthMhz();
+    return meetsTarget()
+        ? "Channel: %d MHz is the narrowest simulated width that gives %s."
+            .formatted(widthMhz, target)
+        : "Channel: no simulated width gives %s; %d MHz has the highest bitrate in the worst stand."
+            .formatted(target, widthMhz);
+  }
+
+  private String describeTower() {
+    if (tower.sufficientMbps() == 0) {
+      return tower.complete()
+          ? "The channel is the limit, not the tower: %d Mbit/s per sector misses the target too."
+              .formatted(tower.insufficientMbps())
+          : "Tower: the time limit ended before it was known whether more capacity would help.";
+    }
+    // A sample that meets the target does not explain why the full ground missed it.
+    boolean limiting =
+        !meetsTarget()
+            && results.stream().noneMatch(result -> result.run().sampleSize() > tower.sampleSize());
+    return (!limiting ? "Tower: " : "The tower is the limit, not the channel: ")
+        + "%d Mbit/s in each of %d sectors meets the target at %d MHz"
+            .formatted(tower.sufficientMbps(), ground.sectors().size(), tower.widthMhz())
+        + (tower.insufficientMbps() == 0 ? "." : ", and " + tower.insufficientMbps() + " does not.")
+        + (tower.complete() ? "" : " The time limit ended the search for a smaller capacity.")
+        + (isSampled(tower.sampleSize())
+            ? " This search used a sample of %d phones; a full ground can need several times as much."
+                .formatted(ground.countPhones(tower.sampleSize()))
+            : "");
+  }
+
+  private String describeSimulation() {
+    Run run = getSelectedResult().run();
+    return "Simulated %d phones for %d seats in %d blocks at %d MHz, for %d s."
+            .formatted(
+                countPhones(getSelectedResult()),
+                ground.countSeats(),
+                ground.listBlocks().size(),
+                run.widthMhz(),
+                durationS)
+        + (isSampled(run.sampleSize())
+            ? " A sample can misjudge the bitrate by a rendition, and miss a stand that freezes."
+            : "")
+        + (isSampled(tower.sampleSize()) || !tower.complete()
+            ? " For a complete plan with every seat, use --time-limit-min %d without --sample."
+                .formatted(fullTimeLimitMin)
+            : "");
+  }
+
+  private boolean isSampled(int sampleSize) {
+    return ground.countPhones(sampleSize) < ground.countSeats();
   }
 }

@@ -3,20 +3,30 @@ package org.gareplay.emulator.plan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleConsumer;
 import org.gareplay.emulator.experiment.ParallelJobs;
+import org.gareplay.emulator.json.JsonField;
 import org.gareplay.emulator.report.ClusterScore;
 import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.Limits;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.simulate.Simulation;
 import org.gareplay.emulator.simulate.SimulationOptions;
+import org.jspecify.annotations.Nullable;
 
-/** Simulates a match day in a ground at each channel width, concurrently. */
+/**
+ * Simulates a match day in a ground at each channel width. As far as the time limit allows, it then
+ * confirms a sampled answer with every seat, and searches for the tower capacity.
+ */
 public final class Planner {
+  /** The warm-up of 10 s and the last 4 s are not scored. */
+  public static final int MIN_DURATION_S = 20;
+
   private static final String VENUE_FILE_NAME = "venue.json";
   private static final String SCENARIO_FILE_NAME = "scenario.json";
 
@@ -24,22 +34,26 @@ public final class Planner {
    * What to simulate.
    *
    * @param widthsMhz distinct and ascending
-   * @param sampleSize the maximum number of phones per block
+   * @param sampleSize the maximum number of phones per block; null for as many as time allows
+   * @param durationS null for as long as time allows
    * @param targetMbps the mean bitrate that every stand should get
+   * @param timeLimitMin the duration on 8 cores
    */
   public record Options(
       List<Integer> widthsMhz,
-      int sampleSize,
-      int durationS,
+      @Nullable Integer sampleSize,
+      @Nullable Integer durationS,
       double targetMbps,
       double sectorMbps,
+      int timeLimitMin,
       int threadCount) {}
 
   private final Ground ground;
   private final Options options;
   private final Path directory;
   private final DoubleConsumer progressListener;
-  private final Map<Integer, Double> progressByWidthMhz = new ConcurrentHashMap<>();
+  private final RunBudget budget;
+  private final Map<Run, Double> completedCostByRun = new ConcurrentHashMap<>();
 
   /** Several threads call {@code progressListener}, with the completed share of the work. */
   public Planner(Ground ground, Options options, Path directory, DoubleConsumer progressListener) {
@@ -47,23 +61,80 @@ public final class Planner {
     this.options = options;
     this.directory = directory;
     this.progressListener = progressListener;
+    budget = new RunBudget(ground, options);
   }
 
-  /** Writes the venue file, the scenario, each width's run and the page to the directory. */
+  /** Writes the venue file, the scenario, each run and the page to the directory. */
   public Plan writePlan() throws IOException, InterruptedException {
+    int phoneCount = ground.countPhones(budget.getSampleSize());
+    if (phoneCount > Limits.MAX_PHONE_COUNT) {
+      throw new IllegalArgumentException(
+          "a run would have %d phones, but the limit is %d; lower --sample"
+              .formatted(phoneCount, Limits.MAX_PHONE_COUNT));
+    }
     writeVenueFile(options.widthsMhz().get(0));
-    Files.writeString(
-        directory.resolve(SCENARIO_FILE_NAME),
-        MatchDay.formatScenario(
-            ground.listBlocks(), options.sampleSize(), options.durationS(), VENUE_FILE_NAME));
+    List<WidthResult> results = simulateWidths();
+    if (options.sampleSize() == null && ground.countSeats() <= Limits.MAX_PHONE_COUNT) {
+      confirmSelection(results);
+    }
+    WidthResult selected = WidthResult.selectResult(results, options.targetMbps());
+    TowerSearch.Result tower =
+        new TowerSearch(results, budget.getSampleSize(), options.targetMbps(), this::simulateTower)
+            .findCapacity(
+                selected.meetsTarget(options.targetMbps())
+                    ? List.of(selected.run().widthMhz())
+                    : options.widthsMhz());
     Plan plan =
         new Plan(
-            ground,
-            options,
-            ParallelJobs.runJobs(options.threadCount(), options.widthsMhz(), this::simulateWidth));
-    writeVenueFile(plan.getSelectedResult().widthMhz());
+            ground, options, budget.getDurationS(), results, tower, budget.getFullTimeLimitMin());
+    writeVenueFile(selected.run().widthMhz());
+    Files.writeString(directory.resolve(SCENARIO_FILE_NAME), formatScenario(selected.run()));
     plan.writePage(directory);
     return plan;
+  }
+
+  /** The widths run concurrently, because each simulation has serial phases. */
+  private List<WidthResult> simulateWidths() throws IOException, InterruptedException {
+    List<Run> runs =
+        options.widthsMhz().stream()
+            .map(widthMhz -> new Run(widthMhz, options.sectorMbps(), budget.getSampleSize()))
+            .toList();
+    runs.forEach(budget::chargeRun);
+    // The wider channels carry more frames, so they get the remainder of the threads.
+    return new ArrayList<>(
+        ParallelJobs.runJobs(
+            options.threadCount(),
+            runs,
+            run ->
+                simulateRun(
+                    run,
+                    run.widthMhz() + "mhz",
+                    (options.threadCount() + runs.indexOf(run)) / runs.size())));
+  }
+
+  /** Replaces the selected width's result with that of every seat, which may select another. */
+  private void confirmSelection(List<WidthResult> results) throws IOException {
+    while (true) {
+      WidthResult selected = WidthResult.selectResult(results, options.targetMbps());
+      Run run =
+          new Run(selected.run().widthMhz(), options.sectorMbps(), budget.getFullSampleSize());
+      if (run.equals(selected.run()) || !budget.canAfford(run)) {
+        return;
+      }
+      budget.chargeRun(run);
+      results.set(
+          results.indexOf(selected),
+          simulateRun(run, run.widthMhz() + "mhz", options.threadCount()));
+    }
+  }
+
+  private @Nullable WidthResult simulateTower(Run run) throws IOException {
+    if (!budget.canAfford(run)) {
+      return null;
+    }
+    budget.chargeRun(run);
+    String name = run.widthMhz() + "mhz-" + JsonField.formatNumber(run.sectorMbps()) + "mbps";
+    return simulateRun(run, name, options.threadCount());
   }
 
   private void writeVenueFile(int widthMhz) throws IOException {
@@ -72,15 +143,20 @@ public final class Planner {
         .writeFile(directory.resolve(VENUE_FILE_NAME));
   }
 
-  private WidthResult simulateWidth(int widthMhz) throws IOException {
+  private String formatScenario(Run run) {
+    return MatchDay.formatScenario(
+        ground.listBlocks(), run.sampleSize(), budget.getDurationS(), VENUE_FILE_NAME);
+  }
+
+  private WidthResult simulateRun(Run run, String directoryName, int threadCount)
+      throws IOException {
     Scenario scenario =
-        ScenarioParser.readFile(
-            directory.resolve(SCENARIO_FILE_NAME), List.of("radio.width_mhz=" + widthMhz));
-    // The wider channels carry more frames, so they get the remainder of the threads.
-    int threadCount =
-        (options.threadCount() + options.widthsMhz().indexOf(widthMhz))
-            / options.widthsMhz().size();
-    Path runDirectory = directory.resolve(widthMhz + "mhz");
+        ScenarioParser.parseJson(
+            formatScenario(run),
+            directory,
+            List.of("radio.width_mhz=" + run.widthMhz(), "tower.sector_mbps=" + run.sectorMbps()));
+    Path runDirectory = directory.resolve(directoryName);
+    long cost = budget.getCost(run.sampleSize());
     Report report =
         Simulation.runSimulation(
             scenario,
@@ -90,19 +166,19 @@ public final class Planner {
                 SimulationOptions.PayloadMode.AUTO,
                 false,
                 null,
-                timeS -> reportProgress(widthMhz, timeS / scenario.durationS())));
+                timeS -> reportProgress(run, cost * timeS / scenario.durationS())));
     return WidthResult.createResult(
-        widthMhz,
+        run,
         report.getNumber("tower_peak_mbps"),
         (long) report.getNumber("violation_count"),
         ground.listBlocks(),
         ClusterScore.readScores(scenario, runDirectory));
   }
 
-  private void reportProgress(int widthMhz, double share) {
-    progressByWidthMhz.put(widthMhz, share);
+  private void reportProgress(Run run, double completedCost) {
+    completedCostByRun.put(run, completedCost);
     progressListener.accept(
-        progressByWidthMhz.values().stream().mapToDouble(Double::doubleValue).sum()
-            / options.widthsMhz().size());
+        completedCostByRun.values().stream().mapToDouble(Double::doubleValue).sum()
+            / budget.getExpectedCost());
   }
 }

@@ -9,13 +9,13 @@ import java.util.function.ToDoubleFunction;
 import org.gareplay.emulator.report.ClusterScore;
 
 /**
- * The result of a match day at one channel width.
+ * The result of one run.
  *
  * @param towerPeakMbps the downlink load of the busiest sector in its busiest second
  * @param blockScores by block index
  */
 public record WidthResult(
-    int widthMhz,
+    Run run,
     double towerPeakMbps,
     long violationCount,
     List<ClusterScore> blockScores,
@@ -24,12 +24,16 @@ public record WidthResult(
   static final double MIN_MOTION_SHARE = 0.95;
 
   /** The means of some blocks' scores, weighted by their seat counts. */
-  public record Stand(String name, int seatCount, double playedMbps, double motionShare) {}
+  public record Stand(String name, int seatCount, double playedMbps, double motionShare) {
+    boolean meetsTarget(double targetMbps) {
+      return playedMbps >= targetMbps && motionShare >= MIN_MOTION_SHARE;
+    }
+  }
 
   private record ScoredBlock(int seatCount, ClusterScore score) {}
 
   static WidthResult createResult(
-      int widthMhz,
+      Run run,
       double towerPeakMbps,
       long violationCount,
       List<SeatBlock> blocks,
@@ -42,7 +46,7 @@ public record WidthResult(
       blocksByStand.computeIfAbsent(blocks.get(index).stand(), key -> new ArrayList<>()).add(block);
     }
     return new WidthResult(
-        widthMhz,
+        run,
         towerPeakMbps,
         violationCount,
         scores,
@@ -56,14 +60,13 @@ public record WidthResult(
   static WidthResult selectResult(List<WidthResult> results, double targetMbps) {
     return results.stream()
         .filter(result -> result.meetsTarget(targetMbps))
-        .min(Comparator.comparingInt(WidthResult::widthMhz))
+        .min(Comparator.comparingInt(result -> result.run.widthMhz()))
         .or(() -> results.stream().max(Comparator.comparingDouble(WidthResult::getWorstStandMbps)))
         .orElseThrow();
   }
 
   boolean meetsTarget(double targetMbps) {
-    return stands.stream()
-        .allMatch(stand -> stand.playedMbps >= targetMbps && stand.motionShare >= MIN_MOTION_SHARE);
+    return stands.stream().allMatch(stand -> stand.meetsTarget(targetMbps));
   }
 
   double getWorstStandMbps() {

@@ -13,6 +13,8 @@ const BANDS = [
 const UNSCORED = { label: "no surviving phone, or not selected", color: "#b9c2ce" };
 const MARGIN_M = 3;
 const SEAT_SIZE_M = 0.8;
+const MARK_SIZE_M = 4;
+const MAX_MARK_PX = 40;
 
 function drawMap() {
   const seats = data.blocks.flatMap((block) => block.seats);
@@ -24,7 +26,7 @@ function drawMap() {
   const scale = canvas.width / Math.max(right - left, top - bottom);
   canvas.height = Math.ceil((top - bottom) * scale);
   const context = canvas.getContext("2d");
-  const { blockMbps } = data.results[getElement("width").selectedIndex];
+  const { blockMbps, stands } = data.results[getElement("width").selectedIndex];
   const stand = getElement("stand").value;
   const size = Math.max(2, SEAT_SIZE_M * scale);
   // Higher blocks cover lower ones, and the selected stand covers all others.
@@ -38,27 +40,38 @@ function drawMap() {
       context.fillRect((x - left) * scale - size / 2, (top - y) * scale - size / 2, size, size);
     }
   }
+  const missedNames = new Set(stands.slice(1).filter(({ meetsTarget }) => !meetsTarget).map(({ name }) => name));
+  context.font = `bold ${Math.min(MAX_MARK_PX, MARK_SIZE_M * scale)}px sans-serif`;
+  context.textAlign = "center";
+  context.textBaseline = "middle";
+  context.fillStyle = getComputedStyle(canvas).getPropertyValue("--text");
+  for (const block of blocks.filter(({ selected, stand: name }) => selected && missedNames.has(name))) {
+    context.fillText("✕", (block.xM - left) * scale, (top - block.yM) * scale);
+  }
 }
 
 function appendRow(header, cells) {
   const row = appendElement(getElement("stands"), "tr");
   appendElement(row, "th", header);
-  cells.forEach((text) => appendElement(row, "td", text));
+  return cells.map((text) => appendElement(row, "td", text));
 }
 
-function formatStand({ playedMbps, motionShare }) {
-  return `${playedMbps.toFixed(2)} (${Math.floor(motionShare * 1000) / 10}\u00a0%)`;
+function formatStand({ playedMbps, motionShare, meetsTarget }) {
+  return `${meetsTarget ? "" : "✕\u00a0"}${(Math.floor(playedMbps * 100) / 100).toFixed(2)} (${Math.floor(motionShare * 1000) / 10}\u00a0%)`;
 }
 
 data.conclusions.forEach((text) => appendElement(getElement("conclusions"), "li", text));
 appendRow("Stand", ["Seats", ...data.results.map(({ widthMhz }) => `${widthMhz} MHz`)]);
 data.results[0].stands.forEach(({ name, seatCount }, index) => {
-  appendRow(name, [seatCount, ...data.results.map(({ stands }) => formatStand(stands[index]))]);
+  const scores = data.results.map(({ stands }) => stands[index]);
+  const [, ...cells] = appendRow(name, [seatCount, ...scores.map(formatStand)]);
+  cells.forEach((cell, column) => cell.classList.toggle("missed", !scores[column].meetsTarget));
   if (index > 0) {
     appendElement(getElement("stand"), "option", name, { value: name });
   }
 });
-appendRow("Tower peak per sector, Mbit/s", ["", ...data.results.map(({ towerPeakMbps }) => towerPeakMbps.toFixed(1))]);
+appendRow("Simulated phones", ["", ...data.results.map(({ phoneCount }) => phoneCount)]);
+appendRow("Tower traffic in the busiest second, Mbit/s", ["", ...data.results.map(({ towerPeakMbps }) => towerPeakMbps.toFixed(1))]);
 appendRow("Promise violations", ["", ...data.results.map(({ violationCount }) => violationCount)]);
 for (const { widthMhz } of data.results) {
   appendElement(getElement("width"), "option", `${widthMhz} MHz`).selected = widthMhz === data.selectedWidthMhz;

@@ -29,13 +29,13 @@ class WidthResultTest {
         WidthResult.selectResult(
             List.of(createResult(20, 1.5, 0.9), createResult(40, 2, 1), createResult(80, 3, 1)),
             targetMbps);
-    assertThat(selected.widthMhz()).isEqualTo(expectedWidthMhz);
+    assertThat(selected.run().widthMhz()).isEqualTo(expectedWidthMhz);
     assertThat(selected.meetsTarget(targetMbps)).isEqualTo(expectedSuccess);
   }
 
   private static WidthResult createResult(int widthMhz, double lastMbps, double lastMotionShare) {
     return WidthResult.createResult(
-        widthMhz,
+        new Run(widthMhz, 100, 10),
         10,
         0,
         BLOCKS,
