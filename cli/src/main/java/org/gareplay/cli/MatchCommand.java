@@ -27,28 +27,40 @@ final class MatchCommand {
   private static final DateTimeFormatter SUFFIX_FORMAT =
       DateTimeFormatter.ofPattern("'.until-'yyyyMMdd'T'HHmmss'Z'");
 
+  /** What the commands that read a match share. */
+  static final class BackupOptions {
+    @Mixin private KeyOptions keys;
+
+    @Option(
+        names = "--allow-partial",
+        description = "Accept a match that may lack acknowledged segments.")
+    private boolean partialAllowed;
+
+    Backups openBackups() throws IOException {
+      return new Backups(keys.getKeys().readSigningKey(), partialAllowed);
+    }
+  }
+
   @Spec private CommandSpec spec;
 
-  @Command(
-      name = "backup",
-      description = "Copy a replica's match to a new directory, and verify it.")
+  @Command(name = "backup", description = "Copy the whole match to a new directory, and verify it.")
   void createBackup(
-      @Mixin KeyOptions keys,
+      @Mixin BackupOptions options,
       @Option(
               names = "--data",
               paramLabel = "DIR",
               required = true,
-              description = "The stopped replica's data directory.")
-          Path dataDirectory,
+              description = "A stopped replica's data directory. Repeatable; the newest is copied.")
+          List<Path> dataDirectories,
       @Parameters(paramLabel = "BACKUP") Path backup)
       throws IOException {
-    printJson(openBackups(keys).createBackup(dataDirectory, backup));
+    printJson(options.openBackups().createBackup(dataDirectories, backup));
   }
 
   @Command(name = "verify", description = "Check a backup's log and all its segment files.")
-  void verifyBackup(@Mixin KeyOptions keys, @Parameters(paramLabel = "BACKUP") Path backup)
+  void verifyBackup(@Mixin BackupOptions options, @Parameters(paramLabel = "BACKUP") Path backup)
       throws IOException {
-    printJson(openBackups(keys).verifyBackup(backup));
+    printJson(options.openBackups().verifyBackup(backup));
   }
 
   @Command(
@@ -58,7 +70,7 @@ final class MatchCommand {
         "Start the replica that replica_id names on it, and the others on empty directories."
       })
   void restoreBackup(
-      @Mixin KeyOptions keys,
+      @Mixin BackupOptions options,
       @Option(
               names = "--data",
               paramLabel = "DIR",
@@ -67,12 +79,12 @@ final class MatchCommand {
           Path dataDirectory,
       @Parameters(paramLabel = "BACKUP") Path backup)
       throws IOException {
-    printJson(openBackups(keys).restoreBackup(backup, dataDirectory));
+    printJson(options.openBackups().restoreBackup(backup, dataDirectory));
   }
 
   @Command(
       name = "new",
-      description = "Rename data directories and spools to DIR.until-TIME, and leave empty ones.")
+      description = "Rename data directories and spools to DIR.until-TIME, and leave fresh ones.")
   void startNewMatch(@Parameters(paramLabel = "DIR", arity = "1..*") List<Path> directories)
       throws IOException {
     DirectoryRotation.rotateDirectories(
@@ -84,10 +96,6 @@ final class MatchCommand {
                     .createObjectNode()
                     .put("directory", source.toString())
                     .put("moved_to", target.toString())));
-  }
-
-  private static Backups openBackups(KeyOptions keys) throws IOException {
-    return new Backups(keys.getKeys().readSigningKey());
   }
 
   private void printJson(Object value) {

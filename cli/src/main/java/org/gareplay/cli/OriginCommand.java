@@ -3,17 +3,22 @@ package org.gareplay.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.gareplay.server.api.OriginServer;
 import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.runtime.OriginOptions;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The {@code origin} command. */
 @Command(name = "origin", description = "Run one origin replica with its HTTP API.")
 final class OriginCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
   @Mixin private DeploymentOptions deployment;
 
   @Option(
@@ -45,8 +50,8 @@ final class OriginCommand implements Callable<Integer> {
   @Option(
       names = "--disk-is-current",
       description =
-          "Start with one other replica instead of both. Use it once, if a replica is lost for good;"
-              + " on an old copy of the data directory it loses acknowledged data.")
+          "Resume with one other replica, when 'status' asks for it. Use it once, on one survivor;"
+              + " if either survivor's data directory is an old copy, it loses acknowledged data.")
   private boolean diskIsCurrent;
 
   @Override
@@ -59,7 +64,8 @@ final class OriginCommand implements Callable<Integer> {
             dataDirectory,
             playoutDelayMs,
             diskIsCurrent && !restored ? StartMode.CURRENT_DISK : StartMode.NORMAL,
-            OriginOptions.Hooks.NONE);
+            OriginOptions.Hooks.NONE,
+            formatStartCommand());
     try (OriginServer server = OriginServer.start(options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
       LoggerFactory.getLogger(OriginCommand.class)
@@ -70,5 +76,17 @@ final class OriginCommand implements Callable<Integer> {
       server.getReplica().awaitTermination();
     }
     return 0;
+  }
+
+  /** Returns this process's command line, without the options that describe the disk. */
+  private String formatStartCommand() {
+    return spec.root().commandLine().getParseResult().expandedArgs().stream()
+        .filter(argument -> !argument.equals("--restored") && !argument.equals("--disk-is-current"))
+        .map(
+            argument ->
+                argument.matches("[\\w./=:@+-]+")
+                    ? argument
+                    : "'" + argument.replace("'", "'\\''") + "'")
+        .collect(Collectors.joining(" ", "gareplay ", ""));
   }
 }

@@ -8,18 +8,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.io.DigestOutputStream;
 import org.gareplay.server.origin.StoredMatch;
+import org.gareplay.server.replication.DirectoryMarkers;
 import org.gareplay.server.replication.StoredLog;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.FileDisk;
 import org.gareplay.server.storage.StagedPath;
 import org.gareplay.server.storage.StorageFormatException;
 import org.gareplay.server.transport.Json;
+import org.gareplay.server.transport.ResourceStack;
 
 /**
  * Creates, verifies and restores backups. A backup is a copy of one replica's log and segment
@@ -32,30 +37,61 @@ public final class Backups {
    * What a backup holds.
    *
    * @param logSha256 reveals a truncated log, which a replica would accept as a torn write
+   * @param partial whether acknowledged segments may be missing; false in a backup of 81c4eb3
    */
   public record Summary(
-      int replicaId, int replicaCount, String matchId, int segmentCount, String logSha256) {}
+      int replicaId,
+      int replicaCount,
+      String matchId,
+      int segmentCount,
+      String logSha256,
+      boolean partial) {}
 
   private final byte[] signingKey;
+  private final boolean partialAllowed;
 
   /** {@code signingKey} is the match's first key, without which a replica cannot open it. */
   public Backups(byte[] signingKey) {
+    this(signingKey, false);
+  }
+
+  /** With {@code partialAllowed}, a match that may lack acknowledged segments is accepted. */
+  public Backups(byte[] signingKey, boolean partialAllowed) {
     this.signingKey = signingKey;
+    this.partialAllowed = partialAllowed;
   }
 
   /**
-   * Copies a stopped replica's match to the new directory {@code backup}, and verifies the copy.
+   * Copies the newest log of some stopped replicas, with its files, to the new directory {@code
+   * backup}, and verifies the copy. Two replicas are a majority, so one has every committed entry.
    */
-  public Summary createBackup(Path dataDirectory, Path backup) throws IOException {
-    if (!Files.isRegularFile(dataDirectory.resolve(StoredLog.FILE_NAME))) {
-      throw new IOException(dataDirectory + " is not an origin's data directory: it has no log");
-    }
-    FileDisk lock = new FileDisk(dataDirectory);
-    try (lock;
+  public Summary createBackup(List<Path> dataDirectories, Path backup) throws IOException {
+    try (ResourceStack locks = new ResourceStack();
         StagedPath staged = new StagedPath(backup)) {
-      StoredMatch match = new StoredMatch(dataDirectory, signingKey);
-      Summary summary = createSummary(match, dataDirectory);
-      copyMatch(match, dataDirectory, staged.getPath());
+      Map<Path, StoredMatch> matches = new LinkedHashMap<>();
+      for (Path directory : dataDirectories) {
+        if (!Files.isRegularFile(directory.resolve(StoredLog.FILE_NAME))) {
+          throw new IOException(directory + " is not an origin's data directory: it has no log");
+        }
+        locks.addResource(new FileDisk(directory));
+        matches.put(directory, new StoredMatch(directory, signingKey));
+      }
+      Map.Entry<Path, StoredMatch> newest =
+          matches.entrySet().stream()
+              .reduce(
+                  (first, second) ->
+                      second.getValue().isNewerThan(first.getValue()) ? second : first)
+              .orElseThrow();
+      Summary summary =
+          createSummary(newest.getValue(), newest.getKey(), !isComplete(matches.values()));
+      if (summary.partial() && !partialAllowed) {
+        throw new IOException(
+            newest.getKey()
+                + " may lack acknowledged segments, because the other replicas could continue after"
+                + " it stopped; back up a replica that was stopped later, add a second replica's"
+                + " directory with another --data, or pass --allow-partial");
+      }
+      copyMatch(newest.getValue(), newest.getKey(), staged.getPath());
       Files.writeString(
           staged.getPath().resolve(SUMMARY_FILE),
           Json.MAPPER.writeValueAsString(summary) + "\n",
@@ -65,6 +101,14 @@ public final class Backups {
       staged.commitContent();
       return summary;
     }
+  }
+
+  private static boolean isComplete(Collection<StoredMatch> matches) throws IOException {
+    if (matches.stream().map(Backups::formatMatchId).distinct().count() > 1) {
+      throw new IOException("the data directories hold different matches");
+    }
+    return matches.stream().anyMatch(StoredMatch::isComplete)
+        || matches.stream().map(match -> match.getConfig().replicaId()).distinct().count() > 1;
   }
 
   public Summary verifyBackup(Path backup) throws IOException {
@@ -77,9 +121,13 @@ public final class Backups {
   public Summary restoreBackup(Path backup, Path dataDirectory) throws IOException {
     Summary summary = readSummary(backup);
     StoredMatch match = openMatch(backup, summary);
+    if (DirectoryRotation.holdsOnlyMarker(dataDirectory)) {
+      Files.delete(dataDirectory.resolve(DirectoryMarkers.RETIRED_FILE));
+    }
     try (StagedPath staged = StagedPath.replaceEmptyDirectory(dataDirectory)) {
       copyMatch(match, backup, staged.getPath());
       openMatch(staged.getPath(), summary).verifySegmentFiles();
+      DirectoryMarkers.writeRestoredMarker(staged.getPath());
       staged.commitContent();
     }
     return summary;
@@ -95,19 +143,29 @@ public final class Backups {
   }
 
   private StoredMatch openMatch(Path directory, Summary expected) throws IOException {
+    if (expected.partial() && !partialAllowed) {
+      throw new IOException(
+          directory + " may lack acknowledged segments; --allow-partial accepts it");
+    }
     if (!computeLogHash(directory).equals(expected.logSha256())) {
       throw new StorageFormatException("the log does not match the hash in " + SUMMARY_FILE);
     }
     return new StoredMatch(directory, signingKey);
   }
 
-  private static Summary createSummary(StoredMatch match, Path directory) throws IOException {
+  private static Summary createSummary(StoredMatch match, Path directory, boolean partial)
+      throws IOException {
     return new Summary(
         match.getConfig().replicaId(),
         match.getConfig().replicaCount(),
-        HexFormat.of().toHexDigits(match.getState().getDirectory().matchId()),
+        formatMatchId(match),
         match.getState().getTotalSegmentCount(),
-        computeLogHash(directory));
+        computeLogHash(directory),
+        partial);
+  }
+
+  private static String formatMatchId(StoredMatch match) {
+    return HexFormat.of().toHexDigits(match.getState().getDirectory().matchId());
   }
 
   private static String computeLogHash(Path directory) throws IOException {

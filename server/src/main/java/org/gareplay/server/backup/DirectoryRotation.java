@@ -7,13 +7,16 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.gareplay.server.replication.DirectoryMarkers;
 import org.gareplay.server.replication.StoredLog;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.FileDisk;
+import org.gareplay.server.storage.ReadOnlyDisk;
 
-/** Makes room for a new match: renames data directories and spools, and leaves empty ones. */
+/** Makes room for a new match: renames data directories and spools, and leaves fresh ones. */
 public final class DirectoryRotation {
   private DirectoryRotation() {}
 
@@ -31,22 +34,41 @@ public final class DirectoryRotation {
       for (Path directory : directories) {
         // A symbolic link keeps pointing to the disk that it selects.
         Path source = directory.toRealPath();
-        if (!sources.contains(source) && !Directories.isEmptyDirectory(source)) {
+        if (!sources.contains(source)
+            && !Directories.isEmptyDirectory(source)
+            && !holdsOnlyMarker(source)) {
           checkDirectory(source, Path.of(source + suffix));
           locks.add(new FileDisk(source));
           sources.add(source);
         }
       }
       for (Path source : sources) {
+        long retiredId = findRetiredId(source);
         Path target = Files.move(source, Path.of(source + suffix), StandardCopyOption.ATOMIC_MOVE);
         listener.accept(source, target);
         // Copies the owner and the mode, but no entry.
         Files.copy(target, source, StandardCopyOption.COPY_ATTRIBUTES);
+        if (retiredId != 0) {
+          DirectoryMarkers.writeRetiredMarker(source, retiredId);
+        }
         Directories.syncPath(source.resolveSibling(""));
       }
     } finally {
       locks.forEach(FileDisk::close);
     }
+  }
+
+  /** Returns whether no replica has used {@code directory} since its rotation. */
+  static boolean holdsOnlyMarker(Path directory) {
+    return Arrays.equals(directory.toFile().list(), new String[] {DirectoryMarkers.RETIRED_FILE});
+  }
+
+  /** Returns the match that the next replica in {@code directory} must not copy, or 0. */
+  private static long findRetiredId(Path directory) {
+    ReadOnlyDisk disk = new ReadOnlyDisk(directory);
+    long dataSetId =
+        disk.getSize(StoredLog.FILE_NAME) == 0 ? 0 : StoredLog.readReplicatedDataSetId(disk);
+    return dataSetId != 0 ? dataSetId : DirectoryMarkers.readRetiredId(disk);
   }
 
   private static void checkDirectory(Path source, Path target) throws IOException {

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class Origin {
   private static final Logger logger = LoggerFactory.getLogger(Origin.class);
 
+  private final OriginHost host;
   private final SyncQueue syncQueue;
   private final ReplicaContext context;
   private final ReplicatedLog log;
@@ -45,6 +46,7 @@ public final class Origin {
    * @throws StorageFormatException if the stored data cannot be used
    */
   public Origin(OriginConfig config, OriginHost host, Disk disk, long nowUs) {
+    this.host = host;
     syncQueue = new SyncQueue(disk, host::requestDiskSync);
     // Request ids and incarnations must differ between replicas and restarts, even with one seed.
     SplittableRandom random =
@@ -159,6 +161,18 @@ public final class Origin {
                 callback));
   }
 
+  /**
+   * Begins a graceful stop. While {@link #isSealPending}, the driver should keep calling for a
+   * moment: if a peer stops too, the log is marked as complete, which a backup requires.
+   */
+  public void stopReplication(long nowUs) {
+    handleEvent(nowUs, () -> log.stopReplication(logListener));
+  }
+
+  public boolean isSealPending() {
+    return log.isSealPending();
+  }
+
   public boolean isLeader() {
     return log.isLeader();
   }
@@ -184,7 +198,7 @@ public final class Origin {
   public OriginStatus getStatus() {
     return new OriginStatus(
         log.getStatus(),
-        log.findProblem(),
+        log.findProblem(host.getStartCommand()),
         state.getTotalSegmentCount(),
         state.getCatalogue().getClipCount(),
         state.getKeyIndex(),
@@ -244,6 +258,11 @@ public final class Origin {
       ingest.onLeadershipChanged();
       commands.onLeadershipChanged();
       publications.onLeadershipChanged();
+    }
+
+    @Override
+    public String getStartCommand() {
+      return host.getStartCommand();
     }
 
     @Override

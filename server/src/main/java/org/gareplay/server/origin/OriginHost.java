@@ -24,4 +24,9 @@ public interface OriginHost extends PeerTransport {
    * segments; every replica reports directories, clip entries and rotations.
    */
   default void onPublished(SignedRecord record) {}
+
+  /** Returns the shell command that started this replica, for advice to the operator. */
+  default String getStartCommand() {
+    return "gareplay origin";
+  }
 }

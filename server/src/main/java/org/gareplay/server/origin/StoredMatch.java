@@ -35,6 +35,17 @@ public final class StoredMatch {
     return stored.config();
   }
 
+  /** Returns whether the log by itself proves that it has every acknowledged change. */
+  public boolean isComplete() {
+    return stored.complete();
+  }
+
+  /** Returns whether this log ends after {@code other}'s, as Raft compares candidates. */
+  public boolean isNewerThan(StoredMatch other) {
+    int order = Integer.compare(stored.lastTerm(), other.stored.lastTerm());
+    return order > 0 || (order == 0 && stored.entryCount() > other.stored.entryCount());
+  }
+
   public MatchState getState() {
     return state;
   }

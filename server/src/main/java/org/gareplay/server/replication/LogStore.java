@@ -18,6 +18,7 @@ import org.gareplay.protocol.wire.WireWriter;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.StorageFormatException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,7 @@ final class LogStore implements RaftStore {
   private static final int STATE_RECORD = 1;
   private static final int ENTRY_RECORD = 2;
   private static final int COMMIT_RECORD = 3;
+  private static final int SEAL_RECORD = 4;
   private static final int MAX_RECORD_BYTES = Operation.MAX_PAYLOAD_BYTES + 96;
   private static final int READ_WINDOW_BYTES = 1 << 20;
 
@@ -42,6 +44,7 @@ final class LogStore implements RaftStore {
   private final Disk disk;
   private final List<LogEntry> entries = new ArrayList<>();
   private final ArrayDeque<DeferredAction> deferredActions = new ArrayDeque<>();
+  private final Exclusions exclusions = new Exclusions();
   private final long loadedBytes;
   private long writtenBytes;
   private long durableBytes;
@@ -56,6 +59,7 @@ final class LogStore implements RaftStore {
   private int votedReplicaId = -1;
   private long dataSetId;
   private boolean trusted;
+  private boolean loadedSealed;
 
   LogStore(ReplicaContext context) {
     this.context = context;
@@ -120,6 +124,7 @@ final class LogStore implements RaftStore {
 
   private void loadRecord(WireReader record, int frameBytes) {
     int type = record.readUint8();
+    loadedSealed = type == SEAL_RECORD;
     if (type == ENTRY_RECORD) {
       LogEntry entry = RaftCodec.readEntry(record);
       // Release 0.1.0 could replace committed entries.
@@ -127,7 +132,7 @@ final class LogStore implements RaftStore {
       addEntry(entry, writtenBytes, frameBytes);
     } else if (type == COMMIT_RECORD) {
       commitIndex = Math.max(commitIndex, record.readInt32("commit index", 0, entries.size()));
-    } else {
+    } else if (type != SEAL_RECORD) {
       int replicaId = record.readUint8();
       int replicaCount = record.readUint8();
       ReplicaConfig config = context.getConfig();
@@ -161,6 +166,7 @@ final class LogStore implements RaftStore {
           disk.readBytes(FILE_NAME, offset, (int) Math.min(READ_WINDOW_BYTES, size - offset)));
     }
     entries.clear();
+    exclusions.truncateFrom(1);
     commitIndex = 0;
     writtenBytes = 0;
     trusted = false;
@@ -174,6 +180,9 @@ final class LogStore implements RaftStore {
     truncateLogEntriesFrom(entry.getIndex());
     entries.add(entry);
     Operation operation = Operation.fromEntry(entry);
+    if (operation.excludedId != null) {
+      exclusions.addEntry(entry.getIndex(), operation.excludedId);
+    }
     operation.frameOffset = frameOffset;
     operation.frameBytes = frameBytes;
     CRC32C checksum = new CRC32C();
@@ -256,12 +265,47 @@ final class LogStore implements RaftStore {
     return commitIndex;
   }
 
-  /** Needs no sync of its own: a commit index that a power loss reverts is still a valid one. */
+  /** Rarely needs a sync: a commit index that a power loss reverts is still a valid one. */
   void advanceCommitIndex(long index) {
     if (index > commitIndex) {
+      if (commitIndex < exclusions.getLastIndex()) {
+        // Only a committed exclusion lets two replicas resume after a power loss.
+        context.runAfterSync(() -> {});
+      }
       commitIndex = index;
       appendRecord(startRecord(COMMIT_RECORD).writeInt32((int) index));
     }
+  }
+
+  /** Records that the log holds every committed entry. Any later record voids that. */
+  void writeSeal() {
+    writeRecord(startRecord(SEAL_RECORD));
+  }
+
+  /** Returns whether the file ended with a seal when it was loaded. */
+  boolean wasSealed() {
+    return loadedSealed;
+  }
+
+  /** See {@link Exclusions#findProvenId}. */
+  int findProvenExcludedId() {
+    return exclusions.findProvenId(commitIndex);
+  }
+
+  /** See {@link Exclusions#findBlockedId}. */
+  int findBlockedId() {
+    return exclusions.findBlockedId(commitIndex);
+  }
+
+  /** Returns the replica that the log excludes, or null while a change of that is uncommitted. */
+  @Nullable Integer findSettledExcludedId() {
+    return exclusions.getLastIndex() <= commitIndex
+        ? Integer.valueOf(exclusions.getLastExcludedId())
+        : null;
+  }
+
+  void overruleExclusions() {
+    exclusions.overruleEntries();
   }
 
   int getPrefixChecksum(long index) {
@@ -359,6 +403,7 @@ final class LogStore implements RaftStore {
   public void truncateLogEntriesFrom(long index) {
     WireReader.checkRange("replaced index", (int) index, (int) commitIndex + 1, Integer.MAX_VALUE);
     entries.subList((int) index - 1, entries.size()).clear();
+    exclusions.truncateFrom(index);
   }
 
   @Override

@@ -12,6 +12,10 @@ final class Operation {
   final long knownCommitIndex;
 
   final @Nullable BlobId blob;
+
+  /** The replica to exclude or {@link Exclusions#NONE}; null if the entry changes no exclusion. */
+  final @Nullable Integer excludedId;
+
   byte @Nullable [] payload;
   long frameOffset;
   int frameBytes;
@@ -20,9 +24,15 @@ final class Operation {
   int prefixChecksum;
 
   Operation(long knownCommitIndex, @Nullable BlobId blob, byte[] payload) {
+    this(knownCommitIndex, blob, null, payload);
+  }
+
+  Operation(
+      long knownCommitIndex, @Nullable BlobId blob, @Nullable Integer excludedId, byte[] payload) {
     WireReader.checkRange("entry size", payload.length, 0, MAX_PAYLOAD_BYTES);
     this.knownCommitIndex = knownCommitIndex;
     this.blob = blob;
+    this.excludedId = excludedId;
     this.payload = payload;
   }
 

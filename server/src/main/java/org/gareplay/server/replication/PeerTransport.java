@@ -13,6 +13,11 @@ public interface PeerTransport {
     sendToReplica(replicaId, message);
   }
 
+  /** Returns whether the peer's host refuses connections, which shows that its process ended. */
+  default boolean isConnectionRefused(int replicaId) {
+    return false;
+  }
+
   /** Returns whether a message of {@link #sendToReplica} still waits for the network. */
   default boolean hasQueuedData(int replicaId) {
     return false;

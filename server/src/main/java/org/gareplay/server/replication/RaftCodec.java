@@ -31,6 +31,11 @@ final class RaftCodec {
   private static final int VOTE_REQUEST = 6;
   private static final int VOTE_RESPONSE = 7;
 
+  // What an entry holds besides its payload.
+  private static final int NO_ATTACHMENT = 0;
+  private static final int BLOB_ATTACHMENT = 1;
+  private static final int EXCLUSION_ATTACHMENT = 2;
+
   private RaftCodec() {}
 
   static void writeMessage(WireWriter writer, RaftMessage message, LogStore store) {
@@ -174,19 +179,31 @@ final class RaftCodec {
   static WireWriter writeEntry(WireWriter writer, LogEntry entry, byte[] payload) {
     Operation operation = Operation.fromEntry(entry);
     new LogPosition(entry.getTerm(), entry.getIndex()).writeTo(writer);
-    writer.writeInt32((int) operation.knownCommitIndex).writeBoolean(operation.blob != null);
+    writer.writeInt32((int) operation.knownCommitIndex);
     if (operation.blob != null) {
-      operation.blob.writeTo(writer);
+      operation.blob.writeTo(writer.writeInt8(BLOB_ATTACHMENT));
+    } else if (operation.excludedId != null) {
+      writer.writeInt8(EXCLUSION_ATTACHMENT).writeInt8(operation.excludedId);
+    } else {
+      writer.writeInt8(NO_ATTACHMENT);
     }
     return writer.writeBlob(payload);
   }
 
   static LogEntry readEntry(WireReader reader) {
     LogPosition position = LogPosition.readFrom(reader);
+    int knownCommitIndex = readIndex(reader);
+    int attachment =
+        WireReader.checkRange(
+            "attachment", reader.readUint8(), NO_ATTACHMENT, EXCLUSION_ATTACHMENT);
     Operation operation =
         new Operation(
-            readIndex(reader),
-            reader.readBoolean() ? BlobId.readFrom(reader) : null,
+            knownCommitIndex,
+            attachment == BLOB_ATTACHMENT ? BlobId.readFrom(reader) : null,
+            attachment == EXCLUSION_ATTACHMENT
+                ? Integer.valueOf(
+                    WireReader.checkRange("excluded id", reader.readInt8(), Exclusions.NONE, 2))
+                : null,
             reader.readBlob());
     return MODELS
         .createLogEntryBuilder()

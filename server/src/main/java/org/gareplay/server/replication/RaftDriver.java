@@ -29,13 +29,14 @@ import org.gareplay.server.storage.StorageFormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives one MicroRaft node, and filters its messages to add four guarantees:
+ * Drives one MicroRaft node, and filters its messages to add five guarantees:
  *
  * <ul>
  *   <li>No vote, acknowledgement or commit index leaves before the writes behind it are durable.
  *   <li>An uncommitted entry enters the log only after its blob is durable.
  *   <li>A replica that lost data supports no candidate that may lack that data.
  *   <li>A leader whose log contradicts a committed entry stops the replica, and replaces nothing.
+ *   <li>A leader sends no entries to an {@linkplain Exclusions excluded} replica.
  * </ul>
  */
 final class RaftDriver implements Transport, StateMachine {
@@ -69,6 +70,9 @@ final class RaftDriver implements Transport, StateMachine {
 
   /** The leader's latest request, while the blob of its first new entry is not durable. */
   private @Nullable AppendEntriesRequest blockedRequest;
+
+  /** The end of the request that is being handled, which is all that its answer may confirm. */
+  private long requestEndIndex;
 
   /** A failure inside a callback, which MicroRaft would only log. */
   private @Nullable RuntimeException failure;
@@ -159,6 +163,22 @@ final class RaftDriver implements Transport, StateMachine {
     node.replicate(new Operation(store.getCommitIndex(), blob, payload));
   }
 
+  /** Excludes a lost replica, or includes one that has returned. Only the leader may call this. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The entry is applied, or the leadership ends.
+  void proposeDueExclusion() {
+    Integer excludedId = store.findSettledExcludedId();
+    int lostId = peers.findLostId();
+    if (excludedId == null || context.getDisk().getFreeBytes() < MIN_FREE_BYTES) {
+      return;
+    }
+    if (excludedId == Exclusions.NONE
+        ? lostId != Exclusions.NONE
+        : excludedId == context.getConfig().replicaId() || peers.hasReturned(excludedId)) {
+      int nextId = excludedId == Exclusions.NONE ? lostId : Exclusions.NONE;
+      node.replicate(new Operation(store.getCommitIndex(), null, nextId, new byte[0]));
+    }
+  }
+
   long getNextTimerUs() {
     return scheduler.getNextTimerUs();
   }
@@ -218,7 +238,8 @@ final class RaftDriver implements Transport, StateMachine {
       return;
     }
     long previousIndex = request.getPreviousLogIndex();
-    if (previousIndex <= store.getEntries().size()) {
+    // Every log shares the empty prefix.
+    if (previousIndex > 0 && previousIndex <= store.getEntries().size()) {
       boolean sameTerm = store.getPosition(previousIndex).term() == request.getPreviousLogTerm();
       if (sameTerm
           ? store.getPrefixChecksum(previousIndex) != previousChecksum
@@ -266,6 +287,8 @@ final class RaftDriver implements Transport, StateMachine {
             .setLogEntries(request.getLogEntries().subList(0, count))
             .setFlowControlSequenceNumber(blocked ? 0 : request.getFlowControlSequenceNumber())
             .build());
+    requestEndIndex = request.getPreviousLogIndex() + count;
+    scheduler.runDueTasks();
   }
 
   private int countAcceptableEntries(AppendEntriesRequest request) {
@@ -308,6 +331,9 @@ final class RaftDriver implements Transport, StateMachine {
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
     if (message instanceof AppendEntriesRequest request) {
+      if (ReplicaEndpoint.getReplicaId(target) == store.findBlockedId()) {
+        return;
+      }
       // The followers may sync an entry while the leader does.
       sentCommitIndex = getCommitIndex();
       sendNow(target, RaftCodec.copyRequest(request).setCommitIndex(sentCommitIndex).build());
@@ -327,7 +353,22 @@ final class RaftDriver implements Transport, StateMachine {
       // Acknowledges nothing, but keeps a slow disk from looking like a lost connection.
       sendNow(target, RaftCodec.createAppendSuccess(message.getSender(), message.getTerm(), 0, 0));
     }
-    store.runWhenDurable(() -> sendNow(target, message));
+    RaftMessage limited = limitAcknowledgement(message);
+    store.runWhenDurable(() -> sendNow(target, limited));
+  }
+
+  /**
+   * MicroRaft answers a request that starts below its commit index with that index, unchecked.
+   * After a fork, the leader has other entries there, or none.
+   */
+  private RaftMessage limitAcknowledgement(RaftMessage message) {
+    return message instanceof AppendEntriesSuccessResponse response
+        ? RaftCodec.createAppendSuccess(
+            response.getSender(),
+            response.getTerm(),
+            Math.min(response.getLastLogIndex(), requestEndIndex),
+            response.getFlowControlSequenceNumber())
+        : message;
   }
 
   private boolean mayStartElection() {

@@ -74,6 +74,10 @@ public final class ReplicaContext {
     getDataChannel(replicaId).sendMessage(message);
   }
 
+  boolean isConnectionRefused(int replicaId) {
+    return transport.isConnectionRefused(replicaId);
+  }
+
   DataChannel getDataChannel(int replicaId) {
     return dataChannels.get(replicaId);
   }

@@ -33,6 +33,9 @@ public final class ReplicatedLog {
     void onLeadershipChanged();
 
     void onPeerMessage(int replicaId, WireReader message);
+
+    /** Returns the shell command that started this replica. */
+    String getStartCommand();
   }
 
   private final ReplicaContext context;
@@ -41,7 +44,8 @@ public final class ReplicatedLog {
   private final BlobStore blobs;
   private @Nullable RaftDriver raft;
   private int appliedIndex;
-  private boolean caughtUp;
+  private boolean stopped;
+  private boolean sealed;
   private long nextWaitWarningUs;
 
   /** The term in which this replica leads and has applied all earlier entries, or 0. */
@@ -73,6 +77,10 @@ public final class ReplicatedLog {
 
   public void runDueTasks(Listener listener) {
     peers.sendDueStatus();
+    if (stopped) {
+      sealFinalLog();
+      return;
+    }
     if (peers.tryJoin()) {
       raft = new RaftDriver(context, store, peers, blobs);
     }
@@ -80,7 +88,10 @@ public final class ReplicatedLog {
     if (driver == null) {
       if (context.getNowUs() >= nextWaitWarningUs) {
         nextWaitWarningUs = context.getNowUs() + WAIT_WARNING_INTERVAL_US;
-        logger.warn("Replica {} is {}", context.getConfig().replicaId(), findProblem());
+        logger.warn(
+            "Replica {} is {}",
+            context.getConfig().replicaId(),
+            findProblem(listener.getStartCommand()));
       }
       return;
     }
@@ -90,8 +101,32 @@ public final class ReplicatedLog {
       applyEntries(driver.getCommitIndex(), listener);
       updateRecovery();
       updateLeadership(driver, listener);
+      if (isLeader()) {
+        driver.proposeDueExclusion();
+      }
     } while (driver.getNextTimerUs() <= context.getNowUs());
     blobs.continueRepair();
+  }
+
+  /** Leaves Raft for good. The replica keeps exchanging its status, to learn if it may seal. */
+  public void stopReplication(Listener listener) {
+    stopped = true;
+    raft = null;
+    leaderTerm = 0;
+    peers.markStopped();
+    listener.onLeadershipChanged();
+  }
+
+  private void sealFinalLog() {
+    if (!sealed && peers.hasFinalLog()) {
+      sealed = true;
+      store.writeSeal();
+    }
+  }
+
+  /** Returns whether the stopped replica still waits to hear that a peer has stopped too. */
+  public boolean isSealPending() {
+    return !sealed && peers.isCaughtUp() && !peers.getReachablePeerIds().isEmpty();
   }
 
   private void applyEntries(long commitIndex, Listener listener) {
@@ -114,14 +149,16 @@ public final class ReplicatedLog {
   }
 
   private void updateRecovery() {
-    if (caughtUp || !peers.coversPeerLogs(store.getPosition(appliedIndex))) {
+    if (peers.isCaughtUp() || !peers.coversPeerLogs(store.getPosition(appliedIndex))) {
       return;
     }
     if (blobs.isRepaired() || context.getConfig().replicaCount() == 1) {
       if (!store.isTrusted()) {
         store.setTrusted(true);
       }
-      caughtUp = appliedIndex > 0;
+      if (appliedIndex > 0) {
+        peers.markCaughtUp();
+      }
     }
   }
 
@@ -159,27 +196,51 @@ public final class ReplicatedLog {
 
   /** Returns whether the replica has all that its peers had when it started. */
   public boolean isCaughtUp() {
-    return caughtUp;
+    return peers.isCaughtUp();
   }
 
   public int getAppliedIndex() {
     return appliedIndex;
   }
 
-  /** Returns why this replica cannot help to publish now, or null if it can. */
-  public @Nullable String findProblem() {
+  /** Returns why this replica cannot help to publish now and what ends that, or null if it can. */
+  public @Nullable String findProblem(String startCommand) {
+    if (stopped) {
+      return "stopping";
+    }
     if (raft == null) {
-      return "waiting for replicas "
-          + peers.listUnansweredPeerIds()
-          + (store.isTrusted()
-              ? ", which may hold newer data; if one is lost for good, see --disk-is-current"
-              : ", because the data directory is new, damaged or outdated");
+      return "waiting for replicas " + peers.listUnansweredPeerIds() + explainWait(startCommand);
+    }
+    int blockedId = store.findBlockedId();
+    if (peers.getReachablePeerIds().equals(List.of(blockedId))) {
+      return "no leader: replica %d shares the latest data; %s"
+          .formatted(peers.getThirdId(blockedId), describeOverride(startCommand));
     }
     if (getLeaderId() < 0) {
       return "no leader: a majority of the replicas must be reachable";
     }
     String spaceProblem = findSpaceProblem(true);
-    return spaceProblem != null || caughtUp ? spaceProblem : "catching up";
+    return spaceProblem != null || peers.isCaughtUp() ? spaceProblem : "catching up";
+  }
+
+  private String explainWait(String startCommand) {
+    List<Integer> foreignIds = peers.listForeignPeerIds();
+    if (!foreignIds.isEmpty()) {
+      return "; replicas "
+          + foreignIds
+          + " hold another match: stop those that hold the old one, run 'gareplay match new' on their data directories, and start them again";
+    }
+    if (!store.isTrusted()) {
+      return ", because the data directory is new, damaged or outdated; start a replica that is lost for good on an empty one";
+    }
+    return ", which may hold newer data; "
+        + (peers.getReachablePeerIds().isEmpty() ? "start them" : describeOverride(startCommand));
+  }
+
+  private static String describeOverride(String startCommand) {
+    return "start it, or if it is lost for good, stop this replica and run once: "
+        + startCommand
+        + " --disk-is-current";
   }
 
   /** Returns why the leader has no space for another entry, or null if it has. */
@@ -281,6 +342,6 @@ public final class ReplicatedLog {
     if (isLeader()) {
       return ReplicaStatus.Role.LEADER;
     }
-    return caughtUp ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.CATCHING_UP;
+    return peers.isCaughtUp() ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.CATCHING_UP;
   }
 }

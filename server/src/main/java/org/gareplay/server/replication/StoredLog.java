@@ -14,12 +14,15 @@ import org.gareplay.server.storage.SyncQueue;
  * The log of a stopped replica, opened without peers. It includes the entries that the replica did
  * not know to be committed, because some of them may have been acknowledged.
  *
+ * @param complete whether the log provably holds every entry that was committed while it was in use
  * @param fileNamesByIndex the blob file of each entry that has one
  */
 public record StoredLog(
     ReplicaConfig config,
     ReplicatedLog log,
     int entryCount,
+    int lastTerm,
+    boolean complete,
     SortedMap<Integer, String> fileNamesByIndex) {
   public static final String FILE_NAME = LogStore.FILE_NAME;
 
@@ -31,14 +34,8 @@ public record StoredLog(
 
   /** Fails if the log is damaged, or its replica knew that it lacked data. */
   public static StoredLog openLog(ReadOnlyDisk disk) {
-    ReplicaConfig config = readConfig(disk);
-    ReplicaContext context =
-        new ReplicaContext(
-            config,
-            disk,
-            new SyncQueue(disk, () -> {}),
-            (replicaId, message) -> {},
-            new SplittableRandom(0));
+    ReplicaContext context = createContext(disk);
+    ReplicaConfig config = context.getConfig();
     LogStore store = new LogStore(context);
     if (!store.isTrusted()) {
       throw new StorageFormatException("the log is damaged, or its replica had not caught up");
@@ -51,7 +48,38 @@ public record StoredLog(
       }
     }
     int entryCount = store.getEntries().size();
-    return new StoredLog(config, new ReplicatedLog(context), entryCount, fileNamesByIndex);
+    int excludedId = store.findProvenExcludedId();
+    // While one replica is excluded, nothing is committed without each of the other two.
+    boolean complete =
+        config.replicaCount() == 1
+            || store.wasSealed()
+            || (excludedId != Exclusions.NONE && excludedId != config.replicaId());
+    return new StoredLog(
+        config,
+        new ReplicatedLog(context),
+        entryCount,
+        store.getLastPosition().term(),
+        complete,
+        fileNamesByIndex);
+  }
+
+  /** Returns the data set that peers could copy to this replica, or 0 if the log shows none. */
+  public static long readReplicatedDataSetId(ReadOnlyDisk disk) {
+    try {
+      ReplicaContext context = createContext(disk);
+      return context.getConfig().replicaCount() == 1 ? 0 : new LogStore(context).getDataSetId();
+    } catch (IllegalArgumentException unreadable) {
+      return 0;
+    }
+  }
+
+  private static ReplicaContext createContext(ReadOnlyDisk disk) {
+    return new ReplicaContext(
+        readConfig(disk),
+        disk,
+        new SyncQueue(disk, () -> {}),
+        (replicaId, message) -> {},
+        new SplittableRandom(0));
   }
 
   private static ReplicaConfig readConfig(ReadOnlyDisk disk) {

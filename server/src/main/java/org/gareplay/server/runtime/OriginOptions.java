@@ -11,7 +11,11 @@ import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.VenueFile;
 
-/** The settings of an origin process. */
+/**
+ * The settings of an origin process.
+ *
+ * @param startCommand the shell command of the process, for advice to the operator
+ */
 public record OriginOptions(
     VenueFile venue,
     KeyDirectory keys,
@@ -19,7 +23,8 @@ public record OriginOptions(
     Path dataDirectory,
     int playoutDelayMs,
     StartMode startMode,
-    Hooks hooks) {
+    Hooks hooks,
+    String startCommand) {
   /**
    * What an emulator may replace or observe. All are called on the replica's event loop.
    *
@@ -45,6 +50,26 @@ public record OriginOptions(
 
   public OriginOptions {
     ReplicaConfig.checkReplicaId(replicaId, venue.origins().size());
+  }
+
+  /** For a replica that runs inside another program. */
+  public OriginOptions(
+      VenueFile venue,
+      KeyDirectory keys,
+      int replicaId,
+      Path dataDirectory,
+      int playoutDelayMs,
+      StartMode startMode,
+      Hooks hooks) {
+    this(
+        venue,
+        keys,
+        replicaId,
+        dataDirectory,
+        playoutDelayMs,
+        startMode,
+        hooks,
+        "gareplay origin --id " + replicaId + " --data " + dataDirectory);
   }
 
   /** Returns the directory for files that no restart needs. Each start empties it. */

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.gareplay.protocol.access.TicketRegistry;
@@ -38,6 +40,11 @@ import org.jspecify.annotations.Nullable;
 public final class OriginReplica implements AutoCloseable {
   /** Exceeds the origin's own timeouts; it matters only if the replica stops meanwhile. */
   private static final long CALL_TIMEOUT_SECONDS = 120;
+
+  /** How long a stopping replica waits for a peer that the operator stops at the same time. */
+  private static final long SEAL_TIMEOUT_MS = 500;
+
+  private static final long SEAL_POLL_MS = 10;
 
   private final OriginOptions options;
   private final NodeRunner runner;
@@ -189,7 +196,27 @@ public final class OriginReplica implements AutoCloseable {
 
   @Override
   public void close() {
-    runner.close();
+    try {
+      stopReplication();
+    } catch (ExecutionException | TimeoutException ignored) {
+      // The replica has failed or is closed already. Its log stays unsealed.
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      runner.close();
+    }
+  }
+
+  private void stopReplication() throws ExecutionException, InterruptedException, TimeoutException {
+    runner.submitEvent(origin::stopReplication);
+    for (long waitedMs = 0; waitedMs < SEAL_TIMEOUT_MS; waitedMs += SEAL_POLL_MS) {
+      CompletableFuture<Boolean> pending =
+          callOrigin((nowUs, result) -> result.complete(origin.isSealPending()));
+      if (!pending.get(SEAL_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+        return;
+      }
+      Thread.sleep(SEAL_POLL_MS);
+    }
   }
 
   private final class Host implements OriginHost {
@@ -214,6 +241,17 @@ public final class OriginReplica implements AutoCloseable {
     public boolean hasQueuedData(int replicaId) {
       MessageClient peer = dataLinks.get(replicaId);
       return peer != null && peer.hasQueuedData();
+    }
+
+    @Override
+    public boolean isConnectionRefused(int replicaId) {
+      MessageClient peer = controlLinks.get(replicaId);
+      return peer != null && peer.isRefused();
+    }
+
+    @Override
+    public String getStartCommand() {
+      return options.startCommand();
     }
 
     private void sendToPeer(@Nullable MessageClient peer, byte[] message) {

@@ -5,11 +5,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -43,6 +45,7 @@ public final class MessageClient implements AutoCloseable {
   private final Consumer<byte[]> receiver;
   private volatile @Nullable Connection activeConnection;
   private volatile @Nullable String lastError;
+  private volatile boolean refused;
   private volatile boolean closed;
   private int backoffMs = MIN_BACKOFF_MS;
 
@@ -89,6 +92,11 @@ public final class MessageClient implements AutoCloseable {
     return activeConnection != null;
   }
 
+  /** Returns whether the host answered the last attempt, but nothing listens on the port. */
+  public boolean isRefused() {
+    return refused;
+  }
+
   /** Returns why the last attempt failed, or null if none has failed since the last success. */
   public @Nullable String getLastError() {
     return lastError;
@@ -126,6 +134,9 @@ public final class MessageClient implements AutoCloseable {
         .connect(resolved)
         .addListener(
             result -> {
+              refused =
+                  result.cause() instanceof ConnectException
+                      && !(result.cause() instanceof ConnectTimeoutException);
               if (!result.isSuccess()) {
                 scheduleRetry(
                     resolved.isUnresolved()

@@ -26,6 +26,7 @@ class BackupTest {
   private Backups backups;
   private Path backup;
   private Path data;
+  private List<Path> sources;
 
   @BeforeEach
   void extractFixture() throws IOException {
@@ -33,6 +34,7 @@ class BackupTest {
     backups = new Backups(new KeyDirectory(directory.resolve("keys")).readSigningKey());
     backup = directory.resolve("backup");
     data = directory.resolve("origin-1");
+    sources = List.of(data, directory.resolve("origin-2"));
   }
 
   @Test
@@ -44,10 +46,11 @@ class BackupTest {
       // Rejecting the pending upload deletes files that the log still names.
       origins.requestAsOperator(1, "POST clips/upload-26f6edc759/withdraw");
       expected = downloadMatch(origins, 1);
-      assertThatThrownBy(() -> backups.createBackup(data, backup)).hasMessageContaining("in use");
+      assertThatThrownBy(() -> backups.createBackup(sources, backup))
+          .hasMessageContaining("in use");
       assertThatThrownBy(() -> rotateOrigins(".first")).hasMessageContaining("in use");
     }
-    Backups.Summary summary = backups.createBackup(data, backup);
+    Backups.Summary summary = backups.createBackup(List.of(data), backup);
     assertThat(summary.replicaId()).isOne();
     assertThat(backups.verifyBackup(backup)).isEqualTo(summary);
 
@@ -70,8 +73,71 @@ class BackupTest {
   }
 
   @Test
+  void shouldRefuseAReplicaThatStoppedWhileTheOthersContinued() throws Exception {
+    Path stoppedEarly = directory.resolve("origin-0");
+    int segmentCount;
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      origins.servers[0].close();
+      origins.publishRecording(
+          "live", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1));
+      segmentCount =
+          Math.max(
+              origins.servers[1].getReplica().getStatus().segmentCount(),
+              origins.servers[2].getReplica().getStatus().segmentCount());
+    }
+    assertThatThrownBy(() -> backups.createBackup(List.of(stoppedEarly), backup))
+        .hasMessageContaining("may lack acknowledged segments");
+    assertThat(backup).doesNotExist();
+    assertThat(backups.createBackup(List.of(stoppedEarly, data), backup).segmentCount())
+        .isEqualTo(segmentCount);
+
+    Path partial = directory.resolve("partial");
+    Backups tolerant =
+        new Backups(new KeyDirectory(directory.resolve("keys")).readSigningKey(), true);
+    assertThat(tolerant.createBackup(List.of(stoppedEarly), partial).segmentCount())
+        .isLessThan(segmentCount);
+    assertThat(tolerant.verifyBackup(partial).partial()).isTrue();
+    assertThatThrownBy(() -> backups.verifyBackup(partial)).hasMessageContaining("may lack");
+    assertThatThrownBy(() -> backups.restoreBackup(partial, directory.resolve("copy")))
+        .hasMessageContaining("may lack");
+  }
+
+  @Test
+  void shouldNotContinueTheOldMatchAfterANewOneWasPreparedOnTwoHosts() throws Exception {
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      origins.close();
+      DirectoryRotation.rotateDirectories(sources, ".old", (source, target) -> {});
+      origins.startServers();
+      LoopbackOrigins.waitUntil(
+          () ->
+              String.valueOf(origins.servers[1].getReplica().getStatus().problem())
+                  .contains("replicas [0] hold another match"));
+      assertThat(origins.sendRequest(1, origins.adminToken, "GET clips").statusCode())
+          .isEqualTo(503);
+
+      origins.servers[0].close();
+      DirectoryRotation.rotateDirectories(
+          List.of(directory.resolve("origin-0")), ".old", (source, target) -> {});
+      origins.startServer(0);
+      origins.waitUntilHealthy(1);
+      assertThat(origins.requestAsOperator(1, "GET clips").path("clips")).isEmpty();
+    }
+  }
+
+  @Test
+  void shouldRestoreTheMatchThatWasJustRetired() throws Exception {
+    backups.createBackup(sources, backup);
+    rotateOrigins(".old");
+    backups.restoreBackup(backup, data);
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      assertThat(origins.requestAsOperator(0, "GET clips").path("clips")).hasSize(4);
+      LoopbackOrigins.waitUntil(() -> !Files.exists(data.resolve("restored")));
+    }
+  }
+
+  @Test
   void shouldLeaveNoCopyOfACorruptSegmentFile() throws IOException {
-    backups.createBackup(data, backup);
+    backups.createBackup(sources, backup);
     List<String> names = List.of(directory.toFile().list());
     for (Path source : List.of(data, backup)) {
       try (Stream<Path> files = Files.list(source)) {
@@ -80,7 +146,7 @@ class BackupTest {
       }
     }
     Path copy = directory.resolve("copy");
-    assertThatThrownBy(() -> backups.createBackup(data, copy)).hasMessageContaining("corrupt");
+    assertThatThrownBy(() -> backups.createBackup(sources, copy)).hasMessageContaining("corrupt");
     assertThatThrownBy(() -> backups.verifyBackup(backup)).hasMessageContaining("corrupt");
     assertThatThrownBy(() -> backups.restoreBackup(backup, copy)).hasMessageContaining("corrupt");
     assertThat(directory.toFile().list()).containsExactlyInAnyOrderElementsOf(names);
@@ -88,23 +154,23 @@ class BackupTest {
 
   @Test
   void shouldRefuseADamagedOrTruncatedLogAndLeaveItUnchanged() throws IOException {
-    backups.createBackup(data, backup);
+    backups.createBackup(sources, backup);
     byte[] log = Files.readAllBytes(backup.resolve("log"));
     Files.write(backup.resolve("log"), Arrays.copyOf(log, log.length - 1));
     assertThatThrownBy(() -> backups.verifyBackup(backup)).hasMessageContaining("hash");
 
     flipMiddleByte(data.resolve("log"));
-    assertThatThrownBy(() -> backups.createBackup(data, directory.resolve("copy")))
+    assertThatThrownBy(() -> backups.createBackup(sources, directory.resolve("copy")))
         .hasMessageContaining("damaged");
     assertThat(data.resolve("log")).hasSize(log.length);
   }
 
   @Test
   void shouldRefuseAnotherKeyAndAnExistingBackup() throws IOException {
-    assertThatThrownBy(() -> new Backups(new byte[32]).createBackup(data, backup))
+    assertThatThrownBy(() -> new Backups(new byte[32]).createBackup(sources, backup))
         .hasMessageContaining("different key");
-    backups.createBackup(data, backup);
-    assertThatThrownBy(() -> backups.createBackup(data, backup))
+    backups.createBackup(sources, backup);
+    assertThatThrownBy(() -> backups.createBackup(sources, backup))
         .isInstanceOf(FileAlreadyExistsException.class);
   }
 

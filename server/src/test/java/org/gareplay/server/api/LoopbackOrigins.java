@@ -80,6 +80,12 @@ final class LoopbackOrigins implements AutoCloseable {
     }
   }
 
+  void startServers() throws IOException {
+    for (int id = 0; id < 3; id++) {
+      startServer(id);
+    }
+  }
+
   void startServer(int id) throws IOException {
     servers[id] =
         OriginServer.start(

@@ -101,6 +101,36 @@ class OldDiskTest {
   }
 
   @Test
+  void shouldStopOnlyTheIntactReplicaIfItKeptRunningDuringAFork() {
+    try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
+      cluster.advanceMs(3000);
+      cluster.capturing = false;
+      cluster.advanceMs(3000);
+      int intactId = (cluster.getLeaderId() + 1) % 3;
+      List<Integer> restoredIds = List.of((intactId + 1) % 3, (intactId + 2) % 3);
+      List<SimulatedDisk> oldDisks = restoredIds.stream().map(cluster::copyDisk).toList();
+      for (int index = 0; index < 50; index++) {
+        cluster.executeCommand(intactId, new Command.RankStreams(List.of("live"))).requireOk();
+      }
+      cluster.setIsolated(intactId, true);
+      for (int index = 0; index < 2; index++) {
+        cluster.replaceDisk(restoredIds.get(index), oldDisks.get(index));
+        cluster.startNode(restoredIds.get(index), StartMode.CURRENT_DISK);
+      }
+      cluster.advanceMs(3000);
+      cluster.setIsolated(intactId, false);
+
+      assertThatThrownBy(() -> cluster.advanceMs(3000))
+          .isInstanceOf(StorageFormatException.class)
+          .hasMessageContaining("contradicts this replica's");
+      cluster.crashNode(intactId);
+      cluster
+          .executeCommand(restoredIds.get(0), new Command.RankStreams(List.of("live")))
+          .requireOk();
+    }
+  }
+
+  @Test
   void shouldNotCatchUpWhileAnUnreachablePeerHoldsTheLastCopyOfAFile() {
     try (VirtualCluster cluster = new VirtualCluster(3, 1)) {
       cluster.advanceMs(3000);

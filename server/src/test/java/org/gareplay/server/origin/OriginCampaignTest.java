@@ -28,20 +28,34 @@ class OriginCampaignTest {
     return IntStream.range(0, Integer.getInteger("origin.seeds", 70));
   }
 
+  static IntStream listExclusionSeeds() {
+    return IntStream.range(0, Integer.getInteger("origin.seeds", 20));
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void shouldLoseNoAcknowledgedSegmentOrClip(int seed) {
-    runCampaign(seed);
+    runCampaign(seed, false);
+  }
+
+  /** Refused connections make the leader exclude replicas several times in each run. */
+  @ParameterizedTest
+  @MethodSource("listExclusionSeeds")
+  void shouldLoseNothingWhileReplicasAreExcludedAndIncluded(int seed) {
+    runCampaign(seed, true);
   }
 
   @Test
   void shouldRepeatEveryMessageForTheSameSeed() {
-    assertThat(runCampaign(7)).isEqualTo(runCampaign(7)).isNotEqualTo(runCampaign(8));
+    assertThat(runCampaign(7, true))
+        .isEqualTo(runCampaign(7, true))
+        .isNotEqualTo(runCampaign(8, true));
   }
 
-  private static byte[] runCampaign(int seed) {
+  private static byte[] runCampaign(int seed, boolean refusingConnections) {
     StreamFormat format = seed % 2 == 0 ? StreamFormat.BASIC : VirtualCluster.SHORT_FORMAT;
     try (VirtualCluster cluster = new VirtualCluster(3, seed, format)) {
+      cluster.refusingConnections = refusingConnections;
       cluster.nodes.forEach(node -> node.clockDriftPpm = cluster.random.nextInt(-50, 51));
       List<String> clipNames = new ArrayList<>();
       Set<Integer> rebuildingIds = new HashSet<>();

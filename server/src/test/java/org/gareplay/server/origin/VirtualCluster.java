@@ -112,6 +112,11 @@ final class VirtualCluster implements AutoCloseable {
     }
 
     @Override
+    public boolean isConnectionRefused(int replicaId) {
+      return refusingConnections && (!nodes.get(replicaId).running || cutLinks[id][replicaId]);
+    }
+
+    @Override
     public void sendControlToReplica(int replicaId, byte[] message) {
       sendMessage(this, nodes.get(replicaId), message);
     }
@@ -250,6 +255,9 @@ final class VirtualCluster implements AutoCloseable {
 
   /** The capacity of each data channel between replicas, or 0 for no limit. */
   int replicaLinkBytesPerSecond;
+
+  /** Whether a crashed or cut-off node's port refuses connections, instead of being silent. */
+  boolean refusingConnections;
 
   int maxMessageBytes = Integer.MAX_VALUE;
   int chunkBytes = 2000;

@@ -1,0 +1,74 @@
+package org.gareplay.server.replication;
+
+import java.util.EnumSet;
+import java.util.Set;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+
+/**
+ * What a replica tells a peer ten times a second.
+ *
+ * @param echoedIncarnation the receiver's incarnation, as far as the sender knows it
+ * @param durableBytes the size of the sender's durable log, or 0 while it does not vote
+ * @param witnessedBytes the latest {@code durableBytes} that the sender heard from the receiver
+ * @param excludedId the result of {@link Exclusions#findProvenId} on the sender
+ * @param lostId the third replica if the sender considers it lost, or {@link Exclusions#NONE}
+ * @param flags the sender's {@link Flag}s
+ */
+record PeerStatus(
+    long incarnation,
+    long dataSetId,
+    long echoedIncarnation,
+    int term,
+    LogPosition position,
+    long durableBytes,
+    long witnessedBytes,
+    int excludedId,
+    int lostId,
+    Set<Flag> flags) {
+  /** The wire code of a flag is its position in this list. */
+  enum Flag {
+    DISK_FULL,
+    /** It could lead. */
+    HEALTHY,
+    /** No evidence shows that its disk lost data. */
+    TRUSTED,
+    /** It has all that it had before its restart, whatever its disk held. */
+    CAUGHT_UP,
+    /** It has not caught up, and the operator started it with {@link StartMode#CURRENT_DISK}. */
+    DECLARED_CURRENT,
+    /** Its data comes from a backup that the peers are meant to copy. */
+    RESTORED,
+    /** This incarnation has left Raft, so {@code position} is final. */
+    STOPPED
+  }
+
+  static PeerStatus readFrom(WireReader in) {
+    return new PeerStatus(
+        in.readInt64(),
+        in.readInt64(),
+        in.readInt64(),
+        RaftCodec.readTerm(in),
+        LogPosition.readFrom(in),
+        in.readInt64(),
+        in.readInt64(),
+        in.readInt8(),
+        in.readInt8(),
+        readFlags(in));
+  }
+
+  private static Set<Flag> readFlags(WireReader in) {
+    Set<Flag> flags = EnumSet.allOf(Flag.class);
+    flags.removeIf(flag -> !in.readBoolean());
+    return flags;
+  }
+
+  byte[] toMessage() {
+    WireWriter out = PeerMessageType.STATUS.startMessage();
+    out.writeInt64(incarnation).writeInt64(dataSetId).writeInt64(echoedIncarnation);
+    position.writeTo(out.writeInt32(term)).writeInt64(durableBytes).writeInt64(witnessedBytes);
+    out.writeInt8(excludedId).writeInt8(lostId);
+    EnumSet.allOf(Flag.class).forEach(flag -> out.writeBoolean(flags.contains(flag)));
+    return out.toByteArray();
+  }
+}
