@@ -9,7 +9,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "rotate-key",
     description =
-        "Replace the origin's signing key for the rest of the match, without a gap in playback.")
+        "Replace and revoke the signing key for the rest of the match, without a gap in playback.")
 final class RotateKeyCommand implements Callable<Integer> {
   @Mixin private OriginApiOptions api;
 

@@ -31,7 +31,7 @@ final class TicketTable {
   byte[] formatSeatFile(Path seatFile) throws IOException {
     SeatList list = SeatList.readFile(seatFile, blockCount);
     return list.formatWithTokens(
-        list.seats().stream()
+        list.seats().parallelStream()
             .map(seat -> issueTicket(seat.block(), seat.row(), seat.number()).toToken())
             .toList());
   }
