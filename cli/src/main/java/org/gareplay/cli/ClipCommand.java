@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.gareplay.server.api.OriginApiClient;
 import org.gareplay.server.origin.Names;
 import org.gareplay.server.transport.Json;
@@ -19,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "clip",
     description = {
-      "Cut, upload, list, approve or withdraw replays.",
+      "Cut, upload, list, rename, pin, approve or withdraw replays.",
       "Prints each clip as one JSON line."
     })
 final class ClipCommand {
@@ -51,6 +54,15 @@ final class ClipCommand {
         paramLabel = "SEGMENT",
         description = "Last segment number, inclusive.")
     private @Nullable Integer last;
+
+    @Option(
+        names = "--in-ms",
+        paramLabel = "MS",
+        description = "In point, from the start of the stream's saved video.")
+    private @Nullable Long inMs;
+
+    @Option(names = "--out-ms", paramLabel = "MS", description = "Out point.")
+    private @Nullable Long outMs;
   }
 
   @Command(name = "cut", description = "Publish a part of a live stream as a replay.")
@@ -64,8 +76,11 @@ final class ClipCommand {
             .put("title", labels.title)
             .put("first", range.first)
             .put("last", range.last)
+            .put("in_ms", range.inMs)
+            .put("out_ms", range.outMs)
             .put("last_seconds", range.lastSeconds);
-    if (range.lastSeconds == null && range.first == null && range.last == null) {
+    if (Stream.of(range.lastSeconds, range.first, range.last, range.inMs, range.outMs)
+        .allMatch(Objects::isNull)) {
       body.put("last_seconds", 10);
     }
     api.printJson(api.connect().sendRequest("POST", "clips", body));
@@ -89,7 +104,7 @@ final class ClipCommand {
               names = "--state",
               paramLabel = "STATE",
               defaultValue = "all",
-              description = "all (default), published, pending or withdrawn.")
+              description = "all (default), published, pending, ended or withdrawn.")
           String state)
       throws IOException {
     OriginApiClient client = api.connect();
@@ -107,20 +122,47 @@ final class ClipCommand {
     }
   }
 
+  @Command(name = "rename", description = "Change the title that fans see. The name stays.")
+  void renameClip(
+      @Mixin OriginApiOptions api,
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "TITLE") String title)
+      throws IOException {
+    sendRequest(api, "PUT", name, "title", Map.of("title", title));
+  }
+
+  @Command(name = "pin", description = "Keep a replay at the top of the fans' list.")
+  void pinClip(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
+      throws IOException {
+    sendRequest(api, "POST", name, "pin", null);
+  }
+
+  @Command(name = "unpin", description = "Return a pinned replay to its position.")
+  void unpinClip(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
+      throws IOException {
+    sendRequest(api, "POST", name, "unpin", null);
+  }
+
   @Command(name = "approve", description = "Publish a fan's pending upload or live feed.")
   void approveClip(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
       throws IOException {
-    api.printJson(
-        api.connect().sendRequest("POST", "clips/" + Names.checkClipName(name) + "/approve", null));
+    sendRequest(api, "POST", name, "approve", null);
   }
 
   @Command(
       name = "withdraw",
-      description = "Withdraw a clip for good. A pending upload is deleted.")
+      description =
+          "Withdraw a clip, or a fan's camera with its replays, for good. A pending upload is deleted.")
   void withdrawClip(@Mixin OriginApiOptions api, @Parameters(paramLabel = "NAME") String name)
+      throws IOException {
+    sendRequest(api, "POST", name, "withdraw", null);
+  }
+
+  private static void sendRequest(
+      OriginApiOptions api, String method, String name, String action, @Nullable Object body)
       throws IOException {
     api.printJson(
         api.connect()
-            .sendRequest("POST", "clips/" + Names.checkClipName(name) + "/withdraw", null));
+            .sendRequest(method, "clips/" + Names.checkClipName(name) + "/" + action, body));
   }
 }

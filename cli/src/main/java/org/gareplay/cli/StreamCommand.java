@@ -13,13 +13,23 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "stream",
     description = {
-      "List, rank, stop, resume or remove live streams.",
+      "List, rename, rank, stop, resume or remove live streams.",
       "Prints each stream as one JSON line, most important first."
     })
 final class StreamCommand {
   @Command(name = "list", description = "List the streams.")
   void listStreams(@Mixin OriginApiOptions api) throws IOException {
     sendRequest(api, "GET", "streams", null);
+  }
+
+  @Command(name = "rename", description = "Change the title that fans see. The name stays.")
+  void renameStream(
+      @Mixin OriginApiOptions api,
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "TITLE") String title)
+      throws IOException {
+    sendRequest(
+        api, "PUT", "streams/" + Names.checkStreamName(name) + "/title", Map.of("title", title));
   }
 
   @Command(name = "rank", description = "Move streams to the top, most important first.")

@@ -66,6 +66,19 @@ class OriginCommandsTest {
                   .runCommand("clip", "cut", "--name", "goal", "--title", "1:0 & \"more\"")
                   .output())
           .contains("1:0 & \\\"more\\\"");
+      assertThat(deployment.runCommand("stream", "rename", "short", "Behind the goal").output())
+          .contains("\"title\":\"Behind the goal\"");
+      assertThat(
+              deployment
+                  .runCommand("clip", "cut", "--stream=short", "--in-ms=250", "--out-ms=900")
+                  .output())
+          .contains("\"duration_ms\":650", "Behind the goal at 0:00");
+      assertThat(deployment.runCommand("clip", "rename", "goal", "2:0").output())
+          .contains("\"title\":\"2:0\"");
+      assertThat(deployment.runCommand("clip", "pin", "goal").output())
+          .contains("\"rank\":\"pinned\"");
+      assertThat(deployment.runCommand("clip", "unpin", "goal").output())
+          .contains("\"rank\":\"official\"");
       assertThat(deployment.runCommand("clip", "withdraw", "goal").exitCode()).isZero();
       assertThat(deployment.runCommand("clip", "list", "--state", "withdrawn").output())
           .hasLineCount(1)

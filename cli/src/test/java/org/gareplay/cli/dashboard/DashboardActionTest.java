@@ -2,6 +2,7 @@ package org.gareplay.cli.dashboard;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.microsoft.playwright.Dialog;
@@ -114,10 +115,9 @@ class DashboardActionTest extends DashboardFixture {
     assertThat(page.locator("#streams b")).hasText(name);
 
     page.click("#published-clips button:text-is('Withdraw')");
-    page.click("#streams button:text-is('Resume')");
-    assertThat(page.locator("#toast")).containsText("was withdrawn and cannot resume");
-    assertThat(api.sendRequest("GET", "streams", null).findValuesAsText("stopped"))
-        .containsExactly("true");
+    assertThat(page.locator("#streams b")).hasCount(0);
+    assertThatThrownBy(() -> api.sendRequest("POST", "streams/" + name + "/resume", null))
+        .hasMessageContaining("does not exist");
   }
 
   /** A click count of 1 is a second click too slow for the system to call it a double click. */

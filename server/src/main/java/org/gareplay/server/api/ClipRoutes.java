@@ -10,21 +10,28 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.gareplay.server.ingest.UploadNormaliser;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.Catalogue;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
+import org.gareplay.server.origin.MatchState;
 import org.gareplay.server.runtime.OriginReplica;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts, lists, approves and withdraws clips. */
+/** Cuts, lists, edits, approves and withdraws clips. */
 final class ClipRoutes {
-  private static final int FAN_CUT_SECONDS = 10;
+  private static final int FAN_CUT_SECONDS = Command.CutForFan.DURATION_MS / 1000;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** {@code phoneId} is shown only to operators. */
+  /**
+   * A clip as openapi.yaml describes it.
+   *
+   * @param phoneId shown only to operators
+   */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record ClipView(
       String name,
@@ -34,9 +41,18 @@ final class ClipRoutes {
       int durationMs,
       long createdAtMs,
       int segmentCount,
-      @Nullable Integer phoneId) {}
+      @Nullable Integer phoneId,
+      String rank,
+      int inMs,
+      int outMs,
+      boolean approved,
+      boolean hidden,
+      @Nullable String endReason) {}
 
-  record ClipList(List<ClipView> clips, @Nullable Integer nextBefore) {}
+  record ClipList(
+      List<ClipView> clips,
+      @Nullable Integer nextBefore,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pendingCount) {}
 
   record CutRequest(
       @Nullable String stream,
@@ -44,7 +60,9 @@ final class ClipRoutes {
       @Nullable String title,
       @Nullable Integer lastSeconds,
       @Nullable Integer first,
-      @Nullable Integer last) {}
+      @Nullable Integer last,
+      @Nullable Long inMs,
+      @Nullable Long outMs) {}
 
   private final OriginReplica replica;
   private final RateLimiter cutLimiter = new RateLimiter("cuts", 5, Duration.ofSeconds(5));
@@ -58,70 +76,131 @@ final class ClipRoutes {
     router.addFanRoute("POST clips", this::cutClip);
     router.addFanRoute(
         "GET clips/{name}", context -> sendClip(replica, context, context.pathParam("name")));
-    router.addOperatorRoute("POST clips/{name}/approve", context -> moderateClip(context, true));
-    router.addOperatorRoute("POST clips/{name}/withdraw", context -> moderateClip(context, false));
+    addEditRoute(router, "approve", name -> new Command.ModerateClip(name, true));
+    addEditRoute(router, "withdraw", name -> new Command.ModerateClip(name, false));
+    addEditRoute(router, "pin", name -> new Command.SetClipPinned(name, true));
+    addEditRoute(router, "unpin", name -> new Command.SetClipPinned(name, false));
+    router.addOperatorRoute(
+        "PUT clips/{name}/title",
+        context ->
+            executeCommand(
+                context,
+                new Command.SetClipTitle(
+                    context.pathParam("name"), Requests.readTitleBody(context))));
+  }
+
+  private void addEditRoute(ApiRouter router, String action, Function<String, Command> factory) {
+    router.addOperatorRoute(
+        "POST clips/{name}/" + action,
+        context -> executeCommand(context, factory.apply(context.pathParam("name"))));
+  }
+
+  private void executeCommand(Context context, Command command) {
+    sendClip(replica, context, replica.executeCommand(command));
   }
 
   private void listClips(Context context) {
-    Predicate<Clip> filter = readStateFilter(context);
+    boolean operator = ApiRouter.isOperator(context);
+    Clip.State state =
+        readConstant(context, "state", Clip.State.class, operator ? "all" : "published");
+    if (state != Clip.State.PUBLISHED) {
+      ApiRouter.requireOperator(context, "listing unpublished clips");
+    }
+    ClipEntry.Rank rank = readConstant(context, "rank", ClipEntry.Rank.class, "all");
     int limit = Requests.readQueryInteger(context, "limit", 1, 500, 50);
     int before =
         Requests.readQueryInteger(context, "before", 0, Integer.MAX_VALUE, Integer.MAX_VALUE);
-    Catalogue.Page page =
-        replica.queryMatch(match -> match.getCatalogue().listClips(filter, before, limit));
     context.json(
-        new ClipList(
-            page.clips().stream().map(clip -> describeClip(context, clip)).toList(),
-            page.nextBefore()));
+        replica.<ClipList>queryMatch(
+            match -> {
+              Predicate<Clip> filter =
+                  clip ->
+                      (state == null || clip.state() == state)
+                          && (rank == null || clip.getRank() == rank)
+                          && (operator || !isHidden(match, clip));
+              Catalogue.Page page = match.getCatalogue().listClips(filter, before, limit);
+              return new ClipList(
+                  page.clips().stream().map(clip -> describeClip(match, clip, operator)).toList(),
+                  page.nextBefore(),
+                  operator ? Integer.valueOf(match.getCatalogue().getPendingCount()) : null);
+            }));
   }
 
-  private static Predicate<Clip> readStateFilter(Context context) {
-    String name =
-        Objects.requireNonNullElse(
-            context.queryParam("state"), ApiRouter.isOperator(context) ? "all" : "published");
-    if (!name.equals("published")) {
-      ApiRouter.requireOperator(context, "listing unpublished clips");
+  /** Returns the constant that a query parameter names, or null for {@code all}. */
+  private static <T extends Enum<T>> @Nullable T readConstant(
+      Context context, String parameter, Class<T> type, String defaultText) {
+    String text = Objects.requireNonNullElse(context.queryParam(parameter), defaultText);
+    List<String> names =
+        Stream.of(type.getEnumConstants()).map(ClipRoutes::formatConstant).toList();
+    if (!text.equals("all") && !names.contains(text)) {
+      throw new IllegalArgumentException(
+          parameter + " must be one of all, " + String.join(", ", names));
     }
-    if (name.equals("all")) {
-      return clip -> true;
-    }
-    Clip.State state =
-        Stream.of(Clip.State.values())
-            .filter(value -> formatConstant(value).equals(name))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "state must be all, published, pending or withdrawn"));
-    return clip -> clip.state() == state;
+    return text.equals("all") ? null : type.getEnumConstants()[names.indexOf(text)];
   }
 
   private void cutClip(Context context) throws IOException {
     CutRequest request = Requests.readJson(context, CutRequest.class);
     String stream = Requests.requireField(request.stream(), "stream");
-    Command command = createCutCommand(stream, request);
-    // Fans choose no text and no range, so they add at most one clip per segment to the catalogue.
-    if (!command.equals(new Command.CutRecentClip("", "", stream, FAN_CUT_SECONDS * 1000))) {
+    if (ApiRouter.isOperator(context)) {
+      executeCommand(context, createOfficialCut(stream, request));
+      return;
+    }
+    // Fans choose no text and no length, so their cuts need no approval.
+    Integer last = request.last();
+    boolean labelled =
+        Stream.of(request.name(), request.title())
+            .anyMatch(text -> text != null && !text.isEmpty());
+    if (labelled
+        || !request.equals(
+            new CutRequest(
+                stream,
+                request.name(),
+                request.title(),
+                FAN_CUT_SECONDS,
+                null,
+                last,
+                null,
+                null))) {
       ApiRouter.requireOperator(
           context,
           "a cut with a name, a title or a range other than last_seconds " + FAN_CUT_SECONDS);
     }
+    Command command =
+        new Command.CutForFan(
+            stream,
+            last == null
+                ? -1
+                : Requests.parseInteger("last", last.toString(), 0, SegmentId.MAX_NUMBER));
     cutLimiter.acquireToken(context);
     if (replica.queryMatch(match -> match.getStream(stream).stopped())) {
       ApiRouter.requireOperator(context, "a cut from a stopped stream");
     }
-    sendClip(replica, context, replica.executeCommand(command));
+    executeCommand(context, command);
   }
 
-  private static Command createCutCommand(String stream, CutRequest request) {
+  private static Command createOfficialCut(String stream, CutRequest request) {
     String name = Objects.requireNonNullElse(request.name(), "");
     String title = Objects.requireNonNullElse(request.title(), "");
-    Integer seconds = request.lastSeconds();
-    if (seconds == null && request.first() != null && request.last() != null) {
+    long fieldCount =
+        Stream.of(
+                request.lastSeconds(),
+                request.first(),
+                request.last(),
+                request.inMs(),
+                request.outMs())
+            .filter(Objects::nonNull)
+            .count();
+    if (fieldCount == 2 && request.first() != null && request.last() != null) {
       return new Command.CutClip(name, title, stream, request.first(), request.last());
     }
-    if (seconds == null || request.first() != null || request.last() != null) {
-      throw new IllegalArgumentException("expected either last_seconds, or first and last");
+    if (fieldCount == 2 && request.inMs() != null && request.outMs() != null) {
+      return new Command.CutInterval(name, title, stream, request.inMs(), request.outMs());
+    }
+    Integer seconds = request.lastSeconds();
+    if (fieldCount != 1 || seconds == null) {
+      throw new IllegalArgumentException(
+          "expected either last_seconds, or first and last, or in_ms and out_ms");
     }
     return new Command.CutRecentClip(
         name,
@@ -129,46 +208,60 @@ final class ClipRoutes {
         stream,
         1000
             * Requests.parseInteger(
-                "last_seconds", seconds.toString(), 1, UploadNormaliser.MAX_DURATION_SECONDS));
-  }
-
-  private void moderateClip(Context context, boolean approved) {
-    sendClip(
-        replica,
-        context,
-        replica.executeCommand(new Command.ModerateClip(context.pathParam("name"), approved)));
+                "last_seconds", seconds.toString(), 1, ClipEntry.MAX_DURATION_MS / 1000));
   }
 
   /** A fan sees published clips and the fan's own submissions; others appear not to exist. */
   static Clip getVisibleClip(OriginReplica replica, Context context, String name) {
-    Clip clip = replica.queryMatch(match -> match.getCatalogue().getClip(name));
+    int phoneId = ApiRouter.getPhoneId(context);
+    return replica.queryMatch(match -> getVisibleClip(match, phoneId, name));
+  }
+
+  private static Clip getVisibleClip(MatchState match, int phoneId, String name) {
+    Clip clip = match.getCatalogue().getClip(name);
     if (clip.state() != Clip.State.PUBLISHED
-        && !ApiRouter.isOperator(context)
-        && clip.phoneId() != ApiRouter.getPhoneId(context)) {
+        && phoneId != Clip.OPERATOR
+        && phoneId != clip.phoneId()) {
       throw new NotFoundResponse("clip \"" + name + "\" does not exist");
     }
     return clip;
   }
 
   static void sendClip(OriginReplica replica, Context context, String name) {
-    context.json(describeClip(context, getVisibleClip(replica, context, name)));
+    int phoneId = ApiRouter.getPhoneId(context);
+    context.json(
+        replica.<ClipView>queryMatch(
+            match ->
+                describeClip(
+                    match, getVisibleClip(match, phoneId, name), phoneId == Clip.OPERATOR)));
   }
 
   static String createUniqueName(String prefix) {
     return prefix + HexFormat.of().toHexDigits(RANDOM.nextLong(), 10);
   }
 
-  private static ClipView describeClip(Context context, Clip clip) {
-    boolean showsSubmitter = ApiRouter.isOperator(context) && clip.phoneId() != Clip.OPERATOR;
+  private static ClipView describeClip(MatchState match, Clip clip, boolean forOperator) {
+    Clip.Content content = clip.content();
     return new ClipView(
         clip.name(),
         clip.title(),
         formatConstant(clip.kind()),
         formatConstant(clip.state()),
-        clip.durationMs(),
+        content.getPlayedMs(),
         clip.createdAtMs(),
         clip.segmentCount(),
-        showsSubmitter ? clip.phoneId() : null);
+        forOperator && clip.phoneId() >= 0 ? Integer.valueOf(clip.phoneId()) : null,
+        formatConstant(clip.getRank()),
+        content.inMs(),
+        content.outMs(),
+        match.getCatalogue().wasApproved(clip.name()),
+        isHidden(match, clip),
+        clip.state() == Clip.State.ENDED ? clip.feed().endReason() : null);
+  }
+
+  /** Phones neither list nor play the video of a stopped stream. */
+  private static boolean isHidden(MatchState match, Clip clip) {
+    return match.getDirectory().isStopped(clip.content().streamId());
   }
 
   private static String formatConstant(Enum<?> constant) {

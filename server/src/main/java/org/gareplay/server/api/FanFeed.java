@@ -5,8 +5,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
@@ -21,6 +26,7 @@ import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.runtime.PublisherClient;
 import org.gareplay.server.storage.Directories;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +35,8 @@ import org.slf4j.LoggerFactory;
  * only segments that begin after the approval are published.
  */
 final class FanFeed {
+  static final String STOPPED_REASON = "the camera was stopped";
+
   private static final Logger logger = LoggerFactory.getLogger(FanFeed.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration APPROVAL_TIMEOUT = Duration.ofMinutes(3);
@@ -36,23 +44,55 @@ final class FanFeed {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
   private static final long MAX_INPUT_BYTES = 1L << 30;
 
+  private static final int RECENT_SEGMENT_COUNT = 3;
+
+  /** The latest complete segments, oldest first, and when the last of them ended. */
+  record RecentVideo(List<byte[]> segments, long endedAtNs) {
+    byte[] getLatestSegment() {
+      return segments.get(segments.size() - 1);
+    }
+
+    long getAgeMs() {
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - endedAtNs);
+    }
+
+    private RecentVideo addSegment(byte[] segment) {
+      List<byte[]> kept =
+          new ArrayList<>(
+              segments.subList(
+                  Math.max(0, segments.size() + 1 - RECENT_SEGMENT_COUNT), segments.size()));
+      kept.add(segment);
+      return new RecentVideo(kept, System.nanoTime());
+    }
+  }
+
   private final OriginReplica replica;
   private final String name;
   private final int phoneId;
   private final UploadCamera camera;
   private final Thread thread;
   private final Semaphore writePermit = new Semaphore(1);
-  private final long startNs = System.nanoTime();
-  private volatile long lastInputNs = startNs;
-  private volatile byte[] latestSegment = new byte[0];
+
+  /** The creation of the feed, so that a resumption extends no limit. */
+  private final long startNs;
+
+  private volatile long lastInputNs = System.nanoTime();
+  private volatile RecentVideo recentVideo = new RecentVideo(List.of(), 0);
   private volatile boolean approved;
-  private volatile boolean aborted;
+
+  /** Whether the feed is left open for another transcoder. */
+  private volatile boolean released;
+
+  private final AtomicReference<@Nullable String> abortReason = new AtomicReference<>();
   private long inputBytes;
 
-  FanFeed(OriginReplica replica, String name, int phoneId) throws IOException {
+  FanFeed(OriginReplica replica, Clip clip) throws IOException {
     this.replica = replica;
-    this.name = name;
-    this.phoneId = phoneId;
+    name = clip.name();
+    phoneId = clip.phoneId();
+    approved = clip.state() == Clip.State.PUBLISHED;
+    long ageUs = replica.getOptions().hooks().clockUs().getAsLong() - 1000 * clip.createdAtMs();
+    startNs = System.nanoTime() - 1000 * Math.max(0, ageUs);
     camera = UploadCamera.open();
     thread = new Thread(this::runFeed, name);
     thread.setDaemon(true);
@@ -62,13 +102,25 @@ final class FanFeed {
     thread.start();
   }
 
+  String getName() {
+    return name;
+  }
+
   int getPhoneId() {
     return phoneId;
   }
 
-  /** Returns an empty array until the first segment is complete. */
-  byte[] getLatestSegment() {
-    return latestSegment;
+  RecentVideo getRecentVideo() {
+    return recentVideo;
+  }
+
+  boolean isReleased() {
+    return released;
+  }
+
+  /** Returns why the input is no longer accepted, or null while it is. */
+  @Nullable String getAbortReason() {
+    return abortReason.get();
   }
 
   /**
@@ -103,20 +155,34 @@ final class FanFeed {
     camera.endInput();
   }
 
+  boolean isRunning() {
+    return thread.isAlive();
+  }
+
   boolean isFinished() {
     return thread.getState() == Thread.State.TERMINATED;
   }
 
   void abortIfTimedOut() {
     long nowNs = System.nanoTime();
-    if (nowNs - lastInputNs > IDLE_TIMEOUT.toNanos()
-        || nowNs - startNs > (approved ? MAX_DURATION : APPROVAL_TIMEOUT).toNanos()) {
-      abort();
+    if (nowNs - lastInputNs > IDLE_TIMEOUT.toNanos()) {
+      abort("the camera sent no video for " + IDLE_TIMEOUT.toSeconds() + " s");
+    } else if (!approved && nowNs - startNs > APPROVAL_TIMEOUT.toNanos()) {
+      abort("the camera was not approved within " + APPROVAL_TIMEOUT.toMinutes() + " minutes");
+    } else if (nowNs - startNs > MAX_DURATION.toNanos()) {
+      abort("the camera reached the limit of " + MAX_DURATION.toMinutes() + " minutes");
     }
   }
 
-  void abort() {
-    aborted = true;
+  /** Ends the feed for good. The fan sees {@code reason}. */
+  void abort(String reason) {
+    abortReason.compareAndSet(null, reason);
+    camera.close();
+  }
+
+  /** Stops transcoding without ending the feed, which the fan may resume elsewhere. */
+  void release() {
+    released = true;
     camera.close();
   }
 
@@ -125,6 +191,7 @@ final class FanFeed {
   }
 
   private void runFeed() {
+    String reason = STOPPED_REASON;
     try (camera) {
       boolean open = true;
       while (open && readState() == Clip.State.PENDING) {
@@ -135,22 +202,31 @@ final class FanFeed {
         publishSegments();
       }
     } catch (IOException | InterruptedException | RuntimeException e) {
+      reason = "the camera's video could not be processed";
       logger
           .atWarn()
           .addKeyValue("feed", name)
           .addKeyValue("reason", e.getMessage())
           .log("fan feed failed");
     }
+    if (!released) {
+      endFeed(Objects.requireNonNullElse(abortReason.get(), reason));
+    }
+  }
+
+  private void endFeed(String reason) {
     CommandResult result =
         replica
-            .submitCommand(new Command.ModerateClip(name, false))
+            .submitCommand(
+                new Command.EndFeed(name, new Clip.Feed(replica.getOptions().replicaId(), reason)))
             .exceptionally(
                 failure -> new CommandResult(CommandResult.Status.UNAVAILABLE, failure.toString()))
             .join();
     logger
         .atInfo()
         .addKeyValue("feed", name)
-        .addKeyValue("withdrawn", result.isOk())
+        .addKeyValue("reason", reason)
+        .addKeyValue("recorded", result.isOk())
         .log("fan feed ended");
   }
 
@@ -164,8 +240,11 @@ final class FanFeed {
       while (open && readState() == Clip.State.PUBLISHED) {
         open = readSegment(chunk -> publisher.addChunk(chunk, chunk.getDurationMs() == 0));
       }
-      if (!open && !aborted && publisher.awaitDrained(DRAIN_TIMEOUT)) {
-        // The withdrawal stops the stream at once, so the last segment must have played by then.
+      if (!open
+          && !released
+          && abortReason.get() == null
+          && publisher.awaitDrained(DRAIN_TIMEOUT)) {
+        // The end removes the stream at once, so the last segment must have played by then.
         Thread.sleep(options.playoutDelayMs() + (long) Manifest.NOMINAL_DURATION_MS);
       }
     } finally {
@@ -184,7 +263,7 @@ final class FanFeed {
       sink.accept(capture);
       segment.writeBytes(Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes()));
       if (chunk.endOfSegment()) {
-        latestSegment = segment.toByteArray();
+        recentVideo = recentVideo.addSegment(segment.toByteArray());
         return true;
       }
     }

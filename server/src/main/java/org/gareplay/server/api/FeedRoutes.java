@@ -3,22 +3,13 @@ package org.gareplay.server.api;
 import io.javalin.http.Context;
 import io.javalin.http.GoneResponse;
 import io.javalin.http.Handler;
+import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.NotFoundResponse;
-import io.javalin.http.TooManyRequestsResponse;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gareplay.server.origin.Clip;
@@ -27,218 +18,175 @@ import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.CommandResult;
 import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Hosts fans' live cameras. A feed's transcoder runs on the replica that its name identifies; the
- * other replicas forward its requests there.
+ * Starts, fills, resumes and ends fans' live cameras. The catalogue names the replica that
+ * transcodes each one; the other replicas forward its requests there.
  */
 final class FeedRoutes implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(FeedRoutes.class);
+  static final String AGE_HEADER = "X-Segment-Age-Ms";
+
+  /**
+   * The digit is the first host, which a replica needs until it has applied the feed's creation.
+   */
   private static final Pattern FEED_NAME = Pattern.compile("fan-([0-2])[0-9a-f]{10}");
-  private static final int MAX_FEED_COUNT = 4;
+
   private static final int MAX_PIECE_BYTES = 4 << 20;
-  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(30);
 
   private final OriginReplica replica;
   private final OriginOptions options;
-  private final Map<String, FanFeed> feeds = new ConcurrentHashMap<>();
-  private final RateLimiter limiter = new RateLimiter("live feeds", 3, Duration.ofMinutes(5));
-  private final ScheduledExecutorService watchdog =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("feed-watchdog", true));
-  private @Nullable HttpClient httpClient;
+  private final FeedHost host;
+  private final PeerForwarder forwarder;
+  private final RateLimiter startLimiter = new RateLimiter("live feeds", 3, Duration.ofMinutes(5));
+  private final RateLimiter resumeLimiter =
+      new RateLimiter("resumptions", 5, Duration.ofSeconds(10));
 
   FeedRoutes(OriginReplica replica) {
     this.replica = replica;
     options = replica.getOptions();
+    host = new FeedHost(replica);
+    forwarder = new PeerForwarder(replica, List.of("Content-Type", AGE_HEADER));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // expireFeeds handles its own failures.
   void addRoutes(ApiRouter router) {
     router.addFanRoute("POST feeds", this::startFeed);
-    router.addTransferRoute(
-        "POST feeds/{name}/data",
-        routeToHost(
-            context -> {
-              int offset = Requests.readQueryInteger(context, "offset", 0, Integer.MAX_VALUE, -1);
-              getOwnFeed(context)
-                  .appendInput(offset, () -> Requests.readBody(context, MAX_PIECE_BYTES));
-              ClipRoutes.sendClip(replica, context, context.pathParam("name"));
-            }));
-    router.addFanRoute(
-        "DELETE feeds/{name}",
-        routeToHost(
-            context -> {
-              getOwnFeed(context).endInput();
-              ClipRoutes.sendClip(replica, context, context.pathParam("name"));
-            }));
-    watchdog.scheduleWithFixedDelay(this::expireFeeds, 2, 2, TimeUnit.SECONDS);
+    router.addFanRoute("POST feeds/{name}/resume", this::resumeFeed);
+    router.addTransferRoute("POST feeds/{name}/data", routeToHost(this::appendPiece));
+    router.addFanRoute("DELETE feeds/{name}", routeToHost(this::endFeed));
   }
 
   private void startFeed(Context context) throws IOException {
-    String title = Requests.readTitle(context, "Fan camera");
-    String name = ClipRoutes.createUniqueName("fan-" + options.replicaId());
-    FanFeed feed = admitFeed(context, name);
+    Clip clip =
+        new Clip(
+                ClipRoutes.createUniqueName("fan-" + options.replicaId()),
+                Requests.readTitle(context, "Fan camera"),
+                Clip.Kind.FAN_FEED,
+                Clip.State.PENDING,
+                ApiRouter.getPhoneId(context),
+                options.hooks().clockUs().getAsLong() / 1000,
+                Clip.Content.NONE)
+            .withFeed(new Clip.Feed(options.replicaId(), ""));
+    host.startFeed(clip, new Command.AddClip(clip), () -> startLimiter.acquireToken(context));
+    ClipRoutes.sendClip(replica, context.status(HttpStatus.CREATED), clip.name());
+  }
+
+  private void resumeFeed(Context context) throws IOException {
+    Clip clip = getOwnClip(context);
+    host.startFeed(
+        clip,
+        new Command.MoveFeed(clip.name(), options.replicaId()),
+        () -> resumeLimiter.acquireToken(context));
+    ClipRoutes.sendClip(replica, context, clip.name());
+  }
+
+  private void appendPiece(Context context) throws Exception {
+    int offset = Requests.readQueryInteger(context, "offset", 0, Integer.MAX_VALUE, -1);
+    String name = getOwnClip(context).name();
+    FanFeed feed = getTranscoder(name);
     try {
-      replica.executeCommand(
-          new Command.AddClip(
-              new Clip(
-                  name,
-                  title,
-                  Clip.Kind.FAN_FEED,
-                  Clip.State.PENDING,
-                  feed.getPhoneId(),
-                  options.hooks().clockUs().getAsLong() / 1000,
-                  Clip.Content.NONE)));
-    } catch (RuntimeException e) {
-      feeds.remove(name);
-      feed.abort();
+      feed.appendInput(offset, () -> Requests.readBody(context, MAX_PIECE_BYTES));
+    } catch (IOException | RuntimeException e) {
+      // If the transcoder was closed meanwhile, its cause is the better answer.
+      String reason = feed.getAbortReason();
+      if (reason != null) {
+        throw new GoneResponse(reason);
+      }
+      if (feed.isReleased()) {
+        throw createLossError(getOwnClip(context).name());
+      }
       throw e;
     }
-    feed.start();
-    ClipRoutes.sendClip(replica, context.status(HttpStatus.CREATED), name);
+    ClipRoutes.sendClip(replica, context, name);
   }
 
-  private synchronized FanFeed admitFeed(Context context, String name) throws IOException {
-    int phoneId = ApiRouter.getPhoneId(context);
-    feeds.values().removeIf(FanFeed::isFinished);
-    if (feeds.values().stream().filter(feed -> feed.getPhoneId() != phoneId).count()
-        >= MAX_FEED_COUNT) {
-      throw new TooManyRequestsResponse(
-          "this replica already hosts its limit of " + MAX_FEED_COUNT + " live feeds");
+  private void endFeed(Context context) throws IOException {
+    Clip clip = getOwnClip(context);
+    FanFeed feed = host.findFeed(clip.name());
+    if (feed == null) {
+      replica.executeCommand(
+          new Command.EndFeed(
+              clip.name(), new Clip.Feed(clip.feed().hostId(), FanFeed.STOPPED_REASON)));
+    } else {
+      feed.endInput();
     }
-    limiter.acquireToken(context);
-    // A fan who reloads the page replaces the earlier feed.
-    feeds.values().stream().filter(feed -> feed.getPhoneId() == phoneId).forEach(FanFeed::abort);
-    FanFeed feed = new FanFeed(replica, name, phoneId);
-    feeds.put(name, feed);
-    return feed;
+    ClipRoutes.sendClip(replica, context, clip.name());
   }
 
-  /** Also withdraws the feeds that this replica hosted before a crash. */
-  private void expireFeeds() {
-    try {
-      feeds.values().removeIf(FanFeed::isFinished);
-      feeds.values().forEach(FanFeed::abortIfTimedOut);
-      Predicate<Clip> abandoned =
-          clip ->
-              clip.kind() == Clip.Kind.FAN_FEED
-                  && clip.state() != Clip.State.WITHDRAWN
-                  && findHostId(clip.name()) == options.replicaId()
-                  && !feeds.containsKey(clip.name());
-      for (Clip clip :
-          replica
-              .queryMatch(
-                  match ->
-                      match.getCatalogue().listClips(abandoned, Integer.MAX_VALUE, MAX_FEED_COUNT))
-              .clips()) {
-        replica.executeCommand(new Command.ModerateClip(clip.name(), false));
-      }
-    } catch (RuntimeException e) {
-      logger.debug("cannot expire feeds now", e);
-    }
-  }
-
-  private FanFeed getOwnFeed(Context context) {
+  private Clip getOwnClip(Context context) {
     Clip clip = ClipRoutes.getVisibleClip(replica, context, context.pathParam("name"));
     if (clip.phoneId() != ApiRouter.getPhoneId(context)) {
       ApiRouter.requireOperator(context, "another fan's feed");
     }
-    FanFeed feed = getFeed(clip.name());
-    if (clip.state() == Clip.State.WITHDRAWN) {
-      feed.abort();
-      throw new GoneResponse("an operator ended feed \"" + clip.name() + "\"");
+    return checkOpenFeed(clip);
+  }
+
+  private static Clip checkOpenFeed(Clip clip) {
+    if (clip.kind() != Clip.Kind.FAN_FEED) {
+      throw new NotFoundResponse("clip \"" + clip.name() + "\" is not a live feed");
+    }
+    if (!clip.isOpen()) {
+      throw new GoneResponse(
+          clip.state() == Clip.State.ENDED
+              ? clip.feed().endReason()
+              : "an operator ended the camera");
+    }
+    return clip;
+  }
+
+  /** A replica that is cut off must neither swallow video nor declare the others lost. */
+  private FanFeed getTranscoder(String name) {
+    if (replica.getStatus().replica().leaderId() < 0) {
+      throw new CommandException(CommandResult.Status.UNAVAILABLE, "the replica knows no leader");
+    }
+    FanFeed feed = host.findFeed(name);
+    if (feed == null) {
+      throw createLossError(name);
     }
     return feed;
   }
 
-  private FanFeed getFeed(String name) {
-    FanFeed feed = feeds.get(name);
-    if (feed == null || feed.isFinished()) {
-      throw new GoneResponse("feed \"" + name + "\" has ended");
-    }
-    return feed;
+  private static HttpResponseException createLossError(String name) {
+    return new HttpResponseException(
+        HttpStatus.PRECONDITION_FAILED.getCode(),
+        "the transcoder of feed \"%s\" was lost; resume it within %d s, and send a new recording"
+            .formatted(name, FeedHost.RESUME_TIMEOUT.toSeconds()));
   }
 
-  byte[] getLatestSegment(String name) {
-    byte[] segment = getFeed(name).getLatestSegment();
-    if (segment.length == 0) {
-      throw new NotFoundResponse("feed \"" + name + "\" has no video yet");
+  FanFeed.RecentVideo getRecentVideo(Clip clip) {
+    FanFeed.RecentVideo video = getTranscoder(checkOpenFeed(clip).name()).getRecentVideo();
+    if (video.segments().isEmpty()) {
+      throw new NotFoundResponse("feed \"" + clip.name() + "\" has no video yet");
     }
-    return segment;
-  }
-
-  private int findHostId(String name) {
-    Matcher matcher = FEED_NAME.matcher(name);
-    return matcher.matches()
-        ? Integer.parseInt(matcher.group(1)) % options.venue().origins().size()
-        : options.replicaId();
+    return video;
   }
 
   /**
-   * Runs {@code handler} here, unless the path parameter {@code name} is another replica's feed.
+   * Runs {@code handler} here, unless the path parameter {@code name} is a reachable peer's feed.
    */
   Handler routeToHost(Handler handler) {
     return context -> {
       int hostId = findHostId(context.pathParam("name"));
-      if (hostId == options.replicaId()) {
-        handler.handle(context);
+      if (hostId != options.replicaId() && forwarder.isReachable(hostId)) {
+        forwarder.forwardRequest(context, hostId, Requests.readBody(context, MAX_PIECE_BYTES));
       } else {
-        forwardRequest(context, hostId);
+        handler.handle(context);
       }
     };
   }
 
-  private void forwardRequest(Context context, int hostId)
-      throws IOException, InterruptedException {
-    String query = context.queryString() == null ? "" : "?" + context.queryString();
-    URI uri =
-        URI.create(
-            options.venue().origins().get(hostId).getHttpAddress().toHttpUri()
-                + context.path()
-                + query);
-    HttpRequest request =
-        HttpRequest.newBuilder(uri)
-            .timeout(FORWARD_TIMEOUT)
-            .header("Authorization", context.header("Authorization"))
-            .method(
-                context.method().name(),
-                HttpRequest.BodyPublishers.ofByteArray(Requests.readBody(context, MAX_PIECE_BYTES)))
-            .build();
-    try {
-      HttpResponse<byte[]> response =
-          getHttpClient().send(request, HttpResponse.BodyHandlers.ofByteArray());
-      response.headers().firstValue("Content-Type").ifPresent(context::contentType);
-      context
-          .status(response.statusCode())
-          .header("Cache-Control", "no-store")
-          .result(response.body());
-    } catch (IOException e) {
-      throw new CommandException(
-          CommandResult.Status.UNAVAILABLE,
-          "replica " + hostId + ", which hosts the feed, is unreachable");
+  private int findHostId(String name) {
+    Matcher matcher = FEED_NAME.matcher(name);
+    if (!matcher.matches()) {
+      return options.replicaId();
     }
-  }
-
-  private synchronized HttpClient getHttpClient() throws IOException {
-    if (httpClient == null) {
-      httpClient = options.keys().createHttpClient();
-    }
-    return httpClient;
+    return replica
+        .queryMatch(match -> Optional.ofNullable(match.getCatalogue().findClip(name)))
+        .map(clip -> clip.isOpen() ? clip.feed().hostId() : options.replicaId())
+        .orElse(Integer.parseInt(matcher.group(1)));
   }
 
   @Override
   public void close() {
-    watchdog.shutdown();
-    feeds.values().forEach(FanFeed::abort);
-    try {
-      for (FanFeed feed : feeds.values()) {
-        feed.awaitFinished();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    host.close();
   }
 }

@@ -7,15 +7,17 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.gareplay.media.Mp4Writer;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.ingest.Thumbnails;
 import org.gareplay.server.origin.Clip;
+import org.gareplay.server.origin.ClipCutter;
 import org.gareplay.server.runtime.OriginReplica;
 
-/** Serves a clip's thumbnail, and its video for the operator who approves it. */
+/** Serves a clip's thumbnail, and video for the operator who cuts or approves it. */
 final class PreviewRoutes {
   private static final long CACHE_BYTES = 32 << 20;
 
@@ -45,6 +47,7 @@ final class PreviewRoutes {
   void addRoutes(ApiRouter router) {
     router.addFanRoute("GET clips/{name}/thumbnail", feeds.routeToHost(this::sendThumbnail));
     router.addOperatorRoute("GET clips/{name}/preview", feeds.routeToHost(this::sendPreview));
+    router.addOperatorRoute("GET streams/{name}/preview", this::sendIntervalPreview);
   }
 
   private void sendThumbnail(Context context) throws Exception {
@@ -52,7 +55,9 @@ final class PreviewRoutes {
     if (clip.kind() == Clip.Kind.FAN_FEED) {
       ApiRouter.requireOperator(context, "the thumbnail of a live feed");
       context
-          .result(Thumbnails.createJpeg(feeds.getLatestSegment(clip.name()), temporaryDirectory))
+          .result(
+              Thumbnails.createJpeg(
+                  feeds.getRecentVideo(clip).getLatestSegment(), temporaryDirectory))
           .header("Cache-Control", "no-store");
     } else {
       context
@@ -86,15 +91,44 @@ final class PreviewRoutes {
 
   private void sendPreview(Context context) throws IOException, InterruptedException {
     Clip clip = ClipRoutes.getVisibleClip(replica, context, context.pathParam("name"));
-    context.header("Cache-Control", "no-store").contentType("video/mp4");
-    Mp4Writer writer = new Mp4Writer(context.res().getOutputStream());
-    if (clip.kind() == Clip.Kind.FAN_FEED) {
-      writer.writeSegment(feeds.getLatestSegment(clip.name()));
-    } else {
-      int rendition = StreamRoutes.readRendition(context);
-      downloads.readSegments(
-          clip.listSegments().stream().map(segment -> segment.withRendition(rendition)).toList(),
-          writer::writeSegment);
+    if (clip.kind() != Clip.Kind.FAN_FEED) {
+      sendContent(context, clip.content());
+      return;
     }
+    FanFeed.RecentVideo video = feeds.getRecentVideo(clip);
+    Mp4Writer writer =
+        startVideo(context.header(FeedRoutes.AGE_HEADER, Long.toString(video.getAgeMs())));
+    for (byte[] segment : video.segments()) {
+      writer.writeSegment(segment);
+    }
+  }
+
+  private void sendIntervalPreview(Context context) throws IOException, InterruptedException {
+    String name = context.pathParam("name");
+    int inMs = readPosition(context, "in_ms");
+    int outMs = readPosition(context, "out_ms");
+    sendContent(
+        context,
+        replica.queryMatch(match -> new ClipCutter(match, name).selectInterval(inMs, outMs)));
+  }
+
+  private static int readPosition(Context context, String name) {
+    return Requests.parseInteger(
+        name, Objects.toString(context.queryParam(name), ""), 0, Integer.MAX_VALUE);
+  }
+
+  private void sendContent(Context context, Clip.Content content)
+      throws IOException, InterruptedException {
+    int rendition = StreamRoutes.readRendition(context);
+    context.header("X-In-Ms", Integer.toString(content.inMs()));
+    context.header("X-Out-Ms", Integer.toString(content.outMs()));
+    downloads.readSegments(
+        content.listSegments().stream().map(segment -> segment.withRendition(rendition)).toList(),
+        startVideo(context)::writeSegment);
+  }
+
+  private static Mp4Writer startVideo(Context context) throws IOException {
+    context.header("Cache-Control", "no-store").contentType("video/mp4");
+    return new Mp4Writer(context.res().getOutputStream());
   }
 }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads bounded request bodies and parameters, with errors that name the field. */
 final class Requests {
+  record TitleRequest(@Nullable String title) {}
+
   private Requests() {}
 
   static byte[] readBody(Context context, int maxBytes) throws IOException {
@@ -76,6 +78,11 @@ final class Requests {
           name + " must be an integer from " + minimum + " to " + maximum);
     }
     return (int) value;
+  }
+
+  /** Reads a body of the form {@code {"title": "..."}}. */
+  static String readTitleBody(Context context) throws IOException {
+    return requireField(readJson(context, TitleRequest.class).title(), "title").strip();
   }
 
   static String readTitle(Context context, String defaultTitle) {

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class StreamRoutes {
   record StreamView(
       String name,
+      String title,
       int streamId,
       boolean stopped,
+      boolean ended,
+      long durationMs,
       int segmentCount,
       int segmentMs,
       int gopMs,
@@ -37,6 +40,13 @@ final class StreamRoutes {
   void addRoutes(ApiRouter router) {
     router.addFanRoute("GET streams", this::listStreams);
     router.addOperatorRoute("PUT streams/order", this::rankStreams);
+    router.addOperatorRoute(
+        "PUT streams/{name}/title",
+        context ->
+            changeStreams(
+                context,
+                new Command.SetStreamTitle(
+                    context.pathParam("name"), Requests.readTitleBody(context))));
     router.addOperatorRoute(
         "POST streams/{name}/stop",
         context ->
@@ -63,8 +73,11 @@ final class StreamRoutes {
                             entry ->
                                 new StreamView(
                                     entry.name(),
+                                    entry.title(),
                                     entry.streamId(),
                                     entry.stopped(),
+                                    entry.ended(),
+                                    match.getDurationMs(entry.streamId()),
                                     match.getSegmentCount(entry.streamId()),
                                     entry.format().segmentMs(),
                                     entry.format().gopMs(),

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.ingest.UploadNormaliser;
-import org.gareplay.server.origin.Catalogue;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.CommandResult;
@@ -109,16 +108,7 @@ final class UploadRoutes {
   }
 
   private void checkPendingCount() {
-    Catalogue.Page page =
-        replica.queryMatch(
-            match ->
-                match
-                    .getCatalogue()
-                    .listClips(
-                        clip -> clip.state() == Clip.State.PENDING,
-                        Integer.MAX_VALUE,
-                        MAX_PENDING_COUNT));
-    if (page.clips().size() == MAX_PENDING_COUNT) {
+    if (replica.queryMatch(match -> match.getCatalogue().getPendingCount()) >= MAX_PENDING_COUNT) {
       throw new TooManyRequestsResponse(
           MAX_PENDING_COUNT + " submissions are waiting for approval; try again later");
     }

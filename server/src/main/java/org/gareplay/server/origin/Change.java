@@ -47,10 +47,14 @@ record Change(
     return new Change(
         in.readInt64(),
         in.readBoolean() ? SignedRecord.parseRecord(in.readBlob()) : null,
-        in.readBoolean() ? Clip.readFrom(in) : null,
+        in.readBoolean() ? readClip(in, entryVersion) : null,
         in.readBlob(),
         in.readBoolean() ? SavedSegment.readFrom(in, entryVersion) : null,
         entryVersion >= 3 && in.readBoolean() ? AccessChange.readFrom(in) : null);
+  }
+
+  private static Clip readClip(WireReader in, int entryVersion) {
+    return entryVersion >= 3 ? Clip.readFrom(in) : Clip.readVersion2(in);
   }
 
   void writeTo(WireWriter writer) {

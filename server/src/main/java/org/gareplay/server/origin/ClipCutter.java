@@ -1,123 +1,164 @@
 package org.gareplay.server.origin;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.Predicate;
 import org.gareplay.protocol.record.ClipEntry;
-import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.server.origin.CommandResult.Status;
 
-/** Selects the saved segments of a live stream for a replay: one format, a key frame first. */
-final class ClipCutter {
+/**
+ * Selects the saved segments of one live stream for a replay: one format, a key frame first.
+ * Positions in milliseconds are on the stream's timeline, which counts only saved video.
+ */
+public final class ClipCutter {
   /** Recent clips end at multiples of this, so that fans who ask at the same time share one. */
   private static final int RECENT_STEP_MS = 1000;
 
-  private final MatchState state;
+  /** Covers a viewer's delay behind the camera. */
+  private static final int MAX_RECENT_AGE_MS = 60_000;
 
-  ClipCutter(MatchState state) {
-    this.state = state;
+  private final Directory.Entry stream;
+  private final SegmentIndex index;
+  private final SavedSegment latest;
+
+  public ClipCutter(MatchState state, String streamName) {
+    stream = state.getStream(streamName);
+    index = state.getIndex(stream.streamId());
+    SavedSegment segment = index.getLatest();
+    if (segment == null) {
+      throw new CommandException(
+          Status.NOT_FOUND, "stream \"" + streamName + "\" has no segments yet");
+    }
+    latest = segment;
   }
 
-  Clip.Content selectRange(Command.CutClip cut) {
-    if (cut.first() < 0 || cut.last() < cut.first()) {
-      throw new CommandException(
-          Status.INVALID,
-          "first is %d and last is %d, expected 0 <= first <= last"
-              .formatted(cut.first(), cut.last()));
+  Directory.Entry getStream() {
+    return stream;
+  }
+
+  /** Selects the segments {@code first} to {@code last}, inclusive. */
+  Clip.Content selectRange(int first, int last) {
+    String request = "first is " + first + " and last is " + last;
+    if (first < 0 || last < first) {
+      throw new CommandException(Status.INVALID, request + ", expected 0 <= first <= last");
     }
-    SavedSegment latest = getLatestSegment(cut.stream());
-    SegmentIndex index = state.getIndex(latest.streamId());
-    int firstIndex = index.countBelow(cut.first());
-    int endIndex = cut.last() > latest.slot().number() ? 0 : index.countBelow(cut.last() + 1);
+    int firstIndex = index.countBelow(first);
+    int endIndex = last > latest.slot().number() ? 0 : index.countBelow(last + 1);
     if (endIndex <= firstIndex) {
       throw new CommandException(
           Status.NOT_FOUND,
-          "first is %d and last is %d, but stream \"%s\" has no such segments; its latest is %d"
-              .formatted(cut.first(), cut.last(), cut.stream(), latest.slot().number()));
+          "%s, but stream \"%s\" has no such segments; its latest is %d"
+              .formatted(request, stream.name(), latest.slot().number()));
     }
-    ArrayDeque<SavedSegment> segments =
-        readBackwards(
-            latest.streamId(), endIndex, selected -> selected.size() >= endIndex - firstIndex);
-    if (segments.size() < endIndex - firstIndex) {
+    int lowestIndex = getLowestIndex(endIndex);
+    if (firstIndex < lowestIndex) {
       throw new CommandException(
           Status.INVALID,
-          "first is %d and last is %d, expected at most %d segments, all of one format"
-              .formatted(cut.first(), cut.last(), getMaxCount(segments.getLast())));
+          "%s, expected at most %d segments, all of one format"
+              .formatted(request, getMaxCount(endIndex)));
     }
-    return describeContent(segments);
+    return selectSegments(index.getStartMs(firstIndex), endIndex)
+        .trim(index.getStartMs(firstIndex), index.getStartMs(endIndex));
   }
 
-  Clip.Content selectRecent(Command.CutRecentClip cut) {
-    SavedSegment latest = getLatestSegment(cut.stream());
-    int count = state.getSegmentCount(latest.streamId());
+  /** Selects exactly the video from {@code inMs} to {@code outMs}. */
+  public Clip.Content selectInterval(long inMs, long outMs) {
+    String request = "in_ms is " + inMs + " and out_ms is " + outMs;
+    long durationMs = index.getStartMs(index.getCount());
+    if (inMs < 0 || outMs <= inMs || outMs > durationMs) {
+      throw new CommandException(
+          Status.INVALID, request + ", expected 0 <= in_ms < out_ms <= " + durationMs);
+    }
+    Selection selection = selectSegments(inMs, index.findPosition(outMs - 1) + 1);
+    if (selection.startMs > inMs) {
+      throw new CommandException(
+          Status.INVALID,
+          "%s, expected at most %d s of one format, counted from the key frame before in_ms"
+              .formatted(request, ClipEntry.MAX_DURATION_MS / 1000));
+    }
+    return selection.trim(inMs, outMs);
+  }
+
+  /** Selects whole groups of pictures that cover the {@code durationMs} before {@code endMs}. */
+  Clip.Content selectBefore(long endMs, long durationMs) {
+    return selectSegments(Math.max(0, endMs - durationMs), index.findPosition(endMs - 1) + 1)
+        .content;
+  }
+
+  /** Returns the position at which a clip of the latest video ends. */
+  long getRecentEndMs() {
+    int count = index.getCount();
     int step = Math.max(1, RECENT_STEP_MS / latest.format().segmentMs());
-    int endIndex = latest.last() || count < step ? count : count - count % step;
-    return describeContent(
-        readBackwards(
-            latest.streamId(), endIndex, selected -> sumDurationsMs(selected) >= cut.durationMs()));
-  }
-
-  private SavedSegment getLatestSegment(String stream) {
-    SavedSegment latest = state.getIndex(state.getStream(stream).streamId()).getLatest();
-    if (latest == null) {
-      throw new CommandException(Status.NOT_FOUND, "stream \"" + stream + "\" has no segments yet");
-    }
-    return latest;
+    return index.getStartMs(latest.last() || count < step ? count : count - count % step);
   }
 
   /**
-   * Collects the segments before {@code endIndex} until they suffice and start with a key frame, or
-   * until the format changes or a clip's limit is reached.
+   * Returns the end of the recent segment {@code number}, rounded up like {@link #getRecentEndMs}.
    */
-  private ArrayDeque<SavedSegment> readBackwards(
-      int streamId, int endIndex, Predicate<Collection<SavedSegment>> isSufficient) {
-    SegmentIndex index = state.getIndex(streamId);
-    ArrayDeque<SavedSegment> segments = new ArrayDeque<>();
-    for (int segmentIndex = endIndex - 1; segmentIndex >= 0; segmentIndex--) {
-      SavedSegment segment =
-          state.readDescription(new SegmentId(streamId, index.getNumber(segmentIndex)));
-      if (!segments.isEmpty()
-          && (segments.size() == getMaxCount(segment)
-              || !segment.format().equals(segments.getLast().format()))) {
-        break;
-      }
-      segments.addFirst(segment);
-      if (segment.keyFrame() && isSufficient.test(segments)) {
-        break;
-      }
+  long getRecentEndMs(int number) {
+    int count = index.getCount();
+    int endIndex = index.countBelow(Math.min(number, latest.slot().number()) + 1);
+    if (endIndex == 0 || index.getStartMs(count) - index.getStartMs(endIndex) > MAX_RECENT_AGE_MS) {
+      throw new CommandException(
+          Status.INVALID,
+          "last is %d, expected a segment of the latest %d s"
+              .formatted(number, MAX_RECENT_AGE_MS / 1000));
     }
-    return segments;
+    int step = Math.max(1, RECENT_STEP_MS / latest.format().segmentMs());
+    return index.getStartMs(Math.min(count, endIndex + Math.floorMod(-endIndex, step)));
   }
 
-  private static Clip.Content describeContent(ArrayDeque<SavedSegment> segments) {
-    List<SavedSegment> playable =
-        segments.stream().dropWhile(segment -> !segment.keyFrame()).toList();
-    List<ClipEntry.Run> runs = new ArrayList<>();
-    for (SavedSegment segment : playable) {
-      SegmentSlot slot = segment.slot();
-      if (!runs.isEmpty() && slot.number() == slot.previousNumber() + 1) {
-        ClipEntry.Run run = runs.get(runs.size() - 1);
-        runs.set(runs.size() - 1, new ClipEntry.Run(run.firstNumber(), run.count() + 1));
-      } else {
-        runs.add(new ClipEntry.Run(slot.number(), 1));
-      }
+  /** Returns the position of a cut's in point. */
+  long getInMs(Clip.Content content) {
+    return index.getStartMs(index.findNumber(content.runs().get(0).firstNumber())) + content.inMs();
+  }
+
+  long getOutMs(Clip.Content content) {
+    return getInMs(content) + content.getPlayedMs();
+  }
+
+  /** Whole segments, the first of which starts at {@code startMs}. */
+  private record Selection(long startMs, Clip.Content content) {
+    Clip.Content trim(long inMs, long outMs) {
+      return content.withPoints((int) Math.max(0, inMs - startMs), (int) (outMs - startMs));
     }
+  }
+
+  /** Starts at the key frame before {@code startMs}, or later if a clip cannot reach that far. */
+  private Selection selectSegments(long startMs, int endIndex) {
+    int lowestIndex = getLowestIndex(endIndex);
+    int keyIndex = index.findPreviousKeyFrame(Math.min(endIndex - 1, index.findPosition(startMs)));
+    int firstIndex = keyIndex >= lowestIndex ? keyIndex : index.findNextKeyFrame(lowestIndex);
+    List<ClipEntry.Run> runs = firstIndex < 0 ? List.of() : listRuns(firstIndex, endIndex);
     if (runs.isEmpty() || runs.size() > ClipEntry.MAX_RUN_COUNT) {
       throw new CommandException(
           Status.INVALID,
           "clip needs a key frame and fewer than " + ClipEntry.MAX_RUN_COUNT + " camera pauses");
     }
-    SavedSegment first = playable.get(0);
-    return new Clip.Content(first.streamId(), first.format(), runs, sumDurationsMs(playable));
+    int durationMs = (int) (index.getStartMs(endIndex) - index.getStartMs(firstIndex));
+    return new Selection(
+        index.getStartMs(firstIndex),
+        new Clip.Content(stream.streamId(), index.getFormat(firstIndex), runs, durationMs));
   }
 
-  private static int getMaxCount(SavedSegment segment) {
-    return ClipEntry.getMaxSegmentCount(segment.format().segmentMs());
+  private List<ClipEntry.Run> listRuns(int firstIndex, int endIndex) {
+    List<ClipEntry.Run> runs = new ArrayList<>();
+    int runIndex = firstIndex;
+    for (int next = firstIndex + 1; next <= endIndex; next++) {
+      if (next == endIndex || index.getNumber(next) != index.getNumber(next - 1) + 1) {
+        runs.add(new ClipEntry.Run(index.getNumber(runIndex), next - runIndex));
+        runIndex = next;
+      }
+    }
+    return runs;
   }
 
-  private static int sumDurationsMs(Collection<SavedSegment> segments) {
-    return segments.stream().mapToInt(SavedSegment::durationMs).sum();
+  /** Returns the first segment that a clip which ends before {@code endIndex} may contain. */
+  private int getLowestIndex(int endIndex) {
+    return Math.max(index.findFormatStart(endIndex - 1), endIndex - getMaxCount(endIndex));
+  }
+
+  private int getMaxCount(int endIndex) {
+    return ClipEntry.getMaxSegmentCount(index.getFormat(endIndex - 1).segmentMs());
   }
 }

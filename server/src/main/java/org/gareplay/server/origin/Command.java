@@ -40,6 +40,15 @@ public sealed interface Command {
       case 8 -> new RankStreams(in.readList(Directory.MAX_STREAM_COUNT, WireReader::readString));
       case 9 -> new RemoveStream(in.readString());
       case 10 -> new RotateKey(in.readBytes(Ed25519.SECRET_KEY_SIZE));
+      case 11 ->
+          new CutInterval(
+              in.readString(), in.readString(), in.readString(), in.readInt64(), in.readInt64());
+      case 12 -> new CutForFan(in.readString(), in.readInt32());
+      case 13 -> new SetClipTitle(in.readString(), in.readString());
+      case 14 -> new SetClipPinned(in.readString(), in.readBoolean());
+      case 15 -> new SetStreamTitle(in.readString(), in.readString());
+      case 16 -> new MoveFeed(in.readString(), in.readInt8());
+      case 17 -> new EndFeed(in.readString(), Clip.Feed.readFrom(in));
       case 30 -> new RevokeTickets(in.readList(RevokeTickets.MAX_COUNT, Revocation::readFrom));
       default -> throw new UnknownTypeException("command", typeCode);
     };
@@ -53,12 +62,23 @@ public sealed interface Command {
     Names.checkStreamName(stream);
   }
 
+  /** A command whose result is the name of the clip that it adds, changes or finds. */
+  sealed interface ClipCommand extends Command {}
+
   /**
-   * Publishes segments {@code first} to {@code last}, inclusive, as a replay that starts with the
-   * key frame of {@code first}. An empty {@code name} or {@code title} is derived from the range,
-   * so that equal requests yield one clip.
+   * Publishes a part of a stream as an official replay. An empty {@code name} or {@code title} is
+   * derived from the range, so that equal requests yield one clip.
    */
-  record CutClip(String name, String title, String stream, int first, int last) implements Command {
+  sealed interface Cut extends ClipCommand {
+    String name();
+
+    String title();
+
+    String stream();
+  }
+
+  /** Cuts the segments {@code first} to {@code last}, inclusive. */
+  record CutClip(String name, String title, String stream, int first, int last) implements Cut {
     public CutClip {
       checkCut(name, title, stream);
     }
@@ -75,9 +95,8 @@ public sealed interface Command {
     }
   }
 
-  /** A {@link CutClip} of the latest segments that cover {@code durationMs}. */
-  record CutRecentClip(String name, String title, String stream, int durationMs)
-      implements Command {
+  /** Cuts the latest segments that cover {@code durationMs}. */
+  record CutRecentClip(String name, String title, String stream, int durationMs) implements Cut {
     public CutRecentClip {
       checkCut(name, title, stream);
     }
@@ -90,6 +109,98 @@ public sealed interface Command {
           .writeString(title)
           .writeString(stream)
           .writeInt32(durationMs);
+    }
+  }
+
+  /** Cuts between two positions of the stream's timeline. */
+  record CutInterval(String name, String title, String stream, long inMs, long outMs)
+      implements Cut {
+    public CutInterval {
+      checkCut(name, title, stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(11).writeString(name).writeString(title).writeString(stream);
+      writer.writeInt64(inMs).writeInt64(outMs);
+    }
+  }
+
+  /** Finds, extends or adds a replay of the video up to segment {@code last}; -1 is the latest. */
+  record CutForFan(String stream, int last) implements ClipCommand {
+    public static final int DURATION_MS = 10_000;
+
+    public CutForFan {
+      Names.checkStreamName(stream);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(12).writeString(stream).writeInt32(last);
+    }
+  }
+
+  /** Changes what fans see of a clip. Its name stays. */
+  record SetClipTitle(String name, String title) implements ClipCommand {
+    public SetClipTitle {
+      Names.checkClipName(name);
+      if (Names.checkTitle(title).isBlank()) {
+        throw new IllegalArgumentException("title must not be empty");
+      }
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(13).writeString(name).writeString(title);
+    }
+  }
+
+  /** Moves a replay to the top of the fans' list, or back. */
+  record SetClipPinned(String name, boolean pinned) implements ClipCommand {
+    public SetClipPinned {
+      Names.checkClipName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(14).writeString(name).writeBoolean(pinned);
+    }
+  }
+
+  /** Changes what fans see of a live stream. An empty title stands for its name. */
+  record SetStreamTitle(String stream, String title) implements Command {
+    public SetStreamTitle {
+      Names.checkStreamName(stream);
+      Names.checkStreamTitle(title);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(15).writeString(stream).writeString(title);
+    }
+  }
+
+  /** Makes replica {@code hostId} the host of a fan's feed, which keeps its approval. */
+  record MoveFeed(String name, int hostId) implements ClipCommand {
+    public MoveFeed {
+      Names.checkClipName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(16).writeString(name).writeInt8(hostId);
+    }
+  }
+
+  /** Ends a fan's feed, unless it has a different host than {@code feed} by now. */
+  record EndFeed(String name, Clip.Feed feed) implements ClipCommand {
+    public EndFeed {
+      Names.checkClipName(name);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      feed.writeTo(writer.writeInt8(17).writeString(name));
     }
   }
 
@@ -110,7 +221,7 @@ public sealed interface Command {
   }
 
   /** Adds an upload whose segments are stored, or a fan's feed, to the catalogue. */
-  record AddClip(Clip clip) implements Command {
+  record AddClip(Clip clip) implements ClipCommand {
     @Override
     public void writeTo(WireWriter writer) {
       clip.writeTo(writer.writeInt8(4));
@@ -118,7 +229,7 @@ public sealed interface Command {
   }
 
   /** Approves a pending item, or withdraws any item. */
-  record ModerateClip(String name, boolean approved) implements Command {
+  record ModerateClip(String name, boolean approved) implements ClipCommand {
     public ModerateClip {
       Names.checkClipName(name);
     }

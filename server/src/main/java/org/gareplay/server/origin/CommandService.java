@@ -49,7 +49,9 @@ final class CommandService {
   private final MatchState state;
   private final MatchTimeService time;
   private final EntryWriter entries;
+  private final StreamPlanner streams;
   private final ChangePlanner planner;
+  private final MaintenancePlanner maintenance;
   private final AccessPlanner access;
   private final Map<Long, Submission> submissions = new LinkedHashMap<>();
   private final Map<Long, Request> requests = new LinkedHashMap<>();
@@ -68,7 +70,9 @@ final class CommandService {
     state = replica.state();
     this.time = time;
     this.entries = entries;
-    planner = new ChangePlanner(replica, time, hasPublisher);
+    streams = new StreamPlanner(replica, time, hasPublisher);
+    planner = new ChangePlanner(state, time, streams);
+    maintenance = new MaintenancePlanner(state, time, streams, planner, hasPublisher);
     access = new AccessPlanner(replica, time);
   }
 
@@ -99,7 +103,7 @@ final class CommandService {
   }
 
   int drawStreamId() {
-    return planner.drawStreamId();
+    return streams.drawStreamId();
   }
 
   private long drawRequestId() {
@@ -118,6 +122,7 @@ final class CommandService {
   }
 
   void onLeadershipChanged() {
+    maintenance.onLeadershipChanged();
     requests.clear();
     committingRequestId = 0;
     submissions.values().forEach(submission -> submission.leaderId = -1);
@@ -127,6 +132,7 @@ final class CommandService {
     if (change.requestId() == 0 || (change.segment() != null && change.segment().live())) {
       return;
     }
+    maintenance.onStateChanged();
     appliedRequests.put(change.requestId(), change.clip() == null ? "" : change.clip().name());
     if (appliedRequests.size() > REMEMBERED_REQUEST_COUNT) {
       appliedRequests.remove(appliedRequests.keySet().iterator().next());
@@ -197,14 +203,18 @@ final class CommandService {
 
   private void executeRequests() {
     if (committingRequestId == 0
-        && (planner.isDirectoryOutdated() || access.needsDirectory())
+        && (streams.isDirectoryOutdated() || access.needsDirectory())
         && log.findSpaceProblem(false) == null) {
       proposeChange(
-          new Change(drawRequestId(), planner.signDirectory(state.getDirectory().streams()), null)
+          new Change(drawRequestId(), streams.signDirectory(state.getDirectory().streams()), null)
               .withAccess(access.planFirstKey()));
     }
     if (committingRequestId == 0 && access.isReleaseDue() && log.findSpaceProblem(false) == null) {
       proposeChange(new Change(drawRequestId(), null, null).withAccess(access.planRelease()));
+    }
+    Change due = committingRequestId == 0 ? maintenance.pollChange(this::drawRequestId) : null;
+    if (due != null && log.findSpaceProblem(false) == null) {
+      proposeChange(due);
     }
     while (committingRequestId == 0 && !requests.isEmpty()) {
       Map.Entry<Long, Request> request = requests.entrySet().iterator().next();
@@ -241,7 +251,9 @@ final class CommandService {
     }
     Change change = planner.planChange(requestId, command);
     Clip clip = change.clip();
-    if (clip != null && clip.equals(state.getCatalogue().findClip(clip.name()))) {
+    if (change.record() == null
+        && clip != null
+        && clip.equals(state.getCatalogue().findClip(clip.name()))) {
       // Thousands of fans may ask for the same replay; only the first request writes to the log.
       return new CommandResult(Status.OK, clip.name());
     }

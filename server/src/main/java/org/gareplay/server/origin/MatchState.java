@@ -58,8 +58,8 @@ public final class MatchState {
     if (record != null) {
       if (record.getBody() instanceof Directory directory) {
         applyDirectory(record, directory);
-      } else if (record.getBody() instanceof ClipEntry) {
-        catalogue.addEntry(logIndex);
+      } else if (record.getBody() instanceof ClipEntry clipEntry) {
+        catalogue.addEntry(logIndex, clipEntry);
       } else {
         signer.addKey(record, change.privateKey());
       }
@@ -179,6 +179,12 @@ public final class MatchState {
     return getIndex(streamId).getCount();
   }
 
+  /** Returns the length of a stream's saved video. */
+  public long getDurationMs(int streamId) {
+    SegmentIndex index = getIndex(streamId);
+    return index.getStartMs(index.getCount());
+  }
+
   /** Returns up to {@code limit} saved segments whose numbers are at least {@code firstNumber}. */
   public List<SegmentId> listSegments(int streamId, int firstNumber, int limit) {
     SegmentIndex index = getIndex(streamId);
@@ -268,7 +274,7 @@ public final class MatchState {
   }
 
   boolean isPublic(int streamId) {
-    return publicStreamIds.contains(streamId);
+    return publicStreamIds.contains(streamId) && !catalogue.isWithdrawnFeed(streamId);
   }
 
   SegmentIndex getIndex(int streamId) {

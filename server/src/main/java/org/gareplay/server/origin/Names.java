@@ -31,11 +31,32 @@ public final class Names {
     return name;
   }
 
+  public static String checkStreamTitle(String title) {
+    return checkTitle(title, Directory.MAX_TITLE_BYTES);
+  }
+
+  /** Cuts a valid clip title to the length of a stream's, between two code points. */
+  static String shortenToStreamTitle(String title) {
+    String shortened = title;
+    while (countBytes(shortened) > Directory.MAX_TITLE_BYTES) {
+      shortened = shortened.substring(0, shortened.offsetByCodePoints(shortened.length(), -1));
+    }
+    return shortened;
+  }
+
+  static int countBytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8).length;
+  }
+
   public static String checkTitle(String title) {
-    int length = title.getBytes(StandardCharsets.UTF_8).length;
-    if (length > ClipEntry.MAX_TITLE_BYTES) {
+    return checkTitle(title, ClipEntry.MAX_TITLE_BYTES);
+  }
+
+  private static String checkTitle(String title, int maxBytes) {
+    int length = countBytes(title);
+    if (length > maxBytes) {
       throw new IllegalArgumentException(
-          "title has " + length + " bytes in UTF-8, limit is " + ClipEntry.MAX_TITLE_BYTES);
+          "title has " + length + " bytes in UTF-8, limit is " + maxBytes);
     }
     if (title.chars().anyMatch(Character::isISOControl)) {
       throw new IllegalArgumentException("title must not contain control characters");

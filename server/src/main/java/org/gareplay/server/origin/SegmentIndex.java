@@ -1,11 +1,15 @@
 package org.gareplay.server.origin;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
-/** Locates the saved segments of one stream or upload in the log, in 24 bytes per segment. */
+/** Locates the saved segments of one stream or upload in the log, in 32 bytes per segment. */
 final class SegmentIndex {
   private int[] numbers = new int[4];
   private int[] logIndexes = new int[4];
@@ -14,6 +18,11 @@ final class SegmentIndex {
   /** 0 until the log holds the deadline. */
   private long[] deadlinesMs = new long[4];
 
+  /** The end of each segment on the stream's timeline, which counts only saved video. */
+  private long[] endsMs = new long[4];
+
+  private final BitSet keyFrames = new BitSet();
+  private final NavigableMap<Integer, StreamFormat> formatsByFirstIndex = new TreeMap<>();
   private int count;
   private @Nullable SavedSegment latest;
 
@@ -26,7 +35,13 @@ final class SegmentIndex {
       logIndexes = Arrays.copyOf(logIndexes, 2 * count);
       tokens = Arrays.copyOf(tokens, 2 * count);
       deadlinesMs = Arrays.copyOf(deadlinesMs, 2 * count);
+      endsMs = Arrays.copyOf(endsMs, 2 * count);
     }
+    if (latest == null || !latest.format().equals(segment.format())) {
+      formatsByFirstIndex.put(count, segment.format());
+    }
+    keyFrames.set(count, segment.keyFrame());
+    endsMs[count] = getStartMs(count) + segment.durationMs();
     numbers[count] = segment.slot().number();
     logIndexes[count] = logIndex;
     tokens[count++] = token;
@@ -59,6 +74,36 @@ final class SegmentIndex {
 
   void setDeadlineMs(int index, long deadlineMs) {
     deadlinesMs[WireReader.checkRange("segment index", index, 0, count - 1)] = deadlineMs;
+  }
+
+  /** Returns the position of a segment on the timeline; {@link #getCount} gives its end. */
+  long getStartMs(int index) {
+    return index == 0 ? 0 : endsMs[Objects.checkIndex(index - 1, count)];
+  }
+
+  /** Returns the index of the segment that is playing at {@code positionMs} of the timeline. */
+  int findPosition(long positionMs) {
+    int index = Arrays.binarySearch(endsMs, 0, count, positionMs);
+    return index >= 0 ? index + 1 : -index - 1;
+  }
+
+  /** Returns the last index up to {@code index} that has a key frame, or -1. */
+  int findPreviousKeyFrame(int index) {
+    return keyFrames.previousSetBit(index);
+  }
+
+  /** Returns the first index from {@code index} on that has a key frame, or -1. */
+  int findNextKeyFrame(int index) {
+    return keyFrames.nextSetBit(index);
+  }
+
+  /** Returns the index from which the format of segment {@code index} applies. */
+  int findFormatStart(int index) {
+    return Objects.requireNonNull(formatsByFirstIndex.floorKey(index));
+  }
+
+  StreamFormat getFormat(int index) {
+    return Objects.requireNonNull(formatsByFirstIndex.get(findFormatStart(index)));
   }
 
   /** Returns the index of segment {@code number}, or a negative value if it does not exist. */

@@ -50,6 +50,27 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Streams"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/streams/{name}/title:
+    parameters: [$ref: "#/components/parameters/Name"]
+    put:
+      operationId: renameStream
+      summary: Set the title that fans see, at most 48 bytes. An empty one restores the name.
+      requestBody: {$ref: "#/components/requestBodies/Title"}
+      responses:
+        "200": {$ref: "#/components/responses/Streams"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/streams/{name}/preview:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: previewInterval
+      summary: Download the video that a cut with these points would have.
+      parameters:
+        - {name: in_ms, in: query, required: true, schema: {type: integer, minimum: 0}}
+        - {name: out_ms, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - {name: rendition, in: query, schema: {type: integer, minimum: 0, maximum: 7, default: 0}}
+      responses:
+        "200": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/streams/{name}/stop:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
@@ -106,7 +127,8 @@ paths:
         - name: state
           in: query
           description: The default is all for the operator, and published for a fan.
-          schema: {type: string, enum: [all, published, pending, withdrawn]}
+          schema: {type: string, enum: [all, published, pending, ended, withdrawn]}
+        - {name: rank, in: query, schema: {type: string, enum: [all, pinned, official, fan]}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 50}}
         - name: before
           in: query
@@ -122,13 +144,15 @@ paths:
                 properties:
                   clips: {type: array, items: {$ref: "#/components/schemas/Clip"}}
                   next_before: {type: integer, nullable: true}
+                  pending_count: {type: integer, description: All waiting items. Only for the operator.}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: cutClip
-      summary: Publish up to 64 s of a live stream as a replay, from a key frame on.
+      summary: Publish up to 64 s of a live stream as a replay.
       description: >-
-        Give either last_seconds, or first and last. Without a name, equal ranges yield the same
-        clip. A fan may send only stream and a last_seconds of 10.
+        Give either last_seconds, or first and last, or in_ms and out_ms. Without a name, equal
+        ranges yield the same clip. A fan may send only stream, a last_seconds of 10, and as last a
+        segment of the latest 60 s; the answer may be a longer clip that covers the range.
       security: [adminToken: [], ticketToken: []]
       requestBody:
         required: true
@@ -145,6 +169,8 @@ paths:
                 last_seconds: {type: integer, minimum: 1, maximum: 64}
                 first: {type: integer, minimum: 0}
                 last: {type: integer, minimum: 0, description: Inclusive.}
+                in_ms: {type: integer, minimum: 0, description: A position in the stream's saved video.}
+                out_ms: {type: integer, minimum: 1, description: At most the stream's duration_ms.}
       responses:
         "200": {$ref: "#/components/responses/Clip"}
         default: {$ref: "#/components/responses/Error"}
@@ -172,11 +198,36 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
       operationId: getPreview
-      summary: Download a whole clip, or the latest segment of a fan's live feed.
+      summary: Download a whole clip, or the latest 6 s of a fan's live feed.
       parameters:
         - {name: rendition, in: query, schema: {type: integer, minimum: 0, maximum: 7, default: 0}}
       responses:
         "200": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/clips/{name}/title:
+    parameters: [$ref: "#/components/parameters/Name"]
+    put:
+      operationId: renameClip
+      summary: Set the title that fans see.
+      requestBody: {$ref: "#/components/requestBodies/Title"}
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/clips/{name}/pin:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: pinClip
+      summary: Keep a replay at the top of the fans' list. At most 8 are pinned.
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/clips/{name}/unpin:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: unpinClip
+      summary: Return a pinned replay to its position.
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/clips/{name}/approve:
     parameters: [$ref: "#/components/parameters/Name"]
@@ -190,7 +241,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
       operationId: withdrawClip
-      summary: Withdraw a clip for good. A pending upload is deleted, and a live feed ends.
+      summary: Withdraw a clip for good. A pending upload is deleted, and a feed takes its replays with it.
       responses:
         "200": {$ref: "#/components/responses/Clip"}
         default: {$ref: "#/components/responses/Error"}
@@ -239,11 +290,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Clip"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/feeds/{name}/resume:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: resumeFeed
+      summary: After a 412, start a new transcoder on this replica. Send a new recording from offset 0.
+      security: [adminToken: [], ticketToken: []]
+      responses:
+        "200": {$ref: "#/components/responses/Clip"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/feeds/{name}:
     parameters: [$ref: "#/components/parameters/Name"]
     delete:
       operationId: endFeed
-      summary: End a feed. It is withdrawn once its last segment has played.
+      summary: End a feed. Its state becomes ended once its last segment has played.
       security: [adminToken: [], ticketToken: []]
       responses:
         "200": {$ref: "#/components/responses/Clip"}
@@ -353,11 +413,22 @@ components:
   parameters:
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     Title: {name: title, in: query, schema: {$ref: "#/components/schemas/Title"}}
+  requestBodies:
+    Title:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [title]
+            properties: {title: {$ref: "#/components/schemas/Title"}}
   responses:
     Error:
       description: >-
         400 invalid request, 401 missing or invalid token, 403 needs the admin token, 404 not found,
-        408 upload too slow, 409 conflict with the current state, 410 the feed has ended, 413 body
+        408 upload too slow, 409 conflict with the current state, 410 the feed has ended, 412 the
+        feed must be resumed, 413 body
         too large, 422 not an acceptable video, 429 rate limit, 501 ffmpeg is not installed, 503 no
         quorum, catching up or overloaded (a change may still take effect), 507 disk full.
       content:
@@ -368,6 +439,10 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Clip"}}}
     Video:
       description: A fragmented MP4 file.
+      headers:
+        X-In-Ms: {description: The preview's in point within the file., schema: {type: integer}}
+        X-Out-Ms: {description: The preview's out point within the file., schema: {type: integer}}
+        X-Segment-Age-Ms: {description: The time since the end of a feed's preview., schema: {type: integer}}
       content: {video/mp4: {schema: {type: string, format: binary}}}
     Streams:
       description: All live streams, most important first.
@@ -402,7 +477,10 @@ components:
       properties:
         name: {type: string}
         stream_id: {type: integer}
+        title: {type: string}
         stopped: {type: boolean}
+        ended: {type: boolean, description: The camera has finished or has been gone for 30 s.}
+        duration_ms: {type: integer, format: int64, description: The length of the saved video.}
         segment_count: {type: integer}
         segment_ms: {type: integer}
         gop_ms: {type: integer}
@@ -423,8 +501,14 @@ components:
         name: {type: string}
         title: {type: string}
         kind: {type: string, enum: [cut, upload, fan_feed]}
-        state: {type: string, enum: [pending, published, withdrawn]}
-        duration_ms: {type: integer}
+        state: {type: string, enum: [pending, published, ended, withdrawn]}
+        rank: {type: string, enum: [pinned, official, fan]}
+        approved: {type: boolean, description: It was published at some time.}
+        hidden: {type: boolean, description: Fans cannot see it while its stream is stopped.}
+        end_reason: {type: string, description: Why a feed has ended.}
+        in_ms: {type: integer, description: The in point within the preview.}
+        out_ms: {type: integer}
+        duration_ms: {type: integer, description: From the in point to the out point.}
         created_at_ms: {type: integer, format: int64}
         segment_count: {type: integer}
         phone_id: {type: integer, description: The submitting ticket. Shown only to the operator.}

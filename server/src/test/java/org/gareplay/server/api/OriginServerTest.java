@@ -189,6 +189,8 @@ class OriginServerTest {
         .doesNotContain(title);
     assertThat(origins.requestAsOperator(0, "GET clips?state=pending").findValuesAsText("phone_id"))
         .contains("30");
+    assertThat(origins.requestAsOperator(0, "GET clips?limit=1").path("pending_count").asInt())
+        .isEqualTo(origins.requestAsOperator(0, "GET clips?state=pending").path("clips").size());
     assertThat(origins.sendRequest(0, origins.adminToken, "GET " + path + "/preview").body())
         .asString(StandardCharsets.ISO_8859_1)
         .containsOnlyOnce("moov")
@@ -201,6 +203,12 @@ class OriginServerTest {
 
     origins.requestAsOperator(2, "POST " + path + "/withdraw");
     assertThat(origins.sendRequest(2, otherFan, "GET " + path).statusCode()).isEqualTo(404);
+    assertThat(
+            origins
+                .requestJson(2, origins.issueTicket(30), "GET " + path, "")
+                .path("approved")
+                .asBoolean())
+        .isTrue();
   }
 
   @Test
@@ -246,14 +254,55 @@ class OriginServerTest {
                 == 200);
 
     origins.requestAsOperator(0, "POST clips/" + name + "/withdraw");
-    assertThat(
-            origins
-                .servers[0]
-                .getReplica()
-                .<Boolean>queryMatch(match -> match.getStream(name).stopped()))
-        .isTrue();
+    waitUntil(
+        () -> !origins.requestAsOperator(0, "GET streams").findValuesAsText("name").contains(name));
     waitUntil(
         () -> origins.sendRequest(0, fan, "POST feeds/" + name + "/data").statusCode() == 410);
+  }
+
+  @Test
+  void shouldPreviewCutRenameAndPinAnInterval() throws Exception {
+    HttpResponse<byte[]> preview =
+        origins.sendRequest(
+            0, origins.adminToken, "GET streams/live/preview?in_ms=2300&out_ms=4150");
+    assertThat(preview.headers().firstValue("X-In-Ms")).hasValue("300");
+    assertThat(preview.headers().firstValue("X-Out-Ms")).hasValue("2150");
+
+    JsonNode clip =
+        origins.requestJson(
+            0,
+            origins.adminToken,
+            "POST clips",
+            "{'stream':'live','name':'save','in_ms':2300,'out_ms':4150}");
+    assertThat(clip.path("duration_ms").asInt()).isEqualTo(1850);
+    assertThat(origins.sendRequest(0, origins.adminToken, "GET clips/save/preview").body())
+        .isEqualTo(preview.body());
+
+    origins.requestJson(1, origins.adminToken, "PUT clips/save/title", "{'title':'Parade ⚽'}");
+    origins.requestAsOperator(2, "POST clips/save/pin");
+    assertThat(origins.requestAsOperator(2, "GET clips?rank=pinned").findValuesAsText("title"))
+        .containsExactly("Parade ⚽");
+  }
+
+  @Test
+  void shouldSayThatTheReplaysOfAStoppedStreamAreHidden() throws Exception {
+    origins.publishRecording(
+        "paused", new Recording(RECORDING.format(), RECORDING.segments().subList(0, 1)));
+    origins.requestAsOperator(0, "POST streams/paused/stop");
+    JsonNode clip =
+        origins.requestJson(
+            0,
+            origins.adminToken,
+            "POST clips",
+            "{'stream':'paused','name':'late','last_seconds':2}");
+    String fan = origins.issueTicket(60);
+    assertThat(clip.path("hidden").asBoolean()).isTrue();
+    assertThat(origins.requestJson(0, fan, "GET clips", "").findValuesAsText("name"))
+        .doesNotContain("late");
+
+    origins.requestAsOperator(0, "POST streams/paused/resume");
+    assertThat(origins.requestJson(0, fan, "GET clips", "").findValuesAsText("name"))
+        .contains("late");
   }
 
   @Test
@@ -305,6 +354,15 @@ class OriginServerTest {
       admin | POST clips | {"stream":"live","last_seconds":65}             | 400 | last_seconds
       admin | POST clips | {"stream":"live","first":4,"last":6}            | 404 | its latest is 5
       admin | POST clips | {"stream":"live","first":4,"last":3}            | 400 | first is 4
+      fan   | POST clips | {"stream":"live","in_ms":0,"out_ms":9}          | 403 | admin token
+      fan   | POST clips | {"stream":"live","last_seconds":10,"last":-1}   | 400 | last must be
+      admin | POST clips | {"stream":"live","in_ms":0,"out_ms":12001}      | 400 | out_ms <= 12000
+      admin | POST clips | {"stream":"live","in_ms":0,"last":1}            | 400 | expected either
+      admin | GET streams/live/preview?in_ms=0 | ``                        | 400 | out_ms must be
+      admin | PUT clips/none/title   | {"title":" "}                       | 400 | must not be empty
+      admin | PUT streams/live/title | {}                                  | 400 | "title" is required
+      fan   | PUT streams/live/title | {"title":"a"}                       | 403 | admin token
+      fan   | POST clips/a/pin       | ``                                  | 403 | admin token
       admin | POST clips | {"stream":"none","last_seconds":2}              | 404 | does not exist
       admin | POST clips | {"stream":"live","name":"../a","last_seconds":2}| 400 | clip name
       admin | POST clips | {"stream":"live","frist":1}                     | 400 | "frist" is unknown

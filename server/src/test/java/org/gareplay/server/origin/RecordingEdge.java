@@ -44,6 +44,14 @@ final class RecordingEdge implements EdgeNode {
       new KeyChain(
           SignedRecord.derivePublicKey(VirtualCluster.SIGNING_KEY), 0, SignedRecord::isSignedBy);
 
+  /** Returns the current entry of a clip. */
+  ClipEntry findClip(String name) {
+    return clipEntries.values().stream()
+        .filter(entry -> entry.name().equals(name))
+        .reduce((older, newer) -> newer)
+        .orElseThrow();
+  }
+
   @Override
   public void onAccessUpdate(long nowUs, AccessUpdate update) {
     if (update.matchId() != keyChain.getMatchId()) {

@@ -1,0 +1,107 @@
+package org.gareplay.server.origin;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SignedRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the changes that follow from earlier ones or from time. Each is derived from the committed
+ * state, so the next leader finishes what this one began. They precede all waiting commands.
+ */
+final class MaintenancePlanner {
+  /**
+   * A camera without a publisher has ended after this long, which covers the publisher's restart.
+   */
+  private static final long PUBLISHER_ABSENCE_MS = 30_000;
+
+  private static final long STREAM_CHECK_INTERVAL_MS = 100;
+
+  private final MatchState state;
+  private final MatchTimeService time;
+  private final StreamPlanner streams;
+  private final ChangePlanner changes;
+  private final Predicate<String> hasPublisher;
+  private final Map<Integer, Long> publisherSeenAtMsByStreamId = new HashMap<>();
+  private boolean catalogueChecked;
+  private long nextStreamCheckMs;
+
+  MaintenancePlanner(
+      MatchState state,
+      MatchTimeService time,
+      StreamPlanner streams,
+      ChangePlanner changes,
+      Predicate<String> hasPublisher) {
+    this.state = state;
+    this.time = time;
+    this.streams = streams;
+    this.changes = changes;
+    this.hasPublisher = hasPublisher;
+  }
+
+  void onLeadershipChanged() {
+    publisherSeenAtMsByStreamId.clear();
+    onStateChanged();
+  }
+
+  void onStateChanged() {
+    catalogueChecked = false;
+    nextStreamCheckMs = 0;
+  }
+
+  /** Returns the next change to propose, or null if none is due. */
+  @Nullable Change pollChange(LongSupplier requestIds) {
+    if (!catalogueChecked) {
+      Clip orphan = state.getCatalogue().findReplayOfWithdrawnFeed();
+      if (orphan != null) {
+        return changes.storeClip(requestIds.getAsLong(), orphan.withState(Clip.State.WITHDRAWN));
+      }
+      Clip expiring = state.getCatalogue().findExpiringReplay();
+      if (expiring != null) {
+        return new Change(requestIds.getAsLong(), changes.signClipEntry(expiring), null);
+      }
+      catalogueChecked = true;
+    }
+    if (time.getNowMs() >= nextStreamCheckMs) {
+      nextStreamCheckMs = time.getNowMs() + STREAM_CHECK_INTERVAL_MS;
+      for (Directory.Entry stream : state.getDirectory().streams()) {
+        SignedRecord directory = updateStream(stream);
+        if (directory != null) {
+          return new Change(requestIds.getAsLong(), directory, null);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A stream that the operator stopped stays in the directory, because that hides its replays. */
+  private @Nullable SignedRecord updateStream(Directory.Entry stream) {
+    Clip feed = streams.findFeed(stream.name());
+    if (state.getCatalogue().isWithdrawnFeed(stream.streamId())
+        || (feed != null && feed.state() == Clip.State.ENDED && !stream.stopped())) {
+      return streams.removeStream(stream);
+    }
+    long nowMs = time.getNowMs();
+    if (hasPublisher.test(stream.name())) {
+      publisherSeenAtMsByStreamId.put(stream.streamId(), nowMs);
+    }
+    long absenceMs =
+        nowMs - publisherSeenAtMsByStreamId.computeIfAbsent(stream.streamId(), id -> nowMs);
+    boolean ended = hasEnded(stream, absenceMs >= PUBLISHER_ABSENCE_MS);
+    return ended == stream.ended() ? null : streams.replaceStream(stream.withEnded(ended));
+  }
+
+  /** Viewers stay until the last segment has played, and only new video undoes an end. */
+  private boolean hasEnded(Directory.Entry stream, boolean abandoned) {
+    SavedSegment latest = state.getIndex(stream.streamId()).getLatest();
+    if (latest == null) {
+      return abandoned || stream.ended();
+    }
+    long deadlineMs = state.getDeadlineMs(latest.getId());
+    boolean played = deadlineMs != 0 && time.getNowMs() >= deadlineMs + latest.durationMs();
+    return played && (latest.last() || abandoned || stream.ended());
+  }
+}

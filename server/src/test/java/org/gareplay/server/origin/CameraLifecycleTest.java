@@ -1,0 +1,154 @@
+package org.gareplay.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
+
+import java.util.Collections;
+import java.util.List;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Directory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The titles and ends of cameras. The cluster's stream {@code live} stands in for a fan's. */
+class CameraLifecycleTest {
+  private static final List<String> REPLAY_NAMES = List.of("first", "second", "third");
+
+  private final VirtualCluster cluster = new VirtualCluster(3, 1);
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void shouldWithdrawAFanCamerasReplaysForGoodAlsoIfTheLeaderCrashes() {
+    startFanCamera();
+    int leaderId = cluster.getLeaderId();
+    executeCommand(new Command.ModerateClip("live", false));
+    cluster.crashNode(leaderId);
+    cluster.advanceMs(2000);
+    executeCommand(new Command.ConfigureStream("other", StreamFormat.BASIC));
+
+    assertThat(cluster.edge.directory.streams())
+        .extracting(Directory.Entry::name)
+        .containsExactly("other");
+    assertThat(REPLAY_NAMES).allMatch(name -> cluster.edge.findClip(name).withdrawn());
+    assertThat(isReplayServed()).isFalse();
+  }
+
+  @Test
+  void shouldRemoveAnEndedFanCameraAndKeepItsReplaysUntilItIsWithdrawn() {
+    startFanCamera();
+    assertThat(getLiveStream().title()).isEqualTo("x" + "⚽".repeat(15));
+    executeCommand(new Command.MoveFeed("live", 1));
+    executeCommand(new Command.EndFeed("live", new Clip.Feed(0, "from the former host")));
+    cluster.advanceMs(1000);
+    assertThat(getLiveStream()).isNotNull();
+
+    executeCommand(new Command.EndFeed("live", new Clip.Feed(1, "stopped")));
+    cluster.advanceMs(1000);
+    assertThat(getLiveStream()).isNull();
+    assertThat(REPLAY_NAMES).noneMatch(name -> cluster.edge.findClip(name).withdrawn());
+    assertThat(isReplayServed()).isTrue();
+
+    executeCommand(new Command.ModerateClip("live", false));
+    cluster.advanceMs(1000);
+    assertThat(REPLAY_NAMES).allMatch(name -> cluster.edge.findClip(name).withdrawn());
+  }
+
+  @Test
+  void shouldKeepAStoppedFanCamerasReplaysHiddenWhenItEnds() {
+    startFanCamera();
+    executeCommand(new Command.SetStreamStopped("live", true));
+    executeCommand(new Command.EndFeed("live", new Clip.Feed(-1, "stopped")));
+    cluster.advanceMs(1000);
+    assertThat(getLiveStream().stopped()).isTrue();
+  }
+
+  @Test
+  void shouldEndAStreamAfterItsLastSegmentHasPlayed() {
+    cluster.advanceMs(4100);
+    cluster.capturing = false;
+    cluster.advanceMs(2000);
+    cluster.publisher.addChunk(
+        cluster.nowUs,
+        new CaptureChunk(Layers.createChunk(new byte[100], 10, 2000, true)),
+        true,
+        cluster.nowUs);
+    cluster.advanceMs(3900);
+    assertThat(getLiveStream().ended()).isFalse();
+    cluster.advanceMs(400);
+    assertThat(getLiveStream().ended()).isTrue();
+  }
+
+  @Test
+  void shouldEndAStreamWithoutAPublisherUntilVideoReturns() {
+    cluster.advanceMs(4100);
+    executeCommand(new Command.SetStreamTitle("live", "Main camera"));
+    cluster.crashNode(PUBLISHER);
+    cluster.advanceMs(29_000);
+    assertThat(getLiveStream().ended()).isFalse();
+    cluster.advanceMs(3000);
+    cluster.crashNode(cluster.getLeaderId());
+    cluster.advanceMs(3000);
+    assertThat(getLiveStream().ended()).isTrue();
+
+    cluster.format = VirtualCluster.SHORT_FORMAT;
+    cluster.startNode(PUBLISHER);
+    cluster.advanceMs(1000);
+    assertThat(getLiveStream().ended()).isFalse();
+    assertThat(getLiveStream().title()).isEqualTo("Main camera");
+  }
+
+  @Test
+  void shouldRefuseTitlesThatTheLargestDirectoryCannotHold() {
+    cluster.crashNode(PUBLISHER);
+    cluster.advanceMs(1000);
+    StreamFormat format =
+        new StreamFormat(100, 100, Collections.nCopies(StreamFormat.MAX_RENDITION_COUNT, 1));
+    for (int index = 0; index < Directory.MAX_STREAM_COUNT; index++) {
+      executeCommand(new Command.ConfigureStream("%048d".formatted(index), format));
+    }
+    assertThat(
+            cluster
+                .executeCommand(0, new Command.SetStreamTitle("%048d".formatted(0), "x"))
+                .message())
+        .contains("769 bytes");
+  }
+
+  private void startFanCamera() {
+    cluster.crashNode(PUBLISHER);
+    cluster.advanceMs(1000);
+    executeCommand(
+        new Command.AddClip(
+            new Clip(
+                "live",
+                "x" + "⚽".repeat(60),
+                Clip.Kind.FAN_FEED,
+                Clip.State.PUBLISHED,
+                7,
+                0,
+                Clip.Content.NONE)));
+    cluster.startNode(PUBLISHER);
+    cluster.advanceMs(4500);
+    REPLAY_NAMES.forEach(name -> executeCommand(new Command.CutClip(name, "", "live", 0, 0)));
+  }
+
+  private boolean isReplayServed() {
+    cluster.feed.fetchSegment(cluster.acknowledged.get(0).segment());
+    cluster.advanceMs(10);
+    return !cluster.edge.fetchedHashes.isEmpty();
+  }
+
+  private Directory.Entry getLiveStream() {
+    return cluster.edge.directory.findStream("live");
+  }
+
+  private void executeCommand(Command command) {
+    cluster.executeCommand(cluster.getLeaderId(), command).requireOk();
+    cluster.advanceMs(2);
+  }
+}
