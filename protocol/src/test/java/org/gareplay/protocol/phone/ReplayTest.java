@@ -191,10 +191,13 @@ class ReplayTest {
   @Test
   void shouldDeleteWithdrawnUploadAndIgnoreReplayedPublication() {
     List<TestSegment> segments = origin.uploadSegments(1);
+    Long[] generationIds = {
+      segments.get(0).getGeneration(0).id(), segments.get(0).getGeneration(1).id()
+    };
     SignedRecord publication = origin.publishClip("goal", segments);
     member.requestClip("goal");
     network.runFor(SEGMENT_US);
-    assertThat(member.store.listContents()).isNotEmpty();
+    assertThat(member.store.listContents()).containsKeys(generationIds);
 
     origin.publishWithdrawal("goal", segments);
     network.runFor(SECOND_US);
@@ -205,7 +208,8 @@ class ReplayTest {
     assertThat(member.catalogueChanges).map(ClipEntry::withdrawn).containsExactly(false, true);
     assertThat(member.fetchedClipIndexes).isEmpty();
     assertThat(network.phones)
-        .allSatisfy(phone -> assertThat(phone.store.listContents()).isEmpty());
+        .allSatisfy(
+            phone -> assertThat(phone.store.listContents()).doesNotContainKeys(generationIds));
   }
 
   @Test

@@ -109,8 +109,12 @@ class TimeRelayTest {
   void shouldNotPlayLateAfterDelayedProof(int delayMs) {
     Ticket ticket = network.createConfig(0, 1).ticket();
     TestPhone phone = startUncoveredPhone();
-    long nonce = phone.listBroadcasts(FrameBody.TimeRequest.class).get(0).nonce();
+    // The phone repeats its request once for the frames that followed, with a new nonce.
+    network.runUntil(
+        () -> phone.listBroadcasts(FrameBody.TimeRequest.class).size() == 2, SECOND_US);
+    long nonce = phone.listBroadcasts(FrameBody.TimeRequest.class).get(1).nonce();
     long timeUs = network.getNowUs();
+    network.origin.restartCamera();
     TestSegment segment = network.origin.captureSegment();
     network.runFor(1000L * delayMs);
     phone.receiveFromMember(

@@ -161,6 +161,20 @@ class TimelinePlayoutTest {
   }
 
   @Test
+  void shouldLearnOfResumedStreamWithoutAsking() {
+    startStream(2000);
+    origin.publishDirectory(true);
+    network.runFor(2 * SEGMENT_US);
+    phone.receiveFilter = frame -> false;
+    phone.uplinkDelayUs = 3 * SEGMENT_US;
+    network.runFor(SECOND_US);
+    origin.restartCamera();
+    origin.publishDirectory(false);
+
+    assertSkippedByDeadline(network.streamSegments(2).subList(1, 2));
+  }
+
+  @Test
   void shouldIgnoreTimelineOfAnotherMatch() {
     startStream(2000);
     long timeMs = network.getNowUs() / 1000 + 600_000;

@@ -98,6 +98,11 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   /** Starts a new state machine that keeps only {@link #store}. */
   public void restartNode() {
     epochUs = network.getNowUs() - 1_234_567L * (id + 1);
+    restartProcess();
+  }
+
+  /** Like {@link #restartNode}, but the local clock continues. */
+  public void restartProcess() {
     lastSegments.clear();
     node = new Phone(config, this, this, store, new RlncContentEngine());
     node.start(getLocalUs());

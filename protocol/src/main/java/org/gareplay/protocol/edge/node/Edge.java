@@ -302,6 +302,7 @@ public final class Edge implements EdgeNode {
     }
     if (record.getBody() instanceof Directory) {
       sector.getClusters().forEach(cluster -> cluster.scheduler.invalidateDemand());
+      records.announceDirectory(nowUs, record, sector.listSessions());
     }
     if (nowUs - 1000 * record.getSignedAtMs() < MAX_RECORD_AGE_US
         && records.forwardRecord(nowUs, record)) {

@@ -159,6 +159,19 @@ public final class RecordService {
             .equals(getRelayed(block, manifest.segment().streamId(), manifest.segment().number()));
   }
 
+  /**
+   * Tells the phones that watch no listed stream of a new directory, and subscribes them to the
+   * timelines. Polling would not reach them by a new stream's first deadline over a stalled link.
+   */
+  public void announceDirectory(long nowUs, SignedRecord directory, List<Session> sessions) {
+    for (Session session : sessions) {
+      if (session.status.streamId() == 0) {
+        downlink.sendRecord(session, directory, 0);
+        subscriptions.put(session.phoneId, new Subscription(session, nowUs + SUBSCRIPTION_US));
+      }
+    }
+  }
+
   /** Passes a new record to the subscribed sessions, and returns whether heads get it too. */
   public boolean forwardRecord(long nowUs, SignedRecord record) {
     if (record.getBody() instanceof Timeline timeline) {

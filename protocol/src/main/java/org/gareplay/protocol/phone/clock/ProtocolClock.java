@@ -25,6 +25,7 @@ public final class ProtocolClock {
 
   private int agreeingCount;
   private boolean timelinesAgree;
+  private boolean current;
 
   /** A venue with a short playout delay must have a fast tower, so its records are fresher. */
   public void setPlayoutDelayMs(int playoutDelayMs) {
@@ -37,6 +38,7 @@ public final class ProtocolClock {
     upperOffsetUs = Double.POSITIVE_INFINITY;
     agreeingCount = 0;
     timelinesAgree = false;
+    current = false;
     turns = new TurnClock();
   }
 
@@ -49,6 +51,13 @@ public final class ProtocolClock {
     }
     lowerOffsetUs = Math.max(lowerOffsetUs, lowerUs);
     upperOffsetUs = Math.min(upperOffsetUs, upperUs);
+    current = true;
+  }
+
+  /** Adds a lower bound on match time that an earlier process derived from a current clock. */
+  public void restoreTime(long nowUs, long matchTimeUs) {
+    addSignedTime(nowUs, matchTimeUs / 1000, false);
+    current = true;
   }
 
   public void addSignedTime(long nowUs, long signedAtMs, boolean timeline) {
@@ -64,6 +73,7 @@ public final class ProtocolClock {
     if (timeline && offsetUs > lowerOffsetUs - MAX_RECORD_AGE_US) {
       agreementStartUs = agreeingCount++ == 0 ? nowUs : agreementStartUs;
       timelinesAgree |= agreeingCount > 2 && nowUs - agreementStartUs >= 2 * MAX_RECORD_AGE_US;
+      current |= timelinesAgree;
     }
     lowerOffsetUs = Math.min(upperOffsetUs, Math.max(lowerOffsetUs, offsetUs));
   }
@@ -81,6 +91,7 @@ public final class ProtocolClock {
       long offsetUs = getTowerOffsetUs() + (clockUs - (int) getTowerTimeUs(receivedAtUs));
       // An honest clock is at most match time less one downlink delay, which is below the middle.
       turns.addOffset(receivedAtUs, senderId, Math.min((double) offsetUs, getMiddleOffsetUs()));
+      current |= offsetUs <= getMiddleOffsetUs();
     }
   }
 
@@ -96,6 +107,14 @@ public final class ProtocolClock {
    */
   public boolean isConfirmed() {
     return hasRoundTrip() || timelinesAgree;
+  }
+
+  /**
+   * Returns whether a skip on this clock is on time. Signed records alone can be of any age, unless
+   * a head's clock agrees with them.
+   */
+  public boolean isCurrent() {
+    return current;
   }
 
   private boolean isSet() {

@@ -152,7 +152,7 @@ public final class Phone implements PhoneNode {
             receiver);
     headRepair = new HeadRepair(timer, locality, sender, edge, cache, records, direct, headRelay);
     LiveRequests liveRequests = new LiveRequests(timer, direct, cache, requests, edge, heads);
-    live = new LivePlayout(listener, timer, clock, cache, records, liveRequests);
+    live = new LivePlayout(listener, timer, clock, cache, records, liveRequests, store);
     fetcher =
         new SegmentFetcher(
             timer,

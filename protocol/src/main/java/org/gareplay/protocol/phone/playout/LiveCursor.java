@@ -42,10 +42,7 @@ final class LiveCursor {
 
   private int nextNumber;
 
-  /** Whether there has been an outcome, and one on a confirmed clock. */
   private boolean started;
-
-  private boolean confirmed;
 
   /** The rendition in which the previous segment played whole. */
   private int referenceRendition = NO_RENDITION;
@@ -99,27 +96,28 @@ final class LiveCursor {
         && segment.rendition() == selectRendition(segment.number());
   }
 
-  /** Reports every outcome that is decided, and sets a timer for the next one. */
-  void advance(Consumer<PlayedSegment> listener) {
-    if (!started) {
-      nextNumber = findFirstNumber();
-    } else if (!confirmed) {
-      // The outcomes so far may have followed old records.
-      nextNumber = Math.max(nextNumber, schedule.getNumberAt(getWatchedSinceMs()));
-    }
+  /**
+   * Reports every outcome that is decided, and sets a timer for the next one.
+   *
+   * @param informedAtUs when the phone learned the time; what had expired by then gets no outcome
+   */
+  void advance(long informedAtUs, Consumer<PlayedSegment> listener) {
+    nextNumber = started ? nextNumber : findFirstNumber();
+    long expiredBeforeMs = (clock.getEarliestTimeUs(informedAtUs) - MAX_LATENESS_US) / 1000;
     for (PlayedSegment played = decideOutcome(); played != null; played = decideOutcome()) {
       referenceRendition = played.outcome().isWhole() ? played.rendition() : NO_RENDITION;
       nextNumber = played.number() + 1;
       started = true;
-      confirmed |= clock.isConfirmed();
-      listener.accept(played);
+      if (getDeadlineMs(played.number()) >= expiredBeforeMs) {
+        listener.accept(played);
+      }
     }
     schedule.discardBefore(nextNumber);
   }
 
   /** Returns the first key-frame segment that the phone has watched or mostly holds, or may. */
   private int findFirstNumber() {
-    long watchedSinceMs = getWatchedSinceMs();
+    long watchedSinceMs = clock.getEarliestTimeUs(watchedSinceUs) / 1000;
     int first = Math.max(minNumber, schedule.getNumberAt(watchedSinceMs));
     int from = Math.min(nextNumber, first - schedule.countNumbersIn(getPlayoutDelayMs()));
     for (SegmentState segment : cache.listSegmentsFrom(getId(Math.max(minNumber, from)))) {
@@ -132,7 +130,8 @@ final class LiveCursor {
       }
       if (manifest.keyFrame()
           && (manifest.capturedAtMs() - manifest.durationMs() / 2 > watchedSinceMs
-              || (segment.isMostlyHeld() && getDeadlineUs(manifest) > timer.getNowUs()))) {
+              || (segment.isMostlyHeld()
+                  && getDeadlineUs(segment.id.number()) > timer.getNowUs()))) {
         return segment.id.number();
       }
       first = Math.max(first, segment.id.number() + 1);
@@ -142,16 +141,16 @@ final class LiveCursor {
 
   private @Nullable PlayedSegment decideOutcome() {
     Manifest manifest = cache.findManifestFor(getId(nextNumber));
-    if (manifest == null) {
-      return schedule.hasGrid() && timer.pollDeadline(getEarliestDeadlineUs(nextNumber))
-          ? PlayedSegment.createSkipped(stream.name(), nextNumber, timer.getNowUs())
-          : null;
+    if (!clock.isCurrent() || (manifest == null && !schedule.hasGrid())) {
+      return null;
     }
-    nextNumber = manifest.segment().number();
-    long deadlineUs = getDeadlineUs(manifest);
+    nextNumber = manifest == null ? nextNumber : manifest.segment().number();
+    long deadlineUs = getDeadlineUs(nextNumber);
     boolean due = timer.pollDeadline(deadlineUs);
     PlayedSegment played = null;
-    if (clock.isConfirmed() && timer.getNowUs() < deadlineUs + MAX_LATENESS_US) {
+    if (manifest != null
+        && clock.isConfirmed()
+        && timer.getNowUs() < deadlineUs + MAX_LATENESS_US) {
       boolean decodable = manifest.keyFrame() || referenceRendition != NO_RENDITION;
       // Until the deadline, only the selected rendition ends the wait.
       int rendition = due && manifest.keyFrame() ? NO_RENDITION : selectRendition(nextNumber);
@@ -209,37 +208,35 @@ final class LiveCursor {
         count--) {
       Manifest manifest = cache.findManifestFor(getId(number));
       if (manifest == null) {
-        requests.needManifest(
-            RecordKey.forRelayedManifest(getId(number)), getEarliestDeadlineUs(number));
+        requests.needManifest(RecordKey.forRelayedManifest(getId(number)), getDeadlineUs(number));
       } else {
         number = manifest.segment().number();
         SegmentId id = manifest.segment().withRendition(selectRendition(number));
-        requests.needSegment(id, getDeadlineUs(manifest));
+        requests.needSegment(id, getDeadlineUs(number));
       }
       number++;
     }
     int unpublished = Math.max(nextNumber, schedule.getLatestNumber() + 1);
     long delayUs = 1000L * getPlayoutDelayMs();
-    long deadlineUs = Math.max(getEarliestDeadlineUs(unpublished), watchedSinceUs + delayUs);
+    long deadlineUs = Math.max(getDeadlineUs(unpublished), watchedSinceUs + delayUs);
     requests.needTimeline(
         stream.streamId(), schedule.getKnownAtMs(), deadlineUs - delayUs, deadlineUs);
-  }
-
-  private long getWatchedSinceMs() {
-    return clock.getEarliestTimeUs(watchedSinceUs) / 1000;
   }
 
   private SegmentId getId(int number) {
     return new SegmentId(stream.streamId(), number);
   }
 
-  private long getDeadlineUs(Manifest manifest) {
-    return clock.getEarliestLocalUs(manifest.deadlineMs()) - DEADLINE_MARGIN_US;
+  private long getDeadlineUs(int number) {
+    return clock.getEarliestLocalUs(getDeadlineMs(number)) - DEADLINE_MARGIN_US;
   }
 
-  private long getEarliestDeadlineUs(int number) {
-    return clock.getEarliestLocalUs(schedule.getEarliestPublicationMs(number) + getPlayoutDelayMs())
-        - DEADLINE_MARGIN_US;
+  /** Returns the signed deadline in match time, or else the earliest that the number can have. */
+  private long getDeadlineMs(int number) {
+    Manifest manifest = cache.findManifestFor(getId(number));
+    return manifest != null
+        ? manifest.deadlineMs()
+        : schedule.getEarliestPublicationMs(number) + getPlayoutDelayMs();
   }
 
   private int getPlayoutDelayMs() {

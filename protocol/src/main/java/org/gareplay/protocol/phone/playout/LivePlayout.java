@@ -2,6 +2,7 @@ package org.gareplay.protocol.phone.playout;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PlayedSegment;
 import org.gareplay.protocol.phone.acquire.LiveRequests;
@@ -15,6 +16,7 @@ import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.PlaybackReport;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ public final class LivePlayout {
   private final SegmentCache cache;
   private final RecordStore records;
   private final LiveRequests requests;
+  private final Checkpoint checkpoint;
   private final PlaybackCounter playback = new PlaybackCounter();
 
   /** For each stream that has had an outcome, the number after the latest one. */
@@ -33,6 +36,7 @@ public final class LivePlayout {
 
   private @Nullable String streamName;
   private long watchedSinceUs;
+  private long informedAtUs = Times.FOREVER_US;
   private boolean stopped;
   private int missedCount;
   private @Nullable LiveCursor cursor;
@@ -43,13 +47,15 @@ public final class LivePlayout {
       ProtocolClock clock,
       SegmentCache cache,
       RecordStore records,
-      LiveRequests requests) {
+      LiveRequests requests,
+      ContentStore store) {
     this.listener = listener;
     this.timer = timer;
     this.clock = clock;
     this.cache = cache;
     this.records = records;
     this.requests = requests;
+    checkpoint = new Checkpoint(store, clock, records);
   }
 
   /** Returns the watched stream, or 0. */
@@ -81,6 +87,9 @@ public final class LivePlayout {
   public void subscribeStream(@Nullable String name) {
     streamName = name;
     watchedSinceUs = timer.getNowUs();
+    if (!clock.isCurrent()) {
+      checkpoint.restoreState(watchedSinceUs);
+    }
     resolveStream();
   }
 
@@ -113,8 +122,13 @@ public final class LivePlayout {
   }
 
   public void onTimer() {
+    long nowUs = timer.getNowUs();
+    if (clock.isConfirmed() && records.getTimeline().timeMs() > 0) {
+      informedAtUs = Math.min(informedAtUs, nowUs);
+    }
+    checkpoint.saveIfDue(nowUs);
     if (cursor != null) {
-      cursor.advance(this::reportOutcome);
+      cursor.advance(Math.min(informedAtUs, nowUs), this::reportOutcome);
       cursor.declareNeeds(requests);
     } else if (streamName != null) {
       requests.needDirectory(records.getDirectory().version());

@@ -1,0 +1,81 @@
+package org.gareplay.protocol.phone.playout;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.gareplay.protocol.phone.ContentStore;
+import org.gareplay.protocol.phone.acquire.RecordStore;
+import org.gareplay.protocol.phone.clock.ProtocolClock;
+import org.gareplay.protocol.record.RecordKey;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+
+/**
+ * Keeps match time and the signed schedule across a restart, so that a phone which then hears
+ * nothing still skips on time. The local clock counts from the device's boot, so after a reboot it
+ * understates the elapsed time, and the restored match time is still a lower bound.
+ */
+final class Checkpoint {
+  private static final long CONTENT_ID = Long.MIN_VALUE;
+
+  /** The absence that the durability promise covers. An older match may have ended. */
+  private static final long MAX_ABSENCE_US = 60_000_000;
+
+  private final ContentStore store;
+  private final ProtocolClock clock;
+  private final RecordStore records;
+  private long dueUs = Times.NEVER_US;
+
+  Checkpoint(ContentStore store, ProtocolClock clock, RecordStore records) {
+    this.store = store;
+    this.clock = clock;
+    this.records = records;
+  }
+
+  /** Saves once per playout delay. */
+  void saveIfDue(long nowUs) {
+    if (nowUs < dueUs || !clock.isCurrent()) {
+      return;
+    }
+    dueUs = nowUs + 1000L * records.getDirectory().playoutDelayMs();
+    List<RecordKey> keys = new ArrayList<>();
+    while (keys.size() < records.getVersions(0).rotationCount()) {
+      keys.add(new RecordKey(RecordKey.Kind.ROTATION, keys.size()));
+    }
+    keys.add(new RecordKey(RecordKey.Kind.DIRECTORY, 0));
+    keys.add(RecordKey.forTimelineAfter(0));
+    WireWriter writer = new WireWriter().writeInt64(nowUs).writeInt64(dueUs);
+    writer.writeInt64(clock.getEarliestTimeUs(0));
+    writer.writeList(records.findRecords(keys), (out, record) -> out.writeBlob(record.getBytes()));
+    byte[] body = writer.toByteArray();
+    store.putContent(
+        CONTENT_ID,
+        new WireWriter().writeBlob(body).writeInt32(Arrays.hashCode(body)).toByteArray());
+  }
+
+  /** Applies an intact and recent checkpoint, whose records are verified like a neighbour's. */
+  void restoreState(long nowUs) {
+    byte[] entry = store.getContent(CONTENT_ID);
+    try {
+      WireReader envelope = new WireReader(entry == null ? new byte[0] : entry);
+      byte[] body = envelope.readBlob();
+      WireReader reader = new WireReader(body);
+      if (envelope.readInt32() == Arrays.hashCode(body)
+          && nowUs >= reader.readInt64()
+          && nowUs <= reader.readInt64() + MAX_ABSENCE_US) {
+        long offsetUs = reader.readInt64();
+        reader
+            .readList(body.length, in -> SignedRecord.parseRecord(in.readBlob()))
+            .forEach(record -> records.acceptRecord(record, false));
+        if (records.getTimeline().timeMs() > 0) {
+          clock.restoreTime(nowUs, nowUs + offsetUs);
+        }
+      }
+    } catch (MalformedMessageException e) {
+      store.removeContent(CONTENT_ID);
+    }
+  }
+}

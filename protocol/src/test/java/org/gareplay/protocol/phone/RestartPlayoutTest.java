@@ -1,0 +1,174 @@
+package org.gareplay.protocol.phone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestPhone;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A phone restarts while no edge answers and the origin keeps publishing. */
+class RestartPlayoutTest {
+  private static final long TOLERANCE_US = 100_000;
+
+  private final TestNetwork network = new TestNetwork();
+  private final TestOrigin origin = network.origin;
+  private final TestPhone phone = network.addMember();
+  private final Map<Integer, Long> deadlinesUs = new HashMap<>();
+
+  /** What a neighbour still holds from before the outage. */
+  private final List<SignedRecord> oldRecords = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"200, 1, true", "200, 20, false", "2000, 4, true", "2000, 58, false"})
+  void shouldSkipEveryWatchedSegmentOnTimeAfterRestartOnItsCache(
+      int segmentMs, int absenceS, boolean hearsOldRecords) {
+    startStream(segmentMs);
+    for (int round = 0; round < 2; round++) {
+      stopEdgesAndPhone(absenceS);
+      phone.restartProcess();
+      int firstWatched = watchThroughOutage(hearsOldRecords);
+
+      assertThat(phone.playouts)
+          .map(TestPhone.Playout::segment)
+          .containsAll(
+              deadlinesUs.keySet().stream().filter(number -> number >= firstWatched).toList());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"empty cache", "damaged cache", "truncated cache", "reboot", "long absence"})
+  void shouldSkipNothingLateAfterRestartWithoutUsableCheckpoint(String cause) {
+    startStream(2000);
+    stopEdgesAndPhone(cause.equals("long absence") ? 70 : 20);
+    switch (cause) {
+      case "empty cache" ->
+          phone.store.listContents().keySet().stream().toList().forEach(phone.store::removeContent);
+      case "damaged cache" ->
+          changeEntries(
+              bytes -> {
+                bytes[21] ^= 1; // The clock's offset.
+                return bytes;
+              });
+      case "truncated cache" -> changeEntries(bytes -> Arrays.copyOf(bytes, 40));
+      default -> {}
+    }
+    if (cause.equals("reboot")) {
+      phone.restartNode();
+    } else {
+      phone.restartProcess();
+    }
+    long edgesReturnUs = network.getNowUs() + 6 * SECOND_US;
+    watchThroughOutage(true);
+
+    assertThat(phone.playouts.get(0).timeUs()).isGreaterThan(edgesReturnUs);
+  }
+
+  @Test
+  void shouldRestoreScheduleSignedAfterKeyRotation() {
+    origin.publishRotation();
+    startStream(2000);
+    stopEdgesAndPhone(4);
+    phone.restartProcess();
+    int firstWatched = watchThroughOutage(false);
+
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).contains(firstWatched);
+  }
+
+  @Test
+  void shouldSkipOnTimeWithoutCacheIfHeadsClockAgreesWithOnlyTimeline() {
+    startStream(2000);
+    setEdgesRunning(false);
+    phone.receiveFilter = frame -> false;
+    phone.restartNode();
+    phone.playouts.clear();
+    phone.subscribeStream("live");
+    phone.receiveRecord(origin.publishDirectory(false));
+    phone.receiveTimeline();
+    publishSegments(6);
+
+    assertThat(phone.playouts).hasSizeGreaterThanOrEqualTo(2).allMatch(this::isOnTime);
+  }
+
+  private void startStream(int segmentMs) {
+    origin.format = new StreamFormat(segmentMs, 2000, List.of(4000));
+    oldRecords.add(origin.publishDirectory(false));
+    network.enrolViewers(6);
+    network.runFor(SEGMENT_US);
+    publishSegments(6);
+    oldRecords.add(origin.signRecord(origin.createTimeline()));
+    assertThat(phone.listOutcomes()).isNotEmpty().containsOnly(Outcome.FULL);
+  }
+
+  private void stopEdgesAndPhone(int durationS) {
+    setEdgesRunning(false);
+    phone.running = false;
+    publishSegments(durationS);
+    phone.running = true;
+  }
+
+  /**
+   * Starts the edges after 6 s, and asserts that no outcome is late or repeats one from before the
+   * restart. Returns the first segment whose whole capture the phone watched.
+   */
+  private int watchThroughOutage(boolean hearsOldRecords) {
+    int firstWatched = Collections.max(deadlinesUs.keySet()) + 2;
+    int lastPlayed = phone.playouts.get(phone.playouts.size() - 1).segment();
+    phone.playouts.clear();
+    phone.receiveFilter = frame -> hearsOldRecords;
+    phone.subscribeStream("live");
+    if (hearsOldRecords) {
+      oldRecords.forEach(phone::receiveRecord);
+    }
+    publishSegments(6);
+    phone.receiveFilter = frame -> true;
+    setEdgesRunning(true);
+    publishSegments(8);
+
+    assertThat(phone.playouts)
+        .allMatch(this::isOnTime)
+        .allMatch(playout -> playout.segment() > lastPlayed);
+    assertThat(phone.listOutcomes()).endsWith(Outcome.FULL);
+    return firstWatched;
+  }
+
+  private void setEdgesRunning(boolean running) {
+    network.edges.forEach(edge -> edge.running = running);
+    network.edges.forEach(edge -> edge.originConnected = running);
+  }
+
+  private boolean isOnTime(TestPhone.Playout playout) {
+    return playout.timeUs() - TOLERANCE_US
+        <= deadlinesUs.getOrDefault(playout.segment(), Long.MAX_VALUE);
+  }
+
+  private void publishSegments(int durationS) {
+    for (int count = 1000 * durationS / origin.format.segmentMs(); count > 0; count--) {
+      Manifest manifest = origin.publishSegment(origin.captureSegment()).getManifest();
+      deadlinesUs.put(manifest.segment().number(), 1000 * manifest.deadlineMs());
+      network.runFor(1000L * origin.format.segmentMs());
+    }
+  }
+
+  private void changeEntries(UnaryOperator<byte[]> change) {
+    for (long id : List.copyOf(phone.store.listContents().keySet())) {
+      phone.store.putContent(id, change.apply(phone.store.getContent(id).clone()));
+    }
+  }
+}
