@@ -60,3 +60,28 @@ Tuning on sampled bowls misled. With 30 phones per block, 20 MHz played 2.5 Mbit
 they are 1.6 to 1.9 Mbit/s and 1,000 ms. At an exponent of 2.5, `d` is 0.32 with 10 phones per block and 0.16 with 40, and the
 full bowl plays 0.21 with 4,915 false takeovers and 20 % control airtime. 100 slots instead of 58 gave `d` = 0.21, but
 `PlanSelector` lengthens a cycle only when heads defer. At an exponent of 4, the tower budget's minimum of slots is the likely limit.
+
+## Density, unequal stands and quiet scenes
+
+The median block had three phones, because one budget of 1,500 phones was divided among the blocks and sizes were log-uniform from 1.
+
+| Option | Assessment |
+|---|---|
+| Draw density independently of the block count | 400 blocks of 100 cost about 100 core-seconds per simulated second, or 90 minutes for one seed. |
+| Sample real bytes in small runs too | About four times cheaper, but every phone of a run up to 1,000 must hash real bytes. |
+| A cycle of eight seeds: two large, three dense with at most 2,400 phones, three small | Chosen. Any range has its shares; a draw would miss a third in short ranges. |
+
+Seeds 1 to 1,000 have 482 phones on average, 1,041 at the 90th percentile and at most 2,113. Seeds 294 to 299 took 0.17 core-seconds per
+phone on a busy machine, so 1,000 seeds should take about 25 core-hours; the largest start first. A full bowl is not in the campaign.
+
+A quiet scene is a `set` of `size_factor`, so that an older build can run the same file. It is a property of the stream, and may
+fall in the phase that is scored for recovery. The sound does not shrink with it: low renditions then consist of their key layer.
+
+Shards are merged from each seed's `scenario.json` and `report.json`, not from a summary file. The same command then judges runs of another
+build, and a seed that a timeout killed counts as a failure. The earlier campaigns left those out.
+
+Edges were told the tower's true capacity at each `set`. They now keep the initial value, and get no call at all, since the call alone
+would be a hint.
+
+`EnvelopeTest` takes the six contiguous seeds with the fewest phones. At 81c4eb3's protocol, 296 leaves requests unserved, 296 and 297 do not
+recover (0.936 and 0.971), and 298 has 12 % idle airtime.

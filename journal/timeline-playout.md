@@ -84,3 +84,39 @@ The promise check found three more faults, all after a restart.
 A phone could wait until the deadline for the best rendition of which it has heard. At a zone's border it overhears
 a little of the other zone's rendition, and would then wait 2 s for every segment. It therefore waits only for one of
 which it holds half: repairing that costs less than fetching the next lower one. This was reasoned, not measured.
+
+## A restart while no edge answers
+
+A restarted phone took the newest record that a neighbour held for the present. With the edges down, that record is as old as the outage, so
+the phone skipped from there at the stream's pace: late by the outage's length, and including segments that it had played. Twenty phones
+through two outages of 7 and 8 s gave 779 outcomes up to 5.9 s late, and 496 playout violations.
+
+| Option | Problem |
+|---|---|
+| No skip until the clock is confirmed | No late skip, but no outcome either for what the phone watches meanwhile. |
+| Take the time from neighbours' frame headers | Works with an empty cache, but one forger makes the phone skip up to 35 minutes ahead, and order forbids going back. The minimum over neighbours fails when several restart together. |
+| Keep the clock's offset, the directory and a timeline in the cache | Chosen, together with the first. It trusts nobody, and works for a lone phone. |
+
+The same run now has no late outcome and no violation. The local clock counts from boot, so a reboot can only understate the elapsed time;
+the checkpoint is then nearly always discarded, because the clock went backwards. A restored clock allows skips, never playback.
+
+A head's frame clock is used in one direction only: if it agrees with the signed records, they are fresh enough to skip by. Without that,
+a phone with an empty cache that hears one timeline and then nothing would lose the timely skips that it gave before.
+
+**What had expired gets no outcome.** My first rule dropped every number whose scheduled deadline had passed when the phone learned the
+stream's schedule. That is wrong for a backlog, whose real deadlines are later. The rule now counts from when the phone first knew the time.
+
+`shouldNotPlayLateAfterDelayedProof` then failed, and turned out never to have tested a proof: the phone had already repeated its request
+with a new nonce. It passed on a skip by the stale clock.
+
+The checkpoint costs about 80 lines and two constants, and one write of a few hundred bytes per playout delay.
+
+## The first segment
+
+In seed 30576 the camera reached the origin only after 10 s. The stream enters the directory with its first chunk, and the backlog was due
+2 s later. A phone that awaited the feed learned of it only by polling: 1.2 s between polls, a round trip of up to 0.6 s and a stall of 0.9 s.
+That fits its first outcome, which was 220 ms late; its messages were not traced. Polling faster would load the tower for the whole wait before a match. Edges now push each new directory to the phones that
+watch no listed stream, with 2 s of timelines. Their next status would have fetched that directory anyway. The seed has no playout violation now, though other changes moved its draws too; `shouldLearnOfResumedStreamWithoutAsking` fails without the push.
+
+**Left open.** The schedule still moves earlier if a source runs faster than real time, or restarts within one segment. A phone that hears
+nothing of it skips late by that much. The origin could prevent that only by holding every later segment, which adds the error to the delay for good.

@@ -83,3 +83,18 @@ arena.json at commit 47d6052 reached 25.2 of its 30 s before a timeout of 1,000 
 load average of up to 190. It had used 3,093 core-seconds and at most 6.5 GiB of resident memory.
 `--payload count` exists for tuning because it skips the rank computation; its gain on the arena
 has not been timed.
+
+## The bowl at 20 MHz, profiled again
+
+Six seconds with `--payload count` took 722 core-seconds on 3 threads, at a load of 25 to 35. Of 41,620 samples, 43 % were in the phones' protocol,
+17 % in the channel, 15 % in the rank of recoded symbols, 8 % in parsing, and 9 % in the driver, harness and tower. The hottest lines
+are the first load from an object: each collaborator that a data frame touches costs 2 to 8 % of the run.
+
+`-XX:MaxRAMPercentage` silently turns compressed references off once the heap may exceed 32 GiB. Three variants ran side by side for 150 s on one thread each,
+once, at a load of 25 to 43:
+
+| Variant | Simulated, in steps of 0.1 s |
+|---|---|
+| As it was, on a machine of 125 GB | 1.0 s |
+| `-XX:+UseCompressedOops` | 1.2 s |
+| Also transparent huge pages | 1.2 s |

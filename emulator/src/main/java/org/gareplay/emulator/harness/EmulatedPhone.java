@@ -155,7 +155,7 @@ public final class EmulatedPhone implements PhoneNode {
 
   @Override
   public PhoneStatus getStatus(long nowUs) {
-    return node.getStatus(readClock(nowUs));
+    return node.getStatus(clock.peekLocalUs(nowUs));
   }
 
   private long readClock(long nowUs) {

@@ -26,8 +26,13 @@ final class PhoneClock {
   }
 
   long readLocalUs(long trueUs) {
-    lastReadingUs = Math.max(lastReadingUs, toLocalUs(trueUs));
+    lastReadingUs = peekLocalUs(trueUs);
     return lastReadingUs;
+  }
+
+  /** Reads the clock for an observer, without affecting the phone's later readings. */
+  long peekLocalUs(long trueUs) {
+    return Math.max(lastReadingUs, toLocalUs(trueUs));
   }
 
   /** Returns the earliest true time at which the clock reads at least {@code localUs}. */

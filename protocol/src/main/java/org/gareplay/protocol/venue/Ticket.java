@@ -1,9 +1,9 @@
 package org.gareplay.protocol.venue;
 
-import java.util.regex.Pattern;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.regex.Pattern;
 import org.bouncycastle.util.encoders.Hex;
 import org.gareplay.protocol.wire.WireWriter;
 
@@ -15,7 +15,8 @@ public record Ticket(int phoneId, int block, String authenticator) {
   /** A seat's match ticket has the identifier of its season ticket plus this. */
   public static final int FIRST_MATCH_TICKET_ID = 1_000_000_000;
 
-  private static final int AUTHENTICATOR_BYTES = 16; private static final Pattern TOKEN = Pattern.compile("1?\\d{1,9}\\.\\d{1,4}\\.[0-9a-f]{32}");
+  private static final int AUTHENTICATOR_BYTES = 16;
+  private static final Pattern TOKEN = Pattern.compile("1?\\d{1,9}\\.\\d{1,4}\\.[0-9a-f]{32}");
 
   /** Issues a season ticket. */
   public static Ticket issueTicket(byte[] secret, int phoneId, int block) {
