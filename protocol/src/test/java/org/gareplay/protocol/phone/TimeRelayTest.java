@@ -160,10 +160,14 @@ class TimeRelayTest {
   }
 
   @Test
-  void shouldLimitRateOfForwardedRequests() {
+  void shouldForwardOneBurstAndThenLimitTheRate() {
     TestPhone relay = network.enrolViewers(1).get(0);
     network.repeatTask(
         1000, () -> relay.receiveFromMember(new FrameBody.TimeRequest(relay.id, 0, 1)));
+    network.runFor(SECOND_US);
+
+    assertThat(relay.listUplink(UplinkMessage.TimeProofRequest.class)).hasSizeBetween(40, 41);
+    relay.clearTraffic();
     network.runFor(SECOND_US);
 
     assertThat(relay.listUplink(UplinkMessage.TimeProofRequest.class)).hasSizeBetween(20, 21);

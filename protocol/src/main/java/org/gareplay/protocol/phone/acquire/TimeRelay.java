@@ -32,6 +32,9 @@ public final class TimeRelay {
   /** Forwarding uses at most a tenth of a session's message allowance. */
   private static final long MIN_FORWARD_INTERVAL_US = 50_000;
 
+  /** Phones that hear the same frame name the same relay, so it saves up a second of forwards. */
+  private static final long MAX_BURST_US = 1_000_000;
+
   private final PhoneConfig config;
   private final LocalTimer timer;
   private final ProtocolClock clock;
@@ -112,7 +115,8 @@ public final class TimeRelay {
         && timer.getNowUs() - forwardedAtUs >= MIN_FORWARD_INTERVAL_US
         && edge.isConnected()
         && duty.hasMobileData()) {
-      forwardedAtUs = timer.getNowUs();
+      forwardedAtUs =
+          Math.max(forwardedAtUs + MIN_FORWARD_INTERVAL_US, timer.getNowUs() - MAX_BURST_US);
       edge.sendMessage(
           new UplinkMessage.TimeProofRequest(senderId, request.ticketBlock(), request.nonce()));
     }
