@@ -29,6 +29,23 @@ published segment. The per-block counts are not bounded: a liar can still raise 
 An empty venue is "Idle" with exit code 0, so that `status` can check an installation before any camera runs.
 The thresholds (99 %, 90 %, 5 %, a quarter) are judgements; no real crowd has tested them.
 
+## Second round: what was still wrong
+
+| Wrong statement | Cause | Change |
+|---|---|---|
+| "Healthy, 100 %" while 32 of 40 fans wait on a stopped stream | A phone reported stream 0 once its stream stopped, so the edge forgot the viewer. A test even asserted that. | The playback report names the subscribed stream. The scheduler's field is unchanged. |
+| A slow tower shown as a full channel | One demand figure, over the smaller of both capacities | Two figures. Only the larger is named, because symbols that queue in the tower also look like radio loss. |
+| Amber with both edges down | One level of problem | Outages are red. So is any state in which most viewers lack moving video. |
+| A lost majority out of sight | Symptoms came first, in a box of three lines | Causes first; servers with one problem share a line. |
+| "Idle" while an edge returns | A new edge knows neither viewers nor outcomes | "Connecting" for its first 15 s, and while viewers have not reported. |
+| Stale capacity | The page read the venue file once | Edges report the capacity that they run with, and the page reloads the venue when its server restarts. |
+
+The played bitrate could have come from the rendition that the edge schedules, without a wire change. That is what is
+sent, not what plays: a phone on a lower rendition or a still would count in full. Phones therefore report their played
+bytes, four more bytes every 10 s. The edge caps them at the largest published segment, so a liar cannot inflate the mean beyond that.
+
+Left open: an edge that restarts forgets its sector's peak, so phones that never return show as "Idle" after 15 s.
+
 ## Actions
 
 Every button already carried its clip's name. The fault was the layout: the next row moved under the pointer.

@@ -12,15 +12,14 @@ import com.microsoft.playwright.options.BoundingBox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.gareplay.server.api.OriginApiClient;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Upload;
-import org.gareplay.server.runtime.PublisherClient;
 import org.gareplay.server.transport.Role;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,19 +50,13 @@ class DashboardActionTest extends DashboardFixture {
   @Test
   void ranksAndStopsStreamsAndRotatesTheKey() throws IOException {
     openHealthyDashboard();
-    for (String stream : List.of("main", "goal")) {
-      try (PublisherClient publisher =
-          PublisherClient.start(
-              venue, keys, stream, RECORDING.format(), directory.resolve(stream), manifest -> {})) {
-        publisher.addChunk(RECORDING.getWholeSegments().get(0), true);
-        assertThat(publisher.awaitDrained(Duration.ofSeconds(30))).isTrue();
-      }
-    }
+    publishRecording("main", RECORDING);
+    publishRecording("goal", RECORDING);
     page.getByLabel("Rank goal higher").click();
     assertThat(page.locator("#streams b")).hasText(new String[] {"goal", "main"});
     page.click("#streams li:has-text('main') button:text-is('Stop')");
     assertThat(page.locator("#streams small"))
-        .hasText(new String[] {"Rank 1 · enabled", "Rank 2 · stopped"});
+        .hasText(new String[] {"Rank 1 · ended", "Rank 2 · stopped"});
 
     page.onDialog(Dialog::accept);
     page.click("#rotate-key");
@@ -78,7 +71,7 @@ class DashboardActionTest extends DashboardFixture {
     assertThat(page.locator("#pending-clips b")).hasText(title);
     page.getByLabel("Preview").click();
     page.waitForCondition(
-        () -> (boolean) page.locator("video").evaluate("video => video.currentTime > 0"));
+        () -> (boolean) page.locator("#preview video").evaluate("video => video.currentTime > 0"));
     assertThat(page.locator("#preview b")).hasText(title);
     assertThat(page.locator("#preview small")).hasText("upload · 2 s · phone 7");
 
@@ -99,7 +92,7 @@ class DashboardActionTest extends DashboardFixture {
     var thumbnail = page.getByLabel("Preview");
     assertThat(thumbnail).hasAttribute("title", Pattern.compile("has no video yet"));
     api.uploadFile("feeds/" + name + "/data", video);
-    assertThat(thumbnail).hasCSS("background-image", Pattern.compile("blob:"));
+    assertThat(thumbnail.locator("img")).not().hasJSProperty("naturalWidth", 0);
   }
 
   @Test
@@ -112,12 +105,92 @@ class DashboardActionTest extends DashboardFixture {
     page.click("#pending-clips button:text-is('Approve')");
     assertThat(page.locator("#published-clips li")).hasCount(1);
     api.uploadFile("feeds/" + name + "/data", video);
-    assertThat(page.locator("#streams b")).hasText(name);
+    assertThat(page.locator("#streams small")).containsText(name);
 
     page.click("#published-clips button:text-is('Withdraw')");
     assertThat(page.locator("#streams b")).hasCount(0);
     assertThatThrownBy(() -> api.sendRequest("POST", "streams/" + name + "/resume", null))
         .hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void showsEveryWaitingUploadWithTheOldestFirst() throws IOException {
+    openHealthyDashboard();
+    IntStream.range(0, 25)
+        .forEach(index -> uploadClip("upload-" + index, "upload " + index, Clip.State.PENDING));
+    assertThat(page.locator("#waiting-count")).hasText("25 waiting for approval");
+    assertThat(page.locator("#pending-clips b"))
+        .hasText(
+            IntStream.range(0, 25).mapToObj(index -> "upload " + index).toArray(String[]::new));
+  }
+
+  @Test
+  void doesNotCallAReplayOfAStoppedCameraPublished() throws IOException {
+    openHealthyDashboard();
+    publishRecording("main", RECORDING);
+    page.click("#streams button:text-is('Stop')");
+    assertThat(page.locator("#streams small")).containsText("stopped");
+    page.click("text=Cut last 10 s");
+    assertThat(page.locator("#toast"))
+        .hasText("The replay is saved. Fans do not see it until its camera is resumed.");
+    assertThat(page.locator("#published-clips small")).containsText("hidden");
+
+    page.click("#streams button:text-is('Resume')");
+    assertThat(page.locator("#published-clips small")).not().containsText("hidden");
+  }
+
+  @Test
+  void previewFollowsAFanCameraAndBlocksApprovalOnceItStalls() throws IOException {
+    byte[] video = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 4).toMp4();
+    openHealthyDashboard();
+    String name = requestApi("POST", "feeds").path("name").asText();
+    page.getByLabel("Preview").click();
+    Locator approveButton = page.locator("#preview button:text-is('Approve')");
+    assertThat(page.locator("#preview-status")).containsText("has no video yet");
+    assertThat(approveButton).isDisabled();
+
+    new OriginApiClient(venue, keys)
+        .uploadFile("feeds/" + name + "/data", Files.write(directory.resolve("feed.mp4"), video));
+    assertThat(page.locator("#preview-status")).containsText("Live");
+    assertThat(approveButton).isEnabled();
+    assertThat(page.locator("#preview-status")).containsText("the camera has sent no video for");
+    assertThat(approveButton).isDisabled();
+  }
+
+  @Test
+  void renamesACameraAndKeepsARefusedTitleInTheDialog() throws IOException {
+    openHealthyDashboard();
+    publishRecording("main", RECORDING);
+    page.click("#streams button:text-is('Rename')");
+    page.fill("#new-title", "x".repeat(200));
+    page.press("#new-title", "Enter");
+    assertThat(page.locator("#toast")).containsText("title");
+    assertThat(page.locator("#new-title")).hasValue("x".repeat(200));
+
+    String title = "<b>Tribüne</b> & goal";
+    page.fill("#new-title", title);
+    page.press("#new-title", "Enter");
+    assertThat(page.locator("#rename")).isHidden();
+    assertThat(page.locator("#streams b")).hasText(title);
+    assertThat(page.locator("#stream-health b")).hasText(title);
+    assertThat(requestApi("GET", "streams").findValuesAsText("title")).containsExactly(title);
+  }
+
+  @Test
+  void revokesTheTicketOfASeatAndExplainsAnInvalidToken() throws IOException {
+    openHealthyDashboard();
+    page.onDialog(Dialog::accept);
+    page.getByLabel("Ticket token").fill("no ticket");
+    page.click("#revoke-token button");
+    assertThat(page.locator("#toast")).containsText("Nothing was revoked");
+    assertThat(requestApi("GET", "tickets").path("revocation_count").asInt()).isZero();
+
+    page.fill("[name=block]", "3");
+    page.fill("[name=row]", "C");
+    page.fill("[name=seat]", "12");
+    page.click("#revoke-seat button");
+    assertThat(page.locator("#toast")).containsText("The ticket is revoked");
+    assertThat(requestApi("GET", "tickets").path("revocation_count").asInt()).isPositive();
   }
 
   /** A click count of 1 is a second click too slow for the system to call it a double click. */

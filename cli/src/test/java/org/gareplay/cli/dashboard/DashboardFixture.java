@@ -3,20 +3,25 @@ package org.gareplay.cli.dashboard;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.player.TestBrowser;
+import org.gareplay.server.api.OriginApiClient;
 import org.gareplay.server.api.OriginServer;
 import org.gareplay.server.dashboard.DashboardServer;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.runtime.OriginOptions;
+import org.gareplay.server.runtime.PublisherClient;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
@@ -92,6 +97,23 @@ abstract class DashboardFixture {
     Address address = new Address(Address.LOOPBACK_HOST, dashboard.getPort());
     dashboard.close();
     dashboard = DashboardServer.start(address, newVenue, keys, null);
+  }
+
+  /** Publishes a recording as fast as the origin saves it, and ends the feed. */
+  void publishRecording(String stream, Recording recording) throws IOException {
+    try (PublisherClient publisher =
+        PublisherClient.start(
+            venue, keys, stream, recording.format(), directory.resolve(stream), manifest -> {})) {
+      List<CaptureChunk> segments = recording.getWholeSegments();
+      for (int index = 0; index < segments.size(); index++) {
+        publisher.addChunk(segments.get(index), index == segments.size() - 1);
+      }
+      assertThat(publisher.awaitDrained(Duration.ofSeconds(60))).isTrue();
+    }
+  }
+
+  JsonNode requestApi(String method, String path) throws IOException {
+    return new OriginApiClient(venue, keys).sendRequest(method, path, null);
   }
 
   String getUrl() {

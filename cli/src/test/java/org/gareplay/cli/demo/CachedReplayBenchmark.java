@@ -102,9 +102,10 @@ class CachedReplayBenchmark implements PhoneListener {
           createTimers(emulation.getLocalClient(), server.getPort(), browser.openPage());
       try (DemoCamera camera =
           new DemoCamera(
-              emulation,
-              scenario.streams().get(0),
-              BuiltInCamera.View.MAIN,
+              emulation.getVenue(),
+              emulation.getKeys(),
+              scenario.streams().get(0).name(),
+              new BuiltInCamera(BuiltInCamera.View.MAIN, scenario.streams().get(0).getFormat()),
               directory.resolve("spool"))) {
         camera.awaitFirstSegment();
         awaitCachedSegments();

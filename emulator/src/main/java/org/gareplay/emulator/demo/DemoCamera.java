@@ -6,13 +6,13 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import org.gareplay.emulator.realtime.Emulation;
-import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.VenueFile;
 
-/** Publishes one view of the built-in video to an emulated venue until it is closed. */
+/** Publishes a built-in camera until it is closed. */
 public final class DemoCamera implements AutoCloseable {
   private static final int PUBLICATION_TIMEOUT_S = 60;
 
@@ -23,14 +23,18 @@ public final class DemoCamera implements AutoCloseable {
   private final CompletableFuture<Boolean> captureEnded = new CompletableFuture<>();
 
   public DemoCamera(
-      Emulation emulation, StreamSettings stream, BuiltInCamera.View view, Path spoolDirectory)
+      VenueFile venue,
+      KeyDirectory keys,
+      String streamName,
+      BuiltInCamera camera,
+      Path spoolDirectory)
       throws IOException {
-    streamName = stream.name();
-    camera = new BuiltInCamera(view, stream.getFormat());
+    this.streamName = streamName;
+    this.camera = camera;
     publisher =
         PublisherClient.start(
-            emulation.getVenue(),
-            emulation.getKeys(),
+            venue,
+            keys,
             streamName,
             camera.getFormat(),
             spoolDirectory,

@@ -12,6 +12,7 @@ import org.gareplay.emulator.realtime.EmulationOptions;
 import org.gareplay.emulator.realtime.Snapshot;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
+import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.server.dashboard.EmulatedVenue;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.transport.KeyDirectory;
@@ -51,13 +52,15 @@ public final class DemoMatch {
                     EmulationOptions.Network.createLoopback(keys))));
     BuiltInCamera.View[] views = BuiltInCamera.View.values();
     for (int index = 0; index < scenario.streams().size(); index++) {
+      StreamSettings stream = scenario.streams().get(index);
       // Streams are ranked in the order of their first segments.
       resources
           .addResource(
               new DemoCamera(
-                  emulation,
-                  scenario.streams().get(index),
-                  views[index % views.length],
+                  emulation.getVenue(),
+                  keys,
+                  stream.name(),
+                  new BuiltInCamera(views[index % views.length], stream.getFormat()),
                   directory.resolve("spool-" + index)))
           .awaitFirstSegment();
     }

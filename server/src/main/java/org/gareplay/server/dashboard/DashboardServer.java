@@ -15,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,8 @@ public final class DashboardServer implements AutoCloseable {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src 'self' blob:; media-src blob:; base-uri 'none';"
           + " form-action 'none'; frame-ancestors 'none'";
+
+  private static final List<String> FORWARDED_HEADERS = List.of("X-In-Ms", "X-Segment-Age-Ms");
 
   /** One polling interval and one request timeout, with a second to spare. */
   private static final Duration MAX_STATE_AGE = StatusClient.TIMEOUT.plusSeconds(2);
@@ -180,6 +183,9 @@ public final class DashboardServer implements AutoCloseable {
           originClient.send(request, HttpResponse.BodyHandlers.ofInputStream());
       try (InputStream body = response.body()) {
         response.headers().firstValue("Content-Type").ifPresent(context::contentType);
+        for (String name : FORWARDED_HEADERS) {
+          response.headers().firstValue(name).ifPresent(value -> context.header(name, value));
+        }
         body.transferTo(context.status(response.statusCode()).res().getOutputStream());
       }
     } catch (URISyntaxException e) {

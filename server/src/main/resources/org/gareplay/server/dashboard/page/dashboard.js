@@ -1,10 +1,12 @@
 import { UnauthorizedError, deleteToken, fetchJson, hasToken, sendRequest, storeToken } from './api.js';
 import { createCharts } from './charts.js';
 import { renderGuarded } from './click-guard.js';
-import { updateContent } from './content.js';
+import { updatePendingClips, updatePublishedClips } from './clips.js';
 import { bindAction, createDescription, createElement, getElement, updateList } from './elements.js';
 import { describeDegradation, formatShare, getOutcomeShare } from './outcomes.js';
 import { drawBlocks, drawSeats } from './seat-map.js';
+import { getStreamTitle, updateStreams } from './streams.js';
+import './tickets.js';
 
 const POLL_INTERVAL_MS = 1000;
 const MAX_DETAILED_EDGE_COUNT = 6;
@@ -46,11 +48,11 @@ function showFigures({ health, samples, blocks, emulation }) {
   }).forEach(([id, text]) => (getElement(id).textContent = text));
 }
 
-function createStreamHealthRow({ name, state, viewer_count: viewerCount, playback, played_mbps: playedMbps }) {
+function createStreamHealthRow({ title, state, viewer_count: viewerCount, playback, played_mbps: playedMbps }) {
   const details = [`${formatCount(viewerCount)} viewers`];
   if (playedMbps !== null) details.push(formatRate(playedMbps), `${formatShare(getOutcomeShare(playback, 'full'))} full`, ...describeDegradation(playback));
   const badge = createElement('span', `badge ${STREAM_COLORS[state]}`, state.toLowerCase());
-  return createElement('li', 'card row', createDescription(name, details.join(' · ')), badge);
+  return createElement('li', 'card row', createDescription(title, details.join(' · ')), badge);
 }
 
 function createOriginRow({ id, report, error }) {
@@ -100,7 +102,7 @@ function showState(state) {
   setSignedIn(true);
   main.classList.remove('stale');
   showFigures(state);
-  updateList(getElement('stream-health'), state.health.streams, createStreamHealthRow);
+  updateList(getElement('stream-health'), state.health.streams.map((stream) => ({ ...stream, title: getStreamTitle(stream.name) })), createStreamHealthRow);
   showServers(state);
   drawCharts ??= createCharts(state.emulation !== null);
   drawCharts(state.samples);
@@ -182,7 +184,7 @@ for (const button of document.querySelectorAll('#emulation button')) {
 pollForever(updatePage);
 // A separate loop, so that a stalled origin does not stop the charts.
 pollForever(async () => {
-  contentProblems = await updateContent().then(
+  contentProblems = await Promise.all([updateStreams(), updatePendingClips(), updatePublishedClips()]).then(
     () => [],
     (error) => (error instanceof UnauthorizedError ? [] : [`streams and clips are not current: ${error.message}`]),
   );

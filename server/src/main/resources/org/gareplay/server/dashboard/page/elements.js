@@ -15,10 +15,34 @@ export function createElement(tag, className, ...children) {
 export const createDescription = (title, detail) =>
   createElement('span', 'description', createElement('b', '', title), createElement('small', '', detail));
 
+export const formatLength = (durationMs) => `${Math.round(durationMs / 10) / 100} s`;
+
+/** Plays `blob`, or nothing if it is null, and frees the previous one. */
+export function setVideoSource(video, blob, fragment = '') {
+  URL.revokeObjectURL(video.src.split('#')[0]);
+  if (blob) video.src = URL.createObjectURL(blob) + fragment;
+  else video.removeAttribute('src');
+  video.load();
+}
+
+/** Resolves at the next event of `type`. Rejects if the video fails or `signal` aborts. */
+export async function waitForEvent(video, type, signal) {
+  signal.throwIfAborted();
+  const listeners = new AbortController();
+  await new Promise((resolve, reject) => {
+    video.addEventListener(type, resolve, { signal: listeners.signal });
+    video.addEventListener('error', () => reject(new Error('this browser cannot play the video')), { signal: listeners.signal });
+    signal.addEventListener('abort', () => reject(signal.reason), { signal: listeners.signal });
+  }).finally(() => listeners.abort());
+}
+
 function showToast(message) {
-  const toast = Object.assign(getElement('toast'), { textContent: message, hidden: false });
+  const toast = Object.assign(getElement('toast'), { textContent: message });
+  // The popover that was shown last lies on top, also of an open dialog.
+  toast.hidePopover();
+  toast.showPopover();
   clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => (toast.hidden = true), TOAST_DURATION_MS);
+  toastTimer = setTimeout(() => toast.hidePopover(), TOAST_DURATION_MS);
 }
 
 /** Runs `action` on a click, and shows its error or the string that it returns. */
@@ -36,6 +60,13 @@ export function bindAction(button, action) {
     document.dispatchEvent(new Event('refresh'));
   });
   return button;
+}
+
+/** Runs `action` with the form when its first button, or Enter, submits valid fields. */
+export function bindSubmission(form, action) {
+  const button = form.querySelector('button');
+  button.addEventListener('click', (event) => event.preventDefault());
+  bindAction(button, () => form.reportValidity() && action(form));
 }
 
 export const createButton = (label, action, className = '') => bindAction(createElement('button', className, label), action);
