@@ -1,12 +1,13 @@
 package org.gareplay.player;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.gareplay.media.Segment;
 import org.gareplay.protocol.record.ClipEntry;
@@ -21,8 +22,19 @@ import org.jspecify.annotations.Nullable;
 final class ClipCatalogue {
   private static final int THUMBNAIL_COUNT = 64;
 
+  /** Whether a replay can be played, or why not. */
+  enum Availability {
+    PLAYABLE,
+    CAMERA_STOPPED,
+    WITHDRAWN,
+    /** The phone has not received its entry, or has dropped its copy. */
+    UNKNOWN
+  }
+
   private final Map<String, ClipEntry> entriesByName = new HashMap<>();
-  private final NavigableMap<Integer, ClipEntry> entriesBySequence = new TreeMap<>();
+  private final Set<ClipEntry> entriesNewestFirst =
+      new TreeSet<>(
+          Comparator.comparingInt(ClipEntry::ordinal).reversed().thenComparing(ClipEntry::name));
   private final Map<SegmentId, byte[]> liveThumbnails = new LruMap<>(THUMBNAIL_COUNT);
   private final Map<SegmentId, byte[]> clipThumbnails = new LruMap<>(THUMBNAIL_COUNT);
   private Set<Integer> stoppedStreamIds = Collections.emptySet();
@@ -51,10 +63,10 @@ final class ClipCatalogue {
       if (replaced.sequence() >= entry.sequence()) {
         return;
       }
-      entriesBySequence.remove(replaced.sequence());
+      entriesNewestFirst.remove(replaced);
     }
     entriesByName.put(entry.name(), entry);
-    entriesBySequence.put(entry.sequence(), entry);
+    entriesNewestFirst.add(entry);
     if (!entry.withdrawn()) {
       clipThumbnails.computeIfAbsent(entry.firstSegment(), liveThumbnails::get);
     }
@@ -71,10 +83,10 @@ final class ClipCatalogue {
     version++;
   }
 
-  /** Returns up to {@code limit} clips older than {@code beforeSequence}, newest first. */
-  synchronized List<ClipEntry> listClips(int beforeSequence, int limit) {
-    return entriesBySequence.headMap(beforeSequence, false).descendingMap().values().stream()
-        .filter(this::isPlayable)
+  /** Returns up to {@code limit} clips that match {@code filter}, newest first. */
+  synchronized List<ClipEntry> listClips(Predicate<ClipEntry> filter, long limit) {
+    return entriesNewestFirst.stream()
+        .filter(filter.and(this::isPlayable))
         .limit(limit)
         .collect(Collectors.toList());
   }
@@ -89,8 +101,22 @@ final class ClipCatalogue {
     return clip == null ? null : clipThumbnails.get(clip.firstSegment());
   }
 
+  synchronized Availability getClipAvailability(String name) {
+    ClipEntry entry = entriesByName.get(name);
+    if (entry == null) {
+      return Availability.UNKNOWN;
+    }
+    return entry.withdrawn() ? Availability.WITHDRAWN : getStreamAvailability(entry.streamId());
+  }
+
+  synchronized Availability getStreamAvailability(int streamId) {
+    return stoppedStreamIds.contains(streamId)
+        ? Availability.CAMERA_STOPPED
+        : Availability.PLAYABLE;
+  }
+
   private boolean isPlayable(ClipEntry entry) {
-    return !entry.withdrawn() && !stoppedStreamIds.contains(entry.firstSegment().streamId());
+    return getClipAvailability(entry.name()) == Availability.PLAYABLE;
   }
 
   /** Empties the catalogue if it belongs to another match. */
@@ -98,7 +124,7 @@ final class ClipCatalogue {
     if (matchId != newMatchId) {
       matchId = newMatchId;
       entriesByName.clear();
-      entriesBySequence.clear();
+      entriesNewestFirst.clear();
       liveThumbnails.clear();
       clipThumbnails.clear();
     }

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The playlists of recently opened clips. A download that nobody waits for is cancelled, because it
- * would delay the next one. Thread-safe.
+ * would delay the next one. A download keeps the range that its clip had when it was opened,
+ * because the origin extends a merged cut while fans watch it. Thread-safe.
  */
 final class ClipDownloads {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClipDownloads.class);
@@ -26,17 +27,25 @@ final class ClipDownloads {
 
   private static final class Download {
     final ClipEntry clip;
-    final Playlist playlist = Playlist.createReplay();
+    final Playlist playlist;
     int deliveredCount;
+    int deliveredMs;
     long requestedAtNs;
     @Nullable Segment previous;
 
     Download(ClipEntry clip) {
       this.clip = clip;
+      playlist = Playlist.createReplay(clip.inMs());
     }
 
     boolean isComplete() {
       return deliveredCount == clip.getSegmentCount();
+    }
+
+    boolean hasRangeOf(ClipEntry other) {
+      return clip.streamId() == other.streamId()
+          && clip.runs().equals(other.runs())
+          && clip.outMs() == other.outMs();
     }
   }
 
@@ -68,6 +77,16 @@ final class ClipDownloads {
     return download.playlist;
   }
 
+  /**
+   * Closes an earlier range of {@code clip}, so that a player that starts now gets the current one.
+   */
+  synchronized void closeOutdatedClip(ClipEntry clip) {
+    Download download = downloads.get(clip.name());
+    if (download != null && !download.hasRangeOf(clip)) {
+      closeDownload(download);
+    }
+  }
+
   /** Stops downloading a clip. A complete clip stays open. */
   synchronized void cancelDownload(String name) {
     Download download = downloads.get(name);
@@ -80,8 +99,8 @@ final class ClipDownloads {
   synchronized void closeUnusedClips() {
     for (Download download : new ArrayList<>(downloads.values())) {
       boolean idle = clockNs.getAsLong() - download.requestedAtNs > IDLE_TIMEOUT_NS;
-      if ((idle && !download.isComplete())
-          || !download.clip.equals(catalogue.findClip(download.clip.name()))) {
+      ClipEntry current = catalogue.findClip(download.clip.name());
+      if (current == null || (idle && !(download.isComplete() && download.hasRangeOf(current)))) {
         closeDownload(download);
       }
     }
@@ -93,24 +112,35 @@ final class ClipDownloads {
 
   synchronized void addSegment(ClipEntry clip, int index, byte[] bytes) {
     Download download = downloads.get(clip.name());
-    if (download == null || index != download.deliveredCount || !clip.equals(download.clip)) {
+    if (download == null
+        || download.isComplete()
+        || !clip.getSegment(index).equals(download.clip.getSegment(download.deliveredCount))) {
       return;
     }
     download.deliveredCount++;
     try {
       Segment segment = Segment.parse(bytes, download.previous);
-      if (index == 0) {
-        catalogue.addClipThumbnail(clip, segment);
+      if (download.deliveredCount == 1) {
+        catalogue.addClipThumbnail(download.clip, segment);
       }
       download.previous = segment;
-      download.playlist.addPart(
-          segment, new Part.Delivery("", Outcome.FULL, false, 0, System.nanoTime()));
+      Segment beforeOutPoint = segment.slice(0, download.clip.outMs() - download.deliveredMs);
+      download.deliveredMs += segment.getDurationMs();
+      if (beforeOutPoint != null) {
+        download.playlist.addPart(
+            beforeOutPoint,
+            new Part.Delivery(
+                "", clip.getSegment(index), Outcome.FULL, false, 0, System.nanoTime()));
+      }
     } catch (MalformedMediaException e) {
       LOGGER.warn("Segment {} of clip {} is not playable: {}", index, clip.name(), e.getMessage());
       download.previous = null;
     }
     if (download.isComplete()) {
       download.playlist.markEnded();
+      if (index + 1 < clip.getSegmentCount()) {
+        client.cancelClip(clip.name());
+      }
     }
   }
 

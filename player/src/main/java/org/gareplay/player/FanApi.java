@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +58,10 @@ final class FanApi {
                     catalogue)));
   }
 
+  static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
   private static PhoneStatus awaitStatus(GaReplayClient client) throws InterruptedException {
     try {
       return client.getStatus().get(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -78,21 +84,35 @@ final class FanApi {
   }
 
   private static void listClips(Exchange exchange, ClipCatalogue catalogue) {
-    long before = exchange.getQueryNumber("before", Integer.MAX_VALUE);
+    long before = exchange.getQueryNumber("before", Long.MAX_VALUE);
+    long limit = exchange.getQueryNumber("limit", CLIP_PAGE_SIZE);
+    String rank = exchange.getQueryText("rank");
+    if (rank != null
+        && Arrays.stream(ClipEntry.Rank.values())
+            .map(FanApi::formatConstant)
+            .noneMatch(rank::equals)) {
+      throw new IllegalArgumentException("rank must be pinned, official or fan, got " + rank);
+    }
     List<ClipEntry> clips =
-        catalogue.listClips((int) Math.min(before, Integer.MAX_VALUE), CLIP_PAGE_SIZE + 1);
-    ObjectNode page = Exchange.createObject().put("has_more", clips.size() > CLIP_PAGE_SIZE);
+        catalogue.listClips(
+            clip ->
+                clip.ordinal() < before
+                    && (rank == null || rank.equals(formatConstant(clip.rank()))),
+            limit + 1);
+    ObjectNode page = Exchange.createObject().put("has_more", clips.size() > limit);
     ArrayNode rows = page.putArray("clips");
-    clips.stream().limit(CLIP_PAGE_SIZE).forEach(clip -> rows.add(describeClip(clip, catalogue)));
+    clips.stream().limit(limit).forEach(clip -> rows.add(describeClip(clip, catalogue)));
     exchange.sendJson(page);
   }
 
   private static JsonNode describeClip(ClipEntry clip, ClipCatalogue catalogue) {
     return Exchange.createObject()
-        .put("sequence", clip.sequence())
+        .put("sequence", clip.ordinal())
         .put("name", clip.name())
         .put("title", clip.title())
-        .put("duration_ms", clip.durationMs())
+        .put("rank", formatConstant(clip.rank()))
+        .put("in_ms", clip.inMs())
+        .put("duration_ms", clip.outMs() - clip.inMs())
         .put("has_thumbnail", catalogue.findThumbnail(clip.name()) != null);
   }
 }

@@ -83,7 +83,9 @@ final class FanSession implements PhoneListener {
           .addObject()
           .put("stream_id", entry.streamId())
           .put("name", entry.name())
-          .put("stopped", entry.stopped());
+          .put("title", entry.title())
+          .put("stopped", entry.stopped())
+          .put("ended", entry.ended());
     }
     return state.set("settings", FanSettings.formatLimits(limits));
   }
@@ -109,7 +111,7 @@ final class FanSession implements PhoneListener {
     }
     StreamFormat format = entry.format();
     try {
-      Segment segment = live.addOutcome(name, number, outcome, bytes, format.segmentMs());
+      Segment segment = live.addOutcome(entry, number, outcome, bytes);
       if (segment != null && outcome != Outcome.SKIPPED) {
         malformedMs = 0;
         unplayable = false;

@@ -42,12 +42,12 @@ final class HlsFormatter {
     return formatter.text.toString();
   }
 
-  /** Lists a whole replay, which plays from its start. */
-  static String formatReplay(PlaylistSnapshot playlist) {
+  /** Lists a whole replay, which plays from offset {@code inMs}. */
+  static String formatReplay(PlaylistSnapshot playlist, int inMs) {
     HlsFormatter formatter = new HlsFormatter();
     formatter.addLine("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES");
     formatter.addLine("#EXT-X-PLAYLIST-TYPE:EVENT");
-    formatter.addLine("#EXT-X-START:TIME-OFFSET=0");
+    formatter.addLine("#EXT-X-START:TIME-OFFSET=" + formatSeconds(inMs) + ",PRECISE=YES");
     formatter.addSegments(playlist, Long.MAX_VALUE);
     if (playlist.ended()) {
       formatter.addLine("#EXT-X-ENDLIST");

@@ -25,11 +25,11 @@ final class HlsRoutes {
   private static final int MAX_ADVANCE_PARTIAL_COUNT = 3000 / PartialSegment.TARGET_DURATION_MS;
 
   private final Function<Exchange, Playlist> playlists;
-  private final Function<PlaylistSnapshot, String> formatter;
+  private final boolean live;
 
-  HlsRoutes(Function<Exchange, Playlist> playlists, Function<PlaylistSnapshot, String> formatter) {
+  HlsRoutes(Function<Exchange, Playlist> playlists, boolean live) {
     this.playlists = playlists;
-    this.formatter = formatter;
+    this.live = live;
   }
 
   void addRoutes(Router router, String directory) {
@@ -68,7 +68,11 @@ final class HlsRoutes {
                     snapshot.keepStream(stream).hasCompleteSegment()
                         && hasReached(snapshot, sequence, index))
             .keepStream(stream);
-    String text = formatter.apply(requireFound(listed.parts().isEmpty() ? null : listed, "video"));
+    requireFound(listed.parts().isEmpty() ? null : listed, "video");
+    String text =
+        live
+            ? HlsFormatter.formatLive(listed)
+            : HlsFormatter.formatReplay(listed, playlist.getInMs());
     exchange.sendBytes(PLAYLIST_TYPE, text.getBytes(StandardCharsets.UTF_8));
   }
 

@@ -4,6 +4,8 @@ import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Segment;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +33,13 @@ final class LiveOutput {
   }
 
   /**
-   * Returns the listed video, or null for a skip before the first picture of {@code stream}.
+   * Returns the listed video, or null for a skip before the first picture of the stream.
    *
-   * @param segmentMs the duration of a skip
    * @throws MalformedMediaException if {@code bytes} is not video, or precedes the first key frame
    */
-  @Nullable Segment addOutcome(
-      String stream, int number, Outcome outcome, byte[] bytes, int segmentMs) {
+  @Nullable Segment addOutcome(Directory.Entry entry, int number, Outcome outcome, byte[] bytes) {
+    String stream = entry.name();
+    int segmentMs = entry.format().segmentMs();
     Previous last = previous != null && previous.stream.equals(stream) ? previous : null;
     Segment predecessor = last == null ? null : last.segment;
     Segment segment =
@@ -57,7 +59,14 @@ final class LiveOutput {
       startDateMs = resumed ? Math.max(startDateMs, previous.endDateMs) : previous.endDateMs;
     }
     playlist.addPart(
-        segment, new Part.Delivery(stream, outcome, resumed, startDateMs, System.nanoTime()));
+        segment,
+        new Part.Delivery(
+            stream,
+            new SegmentId(entry.streamId(), number),
+            outcome,
+            resumed,
+            startDateMs,
+            System.nanoTime()));
     previous =
         new Previous(stream, number, outcome, segment, startDateMs + segment.getDurationMs());
     return segment;

@@ -2,18 +2,28 @@ package org.gareplay.player;
 
 import static org.gareplay.player.http.HttpError.requireFound;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collections;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
+import org.gareplay.player.ClipCatalogue.Availability;
 import org.gareplay.player.http.Exchange;
 import org.gareplay.player.http.Router;
+import org.gareplay.protocol.record.ClipEntry;
+import org.jspecify.annotations.Nullable;
 
 /** Serves live video, clips and instant replays, each in a directory of its own. */
 final class MediaRoutes {
+  private static final int INSTANT_REPLAY_COUNT = 3;
+
   private final Playlist live;
   private final ClipCatalogue catalogue;
   private final ClipDownloads downloads;
-  private final InstantReplays instantReplays = new InstantReplays();
+  private final Map<String, InstantReplay> instantReplays =
+      Collections.synchronizedMap(new LruMap<>(INSTANT_REPLAY_COUNT));
 
   MediaRoutes(Playlist live, ClipCatalogue catalogue, ClipDownloads downloads) {
     this.live = live;
@@ -22,17 +32,16 @@ final class MediaRoutes {
   }
 
   void addRoutes(Router router) {
-    new HlsRoutes(exchange -> live, HlsFormatter::formatLive).addRoutes(router, "/live");
+    new HlsRoutes(exchange -> live, /* live= */ true).addRoutes(router, "/live");
     router.addRoute("GET /live/next", new PartRoute(exchange -> live, /* live= */ true));
-    addReplayRoutes(
-        router,
-        "/clips/*",
-        exchange ->
-            downloads.openClip(requireFound(catalogue.findClip(exchange.getPathText()), "clip")));
-    addReplayRoutes(
-        router,
-        "/recent/*",
-        exchange -> requireFound(instantReplays.findReplay(exchange.getPathText()), "replay"));
+    addClipRoutes(router);
+    addInstantReplayRoutes(router);
+  }
+
+  private void addClipRoutes(Router router) {
+    new HlsRoutes(this::openClip, /* live= */ false).addRoutes(router, "/clips/*");
+    router.addRoute("GET /clips/*/next", new PartRoute(this::openClipForPage, /* live= */ false));
+    router.addRoute("GET /clips/*/status", this::sendClipStatus);
     router.addRoute(
         "DELETE /clips/*",
         exchange -> {
@@ -45,32 +54,95 @@ final class MediaRoutes {
             exchange.sendBytes(
                 HlsRoutes.MP4_TYPE,
                 requireFound(catalogue.findThumbnail(exchange.getPathText()), "thumbnail")));
+  }
+
+  private void addInstantReplayRoutes(Router router) {
+    Function<Exchange, Playlist> playlists =
+        exchange -> {
+          InstantReplay replay = instantReplays.get(exchange.getPathText());
+          boolean playable = getAvailability(replay) == Availability.PLAYABLE;
+          return requireFound(playable ? replay : null, "replay").playlist();
+        };
+    new HlsRoutes(playlists, /* live= */ false).addRoutes(router, "/recent/*");
+    router.addRoute("GET /recent/*/next", new PartRoute(playlists, /* live= */ false));
+    router.addRoute(
+        "GET /recent/*/status",
+        exchange ->
+            exchange.sendJson(
+                describeStatus(getAvailability(instantReplays.get(exchange.getPathText())))));
     router.addRoute(
         "POST /api/recent",
-        exchange -> exchange.sendJson(Exchange.createObject().put("path", cutReplay(exchange))));
+        exchange -> {
+          InstantReplay replay = copyLatest(exchange);
+          exchange.sendJson(
+              Exchange.createObject()
+                  .put("path", storeReplay(replay))
+                  .put("last_segment", replay.lastSegment().number())
+                  .put("duration_ms", replay.durationMs())
+                  .put("complete", replay.complete()));
+        });
     router.addRoute(
         "GET /live/recent.m3u8",
         exchange -> {
           exchange
               .getResponse()
-              .setHeader(HttpHeaders.LOCATION, cutReplay(exchange) + "/index.m3u8");
+              .setHeader(HttpHeaders.LOCATION, storeReplay(copyLatest(exchange)) + "/index.m3u8");
           exchange.setStatus(HttpStatus.SC_MOVED_TEMPORARILY);
         });
   }
 
-  private static void addReplayRoutes(
-      Router router, String directory, Function<Exchange, Playlist> playlists) {
-    new HlsRoutes(playlists, HlsFormatter::formatReplay).addRoutes(router, directory);
-    router.addRoute("GET " + directory + "/next", new PartRoute(playlists, /* live= */ false));
+  private ClipEntry getClip(Exchange exchange) {
+    return requireFound(catalogue.findClip(exchange.getPathText()), "clip");
   }
 
-  /** Returns the directory of a new instant replay of {@code stream}, by default the latest. */
-  private String cutReplay(Exchange exchange) throws InterruptedException {
+  private Playlist openClip(Exchange exchange) {
+    return downloads.openClip(getClip(exchange));
+  }
+
+  /** The page's first request has no part number. */
+  private Playlist openClipForPage(Exchange exchange) {
+    if (exchange.getQueryText("number") == null) {
+      downloads.closeOutdatedClip(getClip(exchange));
+    }
+    return openClip(exchange);
+  }
+
+  private void sendClipStatus(Exchange exchange) {
+    ObjectNode status = describeStatus(catalogue.getClipAvailability(exchange.getPathText()));
+    ClipEntry clip = catalogue.findClip(exchange.getPathText());
+    if (clip != null) {
+      status
+          .put("in_ms", InstantReplay.findStartMs(clip, exchange.getQueryNumber("last", -1)))
+          .put("out_ms", clip.outMs())
+          .put("last_segment", clip.getSegment(clip.getSegmentCount() - 1).number());
+    }
+    exchange.sendJson(status);
+  }
+
+  private static ObjectNode describeStatus(Availability availability) {
+    return Exchange.createObject().put("availability", FanApi.formatConstant(availability));
+  }
+
+  private Availability getAvailability(@Nullable InstantReplay replay) {
+    return replay == null
+        ? Availability.UNKNOWN
+        : catalogue.getStreamAvailability(replay.lastSegment().streamId());
+  }
+
+  /** Copies from the request's {@code stream}, by default the latest one. */
+  private InstantReplay copyLatest(Exchange exchange) throws InterruptedException {
     String stream = exchange.getQueryText("stream");
     long behindMs = exchange.getQueryNumber("behind_ms", 0);
     PlaylistSnapshot snapshot =
         HlsRoutes.awaitVideo(live, current -> !current.keepStream(stream).parts().isEmpty());
-    PlaylistSnapshot watched = snapshot.keepStream(snapshot.getLastPart().delivery().stream());
-    return "/recent/" + instantReplays.addReplay(watched, behindMs);
+    return InstantReplay.copyLatest(
+        snapshot.keepStream(snapshot.getLastPart().delivery().stream()), behindMs);
+  }
+
+  /** Returns the replay's directory. */
+  private String storeReplay(InstantReplay replay) {
+    String id = UUID.randomUUID().toString();
+    instantReplays.put(id, replay);
+    return "/recent/" + id;
   }
 }

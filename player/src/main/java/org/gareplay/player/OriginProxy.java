@@ -23,6 +23,9 @@ final class OriginProxy implements AutoCloseable {
   private static final String PREFIX = "/api/origin/";
   private static final Timeout RESPONSE_TIMEOUT = Timeout.ofSeconds(30);
 
+  /** Leaves time to reach another replica before the origin ends a feed after 15 s without data. */
+  private static final Timeout FEED_TIMEOUT = Timeout.ofSeconds(5);
+
   /** Covers the queue for transcoding. */
   private static final Timeout UPLOAD_TIMEOUT = Timeout.ofMinutes(30);
 
@@ -36,15 +39,25 @@ final class OriginProxy implements AutoCloseable {
   }
 
   void addRoutes(Router router) {
-    Router.Handler forward = exchange -> forwardRequest(exchange, /* upload= */ false);
+    Router.Handler forward =
+        exchange -> forwardRequest(exchange, RESPONSE_TIMEOUT, /* upload= */ false);
     router.addRoute("POST " + PREFIX + "clips", forward);
     router.addRoute("GET " + PREFIX + "clips/*", forward);
     router.addRoute("GET " + PREFIX + "clips/*/thumbnail", forward);
-    router.addRoute(
-        "POST " + PREFIX + "uploads", exchange -> forwardRequest(exchange, /* upload= */ true));
     router.addRoute("POST " + PREFIX + "feeds", forward);
-    router.addRoute("POST " + PREFIX + "feeds/*/data", forward);
     router.addRoute("DELETE " + PREFIX + "feeds/*", forward);
+
+    Router.Handler forwardFeed =
+        exchange -> forwardRequest(exchange, FEED_TIMEOUT, /* upload= */ false);
+    router.addRoute("POST " + PREFIX + "feeds/*/data", forwardFeed);
+    router.addRoute("POST " + PREFIX + "feeds/*/resume", forwardFeed);
+
+    UploadResults results = new UploadResults();
+    Router.Handler forwardUpload =
+        exchange -> forwardRequest(exchange, UPLOAD_TIMEOUT, /* upload= */ true);
+    router.addRoute(
+        "POST " + PREFIX + "uploads", exchange -> results.recordUpload(exchange, forwardUpload));
+    router.addRoute("GET /api/uploads/*", results::sendResult);
   }
 
   @Override
@@ -56,7 +69,7 @@ final class OriginProxy implements AutoCloseable {
    * Tries each replica until one accepts the connection. A request that was sent is not repeated,
    * because its body is consumed and it may have taken effect; the next one uses another replica.
    */
-  private void forwardRequest(Exchange exchange, boolean upload) {
+  private void forwardRequest(Exchange exchange, Timeout timeout, boolean upload) {
     if (replicas.isEmpty()) {
       throw new HttpError(
           HttpStatus.SC_SERVICE_UNAVAILABLE,
@@ -74,8 +87,7 @@ final class OriginProxy implements AutoCloseable {
       }
       request.setEntity(incoming.getEntity());
       try {
-        ClassicHttpResponse response =
-            replicas.get(index).executeRequest(request, upload ? UPLOAD_TIMEOUT : RESPONSE_TIMEOUT);
+        ClassicHttpResponse response = replicas.get(index).executeRequest(request, timeout);
         copyResponse(response, exchange.getResponse());
         if (response.getCode() == HttpStatus.SC_SERVICE_UNAVAILABLE) {
           preferredIndex = index + 1;

@@ -1,9 +1,9 @@
 package org.gareplay.player;
 
 import java.util.List;
-import java.util.Locale;
 import org.gareplay.media.Segment;
 import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.record.SegmentId;
 
 /**
  * One GaReplay segment in a {@link Playlist}.
@@ -27,14 +27,20 @@ record Part(
    * How the phone delivered a part.
    *
    * @param stream the live stream; empty in a clip
+   * @param source the segment that it stands for
    * @param resumed whether its arrival time is unrelated to its predecessor's, as after a pause
    * @param startDateMs the estimated wall-clock time of its first frame; 0 in a clip
    * @param arrivalNs {@link System#nanoTime} at its delivery
    */
   record Delivery(
-      String stream, Outcome outcome, boolean resumed, long startDateMs, long arrivalNs) {
+      String stream,
+      SegmentId source,
+      Outcome outcome,
+      boolean resumed,
+      long startDateMs,
+      long arrivalNs) {
     String formatOutcome() {
-      return outcome.name().toLowerCase(Locale.ROOT);
+      return FanApi.formatConstant(outcome);
     }
   }
 

@@ -22,6 +22,7 @@ final class Playlist {
 
   private final List<Part> parts = new ArrayList<>();
   private final int retainedMs;
+  private final int inMs;
   private @Nullable Part lastPart;
   private long nextNumber;
   private long openSequence;
@@ -32,16 +33,25 @@ final class Playlist {
 
   /** Creates a playlist that numbers its parts and its HLS segments from {@code firstNumber}. */
   Playlist(int retainedMs, long firstNumber) {
+    this(retainedMs, firstNumber, 0);
+  }
+
+  private Playlist(int retainedMs, long firstNumber, int inMs) {
     this.retainedMs = retainedMs;
+    this.inMs = inMs;
     nextNumber = firstNumber;
     openSequence = firstNumber;
     openPartialNumber = firstNumber;
   }
 
-  /** Creates a playlist that retains all of its parts. */
-  static Playlist createReplay() {
+  /** Creates a playlist that retains all of its parts, and plays from offset {@code inMs}. */
+  static Playlist createReplay(int inMs) {
     // hls.js makes no blocking reload after sequence number 0.
-    return new Playlist(Integer.MAX_VALUE, 1);
+    return new Playlist(Integer.MAX_VALUE, 1, inMs);
+  }
+
+  int getInMs() {
+    return inMs;
   }
 
   /** Appends {@code source}, with new timestamps if its own do not continue the timeline. */

@@ -9,17 +9,22 @@ import com.microsoft.playwright.options.FilePayload;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.server.ingest.UploadNormaliser;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Covers the page's two dialogs: sharing and settings. */
 class DialogPageTest extends PageFixture {
+  /** The first byte of a WebM stream. A first slice may have no more. */
+  private static final String WEBM_MAGIC = "1a";
+
   private volatile String feedState = "pending";
 
   @Test
@@ -46,6 +51,45 @@ class DialogPageTest extends PageFixture {
         "/api/v1/clips/upload-1", context -> context.json(Map.of("state", "withdrawn")));
     page.reload();
     assertThat(page.locator("#notices p")).hasText("The venue did not approve “Tor & Jubel ⚽”.");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          201 | published | The venue approved “Fan video”.
+          201 | withdrawn | The venue approved “Fan video”, and later withdrew it.
+          422 | none      | “Fan video” was not shared: the file has no video
+          """)
+  void reportsResultAfterReloadDuringUpload(int status, String state, String expectedNotice) {
+    CountDownLatch received = new CountDownLatch(1);
+    CountDownLatch reloaded = new CountDownLatch(1);
+    originRoutes.post(
+        "/api/v1/uploads",
+        context -> {
+          context.bodyInputStream().readAllBytes();
+          received.countDown();
+          reloaded.await();
+          context
+              .status(status)
+              .json(
+                  Map.of("name", "upload-1", "state", "pending", "error", "the file has no video"));
+        });
+    originRoutes.get(
+        "/api/v1/clips/upload-1",
+        context -> context.json(Map.of("state", state, "approved", true)));
+    page.clock().install();
+    page.click("#open-share");
+    chooseRecording();
+    page.waitForCondition(() -> received.getCount() == 0);
+    page.waitForResponse("**/api/uploads/*", page::reload);
+    reloaded.countDown();
+    page.waitForCondition(
+        () -> {
+          page.clock().fastForward(5000);
+          return page.locator("#notices p").allTextContents().contains(expectedNotice);
+        });
   }
 
   @Test
@@ -112,27 +156,28 @@ class DialogPageTest extends PageFixture {
   }
 
   @Test
-  void repeatsFailedSliceAndMovesCameraWhenItsReplicaIsLost() {
-    AtomicInteger feedCount = new AtomicInteger();
-    List<String> offsets = new CopyOnWriteArrayList<>();
+  void repeatsFailedSliceAndResumesCameraWhenItsReplicaIsLost() {
+    List<Integer> statuses = List.of(503, 200, 503, 412, 503, 200, 200, 410);
+    List<String> requests = new CopyOnWriteArrayList<>();
+    originRoutes.post("/api/v1/feeds", context -> context.json(Map.of("name", "fan-1")));
     originRoutes.post(
-        "/api/v1/feeds",
-        context -> context.json(Map.of("name", "fan-" + feedCount.incrementAndGet())));
-    originRoutes.post(
-        "/api/v1/feeds/fan-1/data",
+        "/api/v1/feeds/fan-1/{action}",
         context -> {
-          offsets.add(context.queryParam("offset"));
-          context.status(offsets.size() == 2 ? 200 : 503).json(Map.of("state", "pending"));
+          String header = HexFormat.of().formatHex(context.bodyAsBytes());
+          boolean startsRecording =
+              "0".equals(context.queryParam("offset")) && header.startsWith(WEBM_MAGIC);
+          context
+              .status(statuses.get(requests.size()))
+              .json(Map.of("error", "an operator ended it"));
+          requests.add(startsRecording ? "start" : context.pathParam("action"));
         });
-    originRoutes.post(
-        "/api/v1/feeds/fan-2/data",
-        context -> context.status(410).json(Map.of("error", "an operator ended it")));
     page.click("#open-share");
     page.click("#start-feed");
     assertThat(page.locator("#notices p")).hasText("Your live video ended: an operator ended it");
     assertThat(page.locator("#feed")).isHidden();
-    assertThatList(offsets).startsWith("0", "0").filteredOn("0"::equals).hasSize(2);
-    assertThatList(offsets).hasSizeGreaterThan(3);
+    assertThatList(requests)
+        .containsExactly("start", "start", "data", "data", "resume", "resume", "start", "data");
+    assertThatList(originRequests).containsOnlyOnce("POST /api/v1/feeds");
   }
 
   @Test
@@ -154,12 +199,23 @@ class DialogPageTest extends PageFixture {
     DutyLimits expected = new DutyLimits(false, 0.4, 250_000_000);
     page.waitForCondition(() -> client.limits.equals(expected));
 
-    int port = server.getPort();
-    server.close();
-    client.limits = DutyLimits.DEFAULT;
-    server = client.startServer(port);
+    restartPhone();
     page.waitForCondition(() -> client.limits.equals(expected));
     assertThat(page.locator("#open-share")).isDisabled();
+  }
+
+  @Test
+  void reportsInvalidSettingAndSavesTheOthers() {
+    page.click("#open-settings");
+    page.fill("#min-battery", "150");
+    page.uncheck("#head-duty");
+    String message = "Not saved: Battery reserve must be a whole number from 0 to 100.";
+    assertThat(page.locator("#settings-status")).hasText(message);
+    page.click("#settings >> text=Close");
+    assertThat(page.locator("#notices p")).hasText(message);
+    DutyLimits expected =
+        new DutyLimits(false, DutyLimits.DEFAULT.minBatteryLevel(), Long.MAX_VALUE);
+    page.waitForCondition(() -> client.limits.equals(expected));
   }
 
   private void chooseRecording() {

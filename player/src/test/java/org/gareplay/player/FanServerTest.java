@@ -177,7 +177,7 @@ class FanServerTest {
     client.publishStreams(
         2000,
         client.createEntry(ScriptedClient.MAIN_STREAM_ID, ScriptedClient.MAIN_STREAM, true),
-        client.createEntry(8, ScriptedClient.GOAL_STREAM, false));
+        client.createEntry(ScriptedClient.GOAL_STREAM_ID, ScriptedClient.GOAL_STREAM, false));
     assertThat(fetchText("/live/index.m3u8").body())
         .containsOnlyOnce("#EXTINF")
         .contains("full goal");

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.gareplay.media.LayerChunk;
@@ -126,23 +127,54 @@ class LivePageTest extends PageFixture {
   void switchesCameraAndClearsStoppedStream() {
     client.playSegment(0, KEY_ONLY, segments.get(0));
     waitForVideo("video.videoWidth === 320");
-    page.getByText(ScriptedClient.GOAL_STREAM).click();
+    selectGoalCamera();
     assertThat(page.locator("#cameras [aria-pressed=true]")).hasText(ScriptedClient.GOAL_STREAM);
-    client.playSegment(0, FULL, smallSegments.get(0));
+    client.playSegments(smallSegments, 0, 2);
     waitForVideo("video.videoWidth === 160");
     assertThat(page.locator("#notice")).isHidden();
+    assertThat(page.locator("#mode")).isVisible();
 
     client.publishDirectory(2000, true);
     assertThat(page.locator("#notice")).hasText("The venue has stopped this camera.");
+    assertThat(page.locator("#mode")).isHidden();
     waitForVideo("video.videoWidth === 0");
   }
 
   @Test
   void returnsToMainCameraWhenWatchedOneIsRemoved() {
-    page.getByText(ScriptedClient.GOAL_STREAM).click();
-    assertThat(page.locator("#cameras [aria-pressed=true]")).hasText(ScriptedClient.GOAL_STREAM);
+    selectGoalCamera();
     client.publishStreams(2000, client.createEntry(1, ScriptedClient.MAIN_STREAM, false));
     assertThat(page.locator("#cameras [aria-pressed=true]")).hasText(ScriptedClient.MAIN_STREAM);
+  }
+
+  @Test
+  void showsTitlesAndPlaysMainCameraWhileChosenOneHasEnded() {
+    var main = client.createEntry(1, ScriptedClient.MAIN_STREAM, false).withTitle("Main camera");
+    var fan = client.createEntry(2, "fan-01b8f2f91c5", false).withTitle("<i>North</i> stand");
+    client.publishStreams(2000, main, fan);
+    assertThat(page.locator("#cameras button")).hasText(new String[] {main.title(), fan.title()});
+    selectGoalCamera();
+    assertThat(page.locator("#notice")).hasText("Waiting for <i>North</i> stand…");
+
+    client.publishStreams(2000, main, fan.withEnded(true));
+    assertThat(page.locator("#toast")).hasText("“<i>North</i> stand” has ended.");
+    assertThat(page.locator("#cameras button")).hasText(new String[] {main.title()});
+    assertEquals(main.name(), client.stream);
+    client.playSegment(0, FULL, segments.get(0));
+    waitForVideo("video.videoWidth === 320");
+
+    client.publishStreams(2000, main, fan);
+    assertThat(page.locator("#cameras [aria-pressed=true]")).hasText(fan.title());
+  }
+
+  @Test
+  void resendsSubscriptionToRestartedPhoneUntilItSucceeds() throws IOException {
+    selectGoalCamera();
+    page.route("**/api/subscription", route -> route.abort(), new Page.RouteOptions().setTimes(2));
+    restartPhone();
+    page.waitForCondition(() -> client.stream.equals(ScriptedClient.GOAL_STREAM));
+    client.playSegment(0, FULL, smallSegments.get(0));
+    waitForVideo("video.videoWidth === 160");
   }
 
   @ParameterizedTest
@@ -177,9 +209,29 @@ class LivePageTest extends PageFixture {
     assertThat(page.locator("#notice")).isHidden();
   }
 
-  /** Needs {@code npm ci}. */
   @Test
   void hlsJsPlaysPartsThroughRenditionSwitchesAndLosses() {
+    startHlsJs();
+    try (TestCamera camera = new TestCamera(200, 10, 200, this::playShortSegment)) {
+      waitForVideo("video.currentTime > 8.5 && partCount > 10");
+    }
+    assertThatList((List<?>) page.evaluate("events")).isEqualTo(List.of("320", "160", "320"));
+  }
+
+  @Test
+  void hlsJsLoadsPartsAfterSwitchToLongSegments() {
+    startHlsJs();
+    client.playSegments(shortSegments, 10, 14);
+    waitForVideo("video.buffered.end(0) > 2.7");
+    page.evaluate("partCount = 0");
+    client.subscribeStream(ScriptedClient.GOAL_STREAM);
+    client.playSegments(smallSegments, 0, 1);
+    waitForVideo("video.videoWidth === 160 && video.buffered.end(0) > 4.7 && partCount >= 10");
+    assertThatList((List<?>) page.evaluate("events")).isEqualTo(List.of("320", "160"));
+  }
+
+  /** Replaces the page's player, and plays one group of pictures. Needs {@code npm ci}. */
+  private void startHlsJs() {
     client.selectSegmentDuration(200);
     page.route(
         "**/hls.js",
@@ -206,10 +258,6 @@ class LivePageTest extends PageFixture {
         """);
     client.playSegments(shortSegments, 0, 10);
     waitForVideo("video.videoWidth === 320");
-    try (TestCamera camera = new TestCamera(200, 10, 200, this::playShortSegment)) {
-      waitForVideo("video.currentTime > 8.5 && partCount > 10");
-    }
-    assertThatList((List<?>) page.evaluate("events")).isEqualTo(List.of("320", "160", "320"));
   }
 
   /** Plays a reduced group of pictures, one with a late loss, and one that is skipped whole. */

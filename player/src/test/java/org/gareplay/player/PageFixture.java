@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.gareplay.protocol.phone.DutyLimits;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +65,20 @@ abstract class PageFixture {
     server.close();
     origin.stop();
     assertThatList(pageErrors).isEmpty();
+  }
+
+  /** Starts a new server on the same port, with the app's default camera and limits. */
+  void restartPhone() throws IOException {
+    int port = server.getPort();
+    server.close();
+    client.stream = ScriptedClient.MAIN_STREAM;
+    client.limits = DutyLimits.DEFAULT;
+    server = client.startServer(port);
+  }
+
+  void selectGoalCamera() {
+    page.locator("#cameras button").last().click();
+    assertThat(page.locator("#cameras button").last()).hasAttribute("aria-pressed", "true");
   }
 
   void waitForVideo(String condition) {

@@ -2,20 +2,32 @@ package org.gareplay.player;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatList;
+import static org.gareplay.player.ScriptedClient.MAIN_STREAM_ID;
 import static org.gareplay.protocol.phone.Outcome.FULL;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.microsoft.playwright.assertions.LocatorAssertions;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.gareplay.media.LayerChunk;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.ClipEntry.Rank;
+import org.gareplay.protocol.record.ClipEntry.Run;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplayPageTest extends PageFixture {
+  private static final String PLAYED_DECISECONDS =
+      "[video.played.start(0), video.played.end(0)].map((timeS) => Math.round(10 * timeS))";
+
   private static List<LayerChunk> segments;
   private static List<LayerChunk> smallSegments;
+
+  /** The stream and the last segment of each cut that the origin has accepted. */
+  private final List<String> cuts = new CopyOnWriteArrayList<>();
 
   @BeforeAll
   static void encodeSegments() throws Exception {
@@ -75,6 +87,7 @@ class ReplayPageTest extends PageFixture {
     page.click(".replay");
     page.waitForCondition(() -> client.requestedClips.contains("goal"));
     client.publishDirectory(2000, true);
+    assertThat(page.locator("#toast")).hasText("The venue has stopped this replay’s camera.");
     assertThat(page.locator(".replay")).hasCount(0);
     assertThat(page.locator("#mode")).hasText("Live");
 
@@ -87,9 +100,62 @@ class ReplayPageTest extends PageFixture {
     for (int sequence = 1; sequence <= 5000; sequence++) {
       client.publishClip(sequence, "clip-" + sequence, "Clip " + sequence, false);
     }
-    page.click("#more-replays");
-    assertThat(page.locator(".replay .title").last()).hasText("Clip 4961");
-    assertThat(page.locator(".replay")).hasCount(40);
+    page.click("[data-rank=official] .more");
+    assertThat(page.locator(".replay .title").last()).hasText("Clip 4973");
+    assertThat(page.locator(".replay")).hasCount(28);
+  }
+
+  @Test
+  void listsPinnedThenOfficialThenFansReplays() {
+    Run run = new Run(0, 2);
+    client.publishClip(1, "old goal", Rank.OFFICIAL, MAIN_STREAM_ID, run, 0);
+    client.publishClip(2, "save", Rank.OFFICIAL, MAIN_STREAM_ID, run, 0);
+    client.publishClip(3, "new goal", Rank.OFFICIAL, MAIN_STREAM_ID, run, 0);
+    client.publishClip(4, "cut", Rank.FAN, MAIN_STREAM_ID, run, 0);
+    assertThat(page.locator(".replay .title"))
+        .hasText(new String[] {"new goal", "save", "old goal", "cut"});
+    client.publishClip(5, "old goal", Rank.PINNED, MAIN_STREAM_ID, run, 0);
+    client.publishClip(6, "save", Rank.OFFICIAL, MAIN_STREAM_ID, run, 0);
+    assertThat(page.locator("#replays h3:visible, .replay .title"))
+        .hasText(
+            new String[] {
+              "Pinned", "old goal", "Official", "new goal", "save", "From fans", "cut"
+            });
+  }
+
+  @Test
+  void playsBetweenInAndOutPointsAndOffersAgainAndSlowAtTheEnd() {
+    var clip = client.publishClip(1, "goal", Rank.OFFICIAL, MAIN_STREAM_ID, new Run(0, 2), 1400);
+    assertThat(page.locator(".replay time")).hasText("0:01");
+    playClip(clip, segments);
+    waitForVideo("video.ended");
+    assertThat(page.locator("#watch-again")).isInViewport();
+    assertEquals(List.of(14, 26), evaluateOnVideo(PLAYED_DECISECONDS));
+
+    page.click("#slow-motion");
+    waitForVideo("!video.paused && video.playbackRate === 0.25 && video.currentTime < 2.5");
+    page.click("#slow-motion");
+    waitForVideo("video.ended");
+    evaluateOnVideo("video.addEventListener('playing', () => (window.replayed = true))");
+    page.click("#watch-again");
+    waitForVideo("window.replayed === true && video.ended");
+    assertEquals(List.of(14, 26), evaluateOnVideo(PLAYED_DECISECONDS));
+  }
+
+  @Test
+  void finishesMergedCutThatGrowsAndThenPlaysItsNewRange() {
+    var clip = client.publishClip(1, "cut", Rank.FAN, MAIN_STREAM_ID, new Run(0, 2), 0);
+    page.click(".replay");
+    page.waitForCondition(() -> client.requestedClips.contains("cut"));
+    client.deliverClipSegment(clip, 0, segments.get(0));
+    var grown = client.publishClip(2, "cut", Rank.FAN, MAIN_STREAM_ID, new Run(0, 3), 0);
+    client.deliverClipSegment(grown, 1, segments.get(1));
+    waitForVideo("video.buffered.length === 1 && video.buffered.end(0) > 3.9");
+    assertThat(page.locator(".replay time")).hasText("0:06");
+
+    page.click("#back-to-live");
+    playClip(grown, segments);
+    waitForVideo("video.buffered.length === 1 && video.buffered.end(0) > 5.9");
   }
 
   @Test
@@ -100,49 +166,125 @@ class ReplayPageTest extends PageFixture {
     page.click("#last-ten");
     assertThat(page.locator("#mode")).hasText("Replay");
     assertThat(page.locator("#toast"))
-        .hasText("Not saved to Replays: {\"stream\":\"main\",\"last_seconds\":10}");
+        .hasText("Not saved to Replays: {\"stream\":\"main\",\"last_seconds\":10,\"last\":0}");
     waitForVideo("video.controls && video.currentTime > 0.2");
-    assertThat(page.locator("#mode")).hasText("Live");
+    assertThat(page.locator("#replay-title")).hasText("Last 2 s on this phone");
   }
 
   @Test
-  void replaysOnlyTheCurrentCameraAfterSwitch() {
+  void playsTheSavedCutJustAfterCameraSwitch() {
+    acceptCuts();
     client.playSegments(segments, 0, 4);
     waitForVideo("video.videoWidth === 320");
-    page.getByText(ScriptedClient.GOAL_STREAM).click();
+    selectGoalCamera();
     assertThat(page.locator("#last-ten")).isDisabled();
+    client.playSegment(7, FULL, smallSegments.get(0));
+    page.click("#last-ten");
+    assertThat(page.locator("#toast")).hasText("Saved to Replays");
+    assertThatList(cuts).containsExactly(ScriptedClient.GOAL_STREAM + " 7");
+
+    // Another fan's cut has made the clip begin 6 s earlier.
+    var cut =
+        client.publishClip(1, "cut", Rank.FAN, ScriptedClient.GOAL_STREAM_ID, new Run(0, 8), 0);
+    deliverClip(cut, segments);
+    waitForVideo("video.played.length > 0");
+    assertEquals(
+        List.of(6, 16), evaluateOnVideo("[video.played.start(0), video.duration].map(Math.round)"));
+    assertThat(page.locator("#replay-title")).hasText("Last 10 seconds");
+  }
+
+  @Test
+  void replaysOnlyTheCurrentCameraAfterSwitchIfOriginFails() {
+    client.playSegments(segments, 0, 4);
+    waitForVideo("video.videoWidth === 320");
+    selectGoalCamera();
     client.playSegment(0, FULL, smallSegments.get(0));
     assertEquals(List.of(160, 2), replayLastSeconds(""));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, The venue has stopped this replay’s camera.",
+    "false, The venue withdrew this replay."
+  })
+  void endsLastSecondsWhenCameraIsStoppedOrCutIsWithdrawn(boolean stopped, String expectedToast) {
+    acceptCuts();
+    client.playSegments(segments, 0, 7);
+    assertEquals(List.of(320, 10), replayLastSeconds(""));
+    assertThat(page.locator("#toast")).hasText("Saved to Replays");
+    client.publishDirectory(2000, stopped);
+    client.publishClip(1, "cut", "Cut", !stopped);
+    assertThat(page.locator("#toast")).hasText(expectedToast);
+    assertThat(page.locator("#replay-bar")).isHidden();
+    assertThat(page.locator("#video")).hasJSProperty("controls", false);
+  }
+
   @Test
-  void replaysTenSecondsBeforeThePictureOnScreen() {
+  void showsAndSavesTenSecondsThatEndWithTheSegmentOnScreen() {
+    acceptCuts();
     client.playSegment(0, FULL, segments.get(0));
     waitForVideo("video.videoWidth === 320");
     client.playSegments(segments, 1, 10);
     waitForVideo("video.buffered.end(0) > 19.9");
-    // The fan sees second 15 of 20, so the replay has the groups of pictures from 4 s to 16 s.
-    assertEquals(List.of(320, 12), replayLastSeconds("video.currentTime = 15;"));
+    // The fan sees second 15 of 20, so the replay has the groups of pictures from 6 s to 16 s.
+    assertEquals(List.of(320, 10), replayLastSeconds("video.currentTime = 15;"));
+    assertThat(page.locator("#toast")).hasText("Saved to Replays");
+    assertThatList(cuts).containsExactly("main 7");
+    assertThatList(client.requestedClips).isEmpty();
   }
 
   @ParameterizedTest
-  @CsvSource({"390, 780", "780, 390"})
-  void keepsBackToLiveInViewAndReturnsToLiveOnBrowserBack(int width, int height) {
+  @CsvSource({"390, 780", "780, 390", "568, 320", "1280, 720"})
+  void keepsPictureAndControlsInViewAndReturnsToLiveOnBrowserBack(int width, int height) {
     page.setViewportSize(width, height);
     for (int sequence = 1; sequence <= 20; sequence++) {
       client.publishClip(sequence, "clip-" + sequence, "Clip " + sequence, false);
     }
+    page.click("[data-rank=official] .more");
     assertThat(page.locator(".replay")).hasCount(20);
     page.locator(".replay").last().click();
     page.evaluate("scrollTo(0, document.body.scrollHeight)");
-    assertThat(page.locator("#back-to-live")).isInViewport();
+    assertWhollyInViewport("#video", "#back-to-live", "#watch-again", "#slow-motion");
     page.click("#back-to-live");
+    assertWhollyInViewport("#video");
 
-    page.locator(".replay").first().click();
+    page.locator(".replay").last().click();
     assertThat(page.locator("#mode")).hasText("Replay");
     page.waitForCondition(() -> (Boolean) page.evaluate("history.state?.replay === true"));
     page.goBack();
     assertThat(page.locator("#mode")).hasText("Live");
+    assertWhollyInViewport("#video");
+    assertEquals(width, page.evaluate("document.documentElement.scrollWidth"));
+  }
+
+  private void assertWhollyInViewport(String... selectors) {
+    for (String selector : selectors) {
+      assertThat(page.locator(selector))
+          .isInViewport(new LocatorAssertions.IsInViewportOptions().setRatio(0.99));
+    }
+  }
+
+  private void acceptCuts() {
+    originRoutes.post(
+        "/api/v1/clips",
+        context -> {
+          Map<?, ?> request = context.bodyAsClass(Map.class);
+          cuts.add(request.get("stream") + " " + request.get("last"));
+          context.json(Map.of("name", "cut"));
+        });
+  }
+
+  private void playClip(ClipEntry clip, List<LayerChunk> source) {
+    client.requestedClips.clear();
+    page.click(".replay");
+    deliverClip(clip, source);
+  }
+
+  private void deliverClip(ClipEntry clip, List<LayerChunk> source) {
+    page.waitForCondition(() -> client.requestedClips.contains(clip.name()));
+    for (int index = 0; index < clip.getSegmentCount(); index++) {
+      client.deliverClipSegment(clip, index, source.get(index));
+    }
   }
 
   /** Runs {@code statement}, taps the button, and returns the replay's width and seconds. */
@@ -153,7 +295,6 @@ class ReplayPageTest extends PageFixture {
         new Promise((resolve) => {
           %s
           document.getElementById('last-ten').click();
-          video.onended = null;
           const timer = setInterval(() => {
             if (video.videoWidth === 0 || !Number.isFinite(video.duration)) return;
             clearInterval(timer);

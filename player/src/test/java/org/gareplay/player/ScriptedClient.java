@@ -3,7 +3,9 @@ package org.gareplay.player;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.gareplay.client.GaReplayClient;
@@ -24,10 +26,12 @@ final class ScriptedClient implements GaReplayClient {
   static final String MAIN_STREAM = "main";
   static final String GOAL_STREAM = "goal <b>\"2\"";
   static final int MAIN_STREAM_ID = 7;
+  static final int GOAL_STREAM_ID = 8;
   private static final long MATCH_ID = 1;
 
   final List<String> requestedClips = new CopyOnWriteArrayList<>();
   final List<String> cancelledClips = new CopyOnWriteArrayList<>();
+  private final Map<String, Integer> ordinals = new HashMap<>();
   private volatile int segmentMs = 2000;
   volatile String stream = MAIN_STREAM;
   volatile DutyLimits limits = DutyLimits.DEFAULT;
@@ -66,7 +70,7 @@ final class ScriptedClient implements GaReplayClient {
     publishStreams(
         playoutDelayMs,
         createEntry(MAIN_STREAM_ID, MAIN_STREAM, stopped),
-        createEntry(8, GOAL_STREAM, stopped));
+        createEntry(GOAL_STREAM_ID, GOAL_STREAM, stopped));
   }
 
   void publishStreams(int playoutDelayMs, Directory.Entry... streams) {
@@ -84,7 +88,7 @@ final class ScriptedClient implements GaReplayClient {
   }
 
   ClipEntry publishClip(int sequence, String name, String title, boolean withdrawn) {
-    ClipEntry clip =
+    return publishClip(
         new ClipEntry(
             MATCH_ID,
             sequence,
@@ -93,9 +97,44 @@ final class ScriptedClient implements GaReplayClient {
             withdrawn,
             4000,
             new SegmentId(MAIN_STREAM_ID, sequence - 1),
-            2);
+            2));
+  }
+
+  /**
+   * Lists the 2 s segments of {@code run} under the title {@code name}, less a margin at both ends.
+   */
+  ClipEntry publishClip(
+      int sequence,
+      String name,
+      ClipEntry.Rank rank,
+      int streamId,
+      ClipEntry.Run run,
+      int marginMs) {
+    int durationMs = 2000 * run.count();
+    return publishClip(
+        new ClipEntry(
+            MATCH_ID,
+            sequence,
+            name,
+            name,
+            false,
+            durationMs,
+            StreamFormat.BASIC,
+            streamId,
+            List.of(run),
+            marginMs,
+            durationMs - marginMs,
+            rank,
+            ordinals.computeIfAbsent(name, key -> sequence)));
+  }
+
+  private ClipEntry publishClip(ClipEntry clip) {
     listener.onCatalogueChanged(clip);
     return clip;
+  }
+
+  void reportFailure(PhoneListener.Failure failure) {
+    listener.onFailure(failure);
   }
 
   void deliverClipSegment(ClipEntry clip, int index, LayerChunk chunk) {

@@ -3,6 +3,10 @@ let toastTimer;
 
 export const getElement = (id) => document.getElementById(id);
 
+export const createFromTemplate = (id) => document.importNode(getElement(id).content.firstElementChild, true);
+
+export const waitMs = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
+
 export function showToast(message) {
   const toast = getElement('toast');
   toast.textContent = message;
@@ -13,7 +17,7 @@ export function showToast(message) {
 
 /** Adds a message that stays until the fan dismisses it, and announces it wherever the page is. */
 export function showNotice(message) {
-  const notice = document.importNode(getElement('notice-template').content.firstElementChild, true);
+  const notice = createFromTemplate('notice-template');
   notice.querySelector('p').textContent = message;
   notice.querySelector('button').onclick = () => notice.remove();
   getElement('notices').append(notice);

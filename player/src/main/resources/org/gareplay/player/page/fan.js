@@ -1,5 +1,7 @@
+import { findSubscribed, getPlayableStream, listCameras, renderCameras, selectStream } from './cameras.js';
 import { callApi, getElement, setText, showToast } from './common.js';
 import { Player } from './player.js';
+import { ReplaySource } from './replay-source.js';
 import { ReplayList } from './replays.js';
 import { initialiseSettings, restoreLimits } from './settings.js';
 import { initialiseSharing, renderFeedState } from './share.js';
@@ -21,29 +23,17 @@ const FAILURE_NOTICES = {
 };
 
 const video = getElement('video');
-const player = new Player(video, () => endReplay('This replay is not available right now.'));
-const replayList = new ReplayList((clip) => showReplay(getClipPath(clip), clip.title || clip.name, clip));
+const player = new Player(video, () => checkReplay('This replay is not available right now.'));
+const replayList = new ReplayList((clip) => showReplay(ReplaySource.fromClip(clip)));
 let state = null;
 let connected = false;
-let currentClip = null;
-let renderedCameras = null;
+let replay = null;
+/** The camera that the fan chose, which differs from the subscription while it has no video. */
+let chosenStream = null;
+/** State requests run one at a time, so that an older answer never replaces a newer one. */
+let lastRefresh = Promise.resolve();
 /** Whether the page itself is leaving the history entry of a replay. */
 let leavingHistoryEntry = false;
-
-const getClipPath = (clip) => `/clips/${encodeURIComponent(clip.name)}`;
-const findSubscribed = (snapshot) => snapshot?.streams.find(({ name }) => name === snapshot.stream);
-/** Returns the subscribed stream, or null if there is none or the venue has stopped it. */
-const getPlayableStream = (snapshot) => (findSubscribed(snapshot)?.stopped ? null : (snapshot?.stream ?? null));
-
-function renderMode() {
-  setText('mode', player.live ? 'Live' : 'Replay');
-  getElement('mode').classList.toggle('replaying', !player.live);
-  getElement('replay-bar').hidden = getElement('back-to-live').hidden = player.live;
-  getElement('cameras').hidden = getElement('live-controls').hidden = !player.live;
-  getElement('slow-motion').setAttribute('aria-pressed', video.playbackRate === SLOW_MOTION_RATE);
-  renderOverlay();
-  updateHistory();
-}
 
 /** Gives a replay a history entry, so that the browser's Back returns to live video. */
 function updateHistory() {
@@ -60,128 +50,108 @@ function handleHistoryChange() {
   else updateHistory();
 }
 
-/** Cancels the download of the clip that the fan leaves, which would delay the next one. */
-function selectClip(clip) {
-  if (currentClip && currentClip.name !== clip?.name) {
-    // The phone also cancels an idle download, so a failed request needs no retry.
-    fetch(getClipPath(currentClip), { method: 'DELETE', keepalive: true }).catch(() => {});
-  }
-  currentClip = clip;
+/** Switches to source, or to live video if it is null. */
+function showReplay(source) {
+  replay?.cancelDownload(source);
+  replay = source;
+  if (source) player.playReplay(source.description);
+  else player.playLive(getPlayableStream(state));
+  getElement('replay-bar').hidden = getElement('back-to-live').hidden = player.live;
+  getElement('live-controls').hidden = !player.live;
+  renderOverlay();
+  updateHistory();
 }
 
-function showLive() {
-  player.playLive(getPlayableStream(state));
-  selectClip(null);
-  renderMode();
-}
+const showLive = () => showReplay(null);
 
-function showReplay(directory, title, clip) {
-  player.playReplay(directory);
-  selectClip(clip);
-  setText('replay-title', title);
-  renderMode();
-  getElement('player').scrollIntoView({ block: 'nearest' });
-}
-
-function endReplay(reason) {
+/** Ends the replay if the venue no longer allows it, or else if there is a defaultReason. */
+async function checkReplay(defaultReason) {
+  const checked = replay;
+  const reason = (await checked?.findEndReason().catch(() => null)) ?? defaultReason;
+  if (!reason || !checked || checked !== replay) return;
   showToast(reason);
   showLive();
 }
 
 function getLiveNotice() {
-  if (!connected) return 'Connecting…';
-  if (findSubscribed(state)?.stopped) return 'The venue has stopped this camera.';
+  const camera = findSubscribed(state);
+  if (camera?.stopped) return 'The venue has stopped this camera.';
   if (player.hasPicture() && player.getStalledMs() < STALL_NOTICE_MS) return '';
+  if (!connected) return 'Connecting…';
   if (state.failure) return FAILURE_NOTICES[state.failure];
   if (state.unplayable) return 'This stream is not playable video.';
-  if (state.streams.length === 0) return 'No camera is live yet.';
-  return state.stream === null ? 'Choose a camera.' : `Waiting for ${state.stream}…`;
+  if (listCameras(state).length === 0) return state.streams.length === 0 ? 'No camera is live yet.' : 'No camera is live.';
+  return camera ? `Waiting for ${camera.title}…` : 'Choose a camera.';
 }
 
 function renderOverlay() {
   const replayNotice = player.hasPicture() ? '' : 'Loading the replay…';
   const notice = player.live ? getLiveNotice() : replayNotice;
   setText('notice', notice);
+  setText('mode', player.live ? 'Live' : 'Replay');
+  getElement('mode').hidden = player.live && notice !== '';
+  getElement('mode').classList.toggle('replaying', !player.live);
   setText('quality', player.live && !notice ? (QUALITY_LABELS[state.outcome] ?? '') : '');
+  setText('replay-title', replay?.title ?? '');
+  getElement('slow-motion').setAttribute('aria-pressed', video.playbackRate === SLOW_MOTION_RATE);
   getElement('last-ten').disabled = !player.live || !player.hasPicture();
 }
 
-function renderCameras() {
-  const names = state.streams.filter(({ stopped }) => !stopped).map(({ name }) => name);
-  const key = JSON.stringify([names, state.stream]);
-  if (key === renderedCameras) return;
-  renderedCameras = key;
-  const buttons = names.map((name) => {
-    const button = document.createElement('button');
-    button.className = 'chip';
-    button.textContent = name;
-    button.setAttribute('aria-pressed', name === state.stream);
-    button.onclick = () => selectCamera(name).catch((error) => showToast(error.message));
-    return button;
-  });
-  getElement('cameras').replaceChildren(...buttons);
-}
-
 async function selectCamera(stream) {
-  await callApi('PUT', 'subscription', { stream });
-  await refreshState();
+  chosenStream = stream;
+  await queueRefresh();
+  if (!player.live) showLive();
 }
 
-async function selectMainCamera() {
-  const main = state.streams.find(({ stopped }) => !stopped);
-  if (main) await selectCamera(main.name);
-}
-
-/** Replays from the phone's own buffer at once, and asks the origin to list the cut for everyone. */
-async function replayLastSeconds() {
-  const query = new URLSearchParams({ stream: state.stream, behind_ms: player.getBehindMs() });
-  const directory = callApi('POST', `recent?${query}`).then(({ path }) => path);
-  showReplay(directory, 'Last 10 seconds', null);
-  if (!state.sharing_available) return;
-  try {
-    await callApi('POST', 'origin/clips', { stream: state.stream, last_seconds: 10 });
-    showToast('Saved to Replays');
-  } catch (error) {
-    showToast(`Not saved to Replays: ${error.message}`);
-  }
-}
-
-async function checkWithdrawal(clip) {
-  const response = await fetch(`/api/clips/${encodeURIComponent(clip.name)}`);
-  if (response.status === 404 && clip === currentClip) endReplay('The venue withdrew this replay.');
+/** Returns the phone's state, after any corrections that it needs. Rejects if one fails. */
+async function fetchState() {
+  const latest = await callApi('GET', `state?behind_ms=${player.getBehindMs()}`);
+  // A restarted phone has the app's defaults instead of the fan's limits and camera.
+  const restarted = latest.started_at_ms !== state?.started_at_ms;
+  if (restarted) await restoreLimits();
+  const changedByAnotherClient = !restarted && latest.stream !== state.stream;
+  if (state === null || changedByAnotherClient) chosenStream = latest.stream;
+  const stream = selectStream(latest, chosenStream);
+  if (stream !== latest.stream) await callApi('PUT', 'subscription', { stream });
+  return { ...latest, stream };
 }
 
 async function refreshState() {
-  const latest = await callApi('GET', `state?behind_ms=${player.getBehindMs()}`);
+  const latest = await fetchState();
   const previous = state;
   state = latest;
+  connected = true;
   const restarted = state.started_at_ms !== previous?.started_at_ms;
   const switched = getPlayableStream(state) !== getPlayableStream(previous);
   if (restarted || (player.live && switched)) showLive();
-  setText('role', state.head ? 'Relaying for your block' : 'Phone-to-phone');
-  getElement('open-share').disabled = !state.sharing_available;
-  renderCameras();
-  renderFeedState(state.streams);
-  if (restarted) await restoreLimits();
-  else if (state.stream === previous.stream && findSubscribed(previous) && !findSubscribed(state)) await selectMainCamera();
-  if (currentClip && state.catalogue_version !== previous.catalogue_version) {
-    await checkWithdrawal(currentClip);
+  const watched = findSubscribed(previous);
+  if (switched && player.live && watched?.name === chosenStream && state.stream !== chosenStream) {
+    showToast(`“${watched.title}” has ended.`);
   }
+  setText('role', state.head ? 'Relaying for your block' : 'Phone-to-phone');
+  setText('failure', FAILURE_NOTICES[state.failure] ?? '');
+  getElement('open-share').disabled = !canShare();
+  renderCameras(state, selectCamera);
+  renderFeedState(state.streams);
+  await checkReplay();
   await replayList.updateRows(state);
 }
 
-async function pollState() {
-  try {
-    await refreshState();
-    connected = true;
-  } catch (error) {
+const canShare = () => state.sharing_available && !state.failure?.startsWith('TICKET_');
+
+function queueRefresh() {
+  lastRefresh = lastRefresh.then(refreshState).catch((error) => {
     console.warn('State request failed', error);
     connected = false;
-  }
+  });
+  return lastRefresh;
+}
+
+async function pollState() {
+  await queueRefresh();
   setTimeout(pollState, POLL_INTERVAL_MS);
 }
 
-video.onended = showLive;
 video.onvolumechange = () => getElement('sound').setAttribute('aria-pressed', !video.muted);
 getElement('sound').onclick = () => (video.muted = !video.muted);
 getElement('fullscreen').hidden = !document.fullscreenEnabled;
@@ -190,15 +160,13 @@ getElement('fullscreen').onclick = () =>
 getElement('back-to-live').onclick = showLive;
 getElement('slow-motion').onclick = () => {
   video.playbackRate = video.playbackRate === SLOW_MOTION_RATE ? 1 : SLOW_MOTION_RATE;
-  renderMode();
+  if (video.ended) player.restartReplay();
 };
-getElement('watch-again').onclick = () => {
-  video.currentTime = 0;
-  video.play().catch(() => {}); // Rejected if the fan leaves the replay first.
-};
+getElement('watch-again').onclick = () => player.restartReplay();
+getElement('last-ten').onclick = () =>
+  showReplay(ReplaySource.fromLastSeconds(state.stream, player.getBehindMs(), canShare()));
 addEventListener('popstate', handleHistoryChange);
-addEventListener('pagehide', () => selectClip(null));
-getElement('last-ten').onclick = replayLastSeconds;
+addEventListener('pagehide', () => replay?.cancelDownload(null));
 initialiseSharing();
 initialiseSettings();
 setInterval(renderOverlay, OVERLAY_INTERVAL_MS);

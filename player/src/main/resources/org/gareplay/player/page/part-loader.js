@@ -1,3 +1,5 @@
+import { waitMs } from './common.js';
+
 /** iPhones have only the managed variant, from iOS 17.1. */
 const MediaSourceClass = window.MediaSource ?? window.ManagedMediaSource;
 const QUOTA_RETRY_MS = 1000;
@@ -27,6 +29,12 @@ export class PartLoader {
     const url = URL.createObjectURL(this.#source);
     video.src = url;
     signal.addEventListener('abort', () => URL.revokeObjectURL(url));
+  }
+
+  /** Declares a replay's length, so that the element can seek to video that has not arrived yet. */
+  async setDurationS(durationS) {
+    await this.#opened;
+    this.#source.duration = durationS;
   }
 
   /**
@@ -71,7 +79,7 @@ export class PartLoader {
       this.#buffer.changeType(type);
     }
     this.#codecs = part.codecs;
-    while (!this.#tryAppend(bytes)) await new Promise((resolve) => setTimeout(resolve, QUOTA_RETRY_MS));
+    while (!this.#tryAppend(bytes)) await waitMs(QUOTA_RETRY_MS);
     await waitForEvent(this.#buffer, 'updateend');
     this.#signal.throwIfAborted();
   }

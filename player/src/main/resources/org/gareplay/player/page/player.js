@@ -27,6 +27,7 @@ export class Player {
   #video;
   #onReplayError;
   #loading = new AbortController();
+  #replay = null;
   #lastTimeS = 0;
   #progressAtMs = -Infinity;
 
@@ -49,20 +50,44 @@ export class Player {
     else this.#video.src = `/live/index.m3u8?${new URLSearchParams({ stream })}`;
   }
 
-  /** Plays the replay under directory, which may be a promise. */
-  async playReplay(directory) {
+  /** Plays from in_ms to out_ms of the replay under path. Takes these fields or a promise of them. */
+  async playReplay(description) {
     const signal = this.#resetVideo(false);
     const video = this.#video;
     video.addEventListener('error', this.#onReplayError, { signal });
     // Creating the native controls blocks the main thread, so it follows the first frame.
     video.addEventListener('loadeddata', () => (video.controls = true), { signal });
     try {
-      const path = await directory;
+      const replay = await description;
       signal.throwIfAborted();
-      if (canLoadParts) await new PartLoader(video, signal).loadParts(path);
-      else video.src = `${path}/index.m3u8`;
+      this.#replay = replay;
+      if (replay.in_ms > 0) {
+        video.addEventListener('loadedmetadata', () => (video.currentTime = replay.in_ms / 1000), { signal });
+      }
+      if (canLoadParts) {
+        const loader = new PartLoader(video, signal);
+        await Promise.all([loader.setDurationS(replay.out_ms / 1000), loader.loadParts(replay.path)]);
+      } else {
+        video.src = `${replay.path}/index.m3u8`;
+      }
     } catch {
       if (!signal.aborted) this.#onReplayError();
+    }
+  }
+
+  /** Plays the replay from its in point, at the current rate. */
+  restartReplay() {
+    const video = this.#video;
+    if (!this.#replay) return;
+    const { buffered, playbackRate } = video;
+    const inS = this.#replay.in_ms / 1000;
+    if (canLoadParts && buffered.length > 0 && buffered.start(0) > inS + DEAD_BAND_S) {
+      // The browser has evicted the start of a long replay.
+      this.playReplay(this.#replay);
+      video.playbackRate = playbackRate;
+    } else {
+      video.currentTime = inS;
+      video.play().catch(() => {}); // Rejected if the fan leaves the replay first.
     }
   }
 
@@ -87,6 +112,7 @@ export class Player {
     this.#loading.abort();
     this.#loading = new AbortController();
     this.live = live;
+    this.#replay = null;
     this.#lastTimeS = 0;
     this.#progressAtMs = -Infinity;
     this.#video.controls = false;

@@ -1,4 +1,9 @@
-import { callApi, getElement } from './common.js';
+import { callApi, createFromTemplate, getElement } from './common.js';
+
+const HEADINGS_BY_RANK = { pinned: 'Pinned', official: 'Official', fan: 'From fans' };
+/** Holds every pinned replay, and leaves the next group within a short scroll. */
+const FIRST_ROW_COUNT = 8;
+const MORE_ROW_COUNT = 20;
 
 function createThumbnail(clip, useOrigin) {
   const path = `clips/${encodeURIComponent(clip.name)}/thumbnail`;
@@ -15,49 +20,70 @@ function formatDuration(durationMs) {
   return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, '0')}`;
 }
 
-/** The paged replay list. Rows are reused, so that an update reloads no thumbnail. */
-export class ReplayList {
+/** The replays of one rank. Rows are reused, so that an update reloads no thumbnail. */
+class ReplayGroup {
+  section = createFromTemplate('replay-group-template');
+
+  #rank;
   #onSelect;
-  #pageCount = 1;
+  #limit = FIRST_ROW_COUNT;
   #renderedKey = null;
   #rows = new Map();
 
-  constructor(onSelect) {
+  constructor(rank, onSelect) {
+    this.#rank = rank;
     this.#onSelect = onSelect;
-    getElement('more-replays').onclick = () => this.#pageCount++;
+    this.section.dataset.rank = rank;
+    this.section.querySelector('h3').textContent = HEADINGS_BY_RANK[rank];
+    this.section.querySelector('.more').onclick = () => (this.#limit += MORE_ROW_COUNT);
+  }
+
+  async updateRows(state, useOrigin) {
+    const key = [state.started_at_ms, state.catalogue_version, this.#limit, useOrigin].join();
+    if (key === this.#renderedKey) return;
+    const { clips, has_more } = await callApi('GET', `clips?rank=${this.#rank}&limit=${this.#limit}`);
+    const previousRows = this.#rows;
+    this.#rows = new Map(
+      clips.map((clip) => {
+        const rowKey = JSON.stringify([clip, useOrigin]);
+        return [rowKey, previousRows.get(rowKey) ?? this.#createRow(clip, useOrigin)];
+      }),
+    );
+    // A row that is detached and inserted again loses the focus and a tap in progress.
+    const list = this.section.querySelector('ul');
+    previousRows.forEach((row, rowKey) => this.#rows.has(rowKey) || row.remove());
+    [...this.#rows.values()].forEach((row, index) => {
+      if (list.children[index] !== row) list.insertBefore(row, list.children[index] ?? null);
+    });
+    this.section.hidden = clips.length === 0;
+    this.section.querySelector('.more').hidden = !has_more;
+    this.#renderedKey = key;
+  }
+
+  #createRow(clip, useOrigin) {
+    const row = createFromTemplate('replay-template');
+    row.querySelector('.title').textContent = clip.title || clip.name;
+    row.querySelector('time').textContent = formatDuration(clip.duration_ms);
+    row.querySelector('.thumbnail').prepend(createThumbnail(clip, useOrigin));
+    row.querySelector('button').onclick = () => this.#onSelect(clip);
+    return row;
+  }
+}
+
+/** The replay list: pinned replays, then the operator's, then the fans'. */
+export class ReplayList {
+  #groups;
+
+  constructor(onSelect) {
+    this.#groups = Object.keys(HEADINGS_BY_RANK).map((rank) => new ReplayGroup(rank, onSelect));
+    getElement('replays').append(...this.#groups.map(({ section }) => section));
   }
 
   async updateRows(state) {
     // Off by default: it fills every row, but costs each phone one tower download per clip.
     // See journal/fan-page-tower-load.md.
     const useOrigin = getElement('all-thumbnails').checked;
-    const key = [state.started_at_ms, state.catalogue_version, this.#pageCount, useOrigin].join();
-    if (key === this.#renderedKey) return;
-    const clips = [];
-    let hasMore = true;
-    for (let index = 0; index < this.#pageCount && hasMore; index++) {
-      const page = await callApi('GET', index ? `clips?before=${clips.at(-1).sequence}` : 'clips');
-      clips.push(...page.clips);
-      hasMore = page.has_more;
-    }
-    this.#rows = new Map(
-      clips.map((clip) => {
-        const rowKey = JSON.stringify([clip, useOrigin]);
-        return [rowKey, this.#rows.get(rowKey) ?? this.#createRow(clip, useOrigin)];
-      }),
-    );
-    getElement('replays').replaceChildren(...this.#rows.values());
-    getElement('no-replays').hidden = clips.length > 0;
-    getElement('more-replays').hidden = !hasMore;
-    this.#renderedKey = key;
-  }
-
-  #createRow(clip, useOrigin) {
-    const row = document.importNode(getElement('replay-template').content.firstElementChild, true);
-    row.querySelector('.title').textContent = clip.title || clip.name;
-    row.querySelector('time').textContent = formatDuration(clip.duration_ms);
-    row.querySelector('.thumbnail').prepend(createThumbnail(clip, useOrigin));
-    row.querySelector('button').onclick = () => this.#onSelect(clip);
-    return row;
+    await Promise.all(this.#groups.map((group) => group.updateRows(state, useOrigin)));
+    getElement('no-replays').hidden = this.#groups.some(({ section }) => !section.hidden);
   }
 }

@@ -1,50 +1,63 @@
-import { callApi, getElement } from './common.js';
+import { callApi, getElement, showNotice, showToast } from './common.js';
 
 const LIMITS_KEY = 'gareplay.limits.v1';
 const THUMBNAILS_KEY = 'gareplay.all-thumbnails.v1';
 const BYTES_PER_MB = 1e6;
 
+const dialog = getElement('settings');
 const headDuty = getElement('head-duty');
 const minBattery = getElement('min-battery');
 const maxData = getElement('max-data');
 const allThumbnails = getElement('all-thumbnails');
 
+/** The limits that the open dialog has last saved. */
+let limits;
 let lastRequest = Promise.resolve();
 
-/** The line keeps its height while empty, or Close would move between touch and release. */
 const showStatus = (text) => (getElement('settings-status').textContent = text);
 
+/** Returns the rule that the first invalid field breaks. */
+const findBrokenRule = () => [minBattery, maxData].find(({ validity }) => !validity.valid)?.dataset.rule;
+
 /** Sends one request at a time, because concurrent requests could apply older limits last. */
-function sendLimits(limits) {
-  lastRequest = Promise.allSettled([lastRequest]).then(() => callApi('PUT', 'settings', limits));
+function sendLimits(body) {
+  lastRequest = Promise.allSettled([lastRequest]).then(() => callApi('PUT', 'settings', body));
   return lastRequest;
 }
 
+/** Saves the valid fields. An invalid one keeps its previous value. */
 async function saveLimits() {
+  limits = { ...limits, head_duty_allowed: headDuty.checked };
+  if (minBattery.validity.valid) limits.min_battery_level = minBattery.valueAsNumber / 100;
+  if (maxData.validity.valid) {
+    limits.max_mobile_bytes = maxData.value ? Math.round(maxData.valueAsNumber * BYTES_PER_MB) : null;
+  }
   showStatus('');
-  if (!minBattery.reportValidity() || !maxData.reportValidity()) return;
-  const limits = {
-    head_duty_allowed: headDuty.checked,
-    min_battery_level: minBattery.valueAsNumber / 100,
-    max_mobile_bytes: maxData.value ? Math.round(maxData.valueAsNumber * BYTES_PER_MB) : null,
-  };
   try {
     // Stored first, so that a phone that restarts during the request still receives the limits.
     localStorage.setItem(LIMITS_KEY, JSON.stringify(limits));
     await sendLimits(limits);
-    showStatus('Saved');
+    const rule = findBrokenRule();
+    showStatus(rule ? `Not saved: ${rule}` : 'Saved');
   } catch (error) {
     showStatus(`Not applied: ${error.message}`);
+    if (!dialog.open) showNotice(`Your settings were not applied: ${error.message}`);
   }
 }
 
 async function openSettings() {
-  const { settings } = await callApi('GET', 'state');
-  headDuty.checked = settings.head_duty_allowed;
-  minBattery.value = Math.round(settings.min_battery_level * 100);
-  maxData.value = settings.max_mobile_bytes === null ? '' : settings.max_mobile_bytes / BYTES_PER_MB;
+  await Promise.allSettled([lastRequest]);
+  limits = (await callApi('GET', 'state')).settings;
+  headDuty.checked = limits.head_duty_allowed;
+  minBattery.value = Math.round(limits.min_battery_level * 100);
+  maxData.value = limits.max_mobile_bytes === null ? '' : limits.max_mobile_bytes / BYTES_PER_MB;
   showStatus('');
-  getElement('settings').showModal();
+  dialog.showModal();
+}
+
+function reportInvalidField() {
+  const rule = findBrokenRule();
+  if (rule) showNotice(`Not saved: ${rule}`);
 }
 
 /** Applies the fan's saved limits, which a restarted phone process has lost. */
@@ -54,7 +67,9 @@ export async function restoreLimits() {
 }
 
 export function initialiseSettings() {
-  getElement('open-settings').onclick = openSettings;
+  getElement('open-settings').onclick = () =>
+    openSettings().catch(() => showToast('Settings are not available until the phone answers.'));
+  dialog.onclose = reportInvalidField;
   headDuty.onchange = minBattery.onchange = maxData.onchange = saveLimits;
   allThumbnails.checked = localStorage.getItem(THUMBNAILS_KEY) === 'true';
   allThumbnails.onchange = () => localStorage.setItem(THUMBNAILS_KEY, allThumbnails.checked);

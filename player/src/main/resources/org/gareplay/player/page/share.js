@@ -1,22 +1,25 @@
-import { callApi, getElement, setText, showNotice } from './common.js';
+import { callApi, getElement, setText, showNotice, waitMs } from './common.js';
 import { initialiseUploads, resetUploadStatus } from './uploads.js';
 
 const FEED_SLICE_MS = 500;
-/** The feed ends when this many slices await upload. The origin ends it after as long a silence. */
+/** With this many slices awaiting upload the video is no longer live, so a new recording starts. */
 const MAX_QUEUED_SLICE_COUNT = 30;
 const RETRY_DELAY_MS = 500;
-const MAX_ATTEMPT_COUNT = 8;
+/** The origin keeps a feed's name and approval for this long after it loses the feed's replica. */
+const RETRY_TIMEOUT_MS = 30_000;
+/** The origin has lost the recording's decoder, and needs a new recording. */
+const STATUS_RECORDING_LOST = 412;
 /** Together these fit a phone's 0.5 Mbit/s uplink. */
 const FEED_BITRATES = { videoBitsPerSecond: 400_000, audioBitsPerSecond: 32_000 };
 
-/** The origin's latest description of the fan's own feed. */
+/** The origin's latest description of the fan's own feed; null while the origin does not answer. */
 let feed = null;
 
-const getTitle = () => getElement('share-title').value.trim() || 'Fan video';
+const getTitle = () => getElement('share-title').value.trim();
 
 /** Says whether other fans can see the feed, which only the signed list of streams tells. */
 export function renderFeedState(streams) {
-  const stream = streams.find(({ name }) => name === feed?.name);
+  const stream = streams.find(({ name, ended }) => name === feed?.name && !ended);
   if (feed === null) setText('feed-state', 'Connecting…');
   else if (stream?.stopped) setText('feed-state', 'Stopped by the venue. Nobody can see it.');
   else if (stream) setText('feed-state', 'Live in the arena');
@@ -27,74 +30,80 @@ export function renderFeedState(streams) {
 /** Returns whether a request may succeed later. The origin answers 409 to an overlapping one. */
 const isTransient = ({ status }) => status === undefined || [409, 429, 502, 503].includes(status);
 
-async function postWithRetries(path, body) {
-  for (let attempt = 1; ; attempt++) {
+/** Repeats the request until it succeeds or stopSignal aborts. */
+async function postToFeed(path, body, stopSignal) {
+  for (const deadlineMs = performance.now() + RETRY_TIMEOUT_MS; ; await waitMs(RETRY_DELAY_MS)) {
     try {
-      return await callApi('POST', path, body);
+      feed = await callApi('POST', path, body);
+      return;
     } catch (error) {
-      if (attempt === MAX_ATTEMPT_COUNT || !isTransient(error)) throw error;
-      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+      feed = null;
+      if (stopSignal.aborted || performance.now() > deadlineMs || !isTransient(error)) throw error;
     }
   }
 }
 
-/** Uploads the recorder's slices in order until the fan stops the feed. Rejects if it fails. */
-function recordFeed(camera, path) {
+/**
+ * Uploads one recording's slices in order. Resolves to true if the feed needs a new recording, and
+ * to false once stopSignal has aborted and the last slice is sent. Rejects if the feed fails.
+ */
+async function sendRecording(camera, path, stopSignal) {
   const recorder = new MediaRecorder(camera, FEED_BITRATES);
-  return new Promise((resolve, reject) => {
-    let uploads = Promise.resolve();
-    let queuedCount = 0;
-    let offset = 0;
-    let failed = false;
-    const failFeed = (error) => {
-      failed = true;
-      reject(error);
-      recorder.stop();
-    };
-    const uploadSlice = async (slice) => {
-      if (failed || slice.size === 0) return;
+  const slices = [];
+  let notifySender = () => {};
+  let recording = true;
+  recorder.ondataavailable = ({ data }) => {
+    if (data.size > 0) slices.push(data);
+    notifySender();
+  };
+  recorder.onstop = () => {
+    recording = false;
+    notifySender();
+  };
+  stopSignal.onabort = () => recorder.stop();
+  recorder.start(FEED_SLICE_MS);
+  try {
+    for (let offset = 0; recording || slices.length > 0; ) {
+      if (slices.length > MAX_QUEUED_SLICE_COUNT) return true;
+      const slice = slices.shift();
       // The offset lets the origin ignore a slice that it already has.
-      feed = await postWithRetries(`${path}/data?offset=${offset}`, slice);
-      offset += slice.size;
-    };
-    recorder.ondataavailable = ({ data }) => {
-      if (++queuedCount > MAX_QUEUED_SLICE_COUNT) failFeed(new Error('the connection is too slow'));
-      uploads = uploads.then(() => uploadSlice(data)).catch(failFeed).finally(() => queuedCount--);
-    };
-    recorder.onstop = () => {
-      resolve();
-      // The origin also ends an idle feed, so a failed request needs no retry.
-      uploads.then(() => callApi('DELETE', path)).catch(() => {});
-    };
-    recorder.start(FEED_SLICE_MS);
-    getElement('stop-feed').onclick = () => recorder.stop();
-  });
+      if (slice) await postToFeed(`${path}/data?offset=${offset}`, slice, stopSignal);
+      else await new Promise((resolve) => (notifySender = resolve));
+      offset += slice?.size ?? 0;
+    }
+    return false;
+  } catch (error) {
+    if (error.status === STATUS_RECORDING_LOST) return true;
+    throw error;
+  } finally {
+    recorder.stop();
+  }
 }
 
-async function openFeed(title) {
-  const { name } = await callApi('POST', `origin/feeds?title=${encodeURIComponent(title)}`);
-  return `origin/feeds/${encodeURIComponent(name)}`;
-}
-
-/** A feed lives on one origin replica. If that one is lost, the camera goes on as a new feed. */
-async function runFeed(camera, title, firstPath) {
+/** Sends the camera until the fan stops it. The feed keeps its name across recordings. */
+async function runFeed(camera, path) {
+  const stopping = new AbortController();
+  getElement('stop-feed').onclick = () => {
+    stopping.abort();
+    closeCamera(camera);
+  };
   getElement('feed-preview').srcObject = camera;
   getElement('feed').hidden = false;
-  for (let path = firstPath; ; path = await openFeed(title)) {
-    feed = null;
-    renderFeedState([]);
-    try {
-      return await recordFeed(camera, path);
-    } catch (error) {
-      if (error.status !== 502 && error.status !== 503) throw error;
+  try {
+    while (!stopping.signal.aborted && (await sendRecording(camera, path, stopping.signal))) {
+      await postToFeed(`${path}/resume`, undefined, stopping.signal);
     }
+  } catch (error) {
+    if (!stopping.signal.aborted) showNotice(`Your live video ended: ${error.message}`);
   }
+  closeCamera(camera);
+  // The origin also ends an idle feed, so a failed request needs no retry.
+  await callApi('DELETE', path).catch(() => {});
 }
 
 function closeCamera(camera) {
   camera?.getTracks().forEach((track) => track.stop());
   getElement('feed').hidden = true;
-  getElement('start-feed').disabled = false;
 }
 
 async function startFeed() {
@@ -106,15 +115,17 @@ async function startFeed() {
       video: { facingMode: 'environment', width: 640, height: 360 },
       audio: true,
     });
-    const title = getTitle();
-    runFeed(camera, title, await openFeed(title))
-      .catch((error) => showNotice(`Your live video ended: ${error.message}`))
-      .finally(() => closeCamera(camera));
+    const query = new URLSearchParams({ title: getTitle() || 'Fan camera' });
+    feed = await callApi('POST', `origin/feeds?${query}`);
+    renderFeedState([]);
     getElement('share').close();
+    getElement('share-title').value = '';
+    await runFeed(camera, `origin/feeds/${encodeURIComponent(feed.name)}`);
   } catch (error) {
     closeCamera(camera);
     setText('share-status', `Cannot go live: ${error.message}`);
   }
+  getElement('start-feed').disabled = false;
 }
 
 export function initialiseSharing() {
@@ -123,5 +134,5 @@ export function initialiseSharing() {
     getElement('share').showModal();
   };
   getElement('start-feed').onclick = startFeed;
-  initialiseUploads(getTitle);
+  initialiseUploads(() => getTitle() || 'Fan video');
 }

@@ -5,8 +5,24 @@ const PENDING_KEY = 'gareplay.pending-uploads.v1';
 /** The origin holds at most 200 pending uploads, so this costs the tower 40 requests a second. */
 const DECISION_POLL_MS = 5000;
 
+const DECISIONS = {
+  published: (title) => `The venue approved “${title}”.`,
+  withdrawn: (title) => `The venue approved “${title}”, and later withdrew it.`,
+  rejected: (title) => `The venue did not approve “${title}”.`,
+  unknown: (title) => `The venue no longer has “${title}”.`,
+};
+
+/** The upload whose request this page is still waiting for. */
+let runningId = null;
+
+/** Each has an id and a title, and once the origin has stored it, a name. */
 const readPendingUploads = () => JSON.parse(localStorage.getItem(PENDING_KEY) ?? '[]');
-const writePendingUploads = (uploads) => localStorage.setItem(PENDING_KEY, JSON.stringify(uploads));
+
+/** Replaces the stored upload with its successor, or removes it if that is null. */
+function replacePendingUpload({ id, name }, successor) {
+  const others = readPendingUploads().filter((other) => other.id !== id || other.name !== name);
+  localStorage.setItem(PENDING_KEY, JSON.stringify(successor ? [...others, successor] : others));
+}
 
 /** Shows the result in the share sheet, or on the page if the fan has closed the sheet. */
 function reportResult(message) {
@@ -14,19 +30,31 @@ function reportResult(message) {
   if (!getElement('share').open) showNotice(message);
 }
 
-function finishUpload(request, title) {
-  if (request.status < 200 || request.status >= 300) {
-    const reason = describeError(request.response, request.getResponseHeader('Retry-After'));
-    reportResult(`“${title}” was not shared: ${reason ?? 'the connection failed'}`);
+function parseBody(text) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return null;
+  }
+}
+
+/** Reports the origin's answer, as this page received it or as the phone kept it. */
+function finishUpload(upload, { status, body, retry_after_s }) {
+  const answer = parseBody(body);
+  const stored = status >= 200 && status < 300;
+  const pending = stored && answer?.state === 'pending';
+  replacePendingUpload(upload, pending ? { ...upload, name: answer.name } : null);
+  if (!stored) {
+    const reason = describeError(answer, retry_after_s) ?? 'the transfer was interrupted';
+    reportResult(`“${upload.title}” was not shared: ${reason}`);
     return;
   }
   getElement('share-title').value = '';
-  if (request.response?.state === 'pending') {
-    writePendingUploads([...readPendingUploads(), { name: request.response.name, title }]);
-    reportResult('Sent. It appears under Replays after the venue approves it.');
-  } else {
-    reportResult('Shared. It appears under Replays.');
-  }
+  reportResult(
+    pending
+      ? `“${upload.title}” was sent. It appears under Replays after the venue approves it.`
+      : `“${upload.title}” was shared. It appears under Replays.`,
+  );
 }
 
 /** Uses XMLHttpRequest because fetch reports no upload progress. */
@@ -36,10 +64,13 @@ function uploadRecording(file, title) {
     reportResult(`“${title}” was not shared: it has ${sizeMib} MiB, and the limit is ${MAX_UPLOAD_MIB}`);
     return;
   }
+  const upload = { id: crypto.getRandomValues(new Uint32Array(2)).join('-'), title };
+  runningId = upload.id;
+  replacePendingUpload(upload, upload);
   const progress = getElement('share-progress');
   const request = new XMLHttpRequest();
   request.open('POST', `/api/origin/uploads?title=${encodeURIComponent(title)}`);
-  request.responseType = 'json';
+  request.setRequestHeader('GaReplay-Upload-Id', upload.id);
   request.upload.onprogress = (event) => (progress.value = event.loaded / (event.total || 1));
   request.upload.onload = () => {
     progress.removeAttribute('value');
@@ -48,7 +79,11 @@ function uploadRecording(file, title) {
   request.onloadend = () => {
     progress.hidden = true;
     getElement('choose-file').disabled = false;
-    finishUpload(request, title);
+    runningId = null;
+    const { status, response } = request;
+    // Without a response, as when the page unloads, the phone may still finish the upload.
+    if (status === 0) setText('share-status', 'The connection was lost. Waiting for the result…');
+    else finishUpload(upload, { status, body: response, retry_after_s: request.getResponseHeader('Retry-After') });
   };
   progress.hidden = false;
   getElement('choose-file').disabled = true;
@@ -56,22 +91,39 @@ function uploadRecording(file, title) {
   request.send(file);
 }
 
-/** Returns the upload's state at the origin. While the origin is unreachable, it is pending. */
-async function fetchUploadState(name) {
+/** Asks the phone for the result of an upload whose request the page has lost. */
+async function recoverResult(upload) {
   try {
-    return (await callApi('GET', `origin/clips/${encodeURIComponent(name)}`)).state;
+    const result = await callApi('GET', `uploads/${upload.id}`);
+    if (result.status !== null) finishUpload(upload, result);
   } catch (error) {
-    return error.status === 404 ? 'withdrawn' : 'pending';
+    if (error.status !== 404) return;
+    replacePendingUpload(upload, null);
+    reportResult(`The upload of “${upload.title}” was interrupted. Share it again unless it appears under Replays.`);
   }
 }
 
-async function pollDecisions() {
-  for (const { name, title } of readPendingUploads()) {
-    const state = await fetchUploadState(name);
-    if (state === 'pending') continue;
-    writePendingUploads(readPendingUploads().filter((upload) => upload.name !== name));
-    showNotice(`The venue ${state === 'published' ? 'approved' : 'did not approve'} “${title}”.`);
+/** Returns a key of DECISIONS. While the origin is unreachable, an upload is pending. */
+async function fetchDecision(name) {
+  try {
+    const { state, approved } = await callApi('GET', `origin/clips/${encodeURIComponent(name)}`);
+    return state === 'withdrawn' && !approved ? 'rejected' : state;
+  } catch (error) {
+    return error.status === 404 ? 'unknown' : 'pending';
   }
+}
+
+async function checkDecision(upload) {
+  const describeDecision = DECISIONS[await fetchDecision(upload.name)];
+  if (!describeDecision) return;
+  replacePendingUpload(upload, null);
+  showNotice(describeDecision(upload.title));
+}
+
+async function pollDecisions() {
+  // Selected before any request, because the running upload may finish during one.
+  const uploads = readPendingUploads().filter(({ id }) => id !== runningId);
+  await Promise.all(uploads.map((upload) => (upload.name ? checkDecision(upload) : recoverResult(upload))));
   setTimeout(pollDecisions, DECISION_POLL_MS);
 }
 

@@ -1,0 +1,88 @@
+import { callApi, showToast, waitMs } from './common.js';
+
+const LAST_SECONDS = 10;
+/** The origin's entry for a cut reaches the phone by radio, normally within a second. */
+const ENTRY_TIMEOUT_MS = 5000;
+const ENTRY_POLL_MS = 100;
+const END_REASONS = {
+  withdrawn: 'The venue withdrew this replay.',
+  camera_stopped: 'The venue has stopped this replay’s camera.',
+};
+
+const getClipPath = (name) => `/clips/${encodeURIComponent(name)}`;
+const fetchStatus = async (path, query = {}) => (await fetch(`${path}/status?${new URLSearchParams(query)}`)).json();
+
+/** The video of one replay: a listed clip, or the last seconds of a camera. */
+export class ReplaySource {
+  title;
+  /** A promise of what Player.playReplay takes. */
+  description;
+
+  /** The directories whose withdrawal ends this replay. */
+  #paths = [];
+  #downloadPath = null;
+
+  static fromClip({ name, title, in_ms, duration_ms }) {
+    const source = new ReplaySource();
+    source.title = title || name;
+    source.#downloadPath = getClipPath(name);
+    source.#paths.push(source.#downloadPath);
+    source.description = Promise.resolve({ path: source.#downloadPath, in_ms, out_ms: in_ms + duration_ms });
+    return source;
+  }
+
+  /** Ends with the picture on screen, behindMs before the newest video. If canSave, lists it for everyone. */
+  static fromLastSeconds(stream, behindMs, canSave) {
+    const source = new ReplaySource();
+    source.title = `Last ${LAST_SECONDS} seconds`;
+    source.description = source.#openLastSeconds(stream, behindMs, canSave);
+    return source;
+  }
+
+  /** Returns why the venue no longer allows this replay, if it does not. */
+  async findEndReason() {
+    const statuses = await Promise.all(this.#paths.map((path) => fetchStatus(path)));
+    return statuses.map(({ availability }) => END_REASONS[availability]).findLast(Boolean);
+  }
+
+  /** Cancels the download, which would delay the next one, unless successor needs it. */
+  cancelDownload(successor) {
+    if (this.#downloadPath === null || this.#downloadPath === successor?.#downloadPath) return;
+    // The phone also cancels an idle download, so a failed request needs no retry.
+    fetch(this.#downloadPath, { method: 'DELETE', keepalive: true }).catch(() => {});
+  }
+
+  /** Plays the phone's own copy at once. Just after a camera switch that is too short, so the cut plays. */
+  async #openLastSeconds(stream, behindMs, canSave) {
+    const copy = await callApi('POST', `recent?${new URLSearchParams({ stream, behind_ms: behindMs })}`);
+    this.#paths.push(copy.path);
+    const saving = canSave ? this.#saveCut(stream, copy.last_segment) : null;
+    const cut = copy.complete ? null : await this.#awaitEntry(await saving, copy.last_segment);
+    if (cut) this.#downloadPath = cut.path;
+    else if (!copy.complete) this.title = `Last ${Math.max(1, Math.round(copy.duration_ms / 1000))} s on this phone`;
+    return cut ?? { path: copy.path, in_ms: 0, out_ms: copy.duration_ms };
+  }
+
+  /** Returns the directory of the origin's clip, or null if there is none. */
+  async #saveCut(stream, last) {
+    try {
+      const { name } = await callApi('POST', 'origin/clips', { stream, last_seconds: LAST_SECONDS, last });
+      this.#paths.push(getClipPath(name));
+      showToast('Saved to Replays');
+      return getClipPath(name);
+    } catch (error) {
+      showToast(`Not saved to Replays: ${error.message}`);
+      return null;
+    }
+  }
+
+  /** Returns the description of the clip under path, once its entry includes segment last. */
+  async #awaitEntry(path, last) {
+    for (const deadlineMs = performance.now() + ENTRY_TIMEOUT_MS; path && performance.now() < deadlineMs; ) {
+      const status = await fetchStatus(path, { last });
+      if (status.last_segment >= last) return { ...status, path };
+      await waitMs(ENTRY_POLL_MS);
+    }
+    return null;
+  }
+}
