@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.gareplay.client.ClientBuilder;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.MulticastRadio;
@@ -78,7 +79,7 @@ final class PhoneCommand implements Callable<Integer> {
   private @Nullable Integer fanPort;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     VenueProfile venue = ProfileCommand.readProfile(deployment);
     ClientBuilder builder =
         new ClientBuilder(venue, ticketToken, cacheDirectory).setCacheBytes(1_000_000L * cacheMb);
@@ -111,13 +112,18 @@ final class PhoneCommand implements Callable<Integer> {
             "Fan page: " + new Address(Address.LOOPBACK_HOST, server.getPort()).toHttpUri() + "/");
       }
       client.subscribeStream(stream);
-      throw new IllegalArgumentException(
+      String problem =
           switch (printer.failure.join()) {
             case TICKET_REJECTED -> "the edge rejected --ticket, which may be for another match";
             case TICKET_REVOKED -> "the operator revoked --ticket";
             case UNSUPPORTED_VERSION -> "the edge uses another protocol version; upgrade gareplay";
             case WRONG_ORIGIN_KEY -> "signing.pub in --keys is not the key of this venue's origin";
-          });
+          };
+      if (fanPort != null) {
+        spec.commandLine().getErr().println(problem + "; the fan page keeps running and says so");
+        new CountDownLatch(1).await();
+      }
+      throw new IllegalArgumentException(problem);
     }
   }
 

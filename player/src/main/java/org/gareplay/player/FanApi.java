@@ -16,6 +16,7 @@ import org.gareplay.client.GaReplayClient;
 import org.gareplay.player.http.Exchange;
 import org.gareplay.player.http.HttpError;
 import org.gareplay.player.http.Router;
+import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneStatus;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
@@ -32,10 +33,15 @@ final class FanApi {
       Router router, GaReplayClient client, FanSession session, ClipCatalogue catalogue) {
     router.addRoute(
         "GET /api/state",
-        exchange ->
-            exchange.sendJson(
-                session.describeState(
-                    awaitStatus(client), exchange.getQueryNumber("behind_ms", 0))));
+        exchange -> {
+          // Read first, because a status says nothing about a rejection that arrives after it.
+          PhoneListener.Failure earlierFailure = session.getFailure();
+          PhoneStatus status = awaitStatus(client);
+          if (status.enrolled()) {
+            session.clearRejection(earlierFailure);
+          }
+          exchange.sendJson(session.describeState(status, exchange.getQueryNumber("behind_ms", 0)));
+        });
     router.addRoute(
         "PUT /api/subscription",
         exchange -> {

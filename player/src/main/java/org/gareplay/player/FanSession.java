@@ -90,6 +90,17 @@ final class FanSession implements PhoneListener {
     return state.set("settings", FanSettings.formatLimits(limits));
   }
 
+  synchronized @Nullable Failure getFailure() {
+    return failure;
+  }
+
+  /** Notes that an edge has accepted the phone since it reported {@code earlierFailure}. */
+  synchronized void clearRejection(@Nullable Failure earlierFailure) {
+    if (failure == earlierFailure && failure != Failure.WRONG_ORIGIN_KEY) {
+      failure = null;
+    }
+  }
+
   synchronized void subscribeStream(@Nullable String name) {
     client.subscribeStream(name);
     stream = name;
@@ -137,6 +148,9 @@ final class FanSession implements PhoneListener {
   @Override
   public synchronized void onDirectoryChanged(Directory newDirectory) {
     directory = newDirectory;
+    if (failure == Failure.WRONG_ORIGIN_KEY) { // The pinned key has verified this directory.
+      failure = null;
+    }
     catalogue.applyDirectory(directory);
     downloads.closeUnusedClips();
     directory.streams().stream()

@@ -30,6 +30,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
+import org.gareplay.protocol.record.ClipEntry;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -267,6 +268,54 @@ class FanServerTest {
     for (String resource : List.of("index.m3u8", "segments/1.m4s", "thumbnail.mp4")) {
       assertThat(fetchText("/clips/goal/" + resource).statusCode()).isEqualTo(404);
     }
+  }
+
+  @Test
+  void clipPlaylistStartsAtInPointAndEndsAtOutPoint() throws Exception {
+    var clip =
+        client.publishClip(
+            1,
+            "goal",
+            ClipEntry.Rank.OFFICIAL,
+            ScriptedClient.MAIN_STREAM_ID,
+            new ClipEntry.Run(0, 2),
+            600);
+    fetchText("/clips/goal/segments/1.m4s");
+    client.deliverClipSegment(clip, 0, segments.get(0));
+    client.deliverClipSegment(clip, 1, segments.get(1));
+    assertThat(fetchText("/clips/goal/index.m3u8").body())
+        .containsSubsequence(
+            "TIME-OFFSET=0.600,PRECISE=YES", "#EXTINF:2.000", "#EXTINF:1.400", "ENDLIST");
+  }
+
+  @Test
+  void pagesThroughClipsInOrderOfCreation() throws Exception {
+    int sequence = 0;
+    for (String name : List.of("first", "second", "third", "first")) {
+      client.publishClip(
+          ++sequence,
+          name,
+          ClipEntry.Rank.FAN,
+          ScriptedClient.MAIN_STREAM_ID,
+          new ClipEntry.Run(0, 2),
+          0);
+    }
+    assertThat(fetchText("/api/clips?limit=2").body())
+        .containsSubsequence("\"has_more\":true", "third", "\"sequence\":2")
+        .doesNotContain("first");
+    assertThat(fetchText("/api/clips?before=2").body())
+        .contains("\"has_more\":false", "first")
+        .doesNotContain("second");
+    assertThat(fetchText("/api/clips?rank=best").body()).contains("rank must be");
+  }
+
+  @Test
+  void refusesRecentSecondsOfStoppedCamera() throws Exception {
+    client.playSegments(segments, 0, 2);
+    String path = fetchText("/live/recent.m3u8").headers().firstValue("Location").orElseThrow();
+    assertThat(fetchText(path).statusCode()).isEqualTo(200);
+    client.publishDirectory(2000, true);
+    assertThat(fetchText(path).statusCode()).isEqualTo(404);
   }
 
   @Test

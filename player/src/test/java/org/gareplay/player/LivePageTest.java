@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.phone.PhoneListener.Failure;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -165,6 +166,22 @@ class LivePageTest extends PageFixture {
 
     client.publishStreams(2000, main, fan);
     assertThat(page.locator("#cameras [aria-pressed=true]")).hasText(fan.title());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TICKET_REVOKED, revoked your ticket", "TICKET_REJECTED, not valid for this match"})
+  void explainsRefusedTicketUntilAnEdgeAcceptsIt(Failure failure, String expectedText) {
+    client.playSegments(segments, 0, 2);
+    waitForVideo("video.videoWidth === 320");
+    client.reportFailure(failure);
+    assertThat(page.locator("#notice")).containsText(expectedText);
+    assertThat(page.locator("#mode")).isHidden();
+    assertThat(page.locator("#last-ten")).isDisabled();
+    assertThat(page.locator("#open-share")).isDisabled();
+
+    client.enrolled = true;
+    assertThat(page.locator("#open-share")).isEnabled();
+    assertThat(page.locator("#notice")).not().containsText(expectedText);
   }
 
   @Test

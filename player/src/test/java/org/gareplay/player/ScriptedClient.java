@@ -33,6 +33,7 @@ final class ScriptedClient implements GaReplayClient {
   final List<String> cancelledClips = new CopyOnWriteArrayList<>();
   private final Map<String, Integer> ordinals = new HashMap<>();
   private volatile int segmentMs = 2000;
+  volatile boolean enrolled = true;
   volatile String stream = MAIN_STREAM;
   volatile DutyLimits limits = DutyLimits.DEFAULT;
   private volatile PhoneListener listener;
@@ -134,6 +135,7 @@ final class ScriptedClient implements GaReplayClient {
   }
 
   void reportFailure(PhoneListener.Failure failure) {
+    enrolled = false;
     listener.onFailure(failure);
   }
 
@@ -178,7 +180,7 @@ final class ScriptedClient implements GaReplayClient {
   @Override
   public CompletableFuture<PhoneStatus> getStatus() {
     return CompletableFuture.completedFuture(
-        new PhoneStatus(true, false, 0, 0, Collections.emptyMap()));
+        new PhoneStatus(enrolled, false, 0, 0, Collections.emptyMap()));
   }
 
   @Override

@@ -16,8 +16,8 @@ const QUALITY_LABELS = {
   skipped: 'No signal: video skipped',
 };
 const FAILURE_NOTICES = {
-  TICKET_REJECTED: 'The venue rejected your ticket.',
-  TICKET_REVOKED: 'The venue revoked your ticket.',
+  TICKET_REJECTED: 'Your ticket is not valid for this match. It may belong to another match or venue.',
+  TICKET_REVOKED: 'The venue has revoked your ticket. Please contact the ticket office.',
   UNSUPPORTED_VERSION: 'This app does not match the venue’s version. Please update it.',
   WRONG_ORIGIN_KEY: 'This video is not signed with the venue’s key.',
 };
@@ -75,17 +75,17 @@ async function checkReplay(defaultReason) {
 
 function getLiveNotice() {
   const camera = findSubscribed(state);
+  if (state?.failure) return FAILURE_NOTICES[state.failure];
   if (camera?.stopped) return 'The venue has stopped this camera.';
   if (player.hasPicture() && player.getStalledMs() < STALL_NOTICE_MS) return '';
   if (!connected) return 'Connecting…';
-  if (state.failure) return FAILURE_NOTICES[state.failure];
   if (state.unplayable) return 'This stream is not playable video.';
   if (listCameras(state).length === 0) return state.streams.length === 0 ? 'No camera is live yet.' : 'No camera is live.';
   return camera ? `Waiting for ${camera.title}…` : 'Choose a camera.';
 }
 
 function renderOverlay() {
-  const replayNotice = player.hasPicture() ? '' : 'Loading the replay…';
+  const replayNotice = player.hasPicture() ? '' : (FAILURE_NOTICES[state?.failure] ?? 'Loading the replay…');
   const notice = player.live ? getLiveNotice() : replayNotice;
   setText('notice', notice);
   setText('mode', player.live ? 'Live' : 'Replay');
@@ -94,7 +94,7 @@ function renderOverlay() {
   setText('quality', player.live && !notice ? (QUALITY_LABELS[state.outcome] ?? '') : '');
   setText('replay-title', replay?.title ?? '');
   getElement('slow-motion').setAttribute('aria-pressed', video.playbackRate === SLOW_MOTION_RATE);
-  getElement('last-ten').disabled = !player.live || !player.hasPicture();
+  getElement('last-ten').disabled = !player.live || !player.hasPicture() || Boolean(state?.failure);
 }
 
 async function selectCamera(stream) {
@@ -128,16 +128,13 @@ async function refreshState() {
   if (switched && player.live && watched?.name === chosenStream && state.stream !== chosenStream) {
     showToast(`“${watched.title}” has ended.`);
   }
-  setText('role', state.head ? 'Relaying for your block' : 'Phone-to-phone');
-  setText('failure', FAILURE_NOTICES[state.failure] ?? '');
-  getElement('open-share').disabled = !canShare();
+  setText('role', state.failure ? 'No access' : state.head ? 'Relaying for your block' : 'Phone-to-phone');
+  getElement('open-share').disabled = !state.sharing_available || state.failure !== null;
   renderCameras(state, selectCamera);
   renderFeedState(state.streams);
   await checkReplay();
   await replayList.updateRows(state);
 }
-
-const canShare = () => state.sharing_available && !state.failure?.startsWith('TICKET_');
 
 function queueRefresh() {
   lastRefresh = lastRefresh.then(refreshState).catch((error) => {
@@ -164,7 +161,7 @@ getElement('slow-motion').onclick = () => {
 };
 getElement('watch-again').onclick = () => player.restartReplay();
 getElement('last-ten').onclick = () =>
-  showReplay(ReplaySource.fromLastSeconds(state.stream, player.getBehindMs(), canShare()));
+  showReplay(ReplaySource.fromLastSeconds(state.stream, player.getBehindMs(), state.sharing_available));
 addEventListener('popstate', handleHistoryChange);
 addEventListener('pagehide', () => replay?.cancelDownload(null));
 initialiseSharing();
