@@ -2,12 +2,12 @@ package org.gareplay.player;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.gareplay.media.Segment;
 import org.gareplay.protocol.record.ClipEntry;
@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClipCatalogue {
   private static final int THUMBNAIL_COUNT = 64;
+  private static final Comparator<ClipEntry> NEWEST_FIRST =
+      Comparator.comparingInt(ClipEntry::ordinal).reversed().thenComparing(ClipEntry::name);
 
   /** Whether a replay can be played, or why not. */
   enum Availability {
@@ -32,9 +34,8 @@ final class ClipCatalogue {
   }
 
   private final Map<String, ClipEntry> entriesByName = new HashMap<>();
-  private final Set<ClipEntry> entriesNewestFirst =
-      new TreeSet<>(
-          Comparator.comparingInt(ClipEntry::ordinal).reversed().thenComparing(ClipEntry::name));
+  private final Map<ClipEntry.Rank, Set<ClipEntry>> entriesByRank =
+      new EnumMap<>(ClipEntry.Rank.class);
   private final Map<SegmentId, byte[]> liveThumbnails = new LruMap<>(THUMBNAIL_COUNT);
   private final Map<SegmentId, byte[]> clipThumbnails = new LruMap<>(THUMBNAIL_COUNT);
   private Set<Integer> stoppedStreamIds = Collections.emptySet();
@@ -63,10 +64,10 @@ final class ClipCatalogue {
       if (replaced.sequence() >= entry.sequence()) {
         return;
       }
-      entriesNewestFirst.remove(replaced);
+      entriesByRank.values().forEach(entries -> entries.remove(replaced));
     }
     entriesByName.put(entry.name(), entry);
-    entriesNewestFirst.add(entry);
+    entriesByRank.computeIfAbsent(entry.rank(), rank -> new TreeSet<>(NEWEST_FIRST)).add(entry);
     if (!entry.withdrawn()) {
       clipThumbnails.computeIfAbsent(entry.firstSegment(), liveThumbnails::get);
     }
@@ -83,10 +84,18 @@ final class ClipCatalogue {
     version++;
   }
 
-  /** Returns up to {@code limit} clips that match {@code filter}, newest first. */
-  synchronized List<ClipEntry> listClips(Predicate<ClipEntry> filter, long limit) {
-    return entriesNewestFirst.stream()
-        .filter(filter.and(this::isPlayable))
+  /**
+   * Returns up to {@code limit} clips of {@code ranks} below {@code beforeOrdinal}, newest first.
+   */
+  synchronized List<ClipEntry> listClips(
+      List<ClipEntry.Rank> ranks, long beforeOrdinal, long limit) {
+    return ranks.stream()
+        .flatMap(
+            rank ->
+                entriesByRank.getOrDefault(rank, Collections.emptySet()).stream()
+                    .filter(entry -> entry.ordinal() < beforeOrdinal && isPlayable(entry))
+                    .limit(limit))
+        .sorted(NEWEST_FIRST)
         .limit(limit)
         .collect(Collectors.toList());
   }
@@ -124,7 +133,7 @@ final class ClipCatalogue {
     if (matchId != newMatchId) {
       matchId = newMatchId;
       entriesByName.clear();
-      entriesNewestFirst.clear();
+      entriesByRank.clear();
       liveThumbnails.clear();
       clipThumbnails.clear();
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.apache.hc.core5.http.HttpStatus;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.player.http.Exchange;
@@ -93,18 +94,14 @@ final class FanApi {
     long before = exchange.getQueryNumber("before", Long.MAX_VALUE);
     long limit = exchange.getQueryNumber("limit", CLIP_PAGE_SIZE);
     String rank = exchange.getQueryText("rank");
-    if (rank != null
-        && Arrays.stream(ClipEntry.Rank.values())
-            .map(FanApi::formatConstant)
-            .noneMatch(rank::equals)) {
+    List<ClipEntry.Rank> ranks =
+        Arrays.stream(ClipEntry.Rank.values())
+            .filter(value -> rank == null || rank.equals(formatConstant(value)))
+            .collect(Collectors.toList());
+    if (ranks.isEmpty()) {
       throw new IllegalArgumentException("rank must be pinned, official or fan, got " + rank);
     }
-    List<ClipEntry> clips =
-        catalogue.listClips(
-            clip ->
-                clip.ordinal() < before
-                    && (rank == null || rank.equals(formatConstant(clip.rank()))),
-            limit + 1);
+    List<ClipEntry> clips = catalogue.listClips(ranks, before, limit + 1);
     ObjectNode page = Exchange.createObject().put("has_more", clips.size() > limit);
     ArrayNode rows = page.putArray("clips");
     clips.stream().limit(limit).forEach(clip -> rows.add(describeClip(clip, catalogue)));
