@@ -28,11 +28,21 @@ The phone has under a second of the new camera, and the origin saved ten.
 
 The phone's own copy still plays at once when it has ten gapless seconds. The request names the segment on screen, so both end at the same frame. If the origin fails, the short copy plays under a title that gives its length.
 
+On real processes (three replicas, two edges, one phone on loopback multicast, load average 40), the tap took 93, 110 and 133 ms to moving video from the phone's copy, and 2.4, 3.4 and 4.0 s through the cut. We did not trace how that time divides.
+
 Merged cuts grow while fans watch them. A download keeps the range that it was opened with and matches segments by identifier, not by index. Before, any new entry for the name, even a new title, ended the replay.
 
 ## An upload's result after a reload
 
 The origin could list a fan's own submissions, but a file that fails in the transcoder never becomes one, and the page would wait for ever. The phone's proxy outlives the page and sees every answer, so it keeps the last eight under an identifier that the page stores before it sends. Only a restart of the app during the upload still loses the answer, and the page says so.
+
+## A live share that loses its replica
+
+The page used to open a new feed, which needed approval again, and a silent replica ended the share: the proxy waited 30 s while the page gave up after 15 s of backlog. Pieces now time out after 5 s, and the page answers 412 with a new recording under the same name. In one run each on the same processes, it was sending again 1.9 s after a SIGKILL of the feed's replica and 6.2 s after a SIGSTOP, and its viewer's picture returned without a tap.
+
+## The list
+
+Three requests, one per rank, replace the single paged list, because a hundred official replays would otherwise bury every fan's cut. Filtering one sorted set took 11 ms for an empty rank at 50,000 clips (load 29). With a set per rank it takes 3 ms, against 2 to 4 ms at 5,000 (load 64).
 
 ## Landscape
 

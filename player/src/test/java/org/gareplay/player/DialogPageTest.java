@@ -90,6 +90,7 @@ class DialogPageTest extends PageFixture {
           page.clock().fastForward(5000);
           return page.locator("#notices p").allTextContents().contains(expectedNotice);
         });
+    assertThat(page.locator("#notices p")).hasCount(1);
   }
 
   @Test

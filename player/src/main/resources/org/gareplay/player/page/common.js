@@ -15,9 +15,14 @@ export function showToast(message) {
   toastTimer = setTimeout(() => (toast.hidden = true), TOAST_DURATION_MS);
 }
 
-/** Adds a message that stays until the fan dismisses it, and announces it wherever the page is. */
-export function showNotice(message) {
+/**
+ * Adds a message that stays until the fan dismisses it or a newer one has the same subject, and
+ * announces it wherever the page is.
+ */
+export function showNotice(message, subject = message) {
+  [...getElement('notices').children].find(({ dataset }) => dataset.subject === subject)?.remove();
   const notice = createFromTemplate('notice-template');
+  notice.dataset.subject = subject;
   notice.querySelector('p').textContent = message;
   notice.querySelector('button').onclick = () => notice.remove();
   getElement('notices').append(notice);

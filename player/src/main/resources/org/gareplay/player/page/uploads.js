@@ -25,9 +25,9 @@ function replacePendingUpload({ id, name }, successor) {
 }
 
 /** Shows the result in the share sheet, or on the page if the fan has closed the sheet. */
-function reportResult(message) {
+function reportResult(message, uploadId) {
   setText('share-status', message);
-  if (!getElement('share').open) showNotice(message);
+  if (!getElement('share').open) showNotice(message, uploadId);
 }
 
 function parseBody(text) {
@@ -54,6 +54,7 @@ function finishUpload(upload, { status, body, retry_after_s }) {
     pending
       ? `“${upload.title}” was sent. It appears under Replays after the venue approves it.`
       : `“${upload.title}” was shared. It appears under Replays.`,
+    upload.id,
   );
 }
 
@@ -117,7 +118,7 @@ async function checkDecision(upload) {
   const describeDecision = DECISIONS[await fetchDecision(upload.name)];
   if (!describeDecision) return;
   replacePendingUpload(upload, null);
-  showNotice(describeDecision(upload.title));
+  showNotice(describeDecision(upload.title), upload.id);
 }
 
 async function pollDecisions() {
