@@ -302,7 +302,7 @@ class FailoverClockTest extends HarnessFixture {
     finishRun();
     List<Failover> failovers = new ArrayList<>();
     FailoverTimer timer = new FailoverTimer(failovers::add);
-    readEvents(HistoryEvent.class).forEach(timer::accept);
+    readEvents(HistoryEvent.class).forEach(timer);
     timer.finishHistory(harness.getEndUs());
     return failovers.stream()
         .sorted(Comparator.comparingLong(failover -> failover.loss().timeUs()))
