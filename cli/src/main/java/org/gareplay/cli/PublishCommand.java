@@ -48,6 +48,12 @@ final class PublishCommand implements Callable<Integer> {
   private String stream;
 
   @Option(
+      names = "--title",
+      paramLabel = "TEXT",
+      description = "Title that fans see, of up to 48 bytes (default: the stream's title or name).")
+  private String title = "";
+
+  @Option(
       names = "--spool",
       paramLabel = "DIR",
       description = "Directory for unacknowledged segments (default: spool/NAME).")
@@ -81,6 +87,7 @@ final class PublishCommand implements Callable<Integer> {
                 venue,
                 deployment.getKeys(),
                 stream,
+                title,
                 source.getStreamFormat(),
                 spool,
                 this::printSegment)) {
@@ -103,6 +110,7 @@ final class PublishCommand implements Callable<Integer> {
   }
 
   private void checkOptions() {
+    Names.checkStreamTitle(title);
     if (source.getSourceCount() + (drainOnly ? 1 : 0) != 1) {
       throw new IllegalArgumentException("expected exactly one of INPUT, --built-in and --drain");
     }

@@ -47,6 +47,7 @@ class ExportCommandTest {
             camera.toString(),
             width,
             renditions,
+            "--title=Main camera",
             "--mbps=0.4",
             "--segment-ms=200",
             "--gop-ms=1000",
@@ -93,6 +94,23 @@ class ExportCommandTest {
   }
 
   @Test
+  void shouldTrimAClipToItsInAndOutPoints() throws Exception {
+    Path file = outputDirectory.resolve("trimmed.mp4");
+    deployment.runCommand("clip", "cut", "--name=trimmed", "--in-ms=2300", "--out-ms=2900");
+    assertThat(deployment.runCommand("export", "--clip=trimmed", file.toString()).error())
+        .isEmpty();
+
+    Path match = outputDirectory.resolve("match.mp4");
+    deployment.runCommand("export", match.toString());
+    assertThat(hashFrames(file)).isEqualTo(hashFrames(match).subList(69, 87));
+  }
+
+  @Test
+  void shouldListThePublishersTitle() {
+    assertThat(deployment.runCommand("stream", "list").output()).contains("Main camera");
+  }
+
+  @Test
   void shouldNotOverwriteAFile() throws IOException {
     Path file = Files.writeString(outputDirectory.resolve("match.mp4"), "earlier export");
     assertThat(deployment.runCommand("export", file.toString()).error()).contains("already exists");
@@ -111,6 +129,14 @@ class ExportCommandTest {
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.error()).hasLineCount(1).contains(expectedError);
     assertThat(outputDirectory).isEmptyDirectory();
+  }
+
+  private static List<String> hashFrames(Path file) throws Exception {
+    return runProgram("ffmpeg -v error -an -f framemd5 - -i", file)
+        .lines()
+        .filter(line -> !line.startsWith("#"))
+        .map(line -> line.substring(line.lastIndexOf(' ')))
+        .toList();
   }
 
   /** Decodes every frame. An error message would make the JSON invalid. */

@@ -57,6 +57,9 @@ final class IngestService {
     /** Whether the stream's creation or its change of format is being replicated. */
     boolean configuring;
 
+    /** A refused title is not submitted again, so it does not hold up the video. */
+    boolean titleSubmitted;
+
     Session(String stream, long publisherId, Client client) {
       this.stream = stream;
       this.publisherId = publisherId;
@@ -169,16 +172,25 @@ final class IngestService {
     return true;
   }
 
-  /** Returns whether the stream exists with the probe's format; if not, starts to make it so. */
+  /** Returns whether the stream exists as the probe describes it; if not, starts to make it so. */
   private boolean configureStream(Session session, Client client, OriginMessage.Probe probe) {
     Directory.Entry stream = state.getDirectory().findStream(session.stream);
-    if (stream != null && stream.format().equals(probe.format())) {
-      return true;
+    OriginMessage.Title title = probe.title();
+    Command command;
+    if (stream == null || !stream.format().equals(probe.format())) {
+      command = new Command.ConfigureStream(session.stream, probe.format());
+    } else if (!session.titleSubmitted
+        && !title.text().isEmpty()
+        && (title.replacing() || stream.title().equals(stream.name()))) {
+      command = new Command.SetStreamTitle(session.stream, title.text());
+    } else {
+      return !session.configuring;
     }
     if (!session.configuring) {
       session.configuring = true;
+      session.titleSubmitted |= command instanceof Command.SetStreamTitle;
       commands.submitCommand(
-          new Command.ConfigureStream(session.stream, probe.format()),
+          command,
           result -> {
             session.configuring = false;
             if (!result.isOk()) {

@@ -48,7 +48,8 @@ public sealed interface OriginMessage {
               in.readInt64(),
               in.readInt64(),
               in.readInt64(),
-              in.readInt32());
+              in.readInt32(),
+              new Title(in.readString(), in.readBoolean()));
       case 2 -> new ProbeReply(in.readInt32(), in.readInt64(), in.readInt64());
       case 3 ->
           new Chunk(
@@ -190,14 +191,24 @@ public sealed interface OriginMessage {
       long oldestToken,
       long oldestSequence,
       long sentSequence,
-      int attempt)
+      int attempt,
+      Title title)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       heartbeat.writeTo(writer.writeInt8(1)).writeString(stream).writeInt64(publisherId);
       StreamFormats.writeFormat(writer, format).writeInt64(oldestToken).writeInt64(oldestSequence);
       writer.writeInt64(sentSequence).writeInt32(attempt);
+      writer.writeString(title.text()).writeBoolean(title.replacing());
     }
+  }
+
+  /**
+   * A publisher's title for its stream, or "". It replaces another title only until the publisher's
+   * first answer, so that a later change of leader does not undo an operator's change.
+   */
+  record Title(String text, boolean replacing) {
+    public static final Title NONE = new Title("", false);
   }
 
   /** Names the chunk that the leader expects, or -1 if it accepts none until a later probe. */

@@ -60,6 +60,7 @@ public final class Publisher {
   private OriginMessage.@Nullable Refusal rejection;
 
   private String lastRefusalReason = "";
+  private OriginMessage.Title title = OriginMessage.Title.NONE;
 
   /** {@code format} applies to new chunks; those in the spool keep their own. */
   public Publisher(
@@ -76,6 +77,11 @@ public final class Publisher {
     this.host = host;
     spool = new Spool(disk, stream);
     syncQueue = new SyncQueue(disk, host::requestDiskSync);
+  }
+
+  /** Sets the title that fans see; "" keeps the stream's. Must precede {@link #onTimer}. */
+  public void setTitle(String text) {
+    title = new OriginMessage.Title(Names.checkStreamTitle(text), /* replacing= */ true);
   }
 
   /** Mixes the start time into the seed, so that a restart with the same seed reuses no token. */
@@ -120,6 +126,7 @@ public final class Publisher {
     if (message instanceof OriginMessage.LeaderReply reply) {
       link.onReply(nowUs, replicaId, reply);
     } else if (message instanceof OriginMessage.ProbeReply reply) {
+      title = new OriginMessage.Title(title.text(), /* replacing= */ false);
       if (rejection == null
           && reply.attempt() == attempt
           && replicaId == link.getReplicaId(nowUs)
@@ -230,7 +237,8 @@ public final class Publisher {
                   oldest == null ? 0 : oldest.token(),
                   spool.getStartSequence(),
                   sentSequence,
-                  attempt)
+                  attempt,
+                  title)
               .toBytes());
     }
   }

@@ -58,6 +58,18 @@ public final class PublisherClient implements AutoCloseable {
             runner.getDisk());
   }
 
+  /** Starts a publisher that keeps the stream's title. */
+  public static PublisherClient start(
+      VenueFile venue,
+      KeyDirectory keys,
+      String stream,
+      StreamFormat format,
+      Path spoolDirectory,
+      Consumer<Manifest> acknowledgementListener)
+      throws IOException {
+    return start(venue, keys, stream, "", format, spoolDirectory, acknowledgementListener);
+  }
+
   /**
    * Starts to send what the spool holds. {@code acknowledgementListener} receives the manifest of
    * each segment's top rendition, and must not block.
@@ -66,6 +78,7 @@ public final class PublisherClient implements AutoCloseable {
       VenueFile venue,
       KeyDirectory keys,
       String stream,
+      String title,
       StreamFormat format,
       Path spoolDirectory,
       Consumer<Manifest> acknowledgementListener)
@@ -77,6 +90,7 @@ public final class PublisherClient implements AutoCloseable {
       PublisherClient client =
           new PublisherClient(
               stream, format, venue.origins().size(), runner, acknowledgementListener);
+      client.publisher.setTitle(title);
       for (VenueFile.Node node : venue.origins()) {
         int replicaId = client.replicas.size();
         client.replicas.add(

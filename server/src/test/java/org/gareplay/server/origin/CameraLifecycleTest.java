@@ -104,6 +104,22 @@ class CameraLifecycleTest {
   }
 
   @Test
+  void shouldTakeAPublishersTitleOnlyWhenItStarts() {
+    cluster.advanceMs(1000);
+    executeCommand(new Command.SetStreamTitle("live", "Earlier"));
+    cluster.crashNode(PUBLISHER);
+    cluster.startNode(PUBLISHER);
+    cluster.publisher.setTitle("Süd");
+    cluster.advanceMs(3000);
+    assertThat(getLiveStream().title()).isEqualTo("Süd");
+
+    executeCommand(new Command.SetStreamTitle("live", "Renamed"));
+    cluster.crashNode(cluster.getLeaderId());
+    cluster.advanceMs(3000);
+    assertThat(getLiveStream().title()).isEqualTo("Renamed");
+  }
+
+  @Test
   void shouldRefuseTitlesThatTheLargestDirectoryCannotHold() {
     cluster.crashNode(PUBLISHER);
     cluster.advanceMs(1000);

@@ -214,7 +214,8 @@ class OriginCommandTest {
             7,
             0,
             0,
-            0);
+            0,
+            OriginMessage.Title.NONE);
     List<byte[]> answers = new ArrayList<>();
     cluster.messageObserver = answers::add;
     cluster
