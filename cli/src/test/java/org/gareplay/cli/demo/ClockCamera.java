@@ -1,5 +1,6 @@
 package org.gareplay.cli.demo;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -27,6 +28,18 @@ final class ClockCamera implements AutoCloseable {
 
   String getUrl() {
     return "tcp://127.0.0.1:" + server.getLocalPort();
+  }
+
+  /** Encodes this camera's frames, and pushes them to {@code url} until the result is closed. */
+  Closeable startRtmpSender(String url) throws IOException {
+    String command =
+        "ffmpeg -v error -nostdin -probesize 32 -i %s -f lavfi -i sine=r=48000 -s 1280x720"
+            + " -sws_flags neighbor -pix_fmt yuv420p -c:v libx264 -preset ultrafast -tune zerolatency"
+            + " -g 60 -b:v 8M -maxrate 8M -bufsize 2M -c:a aac -f flv %s";
+    return new ProcessBuilder(command.formatted(getUrl(), url).split(" "))
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start()
+        ::destroyForcibly;
   }
 
   private void writeFrames() {

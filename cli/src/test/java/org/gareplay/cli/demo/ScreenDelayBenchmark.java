@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +19,14 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.player.FanServer;
 import org.gareplay.player.TestBrowser;
 import org.gareplay.protocol.phone.DutyLimits;
+import org.gareplay.server.ingest.AudioChannels;
 import org.gareplay.server.ingest.Camera;
 import org.gareplay.server.ingest.CameraInput;
 import org.gareplay.server.ingest.FfmpegCamera;
 import org.gareplay.server.ingest.VideoFormat;
 import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.transport.ResourceStack;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +90,33 @@ class ScreenDelayBenchmark {
   @ParameterizedTest
   @ValueSource(ints = {200, 2000})
   void measureDelay(int segmentMs, @TempDir Path directory) throws Exception {
+    try (ClockCamera source = new ClockCamera()) {
+      measureInput(
+          new CameraInput(source.getUrl(), null, false), segmentMs, "raw video", directory);
+    }
+  }
+
+  /** Includes a camera's own encoding of 720p with sound, as the manual sets it for OBS. */
+  @Test
+  void measureRtmpDelay(@TempDir Path directory) throws Exception {
+    String url;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      url = "rtmp://127.0.0.1:" + socket.getLocalPort() + "/live/key";
+    }
+    CameraInput input =
+        new CameraInput(
+            url,
+            null,
+            false,
+            true,
+            null,
+            AudioChannels.FIRST_PAIR,
+            CameraInput.DEFAULT_STALL_TIMEOUT);
+    measureInput(input, 200, "RTMP", directory);
+  }
+
+  private static void measureInput(CameraInput input, int segmentMs, String label, Path directory)
+      throws Exception {
     Scenario scenario = ScenarioParser.parseJson(SCENARIO, directory, List.of());
     VideoFormat defaults = VideoFormat.DEFAULT;
     StreamFormat stream =
@@ -110,11 +142,14 @@ class ScreenDelayBenchmark {
             FanServer.start(
                 emulation.getLocalClient(),
                 new FanServer.Options("127.0.0.1", 0, List.of(), "", "live", DutyLimits.DEFAULT));
-        ClockCamera source = new ClockCamera();
-        Camera camera = FfmpegCamera.open(new CameraInput(source.getUrl(), null, false), format)) {
+        Camera camera = FfmpegCamera.open(input, format);
+        ResourceStack sender = new ResourceStack()) {
+      if (input.listen()) {
+        sender.addResource(sender.addResource(new ClockCamera()).startRtmpSender(input.location()));
+      }
       emulation.getLocalClient().setDutyLimits(new DutyLimits(false, 0, Long.MAX_VALUE));
       new Thread(new FutureTask<>(() -> publishChunks(camera, publisher))).start();
-      printDelay(segmentMs + " ms segments", "http://127.0.0.1:" + server.getPort());
+      printDelay(label + ", " + segmentMs + " ms segments", "http://127.0.0.1:" + server.getPort());
     }
   }
 
