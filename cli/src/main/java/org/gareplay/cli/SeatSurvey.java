@@ -112,9 +112,9 @@ record SeatSurvey(Spreadsheet sheet, List<Seat> seats, Ground ground) {
     return unifiedSpellings;
   }
 
-  /** A comma is a decimal separator, like a point. */
+  /** A comma is a decimal separator, like a point. Some locales write U+2212 for a minus. */
   private static double parseCoordinate(Spreadsheet.Row row, String column) {
-    String text = row.getCell(column);
+    String text = row.getCell(column).replace('\u2212', '-');
     double value =
         text.length() <= MAX_NUMBER_LENGTH && DECIMAL.matcher(text).matches()
             ? Double.parseDouble(text.replace(',', '.'))

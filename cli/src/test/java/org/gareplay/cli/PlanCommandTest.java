@@ -3,6 +3,7 @@ package org.gareplay.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.microsoft.playwright.Page;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -18,6 +19,7 @@ import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.scenario.Venue;
+import org.gareplay.player.TestBrowser;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.VenueFile;
@@ -51,9 +53,9 @@ class PlanCommandTest {
         .contains(
             "20 MHz is the narrowest",
             "A sample can misjudge",
-            "Mbit/s in each of 1 sectors meets the target at 20 MHz",
+            "Mbit/s per sector meets the target at 20 MHz",
             ", 0 violations",
-            "Simulated 20 phones for 100 seats in 2 blocks");
+            "Simulated 20 phones for 100 seats at 20 MHz, for 20 s. Blocks: 2");
     Matcher mean = Pattern.compile("40 MHz, 20 phones: mean ([0-9.]+)").matcher(output.toString());
     assertThat(mean.find()).isTrue();
     assertThat(Double.parseDouble(mean.group(1)))
@@ -94,7 +96,11 @@ class PlanCommandTest {
             "Below the target at 20 MHz: " + STAND + ", from 0 m (",
             "The tower is the limit, not the channel",
             "Simulated 12 phones for 12 seats");
-    assertThat(directory.resolve("plan/plan.html")).isNotEmptyFile();
+    try (TestBrowser browser = new TestBrowser()) {
+      Page page = browser.openPage();
+      page.navigate(directory.resolve("plan/plan.html").toUri().toString());
+      assertThat(page.innerText("tr:has(.missed) >> nth=1")).contains(STAND, "✕");
+    }
   }
 
   @Test

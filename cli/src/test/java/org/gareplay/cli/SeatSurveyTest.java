@@ -18,7 +18,7 @@ class SeatSurveyTest {
       stand;tier;x_m;y_m;z_m
       Süd West;Lower;1;-38;1
       Süd West;Lower;2;-38;1
-      Süd West;Lower;3;-38;1
+      Süd West;Lower;3;\u221238;1
       North;Lower;1;38;1
       North;Lower;2;38;1
       """;

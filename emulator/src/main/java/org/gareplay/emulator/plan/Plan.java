@@ -167,8 +167,8 @@ public record Plan(
         !meetsTarget()
             && results.stream().noneMatch(result -> result.run().sampleSize() > tower.sampleSize());
     return (!limiting ? "Tower: " : "The tower is the limit, not the channel: ")
-        + "%d Mbit/s in each of %d sectors meets the target at %d MHz"
-            .formatted(tower.sufficientMbps(), ground.sectors().size(), tower.widthMhz())
+        + "%d Mbit/s per sector meets the target at %d MHz"
+            .formatted(tower.sufficientMbps(), tower.widthMhz())
         + (tower.insufficientMbps() == 0 ? "." : ", and " + tower.insufficientMbps() + " does not.")
         + (tower.complete() ? "" : " The time limit ended the search for a smaller capacity.")
         + (isSampled(tower.sampleSize())
@@ -179,13 +179,14 @@ public record Plan(
 
   private String describeSimulation() {
     Run run = getSelectedResult().run();
-    return "Simulated %d phones for %d seats in %d blocks at %d MHz, for %d s."
+    return "Simulated %d phones for %d seats at %d MHz, for %d s. Blocks: %d; sectors: %d."
             .formatted(
                 countPhones(getSelectedResult()),
                 ground.countSeats(),
-                ground.listBlocks().size(),
                 run.widthMhz(),
-                durationS)
+                durationS,
+                ground.listBlocks().size(),
+                ground.sectors().size())
         + (isSampled(run.sampleSize())
             ? " A sample can misjudge the bitrate by a rendition, and miss a stand that freezes."
             : "")

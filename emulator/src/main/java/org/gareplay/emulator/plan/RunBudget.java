@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunBudget {
   /** What 8 cores simulate in a minute; see journal/venue-planner.md. */
-  private static final long PHONE_SECONDS_PER_MINUTE = 150_000;
+  private static final long PHONE_SECONDS_PER_MINUTE = 140_000;
 
   /** A block's heads and its share of an edge cost as much as this many members. */
   private static final int BLOCK_PHONE_COUNT = 6;
