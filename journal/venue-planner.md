@@ -40,3 +40,26 @@ A sample also changes the tower's downloader limit: 25 for a sector's 100 phones
 
 100,000 seats in two overlapping rings, 10,000 phones, 40 MHz only: 300 s on 3 threads, 780 s of CPU time, 1.09 Mbit/s.
 All three widths: 415 s on 6 threads, 2,017 s of CPU time; 0.82, 1.09 and 1.90 Mbit/s, with one promise violation at 80 MHz.
+
+## Every seat, and a search for the tower
+
+At 81c4eb3, the default sample showed 100 % motion for a stand that gets 71 %, and "needed up to" was 61, 16 or 5 Mbit/s for one ground,
+depending on the declared capacity.
+
+- **The time limit counts phone-seconds.** A wall-clock limit would adapt to the machine, but the same seats would give different plans.
+  From the table above, a block costs about six members, and a thread simulates 290 phone-seconds per second: 140,000 per minute on 8 cores.
+  The constant must be measured again when the protocol's cost changes.
+- **Seats come before duration, and the channel before the tower.** With 4 phones per block, all 7 runs of 100,000 seats would fit, but
+  every phone would be a head. So the floor is 10, and the search reports bounds when time ends. Searching in a cut-out of the ground with every
+  seat was not built: it has the density, but not the interference.
+- **The candidates are fixed,** so the declared capacity only saves runs. The search assumes that more capacity does no harm; one seed's noise can break that.
+- **Plans use 200 ms segments,** as `publish` does. A run of 20 s now scores 30 segments instead of 3.
+
+Four stands of 900 seats in all, with the protocol of 81c4eb3, 3 threads, load about 30: 419 s for five runs of 44 s (1,066 s of CPU time; all phones decode real bytes).
+The small east stand had 52 % and 61 % in motion at 20 and 40 MHz. At 80 MHz it needed 100 Mbit/s, and 70 failed, although the peak traffic was 74.
+
+### Seat lists
+
+A list of words such as "Total" would miss "Summe" and misspelt tiers. The rule is geometric instead: a name none of whose seats has a neighbour is refused
+by its row, unless such seats are the majority. Of 71 variants of a seat file, none is now misread; of 45 variants of a scenario, none either.
+A total without names whose height equals another tier's would still pass, as one seat.
