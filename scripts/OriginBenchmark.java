@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
 import org.gareplay.server.transport.Json;
@@ -28,7 +30,7 @@ import org.gareplay.server.runtime.PublisherClient;
  * Times the origin's endpoints, commands and recovery on three real processes.
  *
  * <p>Usage: {@code java -cp 'target/launcher/lib/*' scripts/OriginBenchmark.java SEGMENTS CLIPS}.
- * It needs 3 MB of temporary space per segment; a three-hour match has 5400.
+ * It needs 0.4 MB of temporary space per segment; a three-hour match has 54000.
  */
 public final class OriginBenchmark {
   private static final String LAUNCHER =
@@ -43,7 +45,9 @@ public final class OriginBenchmark {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Process[] processes = new Process[3];
-  private final Recording recording = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 4, 30);
+  private final Recording recording =
+      BuiltInCamera.createRecording(
+          BuiltInCamera.View.MAIN, new StreamFormat(200, 2000, List.of(4000)), 300);
   private final VenueFile venue;
 
   private OriginBenchmark() throws IOException {
@@ -73,9 +77,11 @@ public final class OriginBenchmark {
       benchmark.measureAction(
           "first start until healthy", 1, index -> benchmark.startReplicas(0, 1, 2));
       benchmark.fillMatch(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
-      benchmark.measurePublishLag();
       benchmark.measureEndpoints();
+      benchmark.measureFanRequests();
+      benchmark.measureCommands();
       benchmark.measureRecovery();
+      benchmark.measureBackup();
     } finally {
       for (Process process : benchmark.processes) {
         process.destroyForcibly().waitFor();
@@ -88,29 +94,20 @@ public final class OriginBenchmark {
     List<CaptureChunk> segments = recording.getWholeSegments();
     try (PublisherClient publisher = startPublisher("live")) {
       measureAction(
-          "publish lag, whole segment, 4 Mbit/s",
-          segmentCount,
-          index -> publishChunk(publisher, segments.get(index % segments.size())));
+          "save 2 s of video",
+          segmentCount / 10,
+          index -> publishChunks(publisher, segments.subList(index % 30 * 10, index % 30 * 10 + 10)));
     }
+    long stepMs = (200L * segmentCount - 10_000) / clipCount;
     measureAction(
-        "POST clips",
+        "POST clips, in and out points",
         clipCount,
         index ->
-            sendRequest(
+            sendJson(
                 index,
                 "POST clips",
-                "{\"stream\":\"live\",\"name\":\"c%d\",\"first\":%d,\"last\":%d}"
-                    .formatted(index, index % (segmentCount - 4), index % (segmentCount - 4) + 4)
-                    .getBytes(StandardCharsets.UTF_8)));
-  }
-
-  private void measurePublishLag() throws Exception {
-    CaptureChunk segment =
-        BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 12, 1).getWholeSegments().get(0);
-    try (PublisherClient publisher = startPublisher("fast")) {
-      measureAction(
-          "publish lag, whole segment, 12 Mbit/s", 100, index -> publishChunk(publisher, segment));
-    }
+                "{'stream':'live','name':'c%d','in_ms':%d,'out_ms':%d}"
+                    .formatted(index, index * stepMs, index * stepMs + 5000)));
   }
 
   private void measureEndpoints() throws Exception {
@@ -122,48 +119,101 @@ public final class OriginBenchmark {
             "GET streams",
             "GET streams/live/segments?limit=500",
             "GET streams/live/segments/%d",
+            "GET streams/live/preview?in_ms=%d&out_ms=10000",
+            "GET streams/live/preview?in_ms=%d&out_ms=64000",
             "GET clips",
             "GET clips?limit=500",
             "GET clips?state=pending",
+            "GET clips?rank=pinned",
             "GET clips/c%d",
             "GET clips/c%d/thumbnail",
             "GET clips/c0/thumbnail",
             "GET clips/c%d/preview",
             "POST clips/c%d/withdraw",
-            "POST streams/fast/stop",
             "POST keys/rotate")) {
       measureAction(route, 20, index -> sendRequest(index, route.formatted(index), new byte[0]));
     }
-    for (int segmentCount : List.of(3, 30)) {
-      byte[] file = new Recording(recording.format(), recording.segments().subList(0, segmentCount)).toMp4();
-      measureAction(
-          "POST uploads, " + 2 * segmentCount + " s",
-          3,
-          index -> sendRequest(index, "POST uploads", file));
+    for (String route : List.of("PUT streams/live/title", "PUT clips/c30/title")) {
+      measureAction(route, 20, index -> sendJson(index, route, "{'title':'Title " + index + "'}"));
     }
+    measureAction(
+        "POST clips/c30/pin, unpin",
+        20,
+        index -> sendJson(index, "POST clips/c30/" + (index % 2 == 0 ? "pin" : "unpin"), ""));
+    for (int seconds : List.of(6, 60)) {
+      byte[] file =
+          new Recording(recording.format(), recording.segments().subList(0, 5 * seconds)).toMp4();
+      measureAction(
+          "POST uploads, " + seconds + " s", 3, index -> sendRequest(index, "POST uploads", file));
+    }
+  }
+
+  /** Each request has a ticket of its own, so that no rate limit applies. */
+  private void measureFanRequests() throws Exception {
+    byte[] cut = "{\"stream\":\"live\",\"last_seconds\":10}".getBytes(StandardCharsets.UTF_8);
+    measureAction(
+        "POST clips, a fan's merged cut",
+        3000,
+        index -> sendRequest(index, "POST clips", issueTicket(index), cut));
+    String fan = issueTicket(3000);
+    String feed =
+        Json.MAPPER.readTree(sendRequest(0, "POST feeds", fan, new byte[0])).path("name").asText();
+    measureAction(
+        "POST feeds/NAME/resume",
+        9,
+        index -> sendRequest(index, "POST feeds/" + feed + "/resume", fan, new byte[0]));
+  }
+
+  private String issueTicket(int phoneId) throws IOException {
+    return Ticket.issueTicket(keys.readTicketSecret(), phoneId, 0).toToken();
+  }
+
+  private void measureCommands() throws Exception {
     for (String command :
         List.of(
-            "clip cut",
+            "clip cut --in-ms 100 --out-ms 60000",
             "clip list",
+            "clip rename c30 Goal",
+            "clip pin c30",
             "clip withdraw c0",
             "stream list",
+            "stream rename live Main",
             "rotate-key",
             "publish --built-in --segments 1")) {
-      measureAction(
-          command,
-          3,
-          index -> {
-            if (startCommand(command).waitFor() != 0) {
-              throw new IOException(command + " failed");
-            }
-          });
+      measureAction(command, 3, index -> runCommand(command));
+    }
+  }
+
+  private void measureBackup() throws Exception {
+    measureAction(
+        "stop of all replicas",
+        1,
+        index -> {
+          Arrays.stream(processes).forEach(Process::destroy);
+          for (Process process : processes) {
+            process.waitFor();
+          }
+        });
+    for (String command :
+        List.of(
+            "match backup --data origin-0 backup",
+            "match verify backup",
+            "match new origin-0",
+            "match restore backup --data origin-0")) {
+      measureAction(command, 1, index -> runCommand(command));
+    }
+  }
+
+  private void runCommand(String command) throws IOException, InterruptedException {
+    if (startCommand(command).waitFor() != 0) {
+      throw new IOException(command + " failed");
     }
   }
 
   private void measureRecovery() throws Exception {
     try (PublisherClient publisher = startPublisher("failover")) {
-      CaptureChunk segment = recording.getWholeSegments().get(0);
-      publishChunk(publisher, segment);
+      List<CaptureChunk> segment = recording.getWholeSegments().subList(0, 1);
+      publishChunks(publisher, segment);
       for (int run = 0; run < 3; run++) {
         int leaderId =
             Json.MAPPER
@@ -174,7 +224,15 @@ public final class OriginBenchmark {
         measureAction(
             "leader killed until the next publication",
             1,
-            index -> publishChunk(publisher, segment));
+            index -> publishChunks(publisher, segment));
+        Thread.sleep(1000);
+        measureAction(
+            "restart of a second one until the next publication",
+            1,
+            index -> {
+              startReplicas((leaderId + 1) % 3);
+              publishChunks(publisher, segment);
+            });
         measureAction("restart of one replica until healthy", 1, index -> startReplicas(leaderId));
       }
     }
@@ -189,8 +247,9 @@ public final class OriginBenchmark {
         venue, keys, stream, recording.format(), directory.resolve("spool-" + stream), manifest -> {});
   }
 
-  private static void publishChunk(PublisherClient publisher, CaptureChunk chunk) throws IOException {
-    publisher.addChunk(chunk, false);
+  private static void publishChunks(PublisherClient publisher, List<CaptureChunk> chunks)
+      throws IOException {
+    chunks.forEach(chunk -> publisher.addChunk(chunk, false));
     if (!publisher.awaitDrained(Duration.ofMinutes(1))) {
       throw new IOException("the segment was not acknowledged");
     }
@@ -217,11 +276,9 @@ public final class OriginBenchmark {
     }
   }
 
-  /** The small heap shows that memory does not grow with the video. */
   private Process startCommand(String command) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(LAUNCHER).directory(directory.toFile());
     builder.command().addAll(List.of(command.split(" ")));
-    builder.environment().putIfAbsent("GAREPLAY_JAVA_OPTS", "-Xmx192m");
     builder.environment().putIfAbsent("GAREPLAY_LOG_LEVEL", "error");
     return builder
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
@@ -229,7 +286,18 @@ public final class OriginBenchmark {
         .start();
   }
 
+  /** Sends {@code json}, in which apostrophes stand for quotation marks. */
+  private void sendJson(int index, String route, String json)
+      throws IOException, InterruptedException {
+    sendRequest(index, route, json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+  }
+
   private byte[] sendRequest(int index, String route, byte[] body)
+      throws IOException, InterruptedException {
+    return sendRequest(index, route, keys.readToken(Role.ADMIN), body);
+  }
+
+  private byte[] sendRequest(int index, String route, String token, byte[] body)
       throws IOException, InterruptedException {
     String[] parts = route.split(" ");
     URI uri =
@@ -242,7 +310,7 @@ public final class OriginBenchmark {
             .resolve(parts[1]);
     HttpRequest request =
         HttpRequest.newBuilder(uri)
-            .header("Authorization", "Bearer " + keys.readToken(Role.ADMIN))
+            .header("Authorization", "Bearer " + token)
             .method(parts[0], HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
     HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
@@ -270,7 +338,7 @@ public final class OriginBenchmark {
     Arrays.sort(durationsMs);
     System.out.printf(
         Locale.ROOT,
-        "%-42s n=%-5d p50 %8.1f  p99 %8.1f  max %8.1f ms%n",
+        "%-52s n=%-5d p50 %8.1f  p99 %8.1f  max %8.1f ms%n",
         name,
         count,
         durationsMs[count / 2],
