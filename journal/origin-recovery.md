@@ -70,3 +70,53 @@ seeds of 40 s of faults each pass.
 - Removing a stopped stream let its running publisher create it again, not stopped.
 - Jazzer found that a log with valid checksums and inconsistent terms was reported as a write
   failure. Terms are now checked on load.
+
+# Second round: two healthy replicas that publish nothing
+
+With one replica lost, any restart of a second stopped the match until an operator acted. Let A be lost, B restart, and C run.
+
+| Option | Verdict |
+|---|---|
+| C vouches if it led throughout | No proof. C sees the same if it was cut off, A and B elected a leader and committed, A died, and B came back on an old copy. "Nobody else led" is what C cannot know. |
+| Edges and publishers report the highest position that they saw | No proof either: they can be cut off with C while an operator or a new publisher writes to A and B. To close that, no result may leave until a known witness has seen it, and the origin then stalls when its witnesses die with a replica. |
+| B's port refused connections within C's lease | Proves B's death only if nothing else refuses; a firewall or a proxy does. |
+| Promises between B and C, in the status messages | Sound, but needs its own durable state and sequence numbers against stale messages. |
+| **B and C exclude A with a log entry** (chosen) | The same promise, ordered and made durable by Raft. It covers a restart of the leader, of the follower, of both, and an empty disk, with no client running. |
+
+Only the last was built. A leader whose log holds an exclusion sends that replica no entries until the inclusion is committed, so every commit
+in between is on both others. A log that is current and still excludes A therefore proves that A has nothing newer. C's log is current if C has
+caught up. If both restarted, both logs must say so, because one may be old. The rule applies to leaders only: a first draft made every replica
+ignore the excluded one, and a replica that catches up through an old exclusion would then ignore its own leader.
+
+The first round rejected exclusion for its cost, which remains: if A was only cut off, and C fails before A returns, A and B stall, where plain
+Raft would go on. Two things make that rare. A replica whose port refuses connections is excluded after 200 ms, at no cost, since after a restart
+it needed both peers anyway. A silent one gets 5 s, which is a guess at the longest ordinary pause. Safety depends on neither timeout. In the stall, `status`
+prints the command. Two replicas that fail within that time, of which one never returns, still need the operator; by the first two rows nothing can prove that case.
+
+`--disk-is-current` on one survivor gave no leader, because the other still waited. The flag now travels in the status and holds for both.
+
+The campaign got a variant in which crashed and cut-off nodes refuse connections, so that exclusions happen all the time. 800 seeds pass.
+MUTATIONS
+## A diverged follower crashed the leader
+
+The first guess was an answer to an earlier leader in a reused term. The cause was in MicroRaft: a follower answers any request that starts below its
+commit index with that index, without comparing logs. Our heartbeat starts at 0. So the intact replica confirmed an index beyond the end of a forked leader's
+log, and with a longer log that leader would have counted it towards a commit. An answer now confirms at most the end of its request.
+
+With the status message's new layout, the fuzz test's seeds also hit a request with index 0 and a non-zero term, which stopped a replica as "diverged".
+
+## Backups that are provably whole
+
+One stopped replica cannot tell the end of the match from its own. A clean shutdown is no proof (SIGTERM at half-time), nor is the absence of publishers.
+Asking the peers fails when they are stopped, which is the normal case. Three things are proof:
+
+- **A seal.** A stopping replica leaves Raft, says so, and waits up to 500 ms. If a peer has stopped too, with a log that ends no later, a majority is
+  final and this log has all its commits. The second and third to stop seal at once; the first only if another follows within that time.
+- **An open exclusion** of another replica: nothing was committed without this one.
+- **Two replicas' directories:** the newer log, by Raft's election rule.
+
+The cost: stopping replicas one by one and backing up the first is now refused, with the remedy in the message.
+
+Two empty directories beside a full one looked the same after `match new` on two hosts, after a restore, and after two disk losses. `match new` now leaves
+the retired match's id, and the replica will not copy that match. A bare "expect a new match" marker would strand a replica that crashes before it joins the new one.
+`match restore` leaves a marker that overrules it, because restoring the match that was just retired must work.

@@ -246,6 +246,30 @@ class ReplayTest {
   }
 
   @Test
+  void shouldListClipsOfRestoredMatchWithOlderDirectory() {
+    origin.publishDirectory(false);
+    network.runFor(SECOND_US);
+    origin.publishRestoredMatch();
+    origin.publishClip("goal", origin.uploadSegments(1));
+    network.runFor(11 * SECOND_US);
+
+    assertThat(member.catalogueChanges).map(ClipEntry::name).containsExactly("goal");
+  }
+
+  @Test
+  void shouldServeClipOfUnlistedStreamAfterAnotherOfItsClipsIsWithdrawn() {
+    List<TestSegment> segments = origin.uploadSegments(2);
+    origin.publishClip("kept", segments.subList(0, 1));
+    origin.publishClip("withdrawn", segments.subList(1, 2));
+    origin.publishWithdrawal("withdrawn", segments.subList(1, 2));
+    network.runFor(SECOND_US);
+    member.requestClip("kept");
+    network.runFor(5 * SECOND_US);
+
+    assertThat(member.fetchedClipIndexes).containsExactly(0);
+  }
+
+  @Test
   void shouldIgnoreClipOfEarlierMatch() {
     SignedRecord earlier = origin.publishClip("goal", origin.uploadSegments(1));
     origin.publishNextMatch();

@@ -274,6 +274,12 @@ public final class TestOrigin {
     return segment;
   }
 
+  /** Continues another match, whose directory is older than the current one. */
+  public void publishRestoredMatch() {
+    directory = Directory.EMPTY;
+    publishNextMatch();
+  }
+
   /** Stores the segments of an uploaded clip, which edges fetch on demand. */
   public List<TestSegment> uploadSegments(int count) {
     return Stream.generate(() -> captureSegment(UPLOAD_ID, SEGMENT_BYTES, false))
