@@ -107,6 +107,8 @@ class LostReplicaTest {
 
     assertPublishesNothing();
     assertThat(cluster.getRole(leaderId)).isEqualTo(Role.WAITING_FOR_PEERS);
+    assertThat(cluster.getRole(followerId))
+        .isEqualTo(peerRestarts ? Role.WAITING_FOR_PEERS : Role.FOLLOWER);
     assertKeepsEverySegment(lostId);
   }
 

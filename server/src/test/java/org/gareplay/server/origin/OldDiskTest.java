@@ -118,6 +118,7 @@ class OldDiskTest {
         cluster.startNode(restoredIds.get(index), StartMode.CURRENT_DISK);
       }
       cluster.advanceMs(3000);
+      int forkTerm = cluster.getOrigin(restoredIds.get(0)).getStatus().replica().term();
       cluster.setIsolated(intactId, false);
 
       assertThatThrownBy(() -> cluster.advanceMs(3000))
@@ -127,6 +128,8 @@ class OldDiskTest {
       cluster
           .executeCommand(restoredIds.get(0), new Command.RankStreams(List.of("live")))
           .requireOk();
+      assertThat(cluster.getOrigin(restoredIds.get(0)).getStatus().replica().term())
+          .isEqualTo(forkTerm);
     }
   }
 
