@@ -133,6 +133,10 @@ public final class KeyChain {
     return record.getKeyIndex() < oldestValidIndex && !(record.getBody() instanceof KeyRotation);
   }
 
+  public boolean hasRevokedKeys() {
+    return oldestValidIndex > 0;
+  }
+
   /** Returns whether an edge has confirmed rotations that this chain lacks. */
   public boolean isIncomplete() {
     return rotations.size() < confirmed.rotationCount;

@@ -37,6 +37,8 @@ public final class AccessState {
     }
     if (!hasKeys()) {
       keys.addKey(ContentKey.createLastKey(change.secret()));
+      // Hashing the whole chain takes up to 100 ms, which must not add to a failover.
+      keys.deriveKey(1);
       tickets = new TicketRegistry(matchId);
     }
     if (change.releasedEpoch() > releasedEpoch) {

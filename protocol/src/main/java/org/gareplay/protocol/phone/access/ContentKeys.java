@@ -121,7 +121,9 @@ public final class ContentKeys {
 
   /** Returns whether a phone with a tower link should send a status now, to get a key. */
   public boolean pollStatusRequest() {
-    if (requiredEpoch <= ring.getNewestEpoch() || !timer.pollDeadline(statusDueUs)) {
+    if (statusDueUs == Times.FOREVER_US
+        || requiredEpoch <= ring.getNewestEpoch()
+        || !timer.pollDeadline(statusDueUs)) {
       return false;
     }
     retryUs = Math.min(2 * retryUs, SPREAD_US);

@@ -64,6 +64,11 @@ public final class RecordStore {
   /** Whether a grant has named the match. From then on, only an edge can name another. */
   private boolean matchConfirmed;
 
+  /** -1 if the directory must be replaced, whatever the version of its successor. */
+  private long directoryVersion = -1;
+
+  private long timelineMs;
+  private boolean hasRevokedKeys;
   private long acceptedAtUs = Times.NEVER_US;
   private @Nullable SignedRecord directoryRecord;
   private Directory directory = Directory.EMPTY;
@@ -127,10 +132,10 @@ public final class RecordStore {
     Manifest latest = findLatestManifest(streamId);
     return new UplinkMessage.RecordVersions(
         keys.getSettledCount(),
-        getDirectoryVersion(),
+        directoryVersion,
         hasCurrentMatch() ? catalogue.getSequence() : 0,
         latest == null ? -1 : latest.segment().number(),
-        getTimelineMs(),
+        timelineMs,
         keys.getMatchId(),
         contentKeys.getEpoch(keys.getMatchId()));
   }
@@ -139,17 +144,15 @@ public final class RecordStore {
     return directory.matchId() == keys.getMatchId();
   }
 
-  /** Returns -1 if the directory must be replaced, whatever the version of its successor. */
-  private long getDirectoryVersion() {
-    return hasCurrentMatch() && isValid(directoryRecord) ? directory.version() : -1;
-  }
-
-  private long getTimelineMs() {
-    return hasCurrentMatch() && isValid(timelineRecord) ? getTimeline().timeMs() : 0;
+  /** Every overheard copy of a record is compared with these fields, and most need no more. */
+  private void updateVersions() {
+    hasRevokedKeys = keys.hasRevokedKeys();
+    directoryVersion = hasCurrentMatch() && isValid(directoryRecord) ? directory.version() : -1;
+    timelineMs = hasCurrentMatch() && isValid(timelineRecord) ? getTimeline().timeMs() : 0;
   }
 
   private boolean isValid(@Nullable SignedRecord record) {
-    return record != null && !keys.isRevoked(record);
+    return record != null && !(hasRevokedKeys && keys.isRevoked(record));
   }
 
   /** Applies a grant, and returns false if it is not the answer to {@code nonce}. */
@@ -168,6 +171,7 @@ public final class RecordStore {
       timelineRecord = null;
       clock.reset();
     }
+    updateVersions();
     return true;
   }
 
@@ -184,11 +188,12 @@ public final class RecordStore {
         && candidate.acceptRecord(record)) {
       keys = keys.createChainFor(record.getMatchId());
       contentKeys.selectMatch(record.getMatchId());
+      updateVersions();
     }
   }
 
   public FrameBody.Beacon createBeacon(boolean idle) {
-    return new FrameBody.Beacon(idle, getDirectoryVersion(), catalogue.getSequence());
+    return new FrameBody.Beacon(idle, directoryVersion, catalogue.getSequence());
   }
 
   /**
@@ -197,9 +202,9 @@ public final class RecordStore {
    */
   public void onBeacon(FrameBody.Beacon beacon) {
 
-    if (beacon.directoryVersion() > getDirectoryVersion()) {
+    if (beacon.directoryVersion() > directoryVersion) {
       requests.requestRecord(
-          new RecordKey(RecordKey.Kind.DIRECTORY, getDirectoryVersion()),
+          new RecordKey(RecordKey.Kind.DIRECTORY, directoryVersion),
           RecordRequests.Route.RADIO_ONLY);
     } else if (beacon.clipSequence() > catalogue.getSequence()) {
       int sequence =
@@ -229,16 +234,15 @@ public final class RecordStore {
   /** Applies {@code record} and returns true if it is new and the origin signed it. */
   public boolean acceptRecord(SignedRecord record, boolean fromEdge) {
     RecordBody body = record.getBody();
-    if (record.namesOtherMatch(keys.getMatchId())) {
+    if (isForeign(record)) {
       selectMatch(record, fromEdge);
     }
-    if (getDirectoryVersion() < 0 && !fromEdge) {
+    if (directoryVersion < 0 && !fromEdge) {
       // Version 0 keeps this request apart from the slow, periodic one for any version.
       requests.requestRecord(
           new RecordKey(RecordKey.Kind.DIRECTORY, 0), RecordRequests.Route.RADIO_ONLY);
     }
-    boolean foreign = record.namesOtherMatch(keys.getMatchId());
-    if (!(foreign || isNew(record, fromEdge)) || !verifyRecord(record, fromEdge)) {
+    if (!(isForeign(record) || isNew(record, fromEdge)) || !verifyRecord(record, fromEdge)) {
       return false;
     }
     acceptedAtUs = timer.getNowUs();
@@ -279,9 +283,14 @@ public final class RecordStore {
         listener.onCatalogueChanged(clip);
       }
     }
+    updateVersions();
     requests.cancelRequests(
         key -> findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);
     return true;
+  }
+
+  private boolean isForeign(SignedRecord record) {
+    return record.namesMatch() && record.getMatchId() != keys.getMatchId();
   }
 
   private void removeWithdrawnUpload(ClipEntry clip) {
@@ -300,10 +309,10 @@ public final class RecordStore {
       return !isValid(findManifest(manifest.segment()));
     }
     if (body instanceof Timeline timeline) {
-      return hasCurrentMatch() && timeline.timeMs() > getTimelineMs();
+      return timeline.timeMs() > timelineMs && hasCurrentMatch();
     }
     if (body instanceof Directory update) {
-      return update.version() > getDirectoryVersion();
+      return update.version() > directoryVersion;
     }
     if (body instanceof ClipEntry clip) {
       return clip.matchId() == directory.matchId()
@@ -416,7 +425,7 @@ public final class RecordStore {
       case MANIFEST, RELAYED_MANIFEST -> findCoveringManifest(key);
       case TIMELINE -> getTimeline().timeMs() > value ? timelineRecord : null;
       case LATEST_MANIFEST -> latestManifests.get((int) value);
-      case DIRECTORY -> getDirectoryVersion() > value ? directoryRecord : null;
+      case DIRECTORY -> directoryVersion > value ? directoryRecord : null;
       case CLIP -> catalogue.findRecord((int) value);
       case CLIP_NAME -> null;
       case ROTATION ->

@@ -331,8 +331,9 @@ public final class SegmentCache {
   /** Returns the segment, or its key layer, if it is complete and decrypts to the signed hash. */
   public byte @Nullable [] assembleSegment(SegmentState segment, boolean keyLayerOnly) {
     Manifest manifest = segment.getManifest();
-    ContentKey key = manifest == null ? null : keys.findKey(manifest);
-    if (manifest == null || key == null || !segment.isComplete(keyLayerOnly)) {
+    ContentKey key =
+        manifest != null && segment.isComplete(keyLayerOnly) ? keys.findKey(manifest) : null;
+    if (manifest == null || key == null) {
       return null;
     }
     List<byte[]> contents = new ArrayList<>();
