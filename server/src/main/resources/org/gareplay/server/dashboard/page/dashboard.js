@@ -111,8 +111,7 @@ function showState(state) {
   const outages = [...(state.emulation?.failures ?? []), ...state.health.outages];
   const problems = [...new Set([...outages, ...state.health.problems, ...contentProblems])];
   // The server's assessment does not cover the emulator, or this page's own requests.
-  if (outages.length > 0) showHealth('DOWN', problems, outages);
-  else showHealth(problems.length > 0 && state.health.state !== 'DOWN' ? 'DEGRADED' : state.health.state, problems, outages);
+  showHealth(problems.length > 0 && state.health.state !== 'DOWN' ? 'DEGRADED' : state.health.state, problems, outages);
 }
 
 function showFailure(error) {
