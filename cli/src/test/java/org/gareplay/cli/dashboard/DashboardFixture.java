@@ -67,16 +67,7 @@ abstract class DashboardFixture {
     edge = new ScriptedEdge(keys);
     venue = createVenue();
     venue.writeFile(directory.resolve("venue.json"));
-    origin =
-        OriginServer.start(
-            new OriginOptions(
-                venue,
-                keys,
-                0,
-                directory.resolve("origin"),
-                2000,
-                StartMode.NORMAL,
-                OriginOptions.Hooks.NONE));
+    origin = startOrigin(venue, keys, directory);
     dashboard = DashboardServer.start(ephemeral, venue, keys, null);
     page = browser.openPage();
     page.setViewportSize(1440, 1000);
@@ -90,6 +81,19 @@ abstract class DashboardFixture {
     edge.close();
     origin.close();
     assertThat(pageErrors).isEmpty();
+  }
+
+  static OriginServer startOrigin(VenueFile venue, KeyDirectory keys, Path directory)
+      throws IOException, InterruptedException {
+    return OriginServer.start(
+        new OriginOptions(
+            venue,
+            keys,
+            0,
+            directory.resolve("origin"),
+            2000,
+            StartMode.NORMAL,
+            OriginOptions.Hooks.NONE));
   }
 
   /** Restarts the dashboard's server on the same port, with another venue file. */

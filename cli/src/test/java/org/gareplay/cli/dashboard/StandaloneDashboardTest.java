@@ -30,11 +30,8 @@ import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.venue.Ticket;
-import org.gareplay.server.api.OriginServer;
 import org.gareplay.server.edge.EdgeServer;
 import org.gareplay.server.ingest.BuiltInCamera;
-import org.gareplay.server.replication.StartMode;
-import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
@@ -131,16 +128,7 @@ class StandaloneDashboardTest {
     KeyGenerator.generateKeys(keys.path(), List.of(HOST));
     VenueFile venue = createVenue();
     venue.writeFile(directory.resolve("venue.json"));
-    resources.addResource(
-        OriginServer.start(
-            new OriginOptions(
-                venue,
-                keys,
-                0,
-                directory.resolve("origin"),
-                2000,
-                StartMode.NORMAL,
-                OriginOptions.Hooks.NONE)));
+    resources.addResource(DashboardFixture.startOrigin(venue, keys, directory));
     resources.addResource(EdgeServer.start(new EdgeServer.Options(venue, keys, 0)));
     BuiltInCamera camera =
         new BuiltInCamera(BuiltInCamera.View.MAIN, new StreamFormat(200, 2000, List.of(800)));

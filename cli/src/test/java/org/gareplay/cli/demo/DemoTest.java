@@ -79,6 +79,8 @@ class DemoTest {
       dashboard.click("#rotate-key");
       assertThat(dashboard.locator("#signing-key")).hasText("Signing key 1");
       // The switch restarts the fan's phone, which the scenario subscribes to the first camera.
+      assertThat(dashboard.locator("#streams b"))
+          .hasText(new String[] {"Main camera", "Behind the goal"});
       fanPage.locator("#cameras button").last().click();
       assertThat(fanPage.locator("#cameras button").last()).hasAttribute("aria-pressed", "true");
       dashboard.click("text=Switch to flooding");

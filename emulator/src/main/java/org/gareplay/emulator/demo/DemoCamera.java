@@ -3,6 +3,7 @@ package org.gareplay.emulator.demo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,8 @@ import org.gareplay.server.transport.VenueFile;
 /** Publishes a built-in camera until it is closed. */
 public final class DemoCamera implements AutoCloseable {
   private static final int PUBLICATION_TIMEOUT_S = 60;
+  private static final Map<String, String> TITLES =
+      Map.of("main", "Main camera", "goal", "Behind the goal");
 
   private final String streamName;
   private final BuiltInCamera camera;
@@ -36,6 +39,7 @@ public final class DemoCamera implements AutoCloseable {
             venue,
             keys,
             streamName,
+            TITLES.getOrDefault(streamName, ""),
             camera.getFormat(),
             spoolDirectory,
             manifest -> firstSegmentSaved.countDown());
