@@ -98,3 +98,16 @@ once, at a load of 25 to 43:
 | As it was, on a machine of 125 GB | 1.0 s |
 | `-XX:+UseCompressedOops` | 1.2 s |
 | Also transparent huge pages | 1.2 s |
+
+The profiler's split of the inlined receive path is unreliable: a second profile put the same 45 % on other lines. The frame's CRC takes 73 ns of it.
+
+**Prefetching** was tried next, with the same method for 280 s. A partition buffered 64 deliveries, and loaded their objects in independent loops before handling them.
+
+| Variant | Simulated |
+|---|---|
+| None | 2.5 s |
+| The emulator's own objects | 2.6 s |
+| Also eleven private fields of `Phone`, found by reflection | 2.9 s |
+
+Neither was kept. The first is within the resolution, and the second ties the emulator to the protocol's private fields. The same misses disappear if the
+protocol touches fewer objects per data frame. The serial phase is 2 to 3 % of the CPU time, and half of it is the tower's cache misses.
