@@ -223,7 +223,7 @@ final class Adversary {
     boolean claimsLoss = kinds.contains(Action.ForgeKind.FEEDBACK);
     UplinkMessage.RadioReport radio =
         new UplinkMessage.RadioReport(
-            claimsHead ? 50 : status.radio().spreadDb(),
+            claimsHead ? 50 : status.radio().reachDb(),
             claimsLoss
                 ? Collections.nCopies(Rate.values().length, 1)
                 : status.radio().successPercents(),
@@ -252,18 +252,19 @@ final class Adversary {
             .toList();
     return new UplinkMessage.Heartbeat(
         heartbeat.sentAtUs(),
+        heartbeat.clockUs(),
         heartbeat.receivedUpToUs(),
         heartbeat.holdMs(),
         0,
         peers.isEmpty() ? -1 : peers.get(0).phoneId(),
         heartbeat.silenceMs(),
         peers,
+        heartbeat.comparisons().stream().map(peer -> new UplinkMessage.Comparison(peer.phoneId(), -100)).toList(),
         heartbeat.claim());
   }
 
-  /** Claims a previous edge's supply, and to have taken over from a head that is on the air. */
+  /** Claims a previous edge's supply, or to have taken over from a head. */
   private UplinkMessage.HeadClaim createClaim() {
-    int replacedId = recentFrames.isEmpty() ? -1 : drawRecentFrame().senderId();
-    return new UplinkMessage.HeadClaim(protocolTimeUs, 0xffff, replacedId, true);
+    return new UplinkMessage.HeadClaim(protocolTimeUs, 0xffff, random.nextInt(5), 5, random.nextBoolean());
   }
 }

@@ -49,7 +49,8 @@ public sealed interface FrameBody {
       case TimeRequest.TYPE_CODE ->
           new TimeRequest(reader.readInt32(), reader.readUint16(), reader.readInt64());
       case TimeProof.TYPE_CODE -> TimeProof.readFrom(reader);
-      case LeaseReport.TYPE_CODE -> LeaseReport.readFrom(reader);
+      case LeaseReport.TYPE_CODE -> new LeaseReport(reader.readInt8(), reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readUint16));
+      case Probe.TYPE_CODE -> new Probe(reader.readList(Feedback.MAX_ENTRY_COUNT, in -> new Probe.Level(in.readInt32(), in.readInt8())));
       default -> throw new UnknownTypeException("frame", typeCode);
     };
   }
@@ -160,32 +161,13 @@ public sealed interface FrameBody {
   }
 
   /**
-   * What a head or a standby has heard of the others of its cluster.
+   * How long ago each lease of the sender's cluster was last served. An overdue one is a query.
    *
-   * @param overdueMask bit {@code i} asks for the head at position {@code i}; 0 in an answer
-   * @param repeated whether the sender receives frames, but its previous query brought no renewal
-   * @param position the sender's position among the heads, or -1
-   * @param impairedMs for how long a head has received nothing from the radio, or from the tower
+   * @param position the sender's own, or -1; its age is how long the sender has received nothing
+   *     from the radio or from the tower
    */
-  record LeaseReport(
-      int overdueMask, boolean repeated, int position, int impairedMs, List<Sighting> sightings)
-      implements FrameBody {
+  record LeaseReport(int position, List<Integer> agesMs) implements FrameBody {
     static final int TYPE_CODE = 16;
-    private static final int MAX_SIGHTING_COUNT = 15;
-
-    /** A peer that the sender heard {@code ageMs} ago, as the head at {@code position} or -1. */
-    public record Sighting(int phoneId, int position, int ageMs) {}
-
-    static LeaseReport readFrom(WireReader reader) {
-      return new LeaseReport(
-          reader.readUint8(),
-          reader.readBoolean(),
-          reader.readInt8(),
-          reader.readUint16(),
-          reader.readList(
-              MAX_SIGHTING_COUNT,
-              in -> new Sighting(in.readInt32(), in.readInt8(), in.readUint16())));
-    }
 
     @Override
     public int getTypeCode() {
@@ -194,15 +176,25 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer
-          .writeInt8(overdueMask)
-          .writeBoolean(repeated)
-          .writeInt8(position)
-          .writeInt16(impairedMs);
-      writer.writeList(
-          sightings,
-          (out, peer) ->
-              out.writeInt32(peer.phoneId).writeInt8(peer.position).writeInt16(peer.ageMs));
+      writer.writeInt8(position).writeList(agesMs, WireWriter::writeInt16);
+    }
+  }
+
+  /** Lets heads measure a standby's transmitter against their own. */
+  record Probe(List<Level> levels) implements FrameBody {
+    static final int TYPE_CODE = 17;
+
+    /** How much stronger than its mean sender the standby hears a head. */
+    public record Level(int phoneId, int levelDb) {}
+
+    @Override
+    public int getTypeCode() {
+      return TYPE_CODE;
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeList(levels, (out, level) -> out.writeInt32(level.phoneId).writeInt8(level.levelDb));
     }
   }
 

@@ -27,6 +27,7 @@ public sealed interface DownlinkMessage {
       case KeyDelivery.TYPE_CODE -> new KeyDelivery(KeyGrant.Sealed.readFrom(reader));
       case Dismissal.TYPE_CODE -> new Dismissal();
       case HeadAssignment.TYPE_CODE -> HeadAssignment.readFrom(reader);
+      case LeaseRenewals.TYPE_CODE -> LeaseRenewals.readFrom(reader);
       case RecordDelivery.TYPE_CODE ->
           new RecordDelivery(SignedRecord.parseRecord(reader.readBlob()), reader.readUint8());
       case Stripe.TYPE_CODE -> Stripe.readFrom(reader);
@@ -115,7 +116,8 @@ public sealed interface DownlinkMessage {
    * Makes the phone a head or a standby, or updates its parameters.
    *
    * @param headIds the cluster's heads, or {@link #VACANT}, in the order of their turns
-   * @param standbyIds the cluster's standbys, in the order in which they take over
+   * @param standbyIds the cluster's standbys, in the order in which they take over; a phone that
+   *     is in neither list is a standby that follows them
    */
   record HeadAssignment(ClusterSchedule schedule, List<Integer> headIds, List<Integer> standbyIds)
       implements DownlinkMessage {
@@ -140,6 +142,38 @@ public sealed interface DownlinkMessage {
           .writeTo(new WireWriter().writeInt8(TYPE_CODE))
           .writeList(headIds, WireWriter::writeInt32)
           .writeList(standbyIds, WireWriter::writeInt32)
+          .toByteArray();
+    }
+  }
+
+  /** Tells a standby what the edge knows of each lease, in the order of their turns. */
+  record LeaseRenewals(List<Renewal> renewals) implements DownlinkMessage {
+    static final int TYPE_CODE = 30;
+
+    /**
+     * When, on the turn clock, peers last heard a head at this position, and it last received.
+     *
+     * @param impaired whether its radio or its tower link has been silent since
+     */
+    public record Renewal(long witnessedAtUs, long receivingAtUs, boolean impaired) {}
+
+    static LeaseRenewals readFrom(WireReader reader) {
+      return new LeaseRenewals(
+          reader.readList(
+              HeadAssignment.MAX_HEAD_COUNT,
+              in -> new Renewal(1000 * in.readInt48(), 1000 * in.readInt48(), in.readBoolean())));
+    }
+
+    @Override
+    public byte[] toBytes() {
+      return new WireWriter()
+          .writeInt8(TYPE_CODE)
+          .writeList(
+              renewals,
+              (out, renewal) ->
+                  out.writeInt48(Math.max(0, renewal.witnessedAtUs / 1000))
+                      .writeInt48(Math.max(0, renewal.receivingAtUs / 1000))
+                      .writeBoolean(renewal.impaired))
           .toByteArray();
     }
   }

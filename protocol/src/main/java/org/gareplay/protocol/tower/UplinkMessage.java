@@ -117,23 +117,28 @@ public sealed interface UplinkMessage {
   /**
    * What a phone has measured on the radio.
    *
-   * @param spreadDb power mean of the path loss to other phones (low is central), or 0 if unknown
+   * @param reachDb 20 times the logarithm of the number of blocks that it hears, or 0 if unknown
    * @param successPercents share of heads' frames strong enough for each {@link Rate}; may be empty
    */
-  record RadioReport(double spreadDb, List<Integer> successPercents, Placement placement) {}
+  record RadioReport(double reachDb, List<Integer> successPercents, Placement placement) {}
 
   /**
    * A phone's statement that it acts as a head, from which a new edge continues without a gap.
    *
    * @param stripedAtUs edge time of the newest tower symbols that it relays, or 0 if it got none
-   * @param replacedId the head whose lease it took over, until an edge confirms that; else -1
-   * @param acknowledged whether a peer heard it just before that takeover
+   * @param position its turn among {@code headCount}
+   * @param deputy whether it transmits without a lease
    */
-  record HeadClaim(long stripedAtUs, int watchedMask, int replacedId, boolean acknowledged) {
+  record HeadClaim(long stripedAtUs, int watchedMask, int position, int headCount, boolean deputy) {
     static @Nullable HeadClaim readFrom(WireReader reader) {
+      int maxCount = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
       return reader.readBoolean()
           ? new HeadClaim(
-              reader.readInt64(), reader.readUint16(), reader.readInt32(), reader.readBoolean())
+              reader.readInt64(),
+              reader.readUint16(),
+              reader.readUint8(),
+              WireReader.checkRange("head count", reader.readUint8(), 1, maxCount),
+              reader.readBoolean())
           : null;
     }
 
@@ -141,13 +146,9 @@ public sealed interface UplinkMessage {
       writer.writeBoolean(claim != null);
       if (claim != null) {
         writer.writeInt64(claim.stripedAtUs).writeInt16(claim.watchedMask);
-        writer.writeInt32(claim.replacedId).writeBoolean(claim.acknowledged);
+        writer.writeInt8(claim.position).writeInt8(claim.headCount).writeBoolean(claim.deputy);
       }
       return writer;
-    }
-
-    public boolean isTakeover() {
-      return replacedId >= 0;
     }
   }
 
@@ -193,7 +194,7 @@ public sealed interface UplinkMessage {
               reader.readInt48(),
               reader.readInt64(),
               reader.readUint16());
-      double spreadDb = reader.readUint16() / 100.0;
+      double reachDb = reader.readUint16() / 100.0;
 
       List<Integer> successPercents = reader.readList(8, WireReader::readUint8);
       PlaybackReport playback = PlaybackReport.readFrom(reader);
@@ -208,7 +209,7 @@ public sealed interface UplinkMessage {
           batteryPercent,
           headDutyAllowed,
           versions,
-          new RadioReport(spreadDb, successPercents, placement),
+          new RadioReport(reachDb, successPercents, placement),
           playback,
           claim);
     }
@@ -232,7 +233,7 @@ public sealed interface UplinkMessage {
           .writeInt48(versions.timelineMs)
           .writeInt64(versions.matchId)
           .writeInt16(versions.keyEpoch);
-      writer.writeInt16((int) Math.round(100 * radio.spreadDb));
+      writer.writeInt16((int) Math.round(100 * radio.reachDb));
       writer.writeList(radio.successPercents, WireWriter::writeInt8);
       playback.writeTo(writer);
       return HeadClaim.writeTo(writer, claim).writeInt8(radio.placement.code).toByteArray();
@@ -247,26 +248,32 @@ public sealed interface UplinkMessage {
     }
   }
 
-  /** A head or standby of the own cluster that a phone heard since its previous heartbeat. */
-  record PeerReport(int phoneId, int ageMs, int dataFrameCount) {}
+  /** A head of the own cluster that a phone has heard, and its video frames since the last report. */
+  record PeerReport(int phoneId, int ageMs, int frameCount) {}
+
+  /** By how much a standby's probe was stronger than the reporting head. */
+  record Comparison(int phoneId, int advantageDb) {}
 
   /**
    * The periodic report of a head or a standby.
    *
+   * @param clockUs the turn clock at {@code sentAtUs}
    * @param receivedUpToUs edge time of the newest time reply, received {@code holdMs} ago
    * @param backlogMs age of the oldest stripe that is not completely transmitted
    * @param polluterId a head whose symbols were repeatedly wrong, or -1
-   * @param silenceMs for how long the radio has received nothing although there are standbys
+   * @param silenceMs for how long the radio has received nothing
    * @param claim null for a standby
    */
   record Heartbeat(
       long sentAtUs,
+      long clockUs,
       long receivedUpToUs,
       int holdMs,
       int backlogMs,
       int polluterId,
       int silenceMs,
       List<PeerReport> peers,
+      List<Comparison> comparisons,
       @Nullable HeadClaim claim)
       implements UplinkMessage {
     /** A head's pace: three intervals and a fast round trip leave the median failover at 250 ms. */
@@ -275,10 +282,12 @@ public sealed interface UplinkMessage {
     /** All standbys together send less than half as often as the heads. */
     public static final long STANDBY_INTERVAL_US = 5 * INTERVAL_US;
 
+    public static final int MAX_PEER_COUNT = 3 * DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
     static final int TYPE_CODE = 3;
 
     static Heartbeat readFrom(WireReader reader) {
       return new Heartbeat(
+          reader.readInt64(),
           reader.readInt64(),
           reader.readInt64(),
           reader.readUint16(),
@@ -286,21 +295,22 @@ public sealed interface UplinkMessage {
           reader.readInt32(),
           reader.readUint16(),
           reader.readList(
-              DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT
-                  + DownlinkMessage.HeadAssignment.MAX_STANDBY_COUNT,
+              MAX_PEER_COUNT,
               in -> new PeerReport(in.readInt32(), in.readUint16(), in.readUint16())),
+          reader.readList(MAX_PEER_COUNT, in -> new Comparison(in.readInt32(), in.readInt8())),
           HeadClaim.readFrom(reader));
     }
 
     @Override
     public byte[] toBytes() {
       WireWriter writer =
-          new WireWriter(128).writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeInt64(receivedUpToUs);
-      writer.writeInt16(holdMs).writeInt16(backlogMs).writeInt32(polluterId).writeInt16(silenceMs);
+          new WireWriter(128).writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeInt64(clockUs);
+      writer.writeInt64(receivedUpToUs).writeInt16(holdMs).writeInt16(backlogMs).writeInt32(polluterId).writeInt16(silenceMs);
       writer.writeList(
           peers,
           (out, peer) ->
-              out.writeInt32(peer.phoneId).writeInt16(peer.ageMs).writeInt16(peer.dataFrameCount));
+              out.writeInt32(peer.phoneId).writeInt16(peer.ageMs).writeInt16(peer.frameCount));
+      writer.writeList(comparisons, (out, peer) -> out.writeInt32(peer.phoneId).writeInt8(peer.advantageDb));
       return HeadClaim.writeTo(writer, claim).toByteArray();
     }
   }

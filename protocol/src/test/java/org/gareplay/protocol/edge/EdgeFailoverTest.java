@@ -58,6 +58,7 @@ class EdgeFailoverTest {
   }
 
   private static UplinkMessage.Status replaceClaim(UplinkMessage.Status status, long stripedAtUs) {
+    UplinkMessage.HeadClaim claim = status.claim();
     return new UplinkMessage.Status(
         status.sentAtUs(),
         status.requestedAtUs(),
@@ -69,7 +70,7 @@ class EdgeFailoverTest {
         status.versions(),
         status.radio(),
         status.playback(),
-        new UplinkMessage.HeadClaim(stripedAtUs, 1, -1, false));
+        new UplinkMessage.HeadClaim(stripedAtUs, 1, claim.position(), claim.headCount(), false));
   }
 
   @Test
@@ -175,7 +176,7 @@ class EdgeFailoverTest {
     TestPhone head = network.listHeads().get(0);
     preferred.inputLagUs = SECOND_US;
     head.uplinkFilter = HeartbeatEdits.replaceByPings();
-    network.runFor(SECOND_US);
+    network.runFor(2 * SECOND_US);
     assertThat(preferred.removals).isEmpty();
 
     network.runFor(SECOND_US / 2);

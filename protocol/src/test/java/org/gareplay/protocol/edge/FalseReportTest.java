@@ -63,7 +63,7 @@ class FalseReportTest {
                     status.versions(),
                     status.radio(),
                     status.playback(),
-                    new UplinkMessage.HeadClaim(0, 0, network.listHeads().get(0).id, true))
+                    new UplinkMessage.HeadClaim(0, 0, 0, 5, true))
                 : message;
     network.runFor(5 * SECOND_US);
     assertThat(edge.removals).allMatch(removal -> removal.phoneId() == forger.id);

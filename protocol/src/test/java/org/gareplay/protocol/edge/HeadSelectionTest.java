@@ -74,6 +74,9 @@ class HeadSelectionTest {
     network.runFor(SECOND_US);
 
     assertThat(countTransmittingReplacements()).isOne();
+
+    // Only silence that outlasts a stall of the tower ends the lease.
+    network.runFor(SECOND_US / 4);
     assertThat(edge.removals).as(kind).containsExactly(new TestEdge.Removal(head.id, false));
   }
 

@@ -38,12 +38,14 @@ final class HeartbeatEdits {
       Heartbeat old, long receivedUpToUs, int polluterId, List<UplinkMessage.PeerReport> peers) {
     return new Heartbeat(
         old.sentAtUs(),
+        old.clockUs(),
         receivedUpToUs,
         old.holdMs(),
         old.backlogMs(),
         polluterId,
         old.silenceMs(),
         peers,
+        old.comparisons(),
         old.claim());
   }
 }

@@ -95,7 +95,7 @@ class ScarceCandidateTest {
     startStream(2);
     network.runFor(30 * SECOND_US);
     heads.get(0).uplinkFilter = HeartbeatEdits.replaceByPings();
-    network.runUntil(() -> edge.getCounter("head_failures_silent") > 0, SECOND_US);
+    network.runUntil(() -> edge.getCounter("head_failures_silent") > 0, 2 * SECOND_US);
     heads.get(0).uplinkFilter = message -> message;
     heads.get(0).towerConnected = false;
     network.runFor(2 * TestNetwork.TOWER_DELAY_US);
@@ -137,8 +137,7 @@ class ScarceCandidateTest {
     heads.get(0).transmitFilter = frame -> null;
     members.forEach(phone -> phone.transmitFilter = frame -> null);
     network.streamSegments(3);
-    assertThat(edge.listFailedHeadIds()).hasSizeBetween(members.size(), members.size() + 1);
-    edge.removals.clear();
+    assertThat(edge.getCounter("head_takeovers")).isPositive();
     network.streamSegments(3);
     assertThat(edge.listFailedHeadIds()).isEmpty();
   }

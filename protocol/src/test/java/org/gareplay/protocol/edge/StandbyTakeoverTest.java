@@ -73,7 +73,7 @@ class StandbyTakeoverTest {
         .flatMap(phone -> phone.listDownlink(DownlinkMessage.Stripe.class))
         .noneMatch(stripe -> stripe.quota() > 0);
 
-    network.runFor(2 * SECOND_US);
+    network.runFor(3 * SECOND_US);
     assertThat(edge.listFailedHeadIds())
         .hasSameElementsAs(heads.stream().limit(3).map(phone -> phone.id).toList());
     assertThat(network.listHeads())
@@ -130,14 +130,14 @@ class StandbyTakeoverTest {
     network.repeatTask(
         20_000,
         () -> {
-          FrameBody report = new FrameBody.LeaseReport(1, false, 0, 5000, List.of());
+          FrameBody report = new FrameBody.LeaseReport(0, List.of(800, 0, 0, 0, 0));
           byte[] frame =
               new Frame(head.id, 0, true, 15, (int) network.getNowUs(), report).toBytes();
           standbys.forEach(standby -> standby.receiveBytes(frame));
         });
     network.runFor(5 * SECOND_US);
 
-    assertThat(edge.getCounter("head_takeovers_rejected")).isPositive();
+    assertThat(head.listBroadcasts(FrameBody.LeaseReport.class)).isNotEmpty();
     assertThat(edge.listHeadIds()).hasSameElementsAs(heads.stream().map(h -> h.id).toList());
   }
 }

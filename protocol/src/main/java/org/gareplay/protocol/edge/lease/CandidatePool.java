@@ -1,180 +1,204 @@
 package org.gareplay.protocol.edge.lease;
 
+import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
+
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
-import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
+import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.jspecify.annotations.Nullable;
 
 /** The enrolled phones of one cluster, ranked for head duty, with the best kept as standbys. */
 final class CandidatePool {
-  /** Duty rotates after about this long. A failed phone ranks behind all others for as long. */
+  /** The least advantage that is worth a change of roles: about the error of an estimate. */
+  private static final double HYSTERESIS_DB = 1;
+
+  /** Duty of this length costs the hysteresis. A failed phone ranks last for as long. */
   private static final long TERM_US = 48_000_000;
 
-  /** A full battery is worth a term of duty, and so are 2.5 dB of radio centrality. */
-  private static final double TERMS_PER_SPREAD_DB = 0.4;
+  /** Limits the reach that a phone can claim; a crowd's body loss varies by less. */
+  private static final double MAX_REACH_DB = 4;
 
-  /** Limits the advantage that a phone can claim; the best seat of a block has less. */
-  private static final double MAX_CENTRALITY_DB = 8;
+  /** The cost of the smallest drawback, which no strength or past duty outweighs. */
+  private static final double DRAWBACK_DB = 1000;
 
   final List<Session> sessions = new ArrayList<>();
 
-  /** In the order in which they take over. */
-  final List<Session> standbys = new ArrayList<>();
+  /** The phones on duty that hold no lease, in the order in which they take over. */
+  final List<Candidate> standbys = new ArrayList<>();
 
+  private final List<Candidate> heads = new ArrayList<>();
+  private final Map<Integer, Candidate> candidatesByPhoneId = new LinkedHashMap<>();
   private final Downlink downlink;
-  private final Predicate<Session> isHead;
-  private double meanSpreadDb;
+  private double meanReachDb;
 
-  CandidatePool(Downlink downlink, Predicate<Session> isHead) {
+  CandidatePool(Downlink downlink) {
     this.downlink = downlink;
-    this.isHead = isHead;
   }
 
-  /** Ranks the reasons not to appoint a phone. Each outweighs all later ones together. */
-  private int getTier(long nowUs, Session session) {
-    boolean member = !isHead.test(session);
+  void addSession(Session session) {
+    sessions.add(session);
+    candidatesByPhoneId.put(session.phoneId, new Candidate(session));
+  }
+
+  void removeSession(Session session) {
+    sessions.remove(session);
+    standbys.remove(candidatesByPhoneId.remove(session.phoneId));
+  }
+
+  @Nullable Candidate findCandidate(int phoneId) {
+    return candidatesByPhoneId.get(phoneId);
+  }
+
+  Candidate getCandidate(Session session) {
+    return Objects.requireNonNull(findCandidate(session.phoneId));
+  }
+
+  Stream<Candidate> streamPhonesOnDuty() {
+    return Stream.concat(heads.stream(), standbys.stream());
+  }
+
+  void setDuty(long nowUs, Candidate candidate, Duty duty) {
+    if (duty != Duty.DEPUTY) {
+      (candidate.getDuty() == Duty.HEAD ? heads : standbys).remove(candidate);
+      if (duty != Duty.MEMBER) {
+        (duty == Duty.HEAD ? heads : standbys).add(candidate);
+      }
+    }
+    candidate.setDuty(nowUs, duty);
+  }
+
+  void dismissPhone(long nowUs, Candidate candidate) {
+    setDuty(nowUs, candidate, Duty.MEMBER);
+    downlink.sendDismissal(nowUs, candidate.session);
+  }
+
+  /** Returns the cost of giving duty to a phone, in dB of transmit strength. */
+  double getCostDb(long nowUs, Candidate candidate) {
+    Session session = candidate.session;
+    boolean head = candidate.getDuty() == Duty.HEAD;
+    long penaltyUs = head ? 0 : Math.max(0, TERM_US - (nowUs - session.dutyRecord.getFailedAtUs()));
+    // Each drawback outweighs all later ones together.
     boolean[] drawbacks = {
-      member && session.status.claim() != null,
+      !session.status.headDutyAllowed(),
+      isClaimingFalsely(candidate),
       session.hasLowBattery(),
       session.isDisplaced(),
-      member && session.isRemote(),
+      !head && session.isRemote(),
       session.visitor,
-      member && nowUs - session.failedAtUs < TERM_US
+      penaltyUs > 0
     };
     int tier = 0;
     for (boolean drawback : drawbacks) {
       tier = 2 * tier + (drawback ? 1 : 0);
     }
-    return tier;
+    double reachDb = session.status.radio().reachDb();
+    return DRAWBACK_DB * (tier + penaltyUs / (2.0 * TERM_US))
+        + HYSTERESIS_DB * session.dutyRecord.getDutyUs(nowUs) / TERM_US
+        - HYSTERESIS_DB * Math.min(100, session.status.batteryPercent()) / 100
+        - (reachDb == 0 ? 0 : Math.min(MAX_REACH_DB, reachDb - meanReachDb))
+        - candidate.getGainDb();
   }
 
-  /** Returns the cost of giving duty to a phone within its tier, in terms. */
-  private double getCost(long nowUs, Session session) {
-    double spreadDb = session.status.radio().spreadDb();
-    double centralityDb = spreadDb == 0 ? 0 : Math.min(MAX_CENTRALITY_DB, meanSpreadDb - spreadDb);
-    // Among failed phones, the one that failed first has most likely recovered.
-    double penaltyUs = 16.0 * Math.max(0, TERM_US - (nowUs - session.failedAtUs));
-    return (session.headDutyUs + (isHead.test(session) ? 0 : penaltyUs)) / TERM_US
-        - Math.min(100, session.status.batteryPercent()) / 100.0
-        - TERMS_PER_SPREAD_DB * centralityDb;
+  private static boolean isClaimingFalsely(Candidate candidate) {
+    return !candidate.getDuty().isTransmitting()
+        && !candidate.isDismissalPending()
+        && candidate.session.status.claim() != null;
   }
 
-  /** Returns the order from the best phone to the worst. */
-  Comparator<Session> getOrder(long nowUs) {
-    return Comparator.<Session>comparingInt(session -> getTier(nowUs, session))
-        .thenComparingDouble(session -> getCost(nowUs, session));
+  boolean isClearlyBetter(long nowUs, Candidate candidate, Candidate incumbent) {
+    return getCostDb(nowUs, candidate) + HYSTERESIS_DB < getCostDb(nowUs, incumbent);
   }
 
-  /** Returns whether {@code candidate} is better by a tier or by a whole term. */
-  boolean isClearlyBetter(long nowUs, Session candidate, Session incumbent) {
-    int difference = getTier(nowUs, candidate) - getTier(nowUs, incumbent);
-    return difference < 0
-        || (difference == 0 && getCost(nowUs, candidate) + 1 < getCost(nowUs, incumbent));
+  /** Returns the best standby that still reports and meets {@code condition}. */
+  @Nullable Candidate findStandby(long nowUs, Predicate<Candidate> condition) {
+    return standbys.stream()
+        .filter(standby -> standby.getDuty() == Duty.STANDBY && isWilling(standby))
+        .filter(standby -> nowUs - standby.session.heardAtUs < 2 * Heartbeat.STANDBY_INTERVAL_US)
+        .filter(condition)
+        .min(
+            Comparator.comparing((Candidate standby) -> !standby.isReceiving())
+                .thenComparingDouble(standby -> getCostDb(nowUs, standby)))
+        .orElse(null);
   }
 
-  private boolean isWilling(Session session) {
-    return session.status.headDutyAllowed() && !isHead.test(session);
+  private static boolean isWilling(Candidate candidate) {
+    return candidate.session.status.headDutyAllowed();
+  }
+
+  private Stream<Candidate> streamAvailableMembers() {
+    return candidatesByPhoneId.values().stream()
+        .filter(member -> member.getDuty() == Duty.MEMBER && isWilling(member))
+        .filter(member -> !member.session.isStatusPending());
+  }
+
+  /** Makes every member a standby, because none of the standbys has taken a lease over. */
+  void recruitMembers(long nowUs) {
+    streamAvailableMembers().forEach(member -> setDuty(nowUs, member, Duty.STANDBY));
   }
 
   /**
-   * Returns the best phone that was heard after {@code heardAfterUs}. Unless {@code urgent}, it is
-   * a standby, and none of a better tier is left to wait for.
+   * Dismisses the standbys that are silent or surplus, and those that a member may clearly beat.
+   * Only standbys are measured, so an unmeasured member counts as stronger by its error.
    */
-  @Nullable Session findCandidate(
-      long nowUs, long heardAfterUs, boolean urgent, Predicate<Session> condition) {
-    Predicate<Session> eligible =
-        session ->
-            session.heardAtUs > heardAfterUs && isWilling(session) && condition.test(session);
-    for (Session standby : standbys) {
-      if (eligible.test(standby) && getTier(nowUs, standby) <= getTier(nowUs, standbys.get(0))) {
-        return standby;
-      }
-    }
-    return urgent ? sessions.stream().filter(eligible).min(getOrder(nowUs)).orElse(null) : null;
-  }
-
-  /** Replaces the standbys that are silent, hear no peer, or are clearly worse than a member. */
-  void updateStandbys(long nowUs) {
-    meanSpreadDb =
+  void updateStandbys(long nowUs, boolean keepSurplus) {
+    meanReachDb =
         sessions.stream()
-            .mapToDouble(session -> session.status.radio().spreadDb())
-            .filter(spreadDb -> spreadDb > 0)
+            .mapToDouble(session -> session.status.radio().reachDb())
+            .filter(reachDb -> reachDb > 0)
             .average()
             .orElse(0);
-    for (Session standby : new ArrayList<>(standbys)) {
-      long timeoutUs =
-          FailoverBudget.LIMIT_US
-              + Heartbeat.STANDBY_INTERVAL_US
-              + standby.roundTrip.getTimeoutUs();
-      if (nowUs - Math.max(standby.heardPeerAtUs, standby.dutySinceUs) > 2 * timeoutUs) {
-        standby.failedAtUs = nowUs;
+    for (Candidate standby : new ArrayList<>(standbys)) {
+      Session session = standby.session;
+      long sinceUs = Math.max(standby.getDutySinceUs(), session.heardAtUs);
+      long timeoutUs = LIMIT_US + Heartbeat.STANDBY_INTERVAL_US + session.roundTrip.getTimeoutUs();
+      if (standby.getReportedAtUs() - Math.max(standby.getDutySinceUs(), standby.getReceivingAtUs())
+          > 2 * LIMIT_US) {
+        session.dutyRecord.recordFailure(nowUs);
       }
-      if (!isWilling(standby)
-          || standby.isDisplaced()
-          || nowUs - Math.max(standby.heardAtUs, standby.dutySinceUs) > timeoutUs) {
-        removeStandby(nowUs, standby);
+      if (standby.getDuty() == Duty.STANDBY
+          && (!isWilling(standby) || nowUs - sinceUs > timeoutUs)) {
+        dismissPhone(nowUs, standby);
       }
     }
-    Comparator<Session> order = getOrder(nowUs);
-    for (int count = 0; count < HeadAssignment.MAX_STANDBY_COUNT; count++) {
-      Session best =
-          sessions.stream()
-              .filter(session -> session.status.claim() == null && !session.isStatusPending())
-              .filter(
-                  session ->
-                      isWilling(session) && !session.isDisplaced() && !standbys.contains(session))
-              .min(order)
-              .orElse(null);
-      if (best == null) {
+    Comparator<Candidate> order = Comparator.comparingDouble(phone -> getBoundDb(nowUs, phone));
+    for (int count = 0; count < sessions.size(); count++) {
+      Candidate best = streamAvailableMembers().min(order).orElse(null);
+      Candidate worst =
+          standbys.stream().filter(phone -> phone.getDuty() == Duty.STANDBY).max(order).orElse(null);
+      int surplusCount = standbys.size() - HeadAssignment.MAX_STANDBY_COUNT;
+      if (best != null && surplusCount < 0) {
+        setDuty(nowUs, best, Duty.STANDBY);
+      } else if (worst != null
+          && !keepSurplus
+          && (surplusCount > 0
+              || (best != null
+                  && getBoundDb(nowUs, best) + HYSTERESIS_DB / 2 < getBoundDb(nowUs, worst)))) {
+        dismissPhone(nowUs, worst);
+      } else {
         break;
       }
-      if (standbys.size() == HeadAssignment.MAX_STANDBY_COUNT) {
-        Session worst = Collections.max(standbys, order);
-        if (!isClearlyBetter(nowUs, best, worst)) {
-          break;
-        }
-        removeStandby(nowUs, worst);
-      }
-      best.dutySinceUs = nowUs;
-      standbys.add(best);
     }
-    // The sort is stable, so assignments change only with the tiers and failures.
-    standbys.sort(
-        Comparator.<Session>comparingInt(session -> getTier(nowUs, session))
-            .thenComparingLong(session -> session.failedAtUs));
+    // The sort is stable, so the ranks change only with the drawbacks.
+    standbys.sort(Comparator.comparingLong(standby -> getTier(nowUs, standby)));
   }
 
-  /** Makes a dismissed head a standby at once, if the cluster has too few phones to wait. */
-  void restoreStandby(long nowUs, Session session) {
-    if (sessions.size() <= HeadAssignment.MAX_STANDBY_COUNT
-        && isWilling(session)
-        && !session.isDisplaced()
-        && !standbys.contains(session)) {
-      session.dutySinceUs = nowUs;
-      standbys.add(session);
-    }
+  /** Returns the rank of a phone's drawbacks. */
+  long getTier(long nowUs, Candidate candidate) {
+    return Math.round(getCostDb(nowUs, candidate) / DRAWBACK_DB);
   }
 
-  private void removeStandby(long nowUs, Session standby) {
-    standbys.remove(standby);
-    downlink.sendDismissal(nowUs, standby);
-  }
-
-  /** Asks the members for proof of life. */
-  void pollMembers(long nowUs) {
-    for (Session session : sessions) {
-      if (isWilling(session)
-          && nowUs - Math.max(session.heardAtUs, session.statusRequestedAtUs)
-              > 2 * Heartbeat.STANDBY_INTERVAL_US) {
-        downlink.requestStatus(nowUs, session);
-      }
-    }
+  /** Returns an optimistic cost. */
+  private double getBoundDb(long nowUs, Candidate candidate) {
+    return getCostDb(nowUs, candidate) - candidate.getGainErrorDb();
   }
 }

@@ -3,60 +3,56 @@ package org.gareplay.protocol.edge.lease;
 import java.util.List;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 
-/** The holder of a lease, and what it and its peers have reported about it. */
+/** The holder of a lease, and its progress with the stripes that it is sent. */
 public final class Head {
+  /**
+   * The share of its tower symbols that a head's peers must hear. They lose 30 %, and on an
+   * overloaded channel most symbols expire in the queue.
+   */
+  private static final double MIN_DELIVERED_SHARE = 0.125;
+
   public final Session session;
+  final Candidate candidate;
   final long appointedAtUs;
+
+  /** Whether it was a downloader at the cluster's previous edge. */
+  final boolean adopted;
 
   /** Whether it holds a downloader slot. Until then it relays only what it has overheard. */
   public boolean supplied;
 
-  /** Stripes sent before this time have been transmitted and heard. */
+  /** Stripes sent before this time have been transmitted and heard, or given to other heads. */
   public long transmittedUpToUs;
 
   /** The progress that it claimed at {@code claimedAtUs}; it counts once a peer hears it again. */
-  long claimedUpToUs;
+  private long claimedUpToUs;
 
-  long claimedAtUs = Times.NEVER_US;
+  private long claimedAtUs = Times.NEVER_US;
+  /** When it last began or resumed to report as a head. */
+  long activeSinceUs;
 
-  /** For how many of its heartbeats peers had heard it within a lease. */
-  int heardHeartbeatCount;
-
-  /** Whether it has reported that it acts as a head. */
-  boolean confirmed;
-
-  /** Whether it was a downloader at the cluster's previous edge. */
-  boolean adopted;
-
-  /** For how long its radio had received nothing at its newest heartbeat. */
-  long silenceUs;
-
-  int accusedPhoneId = -1;
+  private int accusedPhoneId = -1;
+  private long countedSymbolCount;
 
   /** Frames that peers must still hear for the symbols that it was sent, and since when. */
-  double owedFrameCount;
+  private double owedFrameCount;
 
-  long owedSinceUs = Times.FOREVER_US;
+  private long owedSinceUs = Times.FOREVER_US;
+  private long paidAtUs = Times.NEVER_US;
 
-  /** When peers last heard all the frames that it owed. */
-  long paidAtUs = Times.NEVER_US;
-
-  Head(Session session, long nowUs) {
-    this.session = session;
+  Head(Candidate candidate, long nowUs, boolean adopted) {
+    this.candidate = candidate;
+    this.adopted = adopted;
+    session = candidate.session;
     appointedAtUs = nowUs;
     transmittedUpToUs = nowUs;
-    claimedUpToUs = nowUs;
-    session.relayedSymbolCount = 0;
+    countedSymbolCount = session.relayedSymbolCount;
   }
 
   public static boolean isAnySupplied(List<Head> heads) {
-    for (Head head : heads) {
-      if (head.supplied) {
-        return true;
-      }
-    }
-    return false;
+    return heads.stream().anyMatch(head -> head.supplied);
   }
 
   /** Returns whether the downlinks of most of {@code heads} lag by more than {@code lagUs}. */
@@ -70,5 +66,40 @@ public final class Head {
     return nowUs
         - Math.max(appointedAtUs, session.confirmedAtUs)
         - session.roundTrip.getMinimumUs();
+  }
+
+  void onHeartbeat(Heartbeat heartbeat) {
+    accusedPhoneId = heartbeat.polluterId();
+    if (candidate.getWitnessedAtUs() >= claimedAtUs) {
+      transmittedUpToUs = Math.max(transmittedUpToUs, claimedUpToUs);
+      claimedUpToUs = Math.min(owedSinceUs, session.confirmedAtUs - 1000L * heartbeat.backlogMs());
+      claimedAtUs = candidate.getReportedAtUs();
+    }
+  }
+
+  /** Returns whether this head has repeatedly received wrong symbols from {@code other}. */
+  boolean isAccusing(Head other) {
+    return other != this && accusedPhoneId == other.session.phoneId;
+  }
+
+  /** Adds the symbols sent since the last call to the debt, and subtracts the heard frames. */
+  void updateDebt(long nowUs, double heardFrameCount, int maxOwedSymbolCount) {
+    owedFrameCount += MIN_DELIVERED_SHARE * (session.relayedSymbolCount - countedSymbolCount);
+    countedSymbolCount = session.relayedSymbolCount;
+    paidAtUs = owedFrameCount > 0 && owedFrameCount <= heardFrameCount ? nowUs : paidAtUs;
+    owedFrameCount =
+        Math.max(
+            0,
+            Math.min(MIN_DELIVERED_SHARE * maxOwedSymbolCount, owedFrameCount - heardFrameCount));
+    owedSinceUs = owedFrameCount == 0 ? Times.FOREVER_US : Math.min(owedSinceUs, nowUs);
+  }
+
+  long getOwedSinceUs() {
+    return owedSinceUs;
+  }
+
+  /** Returns when peers last heard all the frames that it owed. */
+  long getPaidAtUs() {
+    return paidAtUs;
   }
 }

@@ -1,34 +1,37 @@
 package org.gareplay.protocol.edge.lease;
 
+import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
+import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
+import org.gareplay.protocol.edge.lease.Lease.State;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
-import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.ClusterSchedule;
-import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
+import org.gareplay.protocol.tower.Duty;
+import org.gareplay.protocol.tower.UplinkMessage.Comparison;
 import org.gareplay.protocol.tower.UplinkMessage.HeadClaim;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
 
-/** The phones of one cluster and their roles: handles their claims, and sends their assignments. */
+/** The phones of one cluster: compares the duties that they report with those assigned to them. */
 public final class HeadLeases {
   /** Another edge's downloads count for a stall, their transfer and the carrier's window. */
-  private static final long HANDOVER_US = 3 * FailoverBudget.LIMIT_US;
+  private static final long HANDOVER_US = 3 * LIMIT_US;
 
   private final EdgeHost host;
-  private final Downlink downlink;
   private final Counters counters;
-  private final LeaseTable table;
   private final CandidatePool pool;
+  private final LeaseTable table;
   private final LeaseMonitor monitor;
   private final HeadSelector selector;
-
+  private final AssignmentSender sender;
   private final long createdAtUs;
 
   /** When the cluster arrived at this edge, perhaps from another one. */
@@ -45,19 +48,20 @@ public final class HeadLeases {
       Counters counters,
       long nowUs) {
     this.host = host;
-    this.downlink = downlink;
     this.counters = counters;
-    table = new LeaseTable(host, downlink, downloaders, counters);
-    pool = new CandidatePool(downlink, this::isHead);
-    monitor = new LeaseMonitor(table.heads, pool.standbys);
+    pool = new CandidatePool(downlink);
+    table = new LeaseTable(host, pool, downloaders, counters);
+    monitor = new LeaseMonitor(table.heads, pool);
     selector = new HeadSelector(table, pool, monitor, downloaders, counters);
+    sender = new AssignmentSender(downlink, table.leases, pool);
     createdAtUs = nowUs;
     arrivedAtUs = nowUs;
+    monitor.resetEvidence(nowUs);
   }
 
-  /** Sets the listener for heads that will not transmit what they were sent. */
+  /** Sets the listener for heads that will not transmit in time what they were sent. */
   public void setLossListener(Consumer<Head> listener) {
-    table.lossListener = listener;
+    table.setLossListener(listener);
   }
 
   public List<Session> getSessions() {
@@ -70,7 +74,7 @@ public final class HeadLeases {
 
   public @Nullable Head findHead(int phoneId) {
     Lease lease = table.findLease(phoneId);
-    return lease == null ? null : lease.head;
+    return lease == null ? null : lease.getHolder();
   }
 
   public boolean isHead(Session session) {
@@ -114,33 +118,65 @@ public final class HeadLeases {
     monitor.resetEvidence(nowUs);
   }
 
+  public void addSession(Session session) {
+    pool.addSession(session);
+  }
+
+  /** Removes a phone. If it was a head, it has failed unless it left in a {@code planned} way. */
   public void removeSession(long nowUs, Session session, boolean planned) {
+    Candidate candidate = pool.getCandidate(session);
     Lease lease = table.findLease(session.phoneId);
-    if (lease != null && lease.head != null) {
-      table.expireLease(nowUs, lease, lease.head, planned);
+    if (lease != null) {
+      table.reportLoss(nowUs, lease);
+      table.revokeLease(nowUs, lease, planned);
+    } else if (candidate.getDuty().isTransmitting()) {
+      table.releaseSubstitute(nowUs, candidate);
     }
-    pool.standbys.remove(session);
-    pool.sessions.remove(session);
+    pool.removeSession(session);
   }
 
   /** Handles a status, and returns the claim of a head that this edge adopts from another one. */
   public @Nullable HeadClaim onStatus(long nowUs, Session session) {
     HeadClaim claim = session.status.claim();
     boolean member = !isHead(session);
-    onReport(nowUs, session, claim, false);
+    onMessage(nowUs, session);
+    if (claim == null) {
+      session.assignment = null; // The phone may have restarted, and gets it again.
+    } else if (!claim.deputy()) {
+      onClaim(nowUs, pool.getCandidate(session), claim);
+    }
     return member && isHead(session) ? claim : null;
   }
 
   public void onHeartbeat(long nowUs, Session session, Heartbeat heartbeat) {
-    onReport(nowUs, session, heartbeat.claim(), true);
-    monitor.onHeartbeat(nowUs, session, heartbeat);
+    Candidate candidate = pool.getCandidate(session);
+    onMessage(nowUs, session);
+    session.heardAtUs = nowUs;
+    candidate.onHeartbeat(nowUs, heartbeat);
+    Duty duty = candidate.getDuty();
+    boolean informed = session.confirmedAtUs > candidate.getDutySinceUs();
+    if (heartbeat.claim() != null) {
+      onClaim(nowUs, candidate, heartbeat.claim());
+    } else if (duty == Duty.HEAD && informed) {
+      session.assignment = null; // It has missed its appointment.
+    } else if (duty == Duty.MEMBER && informed && isReady(nowUs)) {
+      pool.dismissPhone(nowUs, candidate);
+    }
+    if (candidate.getDuty() != Duty.MEMBER) {
+      monitor.onHeartbeat(nowUs, candidate, heartbeat);
+      for (Comparison comparison : heartbeat.comparisons()) {
+        Candidate peer = pool.findCandidate(comparison.phoneId());
+        if (peer != null && peer != candidate && peer.getDuty() == Duty.STANDBY) {
+          peer.compareWith(candidate, comparison.advantageDb());
+        }
+      }
+    }
   }
 
-  /** Compares the role that a phone reports with the one that it was assigned. */
-  private void onReport(long nowUs, Session session, @Nullable HeadClaim claim, boolean heartbeat) {
+  private void onMessage(long nowUs, Session session) {
     long heardAtUs = monitor.getHeardAtUs();
     long reachableAtUs = session.confirmedAtUs > heardAtUs ? session.confirmedAtUs : nowUs;
-    if (!table.leases.isEmpty() && reachableAtUs - heardAtUs > FailoverBudget.LIMIT_US / 2) {
+    if (!table.leases.isEmpty() && reachableAtUs - heardAtUs > LIMIT_US / 2) {
       // The edge was paused or cut off, and another one may have served the cluster meanwhile.
       arrivedAtUs = nowUs;
       adoptedCount = 0;
@@ -148,125 +184,59 @@ public final class HeadLeases {
       monitor.resetEvidence(nowUs);
     }
     monitor.onMessage(nowUs);
-    Lease lease = table.findLease(session.phoneId);
-    boolean assignmentDue = nowUs - session.assignedAtUs > session.roundTrip.getTimeoutUs();
-    if (lease != null && lease.head != null) {
-      if (claim != null && !lease.head.confirmed) {
-        lease.head.confirmed = true;
-        reconcileTakeover(nowUs, lease, session, claim);
-      } else if (claim == null && assignmentDue) {
-        session.assignment = null; // It has restarted, or missed the assignment.
+  }
+
+  private void onClaim(long nowUs, Candidate candidate, HeadClaim claim) {
+    Lease held = table.findLease(candidate.session.phoneId);
+    Duty duty = candidate.getDuty();
+    if (held != null) {
+      held.confirmHolder(nowUs);
+      if (claim.deputy() && candidate.session.confirmedAtUs > candidate.getDutySinceUs()) {
+        candidate.session.assignment = null; // It has missed its appointment.
       }
-    } else if (nowUs - session.dismissedAtUs < session.roundTrip.getTimeoutUs()) {
-      if (heartbeat && claim != null) {
-        pool.restoreStandby(nowUs, session); // It is alive, and has not received its dismissal yet.
+    } else if (!duty.isTransmitting() && !candidate.isDismissalPending()) {
+      boolean arriving =
+          nowUs - arrivedAtUs < HANDOVER_US
+              && (duty == Duty.STANDBY || candidate.getDutySinceUs() < arrivedAtUs)
+              && candidate.session.status.headDutyAllowed();
+      while (arriving && table.leases.size() < claim.headCount()) {
+        table.addLease(nowUs - OVERDUE_US); // The standbys know better when it was served.
       }
-    } else if (claim != null) {
-      boolean standby = pool.standbys.contains(session);
-      if (!acceptClaim(nowUs, session, claim, standby) && (standby || assignmentDue)) {
-        pool.standbys.remove(session);
-        table.rejectClaim(nowUs, session, standby && claim.isTakeover());
+      if (!arriving && !(duty == Duty.STANDBY && claim.deputy()) || table.leases.isEmpty()) {
+        table.releaseSubstitute(nowUs, candidate);
+      } else {
+        acceptClaim(nowUs, candidate, claim);
       }
-    } else if (pool.standbys.contains(session)) {
-      session.assignment = heartbeat ? session.assignment : null; // It may have restarted.
-    } else if (heartbeat && assignmentDue && isReady(nowUs)) {
-      downlink.sendDismissal(nowUs, session);
     }
   }
 
-  /** Settles whom an appointee replaces. It may have taken over from another head by itself. */
-  private void reconcileTakeover(long nowUs, Lease lease, Session session, HeadClaim claim) {
-    for (Lease named : table.leases) {
-      Head holder = named.head;
-      if (holder != null
-          && named.isHeldBy(claim.replacedId())
-          && monitor.isSuspect(nowUs, holder)) {
-        table.expireLease(nowUs, named, holder, false);
+  /** Records a standby's takeover, or adopts a head of the previous edge. */
+  private void acceptClaim(long nowUs, Candidate candidate, HeadClaim claim) {
+    Lease lease = table.leases.get(Math.min(claim.position(), table.leases.size() - 1));
+    counters.add("head_takeovers", claim.deputy() ? 1 : 0);
+    boolean adopted = !claim.deputy() && claim.stripedAtUs() > 0;
+    if (adopted && lease.getState() != State.VACANT && !lease.getHolder().adopted) {
+      table.reportLoss(nowUs, lease);
+      table.handOverLease(nowUs, lease, candidate, true);
+    } else if (lease.getState() == State.VACANT) {
+      table.grantLease(nowUs, lease, candidate, adopted);
+    } else {
+      if (candidate.getDuty() == Duty.MEMBER) {
+        pool.setDuty(nowUs, candidate, Duty.STANDBY);
       }
-      if (claim.isTakeover()
-          && named.predecessorId == claim.replacedId()
-          && (named.head == null || !named.head.confirmed)) {
-        lease.swapPredecessors(named);
-        break;
-      }
+      long startedAtUs = Math.max(candidate.getReportedAtUs(), nowUs - LIMIT_US);
+      pool.setDuty(startedAtUs, candidate, Duty.DEPUTY);
+      lease.substitutes.add(candidate);
+      return;
     }
-    table.reportSuccession(lease, session);
-  }
-
-  /** Grants a lease to a standby that has taken over, or to a head of the previous edge. */
-  private boolean acceptClaim(long nowUs, Session session, HeadClaim claim, boolean standby) {
-    boolean arriving =
-        nowUs - arrivedAtUs < HANDOVER_US
-            && session.assignedAtUs < arrivedAtUs
-            && session.status.headDutyAllowed();
-    Lease lease = (standby && claim.isTakeover()) || arriving ? findLease(nowUs, claim) : null;
-    if (lease == null && arriving) {
-      lease = findLeaseToAdopt(session);
-    }
-    if (lease == null) {
-      return false;
-    }
-    Head holder = lease.head;
-    if (holder != null) {
-      boolean failed = lease.isHeldBy(claim.replacedId()) || monitor.isOverdue(nowUs, holder);
-      table.expireLease(nowUs, lease, holder, !failed);
-    }
-    counters.add("head_takeovers", claim.isTakeover() ? 1 : 0);
-    // The phone has named its predecessor itself, unless it gets another lease than it took.
-    lease.predecessorServed &= claim.isTakeover() && !lease.wasHeldBy(claim.replacedId());
-    lease.predecessorId = lease.predecessorId < 0 ? claim.replacedId() : lease.predecessorId;
-    Head head = selector.appointHead(nowUs, lease, session);
-    head.confirmed = true;
-    table.reportSuccession(lease, session);
-    if (arriving && claim.stripedAtUs() > 0) {
-      head.adopted = true;
+    lease.confirmHolder(nowUs);
+    if (adopted) {
       adoptedCount++;
       // Each head ignores the other edge once it has moved, so the earliest claim counts.
       long stripedAtUs = Math.min(nowUs, claim.stripedAtUs()) - Heartbeat.INTERVAL_US;
       handedOverAtUs =
           handedOverAtUs == Times.NEVER_US ? stripedAtUs : Math.min(handedOverAtUs, stripedAtUs);
     }
-    return true;
-  }
-
-  /**
-   * Returns the lease that a takeover names if the edge agrees, or else a vacant or overdue one.
-   */
-  private @Nullable Lease findLease(long nowUs, HeadClaim claim) {
-    Lease vacant = null;
-    for (Lease lease : table.leases) {
-      Head head = lease.head;
-      if (lease.wasHeldBy(claim.replacedId())
-          && (head == null
-              || (monitor.isSuspect(nowUs, head)
-                  && (claim.acknowledged() || lease.tryReplacement(nowUs))))) {
-        return lease;
-      }
-      if (head == null
-          || (vacant == null && claim.acknowledged() && monitor.isOverdue(nowUs, head))) {
-        vacant = lease;
-      }
-    }
-    return vacant;
-  }
-
-  /** Returns a new lease, or one whose holder this edge has appointed meanwhile. */
-  private @Nullable Lease findLeaseToAdopt(Session session) {
-    if (table.leases.stream()
-        .anyMatch(lease -> lease.head != null && lease.predecessorId == session.phoneId)) {
-      return null;
-    }
-    if (table.leases.size() < HeadAssignment.MAX_HEAD_COUNT) {
-      return table.addLease();
-    }
-    return table.leases.stream()
-        .filter(
-            lease ->
-                lease.head != null
-                    && !lease.head.adopted
-                    && (!lease.head.supplied || lease.predecessorId < 0))
-        .findFirst()
-        .orElse(null);
   }
 
   /** Replaces faulty heads, fills the vacancies, and rotates duty. */
@@ -278,24 +248,8 @@ public final class HeadLeases {
     if (isReady(nowUs)) {
       // Heartbeats that an overloaded edge has not read yet must not count as missing.
       selector.updateHeads(nowUs, nowUs - host.getInputLagUs(), headCount);
-      sendAssignments(nowUs, schedule);
+      sender.sendAssignments(nowUs, schedule);
     }
     table.supplyHeads();
-  }
-
-  private void sendAssignments(long nowUs, ClusterSchedule schedule) {
-    List<Integer> headIds = new ArrayList<>();
-    for (Lease lease : table.leases) {
-      if (lease.head != null) {
-        headIds.add(lease.head.session.phoneId);
-      } else if (!pool.standbys.isEmpty()) {
-        headIds.add(HeadAssignment.VACANT);
-      }
-    }
-    List<Integer> standbyIds = new ArrayList<>();
-    pool.standbys.forEach(standby -> standbyIds.add(standby.phoneId));
-    HeadAssignment assignment = new HeadAssignment(schedule, headIds, standbyIds);
-    pool.standbys.forEach(standby -> downlink.sendAssignment(nowUs, standby, assignment));
-    table.heads.forEach(head -> downlink.sendAssignment(nowUs, head.session, assignment));
   }
 }

@@ -1,23 +1,28 @@
 package org.gareplay.protocol.edge.lease;
 
-import java.util.Collections;
+import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
+import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
+import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
+
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Locale;
-import java.util.function.Predicate;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
+import org.gareplay.protocol.edge.lease.Lease.State;
 import org.gareplay.protocol.edge.lease.LeaseMonitor.Fault;
 import org.gareplay.protocol.edge.session.Session;
-import org.gareplay.protocol.time.FailoverBudget;
-import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage.LeaseRenewals.Renewal;
+import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The edge's own decisions about one cluster's heads: it replaces, adds, rotates and drops them.
- */
+/** Advances the leases of one cluster: it replaces, adds, rotates and drops heads. */
 final class HeadSelector {
+  /** In this time a new head's stripes arrive, and its peers hear and report several turns. */
+  private static final long TRIAL_US = 2 * LIMIT_US;
+
   private final LeaseTable table;
   private final CandidatePool pool;
   private final LeaseMonitor monitor;
@@ -40,102 +45,145 @@ final class HeadSelector {
 
   /** Updates the leases from the messages that have been read up to {@code readUpToUs}. */
   void updateHeads(long nowUs, long readUpToUs, int targetCount) {
+    boolean recruiting = false;
     for (Lease lease : table.leases) {
-      Head head = lease.head;
-      Fault fault = head == null ? null : monitor.findFault(readUpToUs, head);
-      if (head != null && fault != null) {
-        onFault(nowUs, lease, head, fault);
+      lease.updateRenewal();
+      if (lease.getState() != State.VACANT) {
+        checkHolder(nowUs, readUpToUs, lease);
       }
-      if (lease.head == null) {
+      if (lease.getState() == State.VACANT) {
         fillVacancy(nowUs, lease);
       }
+      for (Candidate substitute : new ArrayList<>(lease.substitutes)) {
+        checkSubstitute(nowUs, readUpToUs, lease, substitute);
+      }
+      recruiting |= needsMembers(readUpToUs, lease);
     }
-    if (!table.heads.isEmpty() && monitor.isClusterSilent(readUpToUs)) {
-      pool.pollMembers(nowUs); // Their answers show that the heads and standbys are at fault.
+    if (recruiting) {
+      pool.recruitMembers(nowUs);
     }
-    if (nowUs - reviewedAtUs >= Heartbeat.STANDBY_INTERVAL_US) {
+    if (nowUs - reviewedAtUs >= Heartbeat.STANDBY_INTERVAL_US || pool.standbys.isEmpty()) {
       reviewedAtUs = nowUs;
-      pool.updateStandbys(nowUs);
       rotateHead(nowUs, targetCount);
+      pool.updateStandbys(nowUs, recruiting);
     }
     while (table.leases.size() < targetCount) {
-      Session candidate = findStandby(nowUs, this::canAddHead);
+      Candidate candidate = pool.findStandby(nowUs, standby -> canAddHead(standby.session));
       if (candidate == null) {
         break;
       }
-      appointHead(nowUs, table.addLease(), candidate);
+      table.grantLease(nowUs, table.addLease(nowUs), candidate, false);
     }
   }
 
-  private @Nullable Session findStandby(long nowUs, Predicate<Session> condition) {
-    return pool.findCandidate(nowUs, nowUs - 2 * Heartbeat.STANDBY_INTERVAL_US, false, condition);
-  }
-
-  /** Returns whether a standby hears its peers, and has no queue left from an earlier term. */
-  private static boolean isReady(long nowUs, Session standby) {
-    return nowUs - standby.heardPeerAtUs < 2 * FailoverBudget.EXPIRY_US
-        && nowUs - standby.dismissedAtUs > 2 * FailoverBudget.LIMIT_US;
-  }
-
-  private boolean canAddHead(Session session) {
-    return !isDispensable(session)
-        && (Head.isAnySupplied(table.heads) || downloaders.canAdmit(session.phoneId));
-  }
-
-  /**
-   * A head that still reaches the edge stays until a standby exists. Unless that has just proved
-   * the radio that the head lacks, the replacement may not help, and backs off.
-   */
-  private void onFault(long nowUs, Lease lease, Head head, Fault fault) {
-    Session successor = null;
-    if (fault != Fault.SILENT) {
-      long recentUs = nowUs - FailoverBudget.EXPIRY_US;
-      Predicate<Session> receiving = standby -> standby.heardPeerAtUs > recentUs;
-      successor = findStandby(nowUs, receiving.and(standby -> standby.witnessedAtUs > recentUs));
-      boolean radioFault = fault == Fault.NOT_TRANSMITTING || fault == Fault.NOT_RECEIVING;
-      boolean proven = successor != null && radioFault;
-      if (successor == null) {
-        successor = findStandby(nowUs, receiving);
-      }
-      if (successor == null && radioFault) {
-        successor = findStandby(nowUs, standby -> true); // It may have nobody else to hear.
-      }
-      if (successor == null || (!proven && !lease.tryReplacement(nowUs))) {
-        return;
+  private void checkHolder(long nowUs, long readUpToUs, Lease lease) {
+    Head head = lease.getHolder();
+    boolean lost = monitor.isLost(readUpToUs, head.candidate);
+    if (lease.getState() != State.SILENT
+        && (lost || monitor.getSilenceUs(readUpToUs, head.candidate) > SILENCE_US)) {
+      lease.setState(State.SILENT);
+      table.reportLoss(nowUs, lease);
+    }
+    if (lost) {
+      expireLease(nowUs, lease, Fault.SILENT, null);
+    } else if (lease.getState() == State.ACTIVE) {
+      Fault fault = monitor.findDeliveryFault(readUpToUs, head);
+      Candidate successor = fault == null ? null : pool.findStandby(nowUs, Candidate::isReceiving);
+      if (fault != null && successor != null && lease.tryReplacement(nowUs)) {
+        expireLease(nowUs, lease, fault, successor);
       }
     }
+  }
+
+  private void expireLease(long nowUs, Lease lease, Fault fault, @Nullable Candidate successor) {
     counters.increment("head_failures_" + fault.name().toLowerCase(Locale.ROOT));
-    table.expireLease(nowUs, lease, head, false);
+    table.revokeLease(nowUs, lease, false);
     if (successor != null) {
-      appointHead(nowUs, lease, successor);
-    } else if (head.supplied) {
-      RoundTripEstimator roundTrip = head.session.roundTrip;
-      downloaders.abandonDownload(
-          nowUs, head.session.phoneId, roundTrip.getTimeoutUs() - roundTrip.getMinimumUs());
+      table.grantLease(nowUs, lease, successor, false);
     }
   }
 
   /** Appoints a phone that has outlived the lost head; standbys may have failed with it. */
   private void fillVacancy(long nowUs, Lease lease) {
-    long vacantUs = nowUs - lease.vacatedAtUs;
-    long heardAfterUs =
-        Math.max(
-            lease.vacatedAtUs - 2 * Heartbeat.INTERVAL_US,
-            nowUs - 2 * Heartbeat.STANDBY_INTERVAL_US);
-    boolean urgent = vacantUs > Heartbeat.STANDBY_INTERVAL_US - 2 * Heartbeat.INTERVAL_US;
-    Session candidate =
-        pool.findCandidate(
-            nowUs, heardAfterUs, urgent, session -> urgent || isReady(nowUs, session));
-    if (candidate != null) {
-      appointHead(nowUs, lease, candidate);
-    } else {
-      pool.pollMembers(nowUs);
+    long lostAtUs = lease.getPredecessorHeardAtUs() + 2 * Heartbeat.INTERVAL_US;
+    long maxTier =
+        isUrgent(nowUs, lease) ? Long.MAX_VALUE : pool.getTier(nowUs, pool.standbys.get(0));
+    Candidate successor =
+        pool.findStandby(
+            nowUs,
+            standby ->
+                standby.session.heardAtUs > lostAtUs && pool.getTier(nowUs, standby) <= maxTier);
+    if (successor == null) {
+      successor =
+          lease.substitutes.stream()
+              .filter(substitute -> substitute.session.heardAtUs > lostAtUs)
+              .findFirst()
+              .orElse(null);
+    }
+    if (successor != null) {
+      table.grantLease(nowUs, lease, successor, false);
     }
   }
 
-  Head appointHead(long nowUs, Lease lease, Session session) {
-    pool.standbys.remove(session);
-    return table.grantLease(nowUs, lease, session);
+  /** Returns whether every standby has had the time to report since a lease's holder was lost. */
+  private boolean isUrgent(long nowUs, Lease lease) {
+    return nowUs - lease.getPredecessorHeardAtUs() > SILENCE_US || pool.standbys.isEmpty();
+  }
+
+  /**
+   * Releases a substitute once the holder has served since it began, or gives it the lease if its
+   * radio works better. A holder that reaches the edge never yields to a worse radio.
+   */
+  private void checkSubstitute(long nowUs, long readUpToUs, Lease lease, Candidate substitute) {
+    if (monitor.isLost(readUpToUs, substitute)) {
+      table.releaseSubstitute(nowUs, substitute);
+      return;
+    } else if (lease.getState() != State.ACTIVE) {
+      return;
+    }
+    Candidate holder = lease.getHolder().candidate;
+    long sinceUs = substitute.getDutySinceUs();
+    // A deputy bridges the time until a new holder's stripes arrive.
+    boolean bridging =
+        substitute.getDuty() == Duty.DEPUTY && holder.getDutySinceUs() > sinceUs - LIMIT_US;
+    boolean served = holder.getServedAtUs() > sinceUs + (bridging ? LIMIT_US : 0);
+    boolean over = nowUs - sinceUs > TRIAL_US;
+    int rating = monitor.rateRadio(holder, true);
+    int advantage = monitor.rateRadio(substitute, false) - rating;
+    if (!served
+        && rating < 3
+        && (advantage > 0 || (rating == 0 && over && lease.tryReplacement(nowUs)))) {
+      expireLease(nowUs, lease, Fault.RADIO, substitute);
+    } else if (served || over) {
+      if (!served && over) {
+        substitute.session.dutyRecord.recordFailure(nowUs);
+      }
+      table.releaseSubstitute(nowUs, substitute);
+      pool.setDuty(nowUs, substitute, Duty.STANDBY);
+    }
+  }
+
+  /** Returns whether a lease is about to expire, or has just done so, and no standby can help. */
+  private boolean needsMembers(long nowUs, Lease lease) {
+    if (lease.getState() == State.VACANT) {
+      return isUrgent(nowUs, lease);
+    }
+    Head head = lease.getHolder();
+    long lostAtUs = head.session.heardAtUs + 2 * Heartbeat.INTERVAL_US;
+    Renewal renewal = lease.getRenewal();
+    long servedAtUs = Math.min(renewal.witnessedAtUs(), renewal.receivingAtUs());
+    long roundTripUs = head.session.roundTrip.getTimeoutUs();
+    long unservedUs = nowUs - Math.max(monitor.getResetAtUs(), servedAtUs);
+    long timeoutUs = Math.max(OVERDUE_US, monitor.getFrameGapUs() + SILENCE_US / 2 + roundTripUs);
+    return (unservedUs > timeoutUs || nowUs - monitor.getHeardAtUs() > SILENCE_US)
+        && nowUs - servedAtUs < TRIAL_US
+        && (lease.getState() != State.SILENT
+            || pool.findStandby(nowUs, standby -> standby.session.heardAtUs > lostAtUs) == null);
+  }
+
+  private boolean canAddHead(Session session) {
+    return !isDispensable(session)
+        && (Head.isAnySupplied(table.heads) || downloaders.canAdmit(session.phoneId));
   }
 
   /** Returns whether no head is better than this one. One false report cannot displace all. */
@@ -146,50 +194,50 @@ final class HeadSelector {
             && table.heads.stream().filter(head -> !head.session.isDisplaced()).count() > 1);
   }
 
-  /**
-   * Hands over the worst head's lease to a clearly better standby, or drops it if it is surplus.
-   */
+  /** Hands the worst head's lease to a clearly better standby, or drops it if it is surplus. */
   private void rotateHead(long nowUs, int targetCount) {
-    if (table.heads.isEmpty()) {
+    Lease lease =
+        table.leases.stream()
+            .filter(other -> other.getState() == State.ACTIVE && isSettled(nowUs, other))
+            .max(
+                Comparator.comparingDouble(
+                    other -> pool.getCostDb(nowUs, other.getHolder().candidate)))
+            .orElse(null);
+    if (lease == null) {
       return;
     }
-    Head worst =
-        Collections.max(
-            table.heads,
-            Comparator.comparing((Head head) -> !head.session.status.headDutyAllowed())
-                .thenComparing(head -> head.session, pool.getOrder(nowUs)));
-    Session session = worst.session;
-    Lease lease = table.findLease(session.phoneId);
-    boolean declining = !session.status.headDutyAllowed();
-    // A replacement first sends the lost head's backlog, which takes up to a playout delay.
-    boolean settled =
-        nowUs - worst.appointedAtUs > 2 * FailoverBudget.LIMIT_US
-            && nowUs - session.heardAtUs < 2 * Heartbeat.INTERVAL_US
-            && worst.getQueueDelayUs(nowUs) < LeaseMonitor.MAX_QUEUE_DELAY_US;
-    if (lease == null || (!settled && !declining)) {
-      return;
-    }
+    Head head = lease.getHolder();
+    boolean declining = !head.session.status.headDutyAllowed();
     boolean surplus = table.heads.size() > targetCount;
-    Session successor =
+    Candidate successor =
         surplus
             ? null
-            : findStandby(nowUs, standby -> declining || canHandOver(nowUs, worst, standby));
+            : pool.findStandby(nowUs, standby -> declining || canHandOver(nowUs, head, standby));
     if (successor != null) {
-      table.revokeLease(nowUs, lease, true);
-      appointHead(nowUs, lease, successor);
-    } else if (surplus || declining || isDispensable(session)) {
-      table.revokeLease(nowUs, lease, true);
-      table.leases.remove(lease);
+      table.handOverLease(nowUs, lease, successor, false);
+    } else if (surplus || declining || isDispensable(head.session)) {
+      table.removeLease(nowUs, lease);
     }
   }
 
-  private boolean canHandOver(long nowUs, Head head, Session standby) {
-    if (!pool.isClearlyBetter(nowUs, standby, head.session)) {
-      return false;
-    }
+  /** Returns whether a lease can change hands without hiding a fault or losing a backlog. */
+  private boolean isSettled(long nowUs, Lease lease) {
+    Head head = lease.getHolder();
+    return !head.session.status.headDutyAllowed()
+        || (lease.substitutes.isEmpty()
+            && nowUs - head.appointedAtUs > TRIAL_US
+            && nowUs - head.session.heardAtUs < 2 * Heartbeat.INTERVAL_US
+            && head.getQueueDelayUs(nowUs) < LeaseMonitor.MAX_QUEUE_DELAY_US);
+  }
+
+  private boolean canHandOver(long nowUs, Head head, Candidate standby) {
+    int phoneId = standby.session.phoneId;
     // The phones that a displaced head left behind take all optional slots with direct downloads.
-    return head.session.isDisplaced()
-        ? downloaders.canAdmitWithMargin(standby.phoneId)
-        : downloaders.canAdmitOptional(standby.phoneId) && isReady(nowUs, standby);
+    return pool.isClearlyBetter(nowUs, standby, head.candidate)
+        && (head.session.isDisplaced()
+            ? downloaders.canAdmitWithMargin(phoneId)
+            : downloaders.canAdmitOptional(phoneId)
+                && standby.getReceivingAtUs() > standby.getDutySinceUs()
+                && standby.isReceiving());
   }
 }

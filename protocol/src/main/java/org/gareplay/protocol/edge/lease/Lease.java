@@ -1,47 +1,121 @@
 package org.gareplay.protocol.edge.lease;
 
-import org.gareplay.protocol.time.FailoverBudget;
+import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
+import org.gareplay.protocol.tower.DownlinkMessage.LeaseRenewals;
+import org.gareplay.protocol.tower.Duty;
 import org.jspecify.annotations.Nullable;
 
 /** One position in a cluster's turns. It outlives its holders. */
 final class Lease {
+  enum State {
+    VACANT,
+    /** Granted to a phone that has not reported as a head yet. */
+    OFFERED,
+    ACTIVE,
+    /** The holder's heartbeats are missing, for no longer than a stall of the tower may last. */
+    SILENT;
+
+    boolean canBecome(State next) {
+      return switch (next) {
+        case VACANT -> this != VACANT;
+        case OFFERED -> this == VACANT;
+        case ACTIVE -> this == OFFERED || this == SILENT;
+        case SILENT -> this == OFFERED || this == ACTIVE;
+      };
+    }
+  }
+
   /** Replacements that do not help slow down to about two per minute. */
   private static final long MAX_BACKOFF_US = 32_000_000;
 
-  @Nullable Head head;
+  /** The phones that transmit at this position without holding it: deputies and former holders. */
+  final List<Candidate> substitutes = new ArrayList<>();
 
-  /** The last former holder, and the one before it, which standbys may still regard as such. */
-  int predecessorId = HeadAssignment.VACANT;
-
-  int earlierId = HeadAssignment.VACANT;
-
-  /**
-   * Whether the predecessor was heard serving for a second; if not, the earlier holder may be lost.
-   */
-  boolean predecessorServed;
-
-  long vacatedAtUs;
+  private State state = State.VACANT;
+  private @Nullable Head holder;
+  private long predecessorHeardAtUs = Times.NEVER_US;
+  private long witnessedAtUs;
+  private long receivingAtUs;
   private long replacedAtUs = Times.NEVER_US;
   private long backoffUs;
 
-  boolean isHeldBy(int phoneId) {
-    return head != null && head.session.phoneId == phoneId;
+  /** Creates a vacant lease that counts as served up to {@code servedAtUs}. */
+  Lease(long servedAtUs) {
+    witnessedAtUs = servedAtUs;
+    receivingAtUs = servedAtUs;
   }
 
-  boolean wasHeldBy(int phoneId) {
-    return phoneId >= 0 && (isHeldBy(phoneId) || predecessorId == phoneId || earlierId == phoneId);
+  State getState() {
+    return state;
   }
 
-  /** Exchanges whom the holders of the two leases replace. */
-  void swapPredecessors(Lease other) {
-    int phoneId = predecessorId;
-    boolean served = predecessorServed;
-    predecessorId = other.predecessorId;
-    predecessorServed = other.predecessorServed;
-    other.predecessorId = phoneId;
-    other.predecessorServed = served;
+  void setState(State next) {
+    assert state.canBecome(next) : state + " to " + next;
+    state = next;
+    assert (state == State.VACANT) == (holder == null) : state + " with holder " + holder;
+  }
+
+  /** Returns the holder of a lease that is not vacant. */
+  Head getHolder() {
+    return Objects.requireNonNull(holder);
+  }
+
+  int getHolderId() {
+    return holder == null ? HeadAssignment.VACANT : holder.session.phoneId;
+  }
+
+  void grantTo(Head head) {
+    assert head.candidate.getDuty() == Duty.HEAD && !substitutes.contains(head.candidate);
+    holder = head;
+    setState(State.OFFERED);
+  }
+
+  /** Notes a report of the holder as a head. */
+  void confirmHolder(long nowUs) {
+    if (state != State.ACTIVE) {
+      setState(State.ACTIVE);
+      getHolder().activeSinceUs = nowUs;
+    }
+  }
+
+  /** Vacates the lease, and returns its former holder. */
+  Head vacate() {
+    Head head = getHolder();
+    predecessorHeardAtUs = head.session.heardAtUs;
+    holder = null;
+    setState(State.VACANT);
+    return head;
+  }
+
+  /** Returns when the last message of the previous holder arrived during its term. */
+  long getPredecessorHeardAtUs() {
+    return predecessorHeardAtUs;
+  }
+
+  /** Advances the renewal by the evidence about the holder and the deputies. */
+  void updateRenewal() {
+    if (holder != null && state != State.OFFERED) {
+      witnessedAtUs = Math.max(witnessedAtUs, holder.candidate.getWitnessedAtUs());
+      receivingAtUs = Math.max(receivingAtUs, holder.candidate.getReceivingAtUs());
+    }
+    for (Candidate substitute : substitutes) {
+      witnessedAtUs = Math.max(witnessedAtUs, substitute.getServedAtUs());
+      receivingAtUs = Math.max(receivingAtUs, substitute.getServedAtUs());
+    }
+  }
+
+  LeaseRenewals.Renewal getRenewal() {
+    boolean impaired =
+        holder != null
+            && (state == State.SILENT || !holder.candidate.isReceiving())
+            && receivingAtUs == holder.candidate.getReceivingAtUs();
+    return new LeaseRenewals.Renewal(witnessedAtUs, receivingAtUs, impaired);
   }
 
   /**
@@ -53,8 +127,8 @@ final class Lease {
     if (heldUs < backoffUs) {
       return false;
     }
-    boolean helped = heldUs > 2 * (backoffUs + FailoverBudget.LIMIT_US);
-    backoffUs = helped ? FailoverBudget.LIMIT_US : Math.min(MAX_BACKOFF_US, 3 * backoffUs);
+    boolean helped = heldUs > 2 * (backoffUs + 2 * LIMIT_US);
+    backoffUs = helped ? LIMIT_US : Math.min(MAX_BACKOFF_US, 3 * backoffUs);
     replacedAtUs = nowUs;
     return true;
   }

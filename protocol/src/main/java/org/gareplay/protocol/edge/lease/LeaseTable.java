@@ -5,16 +5,14 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
-import org.gareplay.protocol.edge.session.Downlink;
-import org.gareplay.protocol.edge.session.Session;
-import org.gareplay.protocol.time.FailoverBudget;
-import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.edge.lease.Lease.State;
+import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
-import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
+import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
 
-/** The leases of one cluster, and what follows when one is granted or revoked. */
+/** The leases of one cluster, and what follows when one changes its state. */
 final class LeaseTable {
   /** In the order of their turns. */
   final List<Lease> leases = new ArrayList<>();
@@ -22,120 +20,123 @@ final class LeaseTable {
   /** The holders. The scheduler keeps a reference to this list. */
   final List<Head> heads = new ArrayList<>();
 
-  /** Is told of each head that will not transmit what it was sent. */
-  Consumer<Head> lossListener = head -> {};
-
   private final EdgeHost host;
-  private final Downlink downlink;
+  private final CandidatePool pool;
   private final DownloaderBudget downloaders;
   private final Counters counters;
+  private Consumer<Head> lossListener = head -> {};
 
-  LeaseTable(EdgeHost host, Downlink downlink, DownloaderBudget downloaders, Counters counters) {
+  LeaseTable(EdgeHost host, CandidatePool pool, DownloaderBudget downloaders, Counters counters) {
     this.host = host;
-    this.downlink = downlink;
+    this.pool = pool;
     this.downloaders = downloaders;
     this.counters = counters;
   }
 
+  void setLossListener(Consumer<Head> listener) {
+    lossListener = listener;
+  }
+
+  /** Returns the lease that a phone holds. */
   @Nullable Lease findLease(int phoneId) {
     for (Lease lease : leases) {
-      if (lease.isHeldBy(phoneId)) {
+      if (lease.getState() != State.VACANT && lease.getHolderId() == phoneId) {
         return lease;
       }
     }
     return null;
   }
 
-  Lease addLease() {
+  Lease addLease(long servedAtUs) {
     assert leases.size() < HeadAssignment.MAX_HEAD_COUNT;
-    Lease lease = new Lease();
-    leases.add(lease);
-    return lease;
+    leases.add(new Lease(servedAtUs));
+    return leases.get(leases.size() - 1);
   }
 
-  Head grantLease(long nowUs, Lease lease, Session session) {
-    assert lease.head == null && findLease(session.phoneId) == null;
-    for (Lease other : leases) {
-      Head holder = other.head;
-      if (other.predecessorId == session.phoneId && (holder == null || !holder.confirmed)) {
-        lease.swapPredecessors(other); // A head that returns replaces itself.
-      }
-    }
-    Head head = new Head(session, nowUs);
-    lease.head = head;
-    heads.add(head);
+  /** Removes a lease, and dismisses all that transmit at its position. */
+  void removeLease(long nowUs, Lease lease) {
+    new ArrayList<>(lease.substitutes).forEach(substitute -> releaseSubstitute(nowUs, substitute));
+    revokeLease(nowUs, lease, true);
+    leases.remove(lease);
+  }
+
+  void grantLease(long nowUs, Lease lease, Candidate candidate, boolean adopted) {
+    int phoneId = candidate.session.phoneId;
+    assert findLease(phoneId) == null : "phone " + phoneId + " already holds a lease";
+    leases.forEach(other -> other.substitutes.remove(candidate));
+    pool.setDuty(nowUs, candidate, Duty.HEAD);
+    lease.grantTo(new Head(candidate, nowUs, adopted));
+    heads.add(lease.getHolder());
     counters.increment("head_appointments");
-    host.onHeadAppointed(session.phoneId);
+    host.onHeadAppointed(phoneId);
+  }
+
+  /** Passes a lease on. The former holder transmits until {@code successor} does. */
+  void handOverLease(long nowUs, Lease lease, Candidate successor, boolean adopted) {
+    Candidate predecessor = vacateLease(nowUs, lease).candidate;
+    pool.setDuty(nowUs, predecessor, Duty.RETIRING);
+    lease.substitutes.add(predecessor);
+    grantLease(nowUs, lease, successor, adopted);
+    host.onHeadReplaced(successor.session.phoneId, predecessor.session.phoneId);
+  }
+
+  /** Gives the stripes that the holder has not transmitted to the other heads. */
+  void reportLoss(long nowUs, Lease lease) {
+    lossListener.accept(lease.getHolder());
+    lease.getHolder().transmittedUpToUs = nowUs;
+  }
+
+  /** Dismisses the holder. Unless that is {@code planned}, it has failed. */
+  void revokeLease(long nowUs, Lease lease, boolean planned) {
+    boolean silent = lease.getState() == State.SILENT;
+    Head head = vacateLease(nowUs, lease);
+    if (!planned) {
+      head.session.dutyRecord.recordFailure(nowUs);
+      lossListener.accept(head);
+    }
+    if (silent && head.supplied) {
+      RoundTripEstimator roundTrip = head.session.roundTrip;
+      downloaders.abandonDownload(
+          nowUs, head.session.phoneId, roundTrip.getTimeoutUs() - roundTrip.getMinimumUs());
+    }
+    pool.dismissPhone(nowUs, head.candidate);
+    host.onHeadRemoved(head.session.phoneId, planned);
+  }
+
+  private Head vacateLease(long nowUs, Lease lease) {
+    Head head = lease.vacate();
+    heads.remove(head);
+    if (head.supplied) {
+      downloaders.endDownload(nowUs, head.session.phoneId);
+    }
     return head;
   }
 
-  /** Reports whom a head replaces. Until it confirms, it may have taken over another lease. */
-  void reportSuccession(Lease lease, Session session) {
-    if (lease.predecessorServed) {
-      host.onHeadReplaced(session.phoneId, lease.predecessorId);
-    }
-  }
-
-  /** Ends the term of the holder, if any. In a planned handover it still sends its queue. */
-  void revokeLease(long nowUs, Lease lease, boolean planned) {
-    Head head = lease.head;
-    if (head == null) {
-      return;
-    }
-    Session session = head.session;
-    lease.head = null;
-    lease.vacatedAtUs = nowUs;
-    lease.earlierId = lease.predecessorId;
-    lease.predecessorId = session.phoneId;
-    lease.predecessorServed =
-        head.heardHeartbeatCount * Heartbeat.INTERVAL_US >= FailoverBudget.LIMIT_US;
-    heads.remove(head);
-    if (head.supplied) {
-      downloaders.endDownload(nowUs, session.phoneId);
-    }
-    downlink.sendDismissal(nowUs, session);
-    host.onHeadRemoved(session.phoneId, planned);
-  }
-
-  /** Revokes the lease of a head that will not transmit what it was sent. */
-  void expireLease(long nowUs, Lease lease, Head head, boolean planned) {
-    revokeLease(nowUs, lease, planned);
-    head.session.failedAtUs = planned ? head.session.failedAtUs : nowUs;
-    head.transmittedUpToUs = Math.min(head.transmittedUpToUs, head.owedSinceUs);
-    lossListener.accept(head);
-  }
-
-  /** Dismisses a phone that acts as a head without a lease, by a takeover or from another edge. */
-  void rejectClaim(long nowUs, Session session, boolean takeover) {
-    if (takeover) {
-      counters.increment("head_takeovers_rejected");
-      session.failedAtUs = nowUs;
-    }
-    if (takeover || session.dismissedAtUs == Times.NEVER_US) {
-      host.onHeadRemoved(session.phoneId, true);
-    }
-    downlink.sendDismissal(nowUs, session);
+  /** Dismisses a phone that transmits without a lease. */
+  void releaseSubstitute(long nowUs, Candidate candidate) {
+    leases.forEach(lease -> lease.substitutes.remove(candidate));
+    pool.dismissPhone(nowUs, candidate);
+    host.onHeadRemoved(candidate.session.phoneId, true);
   }
 
   /** Gives downloader slots to the heads that lack one, as far as the budget allows. */
   void supplyHeads() {
-    for (Head head : heads) {
-      if (!head.supplied && canSupply(head)) {
-        head.supplied = true;
-        downloaders.beginDownload(head.session.phoneId);
+    for (Lease lease : leases) {
+      if (lease.getState() != State.VACANT && !lease.getHolder().supplied && canSupply(lease)) {
+        lease.getHolder().supplied = true;
+        downloaders.beginDownload(lease.getHolderId());
       }
     }
   }
 
-  private boolean canSupply(Head head) {
-    int phoneId = head.session.phoneId;
-    if (head.adopted || !Head.isAnySupplied(heads)) {
-      return downloaders.canAdmit(phoneId);
+  private boolean canSupply(Lease lease) {
+    if (lease.getHolder().adopted || !Head.isAnySupplied(heads)) {
+      return downloaders.canAdmit(lease.getHolderId());
     }
     // A visitor may load another sector, and a dead appointee would waste a scarce slot.
-    return !head.session.visitor
-        && (head.confirmed
-            ? downloaders.canAdmitWithMargin(phoneId)
-            : downloaders.canAdmitOptional(phoneId));
+    return !lease.getHolder().session.visitor
+        && (lease.getState() == State.ACTIVE
+            ? downloaders.canAdmitWithMargin(lease.getHolderId())
+            : downloaders.canAdmitOptional(lease.getHolderId()));
   }
 }

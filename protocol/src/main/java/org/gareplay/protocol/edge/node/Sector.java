@@ -125,8 +125,7 @@ final class Sector {
     clusters
         .computeIfAbsent(status.block(), block -> createCluster(nowUs, block))
         .leases
-        .getSessions()
-        .add(session);
+        .addSession(session);
     updateBudgets(nowUs);
     return session;
   }

@@ -32,21 +32,19 @@ public final class Downlink {
     sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
   }
 
-  /** Sends a head or a standby its assignment, unless it has been sent that one. */
-  public void sendAssignment(
-      long nowUs, Session session, DownlinkMessage.HeadAssignment assignment) {
-    if (!assignment.equals(session.assignment)) {
+  /** Sends a phone on duty its assignment unless it has that one, and returns whether it did. */
+  public boolean sendAssignment(Session session, DownlinkMessage.HeadAssignment assignment) {
+    boolean changed = !assignment.equals(session.assignment);
+    if (changed) {
       session.assignment = assignment;
-      session.assignedAtUs = nowUs;
       sendMessage(session.connectionId, assignment);
     }
+    return changed;
   }
 
   /** Makes the phone a member. Its answer confirms the end of its download. */
   public void sendDismissal(long nowUs, Session session) {
     session.assignment = null;
-    session.dismissedAtUs = nowUs;
-    session.assignedAtUs = nowUs;
     sendMessage(session.connectionId, new DownlinkMessage.Dismissal());
     requestStatus(nowUs, session);
   }

@@ -1,6 +1,5 @@
 package org.gareplay.protocol.edge.session;
 
-import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -34,24 +33,7 @@ public final class Session {
   /** What a head or a standby was last sent; null for a member. */
   public DownlinkMessage.@Nullable HeadAssignment assignment;
 
-  /** When the phone was last sent an assignment or a dismissal. */
-  public long assignedAtUs = Times.NEVER_US;
-
-  public long dismissedAtUs = Times.NEVER_US;
-
-  /** When the phone last became a standby. */
-  public long dutySinceUs;
-
-  /** When another head or standby last heard this phone. */
-  public long witnessedAtUs = Times.NEVER_US;
-
-  /** When this phone last heard another head or standby. */
-  public long heardPeerAtUs = Times.NEVER_US;
-
-  /** When the phone last failed as a head or a standby. */
-  public long failedAtUs;
-
-  public long headDutyUs;
+  public final DutyRecord dutyRecord;
 
   /** Tower symbols that the phone was sent for relaying. */
   public long relayedSymbolCount;
@@ -68,13 +50,9 @@ public final class Session {
   /** Limits the content bytes for which this phone receives checksums. */
   public final TokenBucket checksumAllowance;
 
-  /** Arrival time minus the phone's send time, for the fastest recent heartbeat. */
-  private long uplinkOffsetUs = Times.FOREVER_US;
-
   /** Creates a session that continues the limits and the record of the phone's previous one. */
   public Session(int connectionId, UplinkMessage.Status status, @Nullable Session previous) {
-    failedAtUs = previous == null ? Times.NEVER_US : previous.failedAtUs;
-    headDutyUs = previous == null ? 0 : previous.headDutyUs;
+    dutyRecord = previous == null ? new DutyRecord() : previous.dutyRecord;
     downloadAllowance = previous == null ? new TokenBucket() : previous.downloadAllowance;
     messageAllowance = previous == null ? new TokenBucket() : previous.messageAllowance;
     checksumAllowance = previous == null ? new TokenBucket() : previous.checksumAllowance;
@@ -94,16 +72,6 @@ public final class Session {
       roundTrip.addSample(nowUs - edgeTimeUs - holdUs);
     }
     return advanced;
-  }
-
-  /** Notes a heartbeat, and returns how much longer it travelled than the fastest recent one. */
-  public long recordHeartbeat(long nowUs, long sentAtUs) {
-    heardAtUs = nowUs;
-    long delayUs = nowUs - sentAtUs - uplinkOffsetUs;
-    // More than a stall is a restarted clock. Otherwise the offset follows a slower path slowly.
-    boolean plausible = delayUs >= 0 && delayUs < 2 * FailoverBudget.LIMIT_US;
-    uplinkOffsetUs += plausible ? delayUs / 64 : delayUs;
-    return plausible ? delayUs : 0;
   }
 
   /** Returns whether the phone has not answered the latest request for proof of life. */

@@ -8,17 +8,15 @@ import java.util.Map;
 import org.gareplay.protocol.airtime.PlanningModel;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.radio.Frame;
-import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 
-/** Derives centrality, usable rates and the nearest block from received frames. */
+/** Derives reach, usable rates and the nearest block from received frames. */
 public final class RadioSurvey {
   private static final int MIN_SAMPLE_COUNT = 12;
-  private static final int MAX_SPREAD_SAMPLE_COUNT = 200;
   private static final int MAX_RATE_SAMPLE_COUNT = 150;
   private static final long BLOCK_EPOCH_US = 2_000_000;
   private static final int MAX_BLOCK_COUNT = 128;
@@ -51,13 +49,13 @@ public final class RadioSurvey {
   private final LocalTimer timer;
   private final Locality locality;
   private final FrameSender sender;
-  private final Mean squaredDistance = new Mean();
 
   private final float[] successShares = new float[RATES.length];
   private int rateSampleCount;
   private final Map<Integer, Mean> lossDbByBlock = new HashMap<>();
   private long blockEpochStartUs = Times.NEVER_US;
   private int epochFrameCount;
+  private boolean placementKnown;
   private Placement placement = Placement.EXPECTED;
 
   public RadioSurvey(LocalTimer timer, Locality locality, FrameSender sender) {
@@ -77,9 +75,6 @@ public final class RadioSurvey {
     }
     double lossDb = Math.max(30, Math.min(120, frame.powerDbm() - snrDb - sender.getNoiseDbm()));
     if (!frame.fromHead()) {
-      if (frame.body() instanceof FrameBody.Beacon) {
-        squaredDistance.addSample(StrictMath.pow(10, lossDb / 15), MAX_SPREAD_SAMPLE_COUNT);
-      }
       return;
     }
 
@@ -111,9 +106,9 @@ public final class RadioSurvey {
         index++) {
       successPercents.add(Math.round(100 * successShares[index]));
     }
-    double spreadDb =
-        squaredDistance.count < MIN_SAMPLE_COUNT ? 0 : 15 * StrictMath.log10(squaredDistance.value);
-    return new UplinkMessage.RadioReport(spreadDb, successPercents, placement);
+    // Body loss is reciprocal, and each dB of it hides about a tenth of the blocks in range.
+    double reachDb = placementKnown ? 20 * StrictMath.log10(locality.getNearbyBlockCount()) : 0;
+    return new UplinkMessage.RadioReport(reachDb, successPercents, placement);
   }
 
   public Placement getPlacement() {
@@ -142,6 +137,7 @@ public final class RadioSurvey {
             && lossDbByBlock.keySet().stream()
                 .allMatch(other -> getDistanceM(other) > SERVED_DISTANCE_M);
     placement = displaced ? Placement.DISPLACED : remote ? Placement.REMOTE : Placement.EXPECTED;
+    placementKnown = epochFrameCount > 0;
     lossDbByBlock.clear();
     epochFrameCount = 0;
     blockEpochStartUs = timer.getNowUs();

@@ -181,7 +181,7 @@ public final class Phone implements PhoneNode {
             this::getDemand);
     reporter =
         new StatusReporter(
-            config, timer, random, locality, sender, duty, edge, records, survey, heads, live,
+            config, timer, random, locality, duty, edge, records, survey, heads, live,
             head);
     timeRelay =
         new TimeRelay(
@@ -261,7 +261,7 @@ public final class Phone implements PhoneNode {
     if (frame.fromHead() && clock.checkFrameTime(receivedAtUs, frame.clockUs())) {
       clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
     }
-    head.onFrame(frame, receivedAtUs);
+    head.onFrame(frame, receivedAtUs, rssiDbm);
     timeRelay.onFrame(frame, receivedAtUs);
     if (frame.body() instanceof FrameBody.Data data) {
       if (data.proactive()) {
@@ -369,6 +369,8 @@ public final class Phone implements PhoneNode {
       replays.setReplayKbps(assignment.schedule().replayKbps());
     } else if (message instanceof DownlinkMessage.KeyDelivery delivery) {
       onGrant(delivery.grant(), DownlinkMessage.KeyDelivery.NONCE);
+    } else if (message instanceof DownlinkMessage.LeaseRenewals renewals) {
+      head.onRenewals(renewals);
     } else if (message instanceof DownlinkMessage.Dismissal) {
       head.onDismissed();
     } else if (message instanceof DownlinkMessage.TimeProofDelivery delivery) {

@@ -1,5 +1,8 @@
 package org.gareplay.protocol.phone.session;
 
+import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
+import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,40 +16,49 @@ import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.relay.HeadRelay;
 import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.radio.Frame;
-import org.gareplay.protocol.time.FailoverBudget;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
+import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.HeadClaim;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.jspecify.annotations.Nullable;
 
-/** A phone's duty as a head or a standby: its assignment, heartbeats, takeover and step-down. */
+/** A phone's {@link Duty}: its assignment, heartbeats, takeover and step-down. */
 public final class HeadRole {
+  /** A new standby's probes are this many times further apart each, from about a second. */
+  private static final int PROBE_BACKOFF_FACTOR = 4;
+
+  /** Ten standbys then send a probe every three seconds, which follows phones that move. */
+  private static final long MAX_PROBE_INTERVAL_US = 30_000_000;
+
   private final PhoneListener listener;
   private final LocalTimer timer;
   private final ProtocolClock clock;
+  private final SplittableRandom random;
   private final Locality locality;
+  private final FrameSender sender;
   private final EdgeSelector edge;
   private final SymbolReceiver receiver;
   private final HeadRelay relay;
-  private final int phoneId;
-  private final LeaseView view = new LeaseView();
+  private final PeerMonitor peers = new PeerMonitor();
   private final LeaseWatcher watcher;
   private final ShareRecoder recoder;
+  private Duty duty = Duty.MEMBER;
 
-  /** Null for a member. */
+  /** Null exactly for a member. */
   private @Nullable HeadAssignment assignment;
 
-  /** The takeover that the edge has not confirmed yet. */
-  private LeaseWatcher.@Nullable Takeover takeover;
+  /** The position at which the phone transmits, or -1. */
+  private int position = -1;
 
-  private long headHeardAtUs = Times.NEVER_US;
-  private long heartbeatSentAtUs = Times.NEVER_US;
   private long heartbeatDueUs;
   private long resumedAtUs = Times.NEVER_US;
   private long replyEdgeTimeUs;
   private long replyAtUs;
+  private long probeDueUs;
+  private long probeIntervalUs;
 
   /** The edge time of the newest tower symbols of this term, or 0. */
   private long stripedAtUs;
@@ -65,17 +77,18 @@ public final class HeadRole {
     this.listener = listener;
     this.timer = timer;
     this.clock = clock;
+    this.random = random;
     this.locality = locality;
+    this.sender = sender;
     this.edge = edge;
     this.receiver = receiver;
     this.relay = relay;
-    phoneId = sender.getPhoneId();
-    watcher = new LeaseWatcher(timer, random, sender, edge, view);
+    watcher = new LeaseWatcher(timer, random, sender, edge);
     recoder = new ShareRecoder(timer, sender, cache, receiver, relay);
   }
 
   public boolean isActive() {
-    return relay.isActive();
+    return duty.isTransmitting();
   }
 
   @Nullable HeadClaim createClaim() {
@@ -83,42 +96,58 @@ public final class HeadRole {
         ? new HeadClaim(
             stripedAtUs,
             assignment.schedule().watchedMask(),
-            takeover == null ? HeadAssignment.VACANT : takeover.replacedId(),
-            takeover != null && takeover.acknowledged())
+            position,
+            assignment.headIds().size(),
+            duty != Duty.HEAD)
         : null;
   }
 
-  public void onAssignment(HeadAssignment update) {
-    boolean head = update.headIds().contains(phoneId);
-    if (takeover != null && !head) {
-      return; // The edge sent this before it knew of the takeover.
+  private void setDuty(Duty next, int nextPosition) {
+    assert next == duty || duty.canBecome(next) : duty + " to " + next;
+    assert next.isTransmitting() == nextPosition >= 0 : next + " at position " + nextPosition;
+    if (duty == Duty.MEMBER || (next.isTransmitting() && !isActive())) {
+      heartbeatDueUs = timer.getNowUs();
+      stripedAtUs = 0;
+      recoder.restart();
+      probeIntervalUs = LIMIT_US;
+      probeDueUs = timer.getNowUs() + Times.drawDelayUs(random, probeIntervalUs / 2);
     }
-    takeover = null;
-    heartbeatDueUs = assignment == null ? timer.getNowUs() : heartbeatDueUs;
-    watcher.onAssignment(update);
-    assignment = update;
-    if (head) {
-      actAsHead(update);
+    duty = next;
+    position = nextPosition;
+    watcher.setPosition(position);
+    if (assignment != null && isActive()) {
+      List<Integer> headIds = new ArrayList<>(assignment.headIds());
+      headIds.set(position, sender.getPhoneId());
+      relay.onAssignment(
+          new HeadAssignment(assignment.schedule(), headIds, assignment.standbyIds()));
     } else {
       relay.drainQueue();
     }
   }
 
-  private void actAsHead(HeadAssignment update) {
-    if (!isActive()) {
-      heartbeatDueUs = timer.getNowUs();
-      stripedAtUs = 0;
-      recoder.setRunning(false);
-      recoder.setRunning(true);
+  public void onAssignment(HeadAssignment update) {
+    assignment = update;
+    watcher.onAssignment(update);
+    int assignedPosition = update.headIds().indexOf(sender.getPhoneId());
+    int lastPosition = update.headIds().size() - 1;
+    if (assignedPosition >= 0) {
+      setDuty(Duty.HEAD, assignedPosition);
+    } else if (isActive() && lastPosition >= 0) {
+      // Only a dismissal ends a takeover, because an assignment may predate it.
+      setDuty(duty == Duty.DEPUTY ? duty : Duty.RETIRING, Math.min(position, lastPosition));
+    } else {
+      setDuty(Duty.STANDBY, -1);
     }
-    relay.onAssignment(update);
   }
 
   public void onDismissed() {
     assignment = null;
-    takeover = null;
-    view.clear();
-    relay.drainQueue();
+    watcher.clear();
+    setDuty(Duty.MEMBER, -1);
+  }
+
+  public void onRenewals(DownlinkMessage.LeaseRenewals renewals) {
+    watcher.onRenewals(renewals, clock.getTimeUs(timer.getNowUs()) - timer.getNowUs());
   }
 
   public void onStripe(DownlinkMessage.Stripe stripe) {
@@ -133,79 +162,90 @@ public final class HeadRole {
     replyAtUs = timer.getNowUs();
   }
 
-  public void onFrame(Frame frame, long receivedAtUs) {
-    if (assignment != null) {
-      headHeardAtUs = frame.fromHead() ? receivedAtUs : headHeardAtUs;
-      // A delayed or replayed copy says nothing about its sender's health.
-      watcher.onFrame(
-          frame,
-          receivedAtUs,
-          frame.block() == locality.getBlock()
-              && frame.senderId() != phoneId
-              && clock.checkFrameTime(receivedAtUs, frame.clockUs()));
+  public void onFrame(Frame frame, long receivedAtUs, float rssiDbm) {
+    int pathLossDb = PeerMonitor.getPathLossDb(frame, rssiDbm);
+    peers.onFrame(frame, pathLossDb);
+    watcher.onFrame(frame, receivedAtUs);
+    // A delayed or replayed copy says nothing about its sender's health.
+    if (frame.block() != locality.getBlock()
+        || frame.senderId() == sender.getPhoneId()
+        || !clock.checkFrameTime(receivedAtUs, frame.clockUs())) {
+      return;
+    }
+    watcher.onPeerFrame(frame, receivedAtUs);
+    if (frame.body() instanceof FrameBody.Probe probe && isActive()) {
+      peers.onProbe(frame.senderId(), probe, pathLossDb, sender.getPhoneId());
+    } else if (frame.fromHead()) {
+      int senderPosition = assignment == null ? -1 : assignment.headIds().indexOf(frame.senderId());
+      peers.onHeadFrame(frame, receivedAtUs, pathLossDb);
+      if (duty == Duty.RETIRING
+          && senderPosition == position
+          && frame.body() instanceof FrameBody.Data) {
+        setDuty(Duty.STANDBY, -1);
+      } else if (duty == Duty.STANDBY && assignment != null && senderPosition >= 0 && pathLossDb > 0) {
+        sendDueProbe(assignment.headIds());
+      }
+    }
+  }
+
+  /** Follows a frame of one of the own heads, and so falls into the cluster's turn. */
+  private void sendDueProbe(List<Integer> headIds) {
+    if (timer.getNowUs() >= probeDueUs) {
+      sender.sendControlFrame(peers.createProbe(headIds), sender.getProfile().maxPowerDbm());
+      probeDueUs =
+          timer.getNowUs() + probeIntervalUs - Times.drawDelayUs(random, probeIntervalUs / 2);
+      probeIntervalUs = Math.min(MAX_PROBE_INTERVAL_US, PROBE_BACKOFF_FACTOR * probeIntervalUs);
     }
   }
 
   public void onTimer() {
+    long nowUs = timer.getNowUs();
     // A suspended phone could not hear its edge, whose messages may be waiting.
-    resumedAtUs =
-        timer.getNowUs() - heartbeatDueUs > Heartbeat.STANDBY_INTERVAL_US
-            ? timer.getNowUs()
-            : resumedAtUs;
+    resumedAtUs = nowUs - heartbeatDueUs > Heartbeat.STANDBY_INTERVAL_US ? nowUs : resumedAtUs;
     // After more than a stall without any edge, the phone has been replaced.
-    if (assignment != null
-        && timer.getNowUs() - Math.max(resumedAtUs, edge.getHeardAtUs())
-            > FailoverBudget.LIMIT_US + edge.getRoundTrip().getTimeoutUs()) {
+    if (duty != Duty.MEMBER
+        && nowUs - Math.max(resumedAtUs, edge.getHeardAtUs())
+            > LIMIT_US + edge.getRoundTrip().getTimeoutUs()) {
       onDismissed();
       relay.discardQueue();
     }
-    HeadAssignment current = assignment;
-    if (current != null) {
+    int expiredPosition = duty == Duty.STANDBY ? watcher.pollTakeover() : -1;
+    if (expiredPosition >= 0) {
+      listener.onHeadReplaced(watcher.getPredecessorId());
+      setDuty(Duty.DEPUTY, expiredPosition);
+    }
+    if (assignment != null) {
       watcher.sendReports();
-      if (!isActive()) {
-        pollTakeover(current);
-      }
       if (timer.pollDeadline(heartbeatDueUs)) {
-        sendHeartbeat(current);
+        sendHeartbeat();
       }
     }
     relay.onTimer();
   }
 
-  private void pollTakeover(HeadAssignment current) {
-    takeover = watcher.pollTakeover();
-    if (takeover != null) {
-      List<Integer> headIds = new ArrayList<>(current.headIds());
-      headIds.set(takeover.position(), phoneId);
-      if (view.leases.get(takeover.position()).heard) {
-        listener.onHeadReplaced(takeover.replacedId());
-      }
-      actAsHead(new HeadAssignment(current.schedule(), headIds, current.standbyIds()));
-    }
-  }
-
-  private void sendHeartbeat(HeadAssignment current) {
+  private void sendHeartbeat() {
     long nowUs = timer.getNowUs();
-    long intervalUs = isActive() ? Heartbeat.INTERVAL_US : Heartbeat.STANDBY_INTERVAL_US;
     edge.sendRequest(
         new Heartbeat(
             nowUs,
+            clock.getTimeUs(nowUs),
             replyEdgeTimeUs,
             Times.toUint16Ms(nowUs - replyAtUs),
             Times.toUint16Ms(relay.getBacklogUs()),
             receiver.getPolluterId(),
             Times.toUint16Ms(watcher.getSilenceUs()),
-            view.takeReports(nowUs, heartbeatSentAtUs),
+            peers.takeReports(nowUs),
+            peers.takeComparisons(),
             createClaim()));
-    heartbeatSentAtUs = nowUs;
-    heartbeatDueUs = nowUs + intervalUs;
+    heartbeatDueUs = nowUs + (isActive() ? Heartbeat.INTERVAL_US : Heartbeat.STANDBY_INTERVAL_US);
     timer.scheduleTimer(heartbeatDueUs);
-    if (isActive()) {
-      if (nowUs - edge.getHeardAtUs() > FailoverBudget.OVERDUE_US / 2) {
+    HeadAssignment current = relay.getAssignment();
+    if (isActive() && current != null) {
+      if (nowUs - edge.getHeardAtUs() > SILENCE_US) {
         recoder.setRunning(true);
       }
       recoder.queueFrames(current);
-      relay.onHeartbeatSent(headHeardAtUs);
+      relay.onHeartbeatSent(nowUs);
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.gareplay.protocol.time.FailoverBudget.EXPIRY_US;
 import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
 import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
 import static org.gareplay.protocol.time.FailoverBudget.QUERY_INTERVAL_US;
+import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,282 +16,244 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody.LeaseReport;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
+import org.gareplay.protocol.tower.DownlinkMessage.LeaseRenewals;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The radio's failure detector. Heads and standbys ask each other about overdue heads, and a head
- * says when it receives nothing. A standby takes over a lease that nobody renews.
+ * The radio's failure detector. It sends nothing while heads' frames or the edge renew each lease.
+ * Standbys query an overdue lease and take it over; a head queries when it receives nothing.
  */
 final class LeaseWatcher {
-  /**
-   * Standbys act this far apart, so that each has heard the one before despite 10 ms of send
-   * jitter. All ranks, and half as much again for those without proof, fit before the limit.
-   */
-  private static final long RANK_STEP_US = 12_000;
+  /** Standbys act this far apart, so that two rounds of all ranks fit before the limit. */
+  private static final long RANK_STEP_US = 8_000;
 
-  /**
-   * This many standbys ask after one missed turn, which each of them sees in 30 % of long cycles.
-   * As many peers answer a repeated query, so that one of them usually works and is heard.
-   */
-  private static final int QUORUM_COUNT = 3;
-
-  /** A lease that a standby takes over, and whether a peer has just heard that standby. */
-  record Takeover(int position, int replacedId, boolean acknowledged) {}
+  /** A head that has received nothing for this long asks for a deputy. */
+  private static final long IMPAIRED_US = OVERDUE_US - QUERY_INTERVAL_US;
 
   private final LocalTimer timer;
   private final SplittableRandom random;
   private final FrameSender sender;
   private final EdgeSelector edge;
-  private final LeaseView view;
+  private final List<LeaseView> leases = new ArrayList<>();
 
-  /** The own index among the standbys; heads follow them. */
-  private int assignedRank;
+  /** The position at which this phone transmits, or -1. */
+  private int position = -1;
 
-  /** Follows {@link #assignedRank} only between queries, so that no two standbys act at once. */
+  /** The index among the standbys; from their maximum count on, that of a recruited member. */
   private int rank;
 
   private boolean hasStandbys;
-  private long cycleUs;
-
-  /** A head whose turns are too far apart renews its lease between them. */
-  private long renewalIntervalUs = Times.FOREVER_US;
-
   private long receivedAtUs = Times.NEVER_US;
-  private long acknowledgedAtUs = Times.NEVER_US;
-  private long queriedAtUs = Times.NEVER_US;
+  private long headHeardAtUs = Times.NEVER_US;
+  private long takenOverAtUs = Times.NEVER_US;
   private long sentAtUs = Times.NEVER_US;
+  private long queryHeardAtUs = Times.NEVER_US;
   private long answerDueUs = Times.FOREVER_US;
+  private int queriedPosition = Integer.MAX_VALUE;
   private int repeatCount;
 
-  /** When a first, local query last proved insufficient; reports then use full power. */
-  private long escalatedAtUs = Times.NEVER_US;
-
-  private long reportedImpairedUs;
-
-  LeaseWatcher(
-      LocalTimer timer,
-      SplittableRandom random,
-      FrameSender sender,
-      EdgeSelector edge,
-      LeaseView view) {
+  LeaseWatcher(LocalTimer timer, SplittableRandom random, FrameSender sender, EdgeSelector edge) {
     this.timer = timer;
     this.random = random;
     this.sender = sender;
     this.edge = edge;
-    this.view = view;
   }
 
   void onAssignment(HeadAssignment assignment) {
-    List<Integer> standbyIds = assignment.standbyIds();
-    int phoneId = sender.getPhoneId();
-    assignedRank =
-        standbyIds.contains(phoneId)
-            ? standbyIds.indexOf(phoneId)
-            : standbyIds.size() + assignment.headIds().indexOf(phoneId);
-    rank = view.leases.isEmpty() ? assignedRank : rank;
-    // Without standbys a head has had nobody to hear.
-    receivedAtUs = hasStandbys && !view.leases.isEmpty() ? receivedAtUs : timer.getNowUs();
-    hasStandbys = !standbyIds.isEmpty();
-    cycleUs = assignment.schedule().getCycleUs();
-    boolean rareTurns =
-        hasStandbys && assignment.headIds().contains(phoneId) && cycleUs > OVERDUE_US;
-    renewalIntervalUs = rareTurns ? OVERDUE_US - QUERY_INTERVAL_US : Times.FOREVER_US;
-    view.onAssignment(timer.getNowUs(), assignment);
+    int index = assignment.standbyIds().indexOf(sender.getPhoneId());
+    int count = HeadAssignment.MAX_STANDBY_COUNT;
+    rank = index >= 0 ? index : count + random.nextInt(count);
+    hasStandbys = !assignment.standbyIds().isEmpty();
+    receivedAtUs = receivedAtUs == Times.NEVER_US ? timer.getNowUs() : receivedAtUs;
+    List<LeaseView> previous = new ArrayList<>(leases);
+    leases.clear();
+    for (int holderId : assignment.headIds()) {
+      LeaseView lease = leases.size() < previous.size() ? previous.get(leases.size()) : null;
+      for (LeaseView other : previous) {
+        lease = holderId >= 0 && other.getHolderId() == holderId ? other : lease;
+      }
+      leases.add(lease == null || leases.contains(lease) ? new LeaseView(holderId) : lease);
+    }
+    for (int other = 0; other < leases.size(); other++) {
+      leases.get(other).setHolderId(assignment.headIds().get(other));
+    }
   }
 
-  /** Returns for how long the phone has received nothing from the radio, or from the tower. */
-  private long getImpairedUs() {
-    return hasStandbys ? timer.getNowUs() - Math.min(receivedAtUs, edge.getHeardAtUs()) : 0;
+  void setPosition(int position) {
+    this.position = position;
   }
 
-  /** Returns for how long the radio has received nothing although there are standbys to hear. */
+  void clear() {
+    leases.clear();
+    answerDueUs = Times.FOREVER_US;
+    repeatCount = 0;
+  }
+
+  /** Merges the edge's evidence, whose times are {@code offsetUs} ahead of the local clock. */
+  void onRenewals(LeaseRenewals message, long offsetUs) {
+    for (int index = 0; index < Math.min(leases.size(), message.renewals().size()); index++) {
+      LeaseRenewals.Renewal renewal = message.renewals().get(index);
+      long nowUs = timer.getNowUs();
+      leases.get(index).onTransmission(Math.min(nowUs, renewal.witnessedAtUs() - offsetUs));
+      leases
+          .get(index)
+          .onReception(Math.min(nowUs, renewal.receivingAtUs() - offsetUs), renewal.impaired());
+    }
+  }
+
+  /** Returns for how long the radio has received nothing. */
   long getSilenceUs() {
-    return hasStandbys ? timer.getNowUs() - receivedAtUs : 0;
+    return timer.getNowUs() - receivedAtUs;
   }
 
-  /** Notes any frame. Only a {@code current} one of the own cluster says something of a peer. */
-  void onFrame(Frame frame, long frameAtUs, boolean current) {
-    if (frameAtUs - receivedAtUs > OVERDUE_US) {
-      // The silence may have been a burst of loss at this phone, which also hid the answers.
-      view.leases.forEach(lease -> lease.queriedAtUs = Times.NEVER_US);
-      queriedAtUs = Times.NEVER_US;
+  /** Notes a frame of any cluster. */
+  void onFrame(Frame frame, long frameAtUs) {
+    receivedAtUs = frameAtUs;
+    headHeardAtUs = frame.fromHead() ? frameAtUs : headHeardAtUs;
+  }
+
+  /** Notes a current frame of the own cluster. */
+  void onPeerFrame(Frame frame, long frameAtUs) {
+    for (LeaseView lease : leases) {
+      if (frame.fromHead() && lease.getHolderId() == frame.senderId()) {
+        lease.onHolderHeard(frameAtUs);
+      }
+    }
+    if (frame.body() instanceof LeaseReport report && !leases.isEmpty() && report.agesMs().size() == leases.size()) {
+      onReport(report, frameAtUs);
       timer.scheduleTimer(timer.getNowUs());
     }
-    receivedAtUs = frameAtUs;
-    if (!current
-        || !view.onFrame(frame, frameAtUs)
-        || !(frame.body() instanceof LeaseReport report)) {
-      return;
-    }
-    escalatedAtUs = report.repeated() ? frameAtUs : escalatedAtUs;
-    int knownMask = 0;
-    for (LeaseReport.Sighting sighting : view.listSightings(frameAtUs)) {
-      knownMask |= sighting.position() >= 0 ? 1 << sighting.position() : 0;
-    }
-    for (LeaseReport.Sighting sighting : report.sightings()) {
-      if (sighting.phoneId() == sender.getPhoneId()) {
-        acknowledgedAtUs = Math.max(acknowledgedAtUs, frameAtUs - 1000L * sighting.ageMs());
+  }
+
+  /** Merges a report, and answers it if this phone knows better. An overheard answer will do. */
+  private void onReport(LeaseReport report, long frameAtUs) {
+    boolean answering = false;
+    boolean asked = false;
+    for (int index = 0; index < leases.size(); index++) {
+      long ageUs = 1000L * report.agesMs().get(index);
+      if (index == report.position()) {
+        leases.get(index).onTransmission(frameAtUs);
+        leases.get(index).onReception(frameAtUs - ageUs, ageUs >= IMPAIRED_US);
+        answering |= ageUs >= SILENCE_US;
+      } else if (ageUs < OVERDUE_US) {
+        leases.get(index).onTransmission(frameAtUs - ageUs);
+      } else {
+        queryHeardAtUs = frameAtUs;
+        queriedPosition = index;
+        asked |= index == position;
+        // The holder answers first, and its peers only if that did not reach the standby.
+        answering |=
+            getAgeUs(index) < IMPAIRED_US
+                && (index == position || ageUs >= OVERDUE_US + QUERY_INTERVAL_US);
       }
     }
-    if (report.overdueMask() != 0
-        && answerDueUs == Times.FOREVER_US
-        && frameAtUs - sentAtUs > QUERY_INTERVAL_US / 2
-        && random.nextDouble() < getAnswerProbability(report, knownMask)) {
-      answerDueUs = timer.getNowUs() + Times.drawDelayUs(random, RANK_STEP_US);
+    // An impaired head's answer is a query too, so reports are spaced.
+    long earliestUs = Math.max(timer.getNowUs(), sentAtUs + QUERY_INTERVAL_US / 2);
+    if (answering) {
+      long delayUs = asked ? 0 : Times.drawDelayUs(random, QUERY_INTERVAL_US / 2);
+      answerDueUs = Math.min(answerDueUs, earliestUs + delayUs);
+    } else if (repeatCount == 0 && report.position() != queriedPosition && position != queriedPosition) {
+      answerDueUs = Times.FOREVER_US;
     }
-    timer.scheduleTimer(timer.getNowUs());
   }
 
-  /** About one overdue head and one other peer answer a first query, and more a repeated one. */
-  private double getAnswerProbability(LeaseReport query, int knownMask) {
-    int position = view.getPosition(sender.getPhoneId());
-    boolean asked = position >= 0 && (query.overdueMask() >> position & 1) != 0;
-    // A head that has reported an impairment must report its recovery, which this query shows.
-    if ((asked && query.repeated()) || reportedImpairedUs > OVERDUE_US - QUERY_INTERVAL_US) {
-      return 1;
-    }
-    double probability = 1.0 / Math.max(1, view.getPeerCount() - 1);
-    if (asked) {
-      return 1.0 / Integer.bitCount(query.overdueMask());
-    } else if (query.repeated() || query.position() >= 0) {
-      return QUORUM_COUNT * probability;
-    }
-    return (query.overdueMask() & knownMask) != 0 ? probability : 0;
+  /** Returns whether the edge has answered the latest heartbeat but one. */
+  private boolean isLinked() {
+    return timer.getNowUs() - edge.getHeardAtUs()
+        < Heartbeat.STANDBY_INTERVAL_US + edge.getRoundTrip().getMarginUs();
   }
 
-  /** Sends the reports that are due. */
+  private long getServedAtUs(int index) {
+    // A head without a tower link is no worse than a standby without one.
+    return index == position
+        ? Math.min(receivedAtUs, edge.getHeardAtUs())
+        : leases.get(index).getServedAtUs(isLinked());
+  }
+
+  private long getAgeUs(int index) {
+    return timer.getNowUs() - getServedAtUs(index);
+  }
+
+  /** Sends the answer or the head's own query that is due. */
   void sendReports() {
-    long nowUs = timer.getNowUs();
-    if (hasStandbys && timer.pollDeadline(getQueryDueUs())) {
-      boolean recent = nowUs - queriedAtUs < LIMIT_US - OVERDUE_US;
-      rank = recent ? rank : assignedRank;
-      int overdueMask = 0;
-      boolean repeated = false;
-      for (LeaseView.Lease lease : view.leases) {
-        long servedAtUs = getServedAtUs(lease);
-        if (nowUs >= getQueryStartUs(lease)) {
-          overdueMask |= 1 << view.leases.indexOf(lease);
-          boolean first = lease.queriedAtUs < servedAtUs + OVERDUE_US / 2;
-          repeated |= !first && receivedAtUs > queriedAtUs;
-          lease.queriedAtUs = first ? nowUs : lease.queriedAtUs;
-        }
-      }
-      queriedAtUs = nowUs;
-      sendReport(overdueMask, repeated);
-      timer.scheduleTimer(getQueryDueUs());
-    } else if (timer.pollDeadline(Math.min(answerDueUs, sentAtUs + renewalIntervalUs))) {
-      sendReport(0, false);
-    }
-  }
-
-  private long getServedAtUs(LeaseView.Lease lease) {
-    return lease.holderId == sender.getPhoneId()
-        ? timer.getNowUs() - getImpairedUs()
-        : lease.getServedAtUs(timer.getNowUs());
-  }
-
-  /**
-   * Ranks let one answer serve all peers. Most wait for a second missed turn, or a repeated query.
-   */
-  private long getQueryStartUs(LeaseView.Lease lease) {
-    long servedAtUs = getServedAtUs(lease);
-    if (lease.holderId == sender.getPhoneId()) {
-      return servedAtUs + OVERDUE_US / 2; // A lone head hears only answers, so it asks early.
-    }
-    boolean waiting =
-        rank >= QUORUM_COUNT
-            && servedAtUs == lease.renewedAtUs
-            && escalatedAtUs < servedAtUs + OVERDUE_US;
-    return servedAtUs
-        + Math.max(OVERDUE_US, waiting ? 2 * cycleUs + RANK_STEP_US : 0)
-        + rank * RANK_STEP_US / 2;
-  }
-
-  private long getQueryDueUs() {
-    long dueUs = Times.FOREVER_US;
-    for (LeaseView.Lease lease : view.leases) {
-      long startUs = getQueryStartUs(lease);
-      // Queries are densest around the expiry, and back off if nobody can take over.
-      long intervalUs = Math.abs(queriedAtUs - getServedAtUs(lease) - EXPIRY_US) / 4;
-      intervalUs = Math.max(QUERY_INTERVAL_US, Math.min(LIMIT_US / 2, intervalUs));
-      dueUs =
+    long dueUs = answerDueUs;
+    if (position >= 0 && position < leases.size() && hasStandbys) {
+      // A head that hears no other head hears only answers, so it asks early.
+      boolean alone = receivedAtUs - headHeardAtUs > LIMIT_US;
+      long startUs =
           Math.min(
-              dueUs,
-              Math.max(
-                  startUs, queriedAtUs + (queriedAtUs < startUs ? QUERY_INTERVAL_US : intervalUs)));
+              getServedAtUs(position) + IMPAIRED_US,
+              alone ? receivedAtUs + SILENCE_US : Times.FOREVER_US);
+      dueUs = Math.min(dueUs, Math.max(startUs, sentAtUs + getIntervalUs(position, sentAtUs)));
     }
-    return dueUs;
+    if (timer.pollDeadline(dueUs)) {
+      sendReport();
+    }
   }
 
-  private void sendReport(int overdueMask, boolean repeated) {
-    long nowUs = timer.getNowUs();
-    sentAtUs = nowUs;
-    int position = view.getPosition(sender.getPhoneId());
-    reportedImpairedUs = position >= 0 ? getImpairedUs() : 0;
-    boolean urgent =
-        repeated
-            || repeatCount > 0
-            || reportedImpairedUs > OVERDUE_US - QUERY_INTERVAL_US
-            || nowUs - escalatedAtUs < QUERY_INTERVAL_US;
+  /** Returns the pause after a query at {@code queriedAtUs}; it is long past the failover limit. */
+  private long getIntervalUs(int index, long queriedAtUs) {
+    return queriedAtUs - getServedAtUs(index) < LIMIT_US ? QUERY_INTERVAL_US : LIMIT_US / 2;
+  }
+
+  private void sendReport() {
+    List<Integer> agesMs = new ArrayList<>();
+    for (int index = 0; index < leases.size(); index++) {
+      agesMs.add(Times.toUint16Ms(getAgeUs(index)));
+    }
     sender.sendFrame(
-        new LeaseReport(
-            overdueMask,
-            repeated,
-            position,
-            Times.toUint16Ms(reportedImpairedUs),
-            view.listSightings(nowUs)),
+        new LeaseReport(position, agesMs),
         position >= 0,
         sender.getControlRate(),
-        urgent ? sender.getProfile().maxPowerDbm() : sender.getLocalPowerDbm());
-    answerDueUs = repeatCount > 0 ? nowUs + RANK_STEP_US : Times.FOREVER_US;
-    repeatCount = Math.max(0, repeatCount - 1);
-    timer.scheduleTimer(answerDueUs);
+        sender.getProfile().maxPowerDbm());
+    sentAtUs = timer.getNowUs();
+    answerDueUs = repeatCount-- > 0 ? sentAtUs + RANK_STEP_US : Times.FOREVER_US;
+    repeatCount = Math.max(0, repeatCount);
+    timer.scheduleTimer(Math.min(answerDueUs, sentAtUs + QUERY_INTERVAL_US));
   }
 
-  /** Takes over an expired lease if it is this standby's turn, and announces that. */
-  @Nullable Takeover pollTakeover() {
+  /** Queries the overdue leases, and returns the position that this standby takes over, or -1. */
+  int pollTakeover() {
     long nowUs = timer.getNowUs();
-    boolean acknowledged = nowUs - acknowledgedAtUs < LIMIT_US - OVERDUE_US;
-    boolean linked =
-        nowUs - edge.getHeardAtUs()
-            < Heartbeat.STANDBY_INTERVAL_US + edge.getRoundTrip().getMarginUs();
-    boolean receiving = nowUs - receivedAtUs < LIMIT_US - OVERDUE_US;
-    // Total silence is usually the phone's own, unless the cluster has hardly any other standby.
-    boolean mayBeAlone = rank < 2 && view.getPeerCount() - view.leases.size() <= 3;
-    long delayUs =
-        acknowledged && linked
-            ? rank * RANK_STEP_US
-            : HeadAssignment.MAX_STANDBY_COUNT * RANK_STEP_US + rank * RANK_STEP_US / 2;
-    List<LeaseView.Lease> overdue = new ArrayList<>();
+    // A standby that may be impaired itself acts in the second round, and once per silence.
+    boolean receiving = getSilenceUs() < SILENCE_US;
+    boolean listed = rank < HeadAssignment.MAX_STANDBY_COUNT;
+    if (!receiving && (!listed || receivedAtUs <= takenOverAtUs)) {
+      return -1;
+    }
+    int turn = rank + (listed && !(receiving && isLinked()) ? HeadAssignment.MAX_STANDBY_COUNT : 0);
+    List<Integer> overdue = new ArrayList<>();
+    long queryDueUs = Times.FOREVER_US;
     boolean expired = false;
-    for (LeaseView.Lease lease : view.leases) {
-      // A head without a tower link is no worse than a standby without one.
-      long servedAtUs = linked ? lease.getServedAtUs(nowUs) : lease.renewedAtUs;
-      boolean credible =
-          acknowledged
-              || (lease.heard && (receiving || (mayBeAlone && nowUs - servedAtUs < LIMIT_US)));
-      if (credible
-          && lease.heardHolderId != HeadAssignment.VACANT
-          && lease.queriedAtUs > servedAtUs + OVERDUE_US / 2
-          && timer.pollDeadline(lease.queriedAtUs + QUERY_INTERVAL_US)) {
-        overdue.add(lease);
-        expired |=
-            timer.pollDeadline(
-                Math.max(
-                    servedAtUs + EXPIRY_US + delayUs, lease.queriedAtUs + 2 * QUERY_INTERVAL_US));
+    for (int index = 0; index < leases.size(); index++) {
+      LeaseView lease = leases.get(index);
+      long servedAtUs = getServedAtUs(index);
+      long sinceUs =
+          lease.updateQuery(nowUs, lease.isKnown() && timer.pollDeadline(servedAtUs + OVERDUE_US));
+      if (sinceUs <= nowUs) {
+        overdue.add(index);
+        long queriedAtUs = Math.max(sentAtUs, queryHeardAtUs);
+        queryDueUs = Math.min(queryDueUs, Math.max(sinceUs, queriedAtUs + QUERY_INTERVAL_US));
+        long expiryUs = Math.max(servedAtUs + EXPIRY_US, sinceUs + QUERY_INTERVAL_US);
+        expired |= timer.pollDeadline(expiryUs + turn * RANK_STEP_US);
       }
     }
-    if (!expired) {
-      return null;
+    if (expired) {
+      // Ranks choose different leases, in case they miss each other's announcements.
+      position = overdue.get(rank % overdue.size());
+      takenOverAtUs = nowUs;
+      repeatCount = 2;
+      sendReport();
+      return position;
     }
-    // Ranks choose different leases, in case they miss each other's announcements.
-    LeaseView.Lease lease = overdue.get(rank % overdue.size());
-    lease.holderId = sender.getPhoneId();
-    lease.renewedAtUs = nowUs;
-    lease.reportedAtUs = Times.NEVER_US;
-    repeatCount = 2;
-    sendReport(0, false);
-    return new Takeover(view.leases.indexOf(lease), lease.heardHolderId, acknowledged);
+    if (timer.pollDeadline(queryDueUs + turn * RANK_STEP_US / 4)) {
+      sendReport();
+    }
+    return -1;
+  }
+
+  /** Returns the head that last served at the own position. */
+  int getPredecessorId() {
+    return leases.get(position).getHeardHolderId();
   }
 }

@@ -44,6 +44,12 @@ final class ShareRecoder {
     this.relay = relay;
   }
 
+  /** Starts a term, whose first turn is filled at once. */
+  void restart() {
+    running = true;
+    creditFrameCount = Double.POSITIVE_INFINITY;
+  }
+
   void setRunning(boolean running) {
     creditFrameCount = this.running ? creditFrameCount : Double.POSITIVE_INFINITY;
     this.running = running;
@@ -69,7 +75,7 @@ final class ShareRecoder {
     double turnFrameCount = framesPerUs * Math.max(Heartbeat.INTERVAL_US, schedule.getCycleUs());
     creditFrameCount =
         Math.min(
-            radio.getAggregation() + turnFrameCount,
+            Math.max(2, radio.getAggregation()) + turnFrameCount,
             creditFrameCount + framesPerUs * Heartbeat.INTERVAL_US);
     if (creditFrameCount < radio.getAggregation() || relay.hasWork()) {
       return;

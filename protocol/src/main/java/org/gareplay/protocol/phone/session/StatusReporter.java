@@ -7,7 +7,6 @@ import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.DutyBudget;
 import org.gareplay.protocol.phone.link.EdgeSelector;
-import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.link.RadioSurvey;
 import org.gareplay.protocol.phone.playout.LivePlayout;
@@ -32,7 +31,6 @@ public final class StatusReporter {
   private final LocalTimer timer;
   private final SplittableRandom random;
   private final Locality locality;
-  private final FrameSender sender;
   private final DutyBudget duty;
   private final EdgeSelector edge;
   private final RecordStore records;
@@ -43,7 +41,6 @@ public final class StatusReporter {
   private long dueUs = Times.FOREVER_US;
   private long sentAtUs = Times.FOREVER_US;
   private long intervalUs = FIRST_INTERVAL_US;
-  private long beaconDueUs = Times.FOREVER_US;
   private long requestedAtEdgeUs;
   private boolean reportedDutyAllowed;
   private boolean reportedSpareBattery;
@@ -56,7 +53,6 @@ public final class StatusReporter {
       LocalTimer timer,
       SplittableRandom random,
       Locality locality,
-      FrameSender sender,
       DutyBudget duty,
       EdgeSelector edge,
       RecordStore records,
@@ -68,7 +64,6 @@ public final class StatusReporter {
     this.timer = timer;
     this.random = random;
     this.locality = locality;
-    this.sender = sender;
     this.duty = duty;
     this.edge = edge;
     this.records = records;
@@ -80,7 +75,6 @@ public final class StatusReporter {
 
   public void start() {
     dueUs = timer.getNowUs() + Times.drawDelayUs(random, START_JITTER_US);
-    beaconDueUs = timer.getNowUs() + Times.drawDelayUs(random, FailoverBudget.LIMIT_US);
   }
 
   public void onStatusRequest(DownlinkMessage.StatusRequest request) {
@@ -128,13 +122,6 @@ public final class StatusReporter {
       dueUs = sentAtUs + intervalUs - Times.drawDelayUs(random, intervalUs / 4);
       intervalUs = changed ? intervalUs : Math.min(MAX_INTERVAL_US, 4 * intervalUs / 3);
       timer.scheduleTimer(Math.min(dueUs, sentAtUs + getRoleIntervalUs()));
-    }
-    if (timer.pollDeadline(beaconDueUs)) {
-      // Neighbours estimate their centrality from these beacons: about 100 per interval in range.
-      if (random.nextInt(locality.getNearbyBlockCount()) == 0) {
-        sender.sendControlFrame(records.createBeacon(true), sender.getLocalPowerDbm());
-      }
-      beaconDueUs = timer.getNowUs() + MAX_INTERVAL_US + Times.drawDelayUs(random, MAX_INTERVAL_US);
     }
   }
 

@@ -1,0 +1,75 @@
+package org.gareplay.protocol.edge.lease;
+
+import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.gareplay.protocol.edge.session.Downlink;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.ClusterSchedule;
+import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
+import org.gareplay.protocol.tower.DownlinkMessage.LeaseRenewals;
+import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
+
+/** Tells the phones on duty who holds each lease, and the standbys when it was last served. */
+final class AssignmentSender {
+  private final Downlink downlink;
+  private final List<Lease> leases;
+  private final CandidatePool pool;
+  private List<LeaseRenewals.Renewal> sentRenewals = new ArrayList<>();
+  private long sentAtUs = Times.NEVER_US;
+
+  AssignmentSender(Downlink downlink, List<Lease> leases, CandidatePool pool) {
+    this.downlink = downlink;
+    this.leases = leases;
+    this.pool = pool;
+  }
+
+  void sendAssignments(long nowUs, ClusterSchedule schedule) {
+    List<Integer> headIds = new ArrayList<>();
+    List<LeaseRenewals.Renewal> renewals = new ArrayList<>();
+    for (Lease lease : leases) {
+      // Without a standby to fill it, a vacant lease gives its turns to the others.
+      if (lease.getState() != Lease.State.VACANT || !pool.standbys.isEmpty()) {
+        headIds.add(lease.getHolderId());
+        renewals.add(lease.getRenewal());
+      }
+    }
+    List<Integer> standbyIds = new ArrayList<>();
+    long roundTripUs = 0;
+    for (Candidate standby : pool.standbys) {
+      if (standbyIds.size() < HeadAssignment.MAX_STANDBY_COUNT) {
+        standbyIds.add(standby.session.phoneId);
+        roundTripUs = Math.max(roundTripUs, standby.session.roundTrip.getSmoothedUs());
+      }
+    }
+    boolean due = nowUs - sentAtUs >= Heartbeat.INTERVAL_US && isDue(nowUs + roundTripUs, renewals);
+    sentRenewals = due ? renewals : sentRenewals;
+    sentAtUs = due ? nowUs : sentAtUs;
+    HeadAssignment assignment = new HeadAssignment(schedule, headIds, standbyIds);
+    for (Candidate standby : pool.standbys) {
+      if (downlink.sendAssignment(standby.session, assignment) || due) {
+        downlink.sendMessage(standby.session.connectionId, new LeaseRenewals(renewals));
+      }
+    }
+    for (Lease lease : leases) {
+      if (lease.getState() != Lease.State.VACANT) {
+        downlink.sendAssignment(lease.getHolder().session, assignment);
+      }
+    }
+  }
+
+  /** Returns whether there is news without which a standby would be wrong at {@code timeUs}. */
+  private boolean isDue(long timeUs, List<LeaseRenewals.Renewal> renewals) {
+    boolean due = renewals.size() != sentRenewals.size();
+    for (int position = 0; !due && position < renewals.size(); position++) {
+      LeaseRenewals.Renewal sent = sentRenewals.get(position);
+      LeaseRenewals.Renewal renewal = renewals.get(position);
+      due =
+          renewal.impaired() != sent.impaired()
+              || (timeUs - sent.witnessedAtUs() > OVERDUE_US - 2 * Heartbeat.INTERVAL_US
+                  && renewal.witnessedAtUs() - sent.witnessedAtUs() > Heartbeat.INTERVAL_US);
+    }
+    return due;
+  }
+}

@@ -1,0 +1,114 @@
+package org.gareplay.protocol.edge.lease;
+
+import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.time.FailoverBudget;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.Duty;
+import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
+
+/**
+ * An enrolled phone's duty, and what it and its peers have reported about its radio. Reports are
+ * dated on the cluster's turn clock, so their delay in the tower does not change them.
+ */
+final class Candidate {
+  /** The spread of transmit strength among phones, 2 dB, squared. */
+  private static final double PRIOR_VARIANCE = 4;
+
+  /** The error of one comparison, squared: fading, and each phone's mean signal strength. */
+  private static final double COMPARISON_VARIANCE = 4;
+
+  final Session session;
+  private Duty duty = Duty.MEMBER;
+  private long dutySinceUs = Times.NEVER_US;
+  private long dismissedAtUs = Times.NEVER_US;
+  private long reportedAtUs = Times.NEVER_US;
+  private long receivingAtUs = Times.NEVER_US;
+  private long witnessedAtUs = Times.NEVER_US;
+  private double gainDb;
+  private double gainVariance = PRIOR_VARIANCE;
+
+  Candidate(Session session) {
+    this.session = session;
+  }
+
+  Duty getDuty() {
+    return duty;
+  }
+
+  long getDutySinceUs() {
+    return dutySinceUs;
+  }
+
+  void setDuty(long nowUs, Duty next) {
+    assert duty.canBecome(next) : "phone " + session.phoneId + ": " + duty + " to " + next;
+    duty = next;
+    dutySinceUs = nowUs;
+    dismissedAtUs = next == Duty.MEMBER ? nowUs : dismissedAtUs;
+    session.dutyRecord.setServing(nowUs, next == Duty.HEAD);
+  }
+
+  /** Returns whether the phone's messages may predate its latest dismissal. */
+  boolean isDismissalPending() {
+    return session.confirmedAtUs < dismissedAtUs;
+  }
+
+  void onHeartbeat(long nowUs, Heartbeat heartbeat) {
+    reportedAtUs = Math.min(nowUs, heartbeat.clockUs());
+    receivingAtUs = reportedAtUs - 1000L * heartbeat.silenceMs();
+  }
+
+  /** Notes that a peer heard the phone transmit as a head. */
+  void onWitnessed(long timeUs) {
+    witnessedAtUs = Math.max(witnessedAtUs, timeUs);
+  }
+
+  /** Returns when the newest heartbeat was sent. */
+  long getReportedAtUs() {
+    return reportedAtUs;
+  }
+
+  /** Returns when the radio last received a frame, by the newest heartbeat. */
+  long getReceivingAtUs() {
+    return receivingAtUs;
+  }
+
+  long getWitnessedAtUs() {
+    return witnessedAtUs;
+  }
+
+  /** Returns the latest time at which transmitter, receiver and tower link are known to work. */
+  long getServedAtUs() {
+    return Math.min(witnessedAtUs, receivingAtUs);
+  }
+
+  /** Returns whether the newest heartbeat, if any, shows a working receiver. */
+  boolean isReceiving() {
+    return reportedAtUs - receivingAtUs < FailoverBudget.OVERDUE_US;
+  }
+
+  /** Returns the estimated transmit power relative to the cluster's mean. */
+  double getGainDb() {
+    return gainDb;
+  }
+
+  /** Returns the standard deviation of {@link #getGainDb}. */
+  double getGainErrorDb() {
+    return Math.sqrt(gainVariance);
+  }
+
+  /** Updates both estimates, as a Kalman filter, with a measured advantage over {@code other}. */
+  void compareWith(Candidate other, double advantageDb) {
+    double variance = gainVariance + other.gainVariance + COMPARISON_VARIANCE;
+    // A false report moves an estimate no further than an unlikely true one.
+    double limitDb = 3 * Math.sqrt(variance);
+    double errorDb = Math.max(-limitDb, Math.min(limitDb, advantageDb - (gainDb - other.gainDb)));
+    correctGain(errorDb, variance);
+    other.correctGain(-errorDb, variance);
+  }
+
+  private void correctGain(double errorDb, double totalVariance) {
+    double weight = gainVariance / totalVariance;
+    gainDb += weight * errorDb;
+    gainVariance *= 1 - weight;
+  }
+}

@@ -1,0 +1,32 @@
+package org.gareplay.protocol.edge.session;
+
+import org.gareplay.protocol.time.Times;
+
+/** A phone's past as a head. It outlives a session, so that enrolling again resets nothing. */
+public final class DutyRecord {
+  private long failedAtUs = Times.NEVER_US;
+  private long dutyUs;
+  private long changedAtUs;
+  private boolean serving;
+
+  /** Returns the time served minus the time rested since, which keeps duty below one half. */
+  public long getDutyUs(long nowUs) {
+    long elapsedUs = nowUs - changedAtUs;
+    return Math.max(0, dutyUs + (serving ? elapsedUs : -elapsedUs));
+  }
+
+  public void setServing(long nowUs, boolean serving) {
+    dutyUs = getDutyUs(nowUs);
+    changedAtUs = nowUs;
+    this.serving = serving;
+  }
+
+  /** Returns when the phone last failed as a head or a standby. */
+  public long getFailedAtUs() {
+    return failedAtUs;
+  }
+
+  public void recordFailure(long nowUs) {
+    failedAtUs = nowUs;
+  }
+}
