@@ -68,8 +68,9 @@ public final class HeadLeases {
     return pool.sessions;
   }
 
+  /** Returns the live list of the heads that can be sent stripes. */
   public List<Head> getHeads() {
-    return table.heads;
+    return table.reachableHeads;
   }
 
   public @Nullable Head findHead(int phoneId) {

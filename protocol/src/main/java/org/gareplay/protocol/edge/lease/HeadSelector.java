@@ -85,7 +85,7 @@ final class HeadSelector {
       table.reportLoss(nowUs, lease);
     }
     if (lost) {
-      expireLease(nowUs, lease, Fault.SILENT, null);
+      expireLease(nowUs, lease, Fault.SILENT, findDeputy(nowUs, lease));
     } else if (lease.getState() == State.ACTIVE) {
       Fault fault = monitor.findDeliveryFault(readUpToUs, head);
       Candidate successor = fault == null ? null : pool.findStandby(nowUs, Candidate::isReceiving);
@@ -93,6 +93,23 @@ final class HeadSelector {
         expireLease(nowUs, lease, fault, successor);
       }
     }
+  }
+
+  /**
+   * Returns the deputy that has replaced a lost holder. One that stood in for a stall has not
+   * replaced a holder that transmitted beside it and then fell silent on the radio too.
+   */
+  private @Nullable Candidate findDeputy(long nowUs, Lease lease) {
+    Candidate holder = lease.getHolder().candidate;
+    for (Candidate deputy : lease.substitutes) {
+      if (monitor.getSilenceUs(nowUs, deputy) < SILENCE_US
+          && deputy.isReceiving()
+          && (!monitor.isUnheard(holder)
+              || holder.getWitnessedAtUs() + monitor.getFrameGapUs() < deputy.getDutySinceUs())) {
+        return deputy;
+      }
+    }
+    return null;
   }
 
   private void expireLease(long nowUs, Lease lease, Fault fault, @Nullable Candidate successor) {

@@ -143,7 +143,12 @@ final class LeaseMonitor {
         getSilenceUs(nowUs, candidate)
             - 2 * Heartbeat.INTERVAL_US
             - Math.min(candidate.session.roundTrip.getMarginUs(), OVERDUE_US / 4);
-    return excessUs > LIMIT_US || (excessUs > 0 && getUnheardUs(candidate) > getFrameGapUs());
+    return excessUs > LIMIT_US || (excessUs > 0 && isUnheard(candidate));
+  }
+
+  /** Returns whether a phone has missed a turn. */
+  boolean isUnheard(Candidate candidate) {
+    return getUnheardUs(candidate) > getFrameGapUs();
   }
 
   /** Returns what is wrong with the video of a head that reaches the edge, or null. */

@@ -17,8 +17,10 @@ final class LeaseTable {
   /** In the order of their turns. */
   final List<Lease> leases = new ArrayList<>();
 
-  /** The holders. The scheduler keeps a reference to this list. */
   final List<Head> heads = new ArrayList<>();
+
+  /** The holders that can be sent stripes. The scheduler keeps a reference to this list. */
+  final List<Head> reachableHeads = new ArrayList<>();
 
   private final EdgeHost host;
   private final CandidatePool pool;
@@ -106,6 +108,7 @@ final class LeaseTable {
   private Head vacateLease(long nowUs, Lease lease) {
     Head head = lease.vacate();
     heads.remove(head);
+    reachableHeads.remove(head);
     if (head.supplied) {
       downloaders.endDownload(nowUs, head.session.phoneId);
     }
@@ -119,13 +122,24 @@ final class LeaseTable {
     host.onHeadRemoved(candidate.session.phoneId, true);
   }
 
-  /** Gives downloader slots to the heads that lack one, as far as the budget allows. */
+  /**
+   * Gives downloader slots to the heads that lack one, as far as the budget allows. A silent head
+   * keeps its slot, but gets stripes only if no other head can.
+   */
   void supplyHeads() {
+    reachableHeads.clear();
     for (Lease lease : leases) {
-      if (lease.getState() != State.VACANT && !lease.getHolder().supplied && canSupply(lease)) {
-        lease.getHolder().supplied = true;
-        downloaders.beginDownload(lease.getHolderId());
+      if (lease.getState() == State.OFFERED || lease.getState() == State.ACTIVE) {
+        reachableHeads.add(lease.getHolder());
+        if (!lease.getHolder().supplied && canSupply(lease)) {
+          lease.getHolder().supplied = true;
+          downloaders.beginDownload(lease.getHolderId());
+        }
       }
+    }
+    if (!Head.isAnySupplied(reachableHeads)) {
+      reachableHeads.clear();
+      reachableHeads.addAll(heads);
     }
   }
 

@@ -172,7 +172,9 @@ public final class Edge implements EdgeNode {
       sector.getCluster(session).scheduler.invalidateDemand();
     }
     ledger.addReport(session.viewer, status.playback());
-    session.recordConfirmation(nowUs, status.requestedAtUs(), 0);
+    if (status.requestedAtUs() == session.statusRequestedAtUs) {
+      session.recordConfirmation(nowUs, status.requestedAtUs(), 0);
+    }
     recordContact(nowUs, session, status.requestedAtUs());
     session.status = status;
     session.heardAtUs = nowUs;
