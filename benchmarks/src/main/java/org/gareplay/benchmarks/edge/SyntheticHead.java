@@ -31,7 +31,8 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
   private static final byte STATUS_REQUEST_TYPE_CODE =
       new DownlinkMessage.StatusRequest(0).toBytes()[0];
 
-  private static final UplinkMessage.HeadClaim CLAIM = new UplinkMessage.HeadClaim(0, 0, 0, 1, false);
+  private static final UplinkMessage.HeadClaim CLAIM =
+      new UplinkMessage.HeadClaim(0, 0, 0, 1, false);
 
   /** About what a peer transmits in one heartbeat interval. */
   private static final int REPORTED_FRAME_COUNT = 10;
@@ -67,7 +68,8 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
         context,
         peers.isEmpty()
             ? createStatus(nowUs)
-            : new UplinkMessage.Heartbeat(nowUs, nowUs, nowUs, 0, 0, -1, 0, peers, List.of(), CLAIM));
+            : new UplinkMessage.Heartbeat(
+                nowUs, nowUs, nowUs, 0, 0, -1, 0, peers, List.of(), CLAIM));
     int epoch = UplinkMessage.DeliveryReport.getEpoch(nowUs) - 1;
     if (!peers.isEmpty() && epoch != reportedEpoch) {
       sendMessage(

@@ -259,12 +259,15 @@ final class Adversary {
         peers.isEmpty() ? -1 : peers.get(0).phoneId(),
         heartbeat.silenceMs(),
         peers,
-        heartbeat.comparisons().stream().map(peer -> new UplinkMessage.Comparison(peer.phoneId(), -100)).toList(),
+        heartbeat.comparisons().stream()
+            .map(peer -> new UplinkMessage.Comparison(peer.phoneId(), -100))
+            .toList(),
         heartbeat.claim());
   }
 
   /** Claims a previous edge's supply, or to have taken over from a head. */
   private UplinkMessage.HeadClaim createClaim() {
-    return new UplinkMessage.HeadClaim(protocolTimeUs, 0xffff, random.nextInt(5), 5, random.nextBoolean());
+    return new UplinkMessage.HeadClaim(
+        protocolTimeUs, 0xffff, random.nextInt(5), 5, random.nextBoolean());
   }
 }

@@ -49,8 +49,13 @@ public sealed interface FrameBody {
       case TimeRequest.TYPE_CODE ->
           new TimeRequest(reader.readInt32(), reader.readUint16(), reader.readInt64());
       case TimeProof.TYPE_CODE -> TimeProof.readFrom(reader);
-      case LeaseReport.TYPE_CODE -> new LeaseReport(reader.readInt8(), reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readUint16));
-      case Probe.TYPE_CODE -> new Probe(reader.readList(Feedback.MAX_ENTRY_COUNT, in -> new Probe.Level(in.readInt32(), in.readInt8())));
+      case LeaseReport.TYPE_CODE ->
+          new LeaseReport(
+              reader.readInt8(), reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readUint16));
+      case Probe.TYPE_CODE ->
+          new Probe(
+              reader.readList(
+                  Feedback.MAX_ENTRY_COUNT, in -> new Probe.Level(in.readInt32(), in.readInt8())));
       default -> throw new UnknownTypeException("frame", typeCode);
     };
   }
@@ -194,7 +199,8 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeList(levels, (out, level) -> out.writeInt32(level.phoneId).writeInt8(level.levelDb));
+      writer.writeList(
+          levels, (out, level) -> out.writeInt32(level.phoneId).writeInt8(level.levelDb));
     }
   }
 

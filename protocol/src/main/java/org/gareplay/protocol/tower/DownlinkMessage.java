@@ -116,8 +116,8 @@ public sealed interface DownlinkMessage {
    * Makes the phone a head or a standby, or updates its parameters.
    *
    * @param headIds the cluster's heads, or {@link #VACANT}, in the order of their turns
-   * @param standbyIds the cluster's standbys, in the order in which they take over; a phone that
-   *     is in neither list is a standby that follows them
+   * @param standbyIds the cluster's standbys, in the order in which they take over; a phone that is
+   *     in neither list is a standby that follows them
    */
   record HeadAssignment(ClusterSchedule schedule, List<Integer> headIds, List<Integer> standbyIds)
       implements DownlinkMessage {

@@ -248,7 +248,9 @@ public sealed interface UplinkMessage {
     }
   }
 
-  /** A head of the own cluster that a phone has heard, and its video frames since the last report. */
+  /**
+   * A head of the own cluster that a phone has heard, and its video frames since the last report.
+   */
   record PeerReport(int phoneId, int ageMs, int frameCount) {}
 
   /** By how much a standby's probe was stronger than the reporting head. */
@@ -305,12 +307,18 @@ public sealed interface UplinkMessage {
     public byte[] toBytes() {
       WireWriter writer =
           new WireWriter(128).writeInt8(TYPE_CODE).writeInt64(sentAtUs).writeInt64(clockUs);
-      writer.writeInt64(receivedUpToUs).writeInt16(holdMs).writeInt16(backlogMs).writeInt32(polluterId).writeInt16(silenceMs);
+      writer
+          .writeInt64(receivedUpToUs)
+          .writeInt16(holdMs)
+          .writeInt16(backlogMs)
+          .writeInt32(polluterId)
+          .writeInt16(silenceMs);
       writer.writeList(
           peers,
           (out, peer) ->
               out.writeInt32(peer.phoneId).writeInt16(peer.ageMs).writeInt16(peer.frameCount));
-      writer.writeList(comparisons, (out, peer) -> out.writeInt32(peer.phoneId).writeInt8(peer.advantageDb));
+      writer.writeList(
+          comparisons, (out, peer) -> out.writeInt32(peer.phoneId).writeInt8(peer.advantageDb));
       return HeadClaim.writeTo(writer, claim).toByteArray();
     }
   }

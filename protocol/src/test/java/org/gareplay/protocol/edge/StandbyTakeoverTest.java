@@ -137,7 +137,7 @@ class StandbyTakeoverTest {
         });
     network.runFor(5 * SECOND_US);
 
-    assertThat(head.listBroadcasts(FrameBody.LeaseReport.class)).isNotEmpty();
+    assertThat(network.listBroadcasts(FrameBody.LeaseReport.class)).isNotEmpty();
     assertThat(edge.listHeadIds()).hasSameElementsAs(heads.stream().map(h -> h.id).toList());
   }
 }

@@ -48,9 +48,11 @@ class FrameTest {
             new FrameBody.ReplayRequest(new SegmentId(77, 5), 6),
             "05",
             "0001 0000004d 00000005 0000000000000006"),
+        arguments(new FrameBody.LeaseReport(-1, List.of(700, 5)), "10", "ff 0002 02bc 0005"),
         arguments(
-            new FrameBody.LeaseReport(-1, List.of(700, 5)), "10", "ff 0002 02bc 0005"),
- arguments(new FrameBody.Probe(List.of(new FrameBody.Probe.Level(9, -2))), "11", "0001 00000009 fe"),
+            new FrameBody.Probe(List.of(new FrameBody.Probe.Level(9, -2))),
+            "11",
+            "0001 00000009 fe"),
         arguments(new FrameBody.Offer(List.of(9L)), "07", "0001 0000000000000009"),
         arguments(new FrameBody.TimeRequest(7, 3, 9), "08", "00000007 0003 0000000000000009"),
         arguments(

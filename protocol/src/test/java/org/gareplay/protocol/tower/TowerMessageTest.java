@@ -43,7 +43,16 @@ class TowerMessageTest {
             STATUS_HEX + "01 0000000000000009 8001 02 05 01 00"),
         arguments(
             new UplinkMessage.Heartbeat(
-                1, 5, 2, 4, 3, -1, 0xffff, List.of(new UplinkMessage.PeerReport(6, 7, 8)), List.of(new UplinkMessage.Comparison(9, -2)), null),
+                1,
+                5,
+                2,
+                4,
+                3,
+                -1,
+                0xffff,
+                List.of(new UplinkMessage.PeerReport(6, 7, 8)),
+                List.of(new UplinkMessage.Comparison(9, -2)),
+                null),
             "03 0000000000000001 0000000000000005 0000000000000002 0004 0003 ffffffff ffff"
                 + "0001 00000006 0007 0008 0001 00000009 fe 00"),
         arguments(
@@ -72,7 +81,10 @@ class TowerMessageTest {
         arguments(new DownlinkMessage.TicketRejected(2, true), "02 02 01"),
         arguments(new DownlinkMessage.KeyDelivery(GRANT), "28" + GRANT.ciphertextHex()),
         arguments(new DownlinkMessage.Dismissal(), "03"),
- arguments(new DownlinkMessage.LeaseRenewals(List.of(new DownlinkMessage.LeaseRenewals.Renewal(7000, 9000, true))), "1e 0001 000000000007 000000000009 01"),
+        arguments(
+            new DownlinkMessage.LeaseRenewals(
+                List.of(new DownlinkMessage.LeaseRenewals.Renewal(7000, 9000, true))),
+            "1e 0001 000000000007 000000000009 01"),
         arguments(
             new DownlinkMessage.HeadAssignment(
                 new ClusterSchedule(5, 0x1000, List.of(1, 3), Rate.MBPS_24, -3, 0x8001, 800),

@@ -128,7 +128,8 @@ public final class OriginFeed {
     boolean stepped = clock.getBackwardStepCount() != stepCount;
     if (stepped) {
       edge = edgeFactory.get();
-      matchId = 0; tickets = new TicketRegistry(0);
+      matchId = 0;
+      tickets = new TicketRegistry(0);
     }
     if ((stepped || !wasRunning) && capacity != null) {
       setCapacity(nowUs, capacity);

@@ -174,7 +174,10 @@ final class CandidatePool {
     for (int count = 0; count < sessions.size(); count++) {
       Candidate best = streamAvailableMembers().min(order).orElse(null);
       Candidate worst =
-          standbys.stream().filter(phone -> phone.getDuty() == Duty.STANDBY).max(order).orElse(null);
+          standbys.stream()
+              .filter(phone -> phone.getDuty() == Duty.STANDBY)
+              .max(order)
+              .orElse(null);
       int surplusCount = standbys.size() - HeadAssignment.MAX_STANDBY_COUNT;
       if (best != null && surplusCount < 0) {
         setDuty(nowUs, best, Duty.STANDBY);

@@ -30,6 +30,7 @@ public final class Head {
   private long claimedUpToUs;
 
   private long claimedAtUs = Times.NEVER_US;
+
   /** When it last began or resumed to report as a head. */
   long activeSinceUs;
 

@@ -116,7 +116,8 @@ final class LeaseMonitor {
   private long getUnheardUs(Candidate candidate) {
     long[] reportedAtUs =
         pool.streamPhonesOnDuty()
-            .filter(peer -> peer != candidate && heardAtUs - peer.session.heardAtUs < OVERDUE_US / 2)
+            .filter(
+                peer -> peer != candidate && heardAtUs - peer.session.heardAtUs < OVERDUE_US / 2)
             .mapToLong(Candidate::getReportedAtUs)
             .toArray();
     Arrays.sort(reportedAtUs);

@@ -181,8 +181,7 @@ public final class Phone implements PhoneNode {
             this::getDemand);
     reporter =
         new StatusReporter(
-            config, timer, random, locality, duty, edge, records, survey, heads, live,
-            head);
+            config, timer, random, locality, duty, edge, records, survey, heads, live, head);
     timeRelay =
         new TimeRelay(
             config, timer, clock, random, counters, sender, duty, edge, heads, keys, this::onGrant);

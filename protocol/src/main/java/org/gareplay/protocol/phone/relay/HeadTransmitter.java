@@ -66,7 +66,9 @@ final class HeadTransmitter {
       firstFramePending = false;
       ClusterSchedule schedule = assignment.schedule();
       int turnUs = schedule.slotUs() / Math.max(1, assignment.headIds().size());
-      for (int sentUs = 0; sentUs <= Math.max(intervalUs / radio.getAggregation(), turnUs / 2) && symbols.hasWork(); sentUs += intervalUs) {
+      for (int sentUs = 0;
+          sentUs <= Math.max(intervalUs / radio.getAggregation(), turnUs / 2) && symbols.hasWork();
+          sentUs += intervalUs) {
         sendAggregate(assignment);
       }
     }

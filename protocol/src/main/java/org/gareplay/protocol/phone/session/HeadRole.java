@@ -182,7 +182,10 @@ public final class HeadRole {
           && senderPosition == position
           && frame.body() instanceof FrameBody.Data) {
         setDuty(Duty.STANDBY, -1);
-      } else if (duty == Duty.STANDBY && assignment != null && senderPosition >= 0 && pathLossDb > 0) {
+      } else if (duty == Duty.STANDBY
+          && assignment != null
+          && senderPosition >= 0
+          && pathLossDb > 0) {
         sendDueProbe(assignment.headIds());
       }
     }

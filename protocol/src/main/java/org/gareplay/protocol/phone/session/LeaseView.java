@@ -64,7 +64,10 @@ final class LeaseView {
 
   /** Returns when a head last served. Frames alone prove that, unless it is known as impaired. */
   long getServedAtUs(boolean heedImpairment) {
-    boolean impaired = heedImpairment && impairedSinceUs != Times.NEVER_US && receivingAtUs < impairedSinceUs + SILENCE_US;
+    boolean impaired =
+        heedImpairment
+            && impairedSinceUs != Times.NEVER_US
+            && receivingAtUs < impairedSinceUs + SILENCE_US;
     return impaired ? Math.min(heardAtUs, receivingAtUs) : heardAtUs;
   }
 

@@ -119,7 +119,9 @@ final class LeaseWatcher {
         lease.onHolderHeard(frameAtUs);
       }
     }
-    if (frame.body() instanceof LeaseReport report && !leases.isEmpty() && report.agesMs().size() == leases.size()) {
+    if (frame.body() instanceof LeaseReport report
+        && !leases.isEmpty()
+        && report.agesMs().size() == leases.size()) {
       onReport(report, frameAtUs);
       timer.scheduleTimer(timer.getNowUs());
     }
@@ -152,7 +154,9 @@ final class LeaseWatcher {
     if (answering) {
       long delayUs = asked ? 0 : Times.drawDelayUs(random, QUERY_INTERVAL_US / 2);
       answerDueUs = Math.min(answerDueUs, earliestUs + delayUs);
-    } else if (repeatCount == 0 && report.position() != queriedPosition && position != queriedPosition) {
+    } else if (repeatCount == 0
+        && report.position() != queriedPosition
+        && position != queriedPosition) {
       answerDueUs = Times.FOREVER_US;
     }
   }

@@ -64,14 +64,15 @@ final class PeerMonitor {
     }
   }
 
+  /** Averages squared distances, so the farthest senders count most and no near one decides. */
   private int getLevelDb(double pathLossDb) {
-    int sumDb = 0;
+    double sum = 0;
     int count = 0;
     for (byte otherDb : pathLossesDb) {
-      sumDb += otherDb;
+      sum += otherDb > 0 ? StrictMath.pow(10, (otherDb - pathLossDb) / 15) : 0;
       count += otherDb > 0 ? 1 : 0;
     }
-    return (int) Math.round(sumDb / (double) Math.max(1, count) - pathLossDb);
+    return (int) Math.round(15 * StrictMath.log10(sum / count));
   }
 
   /** Creates a probe with the level of each head. */
