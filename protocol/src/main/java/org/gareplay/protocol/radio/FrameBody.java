@@ -51,7 +51,9 @@ public sealed interface FrameBody {
       case TimeProof.TYPE_CODE -> TimeProof.readFrom(reader);
       case LeaseReport.TYPE_CODE ->
           new LeaseReport(
-              reader.readInt8(), reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readUint16));
+              reader.readInt8(),
+              reader.readBoolean(),
+              reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readUint16));
       case Probe.TYPE_CODE ->
           new Probe(
               reader.readList(
@@ -170,8 +172,10 @@ public sealed interface FrameBody {
    *
    * @param position the sender's own, or -1; its age is how long the sender has received nothing
    *     from the radio or from the tower
+   * @param answerRequested whether a head needs any frame, to test its receiver
    */
-  record LeaseReport(int position, List<Integer> agesMs) implements FrameBody {
+  record LeaseReport(int position, boolean answerRequested, List<Integer> agesMs)
+      implements FrameBody {
     static final int TYPE_CODE = 16;
 
     @Override
@@ -181,7 +185,10 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeInt8(position).writeList(agesMs, WireWriter::writeInt16);
+      writer
+          .writeInt8(position)
+          .writeBoolean(answerRequested)
+          .writeList(agesMs, WireWriter::writeInt16);
     }
   }
 

@@ -130,7 +130,7 @@ class StandbyTakeoverTest {
     network.repeatTask(
         20_000,
         () -> {
-          FrameBody report = new FrameBody.LeaseReport(0, List.of(800, 0, 0, 0, 0));
+          FrameBody report = new FrameBody.LeaseReport(0, false, List.of(800, 0, 0, 0, 0));
           byte[] frame =
               new Frame(head.id, 0, true, 15, (int) network.getNowUs(), report).toBytes();
           standbys.forEach(standby -> standby.receiveBytes(frame));

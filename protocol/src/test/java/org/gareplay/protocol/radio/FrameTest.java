@@ -48,7 +48,8 @@ class FrameTest {
             new FrameBody.ReplayRequest(new SegmentId(77, 5), 6),
             "05",
             "0001 0000004d 00000005 0000000000000006"),
-        arguments(new FrameBody.LeaseReport(-1, List.of(700, 5)), "10", "ff 0002 02bc 0005"),
+        arguments(
+            new FrameBody.LeaseReport(-1, true, List.of(700, 5)), "10", "ff 01 0002 02bc 0005"),
         arguments(
             new FrameBody.Probe(List.of(new FrameBody.Probe.Level(9, -2))),
             "11",

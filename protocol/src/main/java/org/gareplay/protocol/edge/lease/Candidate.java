@@ -17,6 +17,12 @@ final class Candidate {
   /** The error of one comparison, squared: fading, and each phone's mean signal strength. */
   private static final double COMPARISON_VARIANCE = 4;
 
+  /** Old comparisons lose their weight in this time: phones move, and hear more senders. */
+  private static final double MEMORY_US = 10e6;
+
+  /** The statuses of about a minute. */
+  static final int REACH_SAMPLE_COUNT = 8;
+
   final Session session;
   private Duty duty = Duty.MEMBER;
   private long dutySinceUs = Times.NEVER_US;
@@ -24,6 +30,9 @@ final class Candidate {
   private long reportedAtUs = Times.NEVER_US;
   private long receivingAtUs = Times.NEVER_US;
   private long witnessedAtUs = Times.NEVER_US;
+  private double reachDb;
+  private int reachCount;
+  private long comparedAtUs;
   private double gainDb;
   private double gainVariance = PRIOR_VARIANCE;
 
@@ -86,24 +95,37 @@ final class Candidate {
     return reportedAtUs - receivingAtUs < FailoverBudget.OVERDUE_US;
   }
 
-  /** Returns the estimated transmit power relative to the cluster's mean. */
-  double getGainDb() {
-    return gainDb;
+  /** Adds a reach relative to the cluster's. The mean starts from a sample of 0. */
+  void addReach(double sampleDb) {
+    reachDb += (sampleDb - reachDb) / (1 + Math.min(++reachCount, REACH_SAMPLE_COUNT));
   }
 
-  /** Returns the standard deviation of {@link #getGainDb}. */
-  double getGainErrorDb() {
+  /** Returns by how much the phone is estimated to be heard better than the cluster's mean. */
+  double getStrengthDb() {
+    return reachDb + gainDb;
+  }
+
+  /** Returns the standard deviation of {@link #getStrengthDb}. */
+  double getErrorDb() {
     return Math.sqrt(gainVariance);
   }
 
   /** Updates both estimates, as a Kalman filter, with a measured advantage over {@code other}. */
-  void compareWith(Candidate other, double advantageDb) {
+  void compareWith(long nowUs, Candidate other, double advantageDb) {
+    ageGain(nowUs);
+    other.ageGain(nowUs);
     double variance = gainVariance + other.gainVariance + COMPARISON_VARIANCE;
     // A false report moves an estimate no further than an unlikely true one.
     double limitDb = 3 * Math.sqrt(variance);
     double errorDb = Math.max(-limitDb, Math.min(limitDb, advantageDb - (gainDb - other.gainDb)));
     correctGain(errorDb, variance);
     other.correctGain(-errorDb, variance);
+  }
+
+  private void ageGain(long nowUs) {
+    double growth = PRIOR_VARIANCE * (nowUs - comparedAtUs) / MEMORY_US;
+    gainVariance = Math.min(PRIOR_VARIANCE, gainVariance + growth);
+    comparedAtUs = nowUs;
   }
 
   private void correctGain(double errorDb, double totalVariance) {

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
@@ -28,6 +29,9 @@ final class CandidatePool {
   /** Limits the reach that a phone can claim; a crowd's body loss varies by less. */
   private static final double MAX_REACH_DB = 4;
 
+  /** Trying a member costs probes. A cluster tries this many at first, and per two terms. */
+  private static final int TRIAL_COUNT = 20;
+
   /** The cost of the smallest drawback, which no strength or past duty outweighs. */
   private static final double DRAWBACK_DB = 1000;
 
@@ -39,6 +43,7 @@ final class CandidatePool {
   private final List<Candidate> heads = new ArrayList<>();
   private final Map<Integer, Candidate> candidatesByPhoneId = new LinkedHashMap<>();
   private final Downlink downlink;
+  private final TokenBucket trials = new TokenBucket();
   private double meanReachDb;
 
   CandidatePool(Downlink downlink) {
@@ -61,6 +66,17 @@ final class CandidatePool {
 
   Candidate getCandidate(Session session) {
     return Objects.requireNonNull(findCandidate(session.phoneId));
+  }
+
+  /** Compares a phone's reach with the latest reports, because all vary with the channel's load. */
+  void onStatus(Session session) {
+    double reachDb = session.status.radio().reachDb();
+    if (reachDb > 0) {
+      meanReachDb = meanReachDb == 0 ? reachDb : meanReachDb;
+      double sampleDb = Math.max(-MAX_REACH_DB, Math.min(MAX_REACH_DB, reachDb - meanReachDb));
+      getCandidate(session).addReach(sampleDb);
+      meanReachDb += sampleDb / Candidate.REACH_SAMPLE_COUNT;
+    }
   }
 
   Stream<Candidate> streamPhonesOnDuty() {
@@ -101,12 +117,10 @@ final class CandidatePool {
     for (boolean drawback : drawbacks) {
       tier = 2 * tier + (drawback ? 1 : 0);
     }
-    double reachDb = session.status.radio().reachDb();
     return DRAWBACK_DB * (tier + penaltyUs / (2.0 * TERM_US))
         + HYSTERESIS_DB * session.dutyRecord.getDutyUs(nowUs) / TERM_US
         - HYSTERESIS_DB * Math.min(100, session.status.batteryPercent()) / 100
-        - (reachDb == 0 ? 0 : Math.min(MAX_REACH_DB, reachDb - meanReachDb))
-        - candidate.getGainDb();
+        - candidate.getStrengthDb();
   }
 
   private static boolean isClaimingFalsely(Candidate candidate) {
@@ -116,7 +130,8 @@ final class CandidatePool {
   }
 
   boolean isClearlyBetter(long nowUs, Candidate candidate, Candidate incumbent) {
-    return getCostDb(nowUs, candidate) + HYSTERESIS_DB < getCostDb(nowUs, incumbent);
+    return getCostDb(nowUs, candidate) + HYSTERESIS_DB + candidate.getErrorDb()
+        < getCostDb(nowUs, incumbent);
   }
 
   /** Returns the best standby that still reports and meets {@code condition}. */
@@ -151,12 +166,6 @@ final class CandidatePool {
    * Only standbys are measured, so an unmeasured member counts as stronger by its error.
    */
   void updateStandbys(long nowUs, boolean keepSurplus) {
-    meanReachDb =
-        sessions.stream()
-            .mapToDouble(session -> session.status.radio().reachDb())
-            .filter(reachDb -> reachDb > 0)
-            .average()
-            .orElse(0);
     for (Candidate standby : new ArrayList<>(standbys)) {
       Session session = standby.session;
       long sinceUs = Math.max(standby.getDutySinceUs(), session.heardAtUs);
@@ -183,9 +192,7 @@ final class CandidatePool {
         setDuty(nowUs, best, Duty.STANDBY);
       } else if (worst != null
           && !keepSurplus
-          && (surplusCount > 0
-              || (best != null
-                  && getBoundDb(nowUs, best) + HYSTERESIS_DB / 2 < getBoundDb(nowUs, worst)))) {
+          && (surplusCount > 0 || tryMember(nowUs, best, worst))) {
         dismissPhone(nowUs, worst);
       } else {
         break;
@@ -195,6 +202,13 @@ final class CandidatePool {
     standbys.sort(Comparator.comparingLong(standby -> getTier(nowUs, standby)));
   }
 
+  private boolean tryMember(long nowUs, @Nullable Candidate member, Candidate standby) {
+    return member != null
+        && getBoundDb(nowUs, member) + HYSTERESIS_DB / 2 < getBoundDb(nowUs, standby)
+        && (getTier(nowUs, member) < getTier(nowUs, standby)
+            || trials.tryTake(nowUs, 1, TRIAL_COUNT * 1e6 / (2 * TERM_US), TRIAL_COUNT));
+  }
+
   /** Returns the rank of a phone's drawbacks. */
   long getTier(long nowUs, Candidate candidate) {
     return Math.round(getCostDb(nowUs, candidate) / DRAWBACK_DB);
@@ -202,6 +216,6 @@ final class CandidatePool {
 
   /** Returns an optimistic cost. */
   private double getBoundDb(long nowUs, Candidate candidate) {
-    return getCostDb(nowUs, candidate) - candidate.getGainErrorDb();
+    return getCostDb(nowUs, candidate) - candidate.getErrorDb();
   }
 }

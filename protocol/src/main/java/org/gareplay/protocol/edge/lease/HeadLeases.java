@@ -141,6 +141,7 @@ public final class HeadLeases {
     HeadClaim claim = session.status.claim();
     boolean member = !isHead(session);
     onMessage(nowUs, session);
+    pool.onStatus(session);
     if (claim == null) {
       session.assignment = null; // The phone may have restarted, and gets it again.
     } else if (!claim.deputy()) {
@@ -168,7 +169,7 @@ public final class HeadLeases {
       for (Comparison comparison : heartbeat.comparisons()) {
         Candidate peer = pool.findCandidate(comparison.phoneId());
         if (peer != null && peer != candidate && peer.getDuty() == Duty.STANDBY) {
-          peer.compareWith(candidate, comparison.advantageDb());
+          peer.compareWith(nowUs, candidate, comparison.advantageDb());
         }
       }
     }

@@ -36,6 +36,9 @@ public final class EdgeSelector {
   private long heardAtUs = Times.NEVER_US;
   private long anyHeardAtUs = Times.NEVER_US;
 
+  /** When a stall of the link ended; the own edge has the same time to answer as before. */
+  private long resumedAtUs = Times.NEVER_US;
+
   /** The send times of the newest answered request, and of the first one after any message. */
   private long answeredUpToUs = Times.NEVER_US;
 
@@ -147,6 +150,8 @@ public final class EdgeSelector {
 
   /** Notes a message from an edge, and returns whether that is the selected one. */
   public boolean onMessage(int senderId, DownlinkMessage message) {
+    boolean stalled = timer.getNowUs() - anyHeardAtUs > FailoverBudget.SILENCE_US;
+    resumedAtUs = stalled ? timer.getNowUs() : resumedAtUs;
     anyHeardAtUs = timer.getNowUs();
     boolean selected = senderId == edgeId;
     if (message instanceof DownlinkMessage.TimeReply reply) {
@@ -185,7 +190,9 @@ public final class EdgeSelector {
         long graceUs = Math.min(2 * PROBE_INTERVAL_US, roundTrip.getTimeoutUs() / 2);
         moveDueUs =
             Math.min(
-                moveDueUs, Math.max(timer.getNowUs(), heardAtUs + PROBE_INTERVAL_US) + graceUs);
+                moveDueUs,
+                Math.max(timer.getNowUs(), Math.max(heardAtUs, resumedAtUs) + PROBE_INTERVAL_US)
+                    + graceUs);
       }
     }
   }

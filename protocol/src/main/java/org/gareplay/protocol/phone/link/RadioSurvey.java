@@ -54,6 +54,7 @@ public final class RadioSurvey {
   private int rateSampleCount;
   private final Map<Integer, Mean> lossDbByBlock = new HashMap<>();
   private long blockEpochStartUs = Times.NEVER_US;
+  private long ownSampleDueUs = Times.NEVER_US;
   private int epochFrameCount;
   private boolean placementKnown;
   private Placement placement = Placement.EXPECTED;
@@ -87,6 +88,14 @@ public final class RadioSurvey {
     recordBlock(frame, lossDb);
   }
 
+  /** Samples the own heads' video, because they may send no control frame for a whole epoch. */
+  public void onDataFrame(Frame frame, float snrDb) {
+    if (frame.block() == locality.getBlock() && timer.getNowUs() >= ownSampleDueUs) {
+      ownSampleDueUs = timer.getNowUs() + BLOCK_EPOCH_US / (4 * MIN_BLOCK_SAMPLE_COUNT);
+      recordBlock(frame, Float.isNaN(snrDb) ? 0 : frame.powerDbm() - snrDb - sender.getNoiseDbm());
+    }
+  }
+
   private void recordBlock(Frame frame, double lossDb) {
     if (frame.fromHead()
         && frame.block() < locality.getVenue().blocks().size()
@@ -106,8 +115,8 @@ public final class RadioSurvey {
         index++) {
       successPercents.add(Math.round(100 * successShares[index]));
     }
-    // Body loss is reciprocal, and each dB of it hides about a tenth of the blocks in range.
-    double reachDb = placementKnown ? 20 * StrictMath.log10(locality.getNearbyBlockCount()) : 0;
+    // Body loss is reciprocal, and each dB of it hides about 8 % of the blocks in range.
+    double reachDb = placementKnown ? 30 * StrictMath.log10(locality.getNearbyBlockCount()) : 0;
     return new UplinkMessage.RadioReport(reachDb, successPercents, placement);
   }
 

@@ -275,6 +275,7 @@ public final class Phone implements PhoneNode {
   private void onDataFrame(Frame frame, FrameBody.Data data, float snrDb) {
     GenerationState generation = receiver.onDataFrame(frame, data);
     relay.onDataFrame(frame);
+    survey.onDataFrame(frame, snrDb);
     if (generation != null) {
       heads.onDataFrame(generation, frame.fromHead());
       if (!frame.fromHead() && generation.progressAtUs == timer.getNowUs()) {

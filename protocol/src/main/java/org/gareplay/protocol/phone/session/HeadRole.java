@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A phone's {@link Duty}: its assignment, heartbeats, takeover and step-down. */
 public final class HeadRole {
-  /** A new standby's probes are this many times further apart each, from about a second. */
-  private static final int PROBE_BACKOFF_FACTOR = 4;
+  /** A new standby probes within this time, and then at four times the previous interval. */
+  private static final long FIRST_PROBE_US = 1_250_000;
 
   /** Ten standbys then send a probe every three seconds, which follows phones that move. */
   private static final long MAX_PROBE_INTERVAL_US = 30_000_000;
@@ -109,8 +109,8 @@ public final class HeadRole {
       heartbeatDueUs = timer.getNowUs();
       stripedAtUs = 0;
       recoder.restart();
-      probeIntervalUs = LIMIT_US;
-      probeDueUs = timer.getNowUs() + Times.drawDelayUs(random, probeIntervalUs / 2);
+      probeIntervalUs = FIRST_PROBE_US;
+      probeDueUs = timer.getNowUs() + Times.drawDelayUs(random, probeIntervalUs);
     }
     duty = next;
     position = nextPosition;
@@ -195,9 +195,9 @@ public final class HeadRole {
   private void sendDueProbe(List<Integer> headIds) {
     if (timer.getNowUs() >= probeDueUs) {
       sender.sendControlFrame(peers.createProbe(headIds), sender.getProfile().maxPowerDbm());
+      probeIntervalUs = Math.min(MAX_PROBE_INTERVAL_US, 4 * probeIntervalUs);
       probeDueUs =
           timer.getNowUs() + probeIntervalUs - Times.drawDelayUs(random, probeIntervalUs / 2);
-      probeIntervalUs = Math.min(MAX_PROBE_INTERVAL_US, PROBE_BACKOFF_FACTOR * probeIntervalUs);
     }
   }
 

@@ -24,11 +24,14 @@ import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
  * Standbys query an overdue lease and take it over; a head queries when it receives nothing.
  */
 final class LeaseWatcher {
-  /** Standbys act this far apart, so that two rounds of all ranks fit before the limit. */
-  private static final long RANK_STEP_US = 8_000;
+  /** More than 10 ms of send jitter. All ranks, and a second round at twice the pace, fit. */
+  private static final long RANK_STEP_US = 11_000;
 
   /** A head that has received nothing for this long asks for a deputy. */
   private static final long IMPAIRED_US = OVERDUE_US - QUERY_INTERVAL_US;
+
+  /** Most stalls of the tower end before this, so a silent link gets only the last query. */
+  private static final long LAST_QUERY_US = EXPIRY_US - QUERY_INTERVAL_US;
 
   private final LocalTimer timer;
   private final SplittableRandom random;
@@ -46,6 +49,7 @@ final class LeaseWatcher {
   private long receivedAtUs = Times.NEVER_US;
   private long headHeardAtUs = Times.NEVER_US;
   private long takenOverAtUs = Times.NEVER_US;
+  private long coveredAtUs = Times.NEVER_US;
   private long sentAtUs = Times.NEVER_US;
   private long queryHeardAtUs = Times.NEVER_US;
   private long answerDueUs = Times.FOREVER_US;
@@ -129,31 +133,33 @@ final class LeaseWatcher {
 
   /** Merges a report, and answers it if this phone knows better. An overheard answer will do. */
   private void onReport(LeaseReport report, long frameAtUs) {
-    boolean answering = false;
-    boolean asked = false;
+    long delayUs =
+        report.answerRequested() && position < 0 ? rank * RANK_STEP_US / 2 : Times.FOREVER_US;
     for (int index = 0; index < leases.size(); index++) {
       long ageUs = 1000L * report.agesMs().get(index);
       if (index == report.position()) {
         leases.get(index).onTransmission(frameAtUs);
         leases.get(index).onReception(frameAtUs - ageUs, ageUs >= IMPAIRED_US);
-        answering |= ageUs >= SILENCE_US;
+        queryHeardAtUs = ageUs >= IMPAIRED_US ? frameAtUs : queryHeardAtUs;
+        coveredAtUs = index == position ? frameAtUs : coveredAtUs;
       } else if (ageUs < OVERDUE_US) {
         leases.get(index).onTransmission(frameAtUs - ageUs);
-      } else {
+      } else if (report.position() < 0) {
         queryHeardAtUs = frameAtUs;
         queriedPosition = index;
-        asked |= index == position;
-        // The holder answers first, and its peers only if that did not reach the standby.
-        answering |=
-            getAgeUs(index) < IMPAIRED_US
-                && (index == position || ageUs >= OVERDUE_US + QUERY_INTERVAL_US);
+        // The holder answers first, and its peers only if that has not reached the standby.
+        if (index == position) {
+          delayUs = 0;
+        } else if (ageUs >= OVERDUE_US + QUERY_INTERVAL_US
+            && ageUs < 2 * LIMIT_US
+            && getAgeUs(index) < IMPAIRED_US) {
+          delayUs = Math.min(delayUs, Times.drawDelayUs(random, QUERY_INTERVAL_US / 2));
+        }
       }
     }
-    // An impaired head's answer is a query too, so reports are spaced.
-    long earliestUs = Math.max(timer.getNowUs(), sentAtUs + QUERY_INTERVAL_US / 2);
-    if (answering) {
-      long delayUs = asked ? 0 : Times.drawDelayUs(random, QUERY_INTERVAL_US / 2);
-      answerDueUs = Math.min(answerDueUs, earliestUs + delayUs);
+    if (delayUs != Times.FOREVER_US) {
+      long dueUs = Math.max(timer.getNowUs() + delayUs, sentAtUs + QUERY_INTERVAL_US / 2);
+      answerDueUs = Math.min(answerDueUs, dueUs);
     } else if (repeatCount == 0
         && report.position() != queriedPosition
         && position != queriedPosition) {
@@ -174,45 +180,54 @@ final class LeaseWatcher {
         : leases.get(index).getServedAtUs(isLinked());
   }
 
+  private boolean isImpaired(int index) {
+    return getServedAtUs(index) < leases.get(index).getServedAtUs(false);
+  }
+
   private long getAgeUs(int index) {
     return timer.getNowUs() - getServedAtUs(index);
   }
 
-  /** Sends the answer or the head's own query that is due. */
+  /** Sends the answer or the head's own report that is due. */
   void sendReports() {
     long dueUs = answerDueUs;
-    if (position >= 0 && position < leases.size() && hasStandbys) {
-      // A head that hears no other head hears only answers, so it asks early.
-      boolean alone = receivedAtUs - headHeardAtUs > LIMIT_US;
+    if (position >= 0 && hasStandbys) {
+      long servedAtUs = getServedAtUs(position);
       long startUs =
           Math.min(
-              getServedAtUs(position) + IMPAIRED_US,
-              alone ? receivedAtUs + SILENCE_US : Times.FOREVER_US);
-      dueUs = Math.min(dueUs, Math.max(startUs, sentAtUs + getIntervalUs(position, sentAtUs)));
+              coveredAtUs > servedAtUs
+                  ? Times.FOREVER_US
+                  : Math.min(receivedAtUs + IMPAIRED_US, servedAtUs + LAST_QUERY_US),
+              isAlone() ? receivedAtUs + SILENCE_US : Times.FOREVER_US);
+      long intervalUs = sentAtUs - servedAtUs < LIMIT_US ? QUERY_INTERVAL_US : LIMIT_US / 2;
+      dueUs = Math.min(dueUs, Math.max(startUs, sentAtUs + intervalUs));
     }
     if (timer.pollDeadline(dueUs)) {
       sendReport();
     }
   }
 
-  /** Returns the pause after a query at {@code queriedAtUs}; it is long past the failover limit. */
-  private long getIntervalUs(int index, long queriedAtUs) {
-    return queriedAtUs - getServedAtUs(index) < LIMIT_US ? QUERY_INTERVAL_US : LIMIT_US / 2;
+  /** Returns whether this phone hears no head, so that only answers can prove its receiver. */
+  private boolean isAlone() {
+    return receivedAtUs - headHeardAtUs > LIMIT_US;
   }
 
   private void sendReport() {
     List<Integer> agesMs = new ArrayList<>();
     for (int index = 0; index < leases.size(); index++) {
-      agesMs.add(Times.toUint16Ms(getAgeUs(index)));
+      // Peers cannot answer for an impaired head, which an age beyond every limit tells them.
+      boolean impaired = index != position && isImpaired(index) && getAgeUs(index) >= OVERDUE_US;
+      agesMs.add(Times.toUint16Ms(impaired ? Times.FOREVER_US : getAgeUs(index)));
     }
+    boolean silent = getSilenceUs() >= (isAlone() ? SILENCE_US : IMPAIRED_US);
     sender.sendFrame(
-        new LeaseReport(position, agesMs),
+        new LeaseReport(position, position >= 0 && silent, agesMs),
         position >= 0,
         sender.getControlRate(),
         sender.getProfile().maxPowerDbm());
     sentAtUs = timer.getNowUs();
-    answerDueUs = repeatCount-- > 0 ? sentAtUs + RANK_STEP_US : Times.FOREVER_US;
-    repeatCount = Math.max(0, repeatCount);
+    answerDueUs = repeatCount > 0 ? sentAtUs + RANK_STEP_US : Times.FOREVER_US;
+    repeatCount = Math.max(0, repeatCount - 1);
     timer.scheduleTimer(Math.min(answerDueUs, sentAtUs + QUERY_INTERVAL_US));
   }
 
@@ -221,11 +236,15 @@ final class LeaseWatcher {
     long nowUs = timer.getNowUs();
     // A standby that may be impaired itself acts in the second round, and once per silence.
     boolean receiving = getSilenceUs() < SILENCE_US;
-    boolean listed = rank < HeadAssignment.MAX_STANDBY_COUNT;
+    int count = HeadAssignment.MAX_STANDBY_COUNT;
+    boolean listed = rank < count;
     if (!receiving && (!listed || receivedAtUs <= takenOverAtUs)) {
       return -1;
     }
-    int turn = rank + (listed && !(receiving && isLinked()) ? HeadAssignment.MAX_STANDBY_COUNT : 0);
+    long delayUs =
+        listed && receiving && isLinked()
+            ? rank * RANK_STEP_US
+            : (2 * count - 1 + rank % count) * RANK_STEP_US / 2;
     List<Integer> overdue = new ArrayList<>();
     long queryDueUs = Times.FOREVER_US;
     boolean expired = false;
@@ -237,9 +256,10 @@ final class LeaseWatcher {
       if (sinceUs <= nowUs) {
         overdue.add(index);
         long queriedAtUs = Math.max(sentAtUs, queryHeardAtUs);
-        queryDueUs = Math.min(queryDueUs, Math.max(sinceUs, queriedAtUs + QUERY_INTERVAL_US));
+        long startUs = isImpaired(index) || !isLinked() ? servedAtUs + LAST_QUERY_US : sinceUs;
+        queryDueUs = Math.min(queryDueUs, Math.max(startUs, queriedAtUs + QUERY_INTERVAL_US));
         long expiryUs = Math.max(servedAtUs + EXPIRY_US, sinceUs + QUERY_INTERVAL_US);
-        expired |= timer.pollDeadline(expiryUs + turn * RANK_STEP_US);
+        expired |= timer.pollDeadline(expiryUs + delayUs);
       }
     }
     if (expired) {
@@ -250,7 +270,7 @@ final class LeaseWatcher {
       sendReport();
       return position;
     }
-    if (timer.pollDeadline(queryDueUs + turn * RANK_STEP_US / 4)) {
+    if (timer.pollDeadline(queryDueUs + delayUs / 2)) {
       sendReport();
     }
     return -1;
