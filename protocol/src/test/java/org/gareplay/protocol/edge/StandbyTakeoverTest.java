@@ -127,17 +127,19 @@ class StandbyTakeoverTest {
   void shouldKeepHeadWhoseImpairmentIsForged() {
     startStream(15);
     TestPhone head = heads.get(0);
+    long startUs = network.getNowUs();
     network.repeatTask(
         20_000,
         () -> {
-          FrameBody report = new FrameBody.LeaseReport(0, false, List.of(800, 0, 0, 0, 0));
+          int ageMs = 800 + (int) (network.getNowUs() - startUs) / 1000;
+          FrameBody report = new FrameBody.LeaseReport(0, false, List.of(ageMs, 0, 0, 0, 0));
           byte[] frame =
               new Frame(head.id, 0, true, 15, (int) network.getNowUs(), report).toBytes();
           standbys.forEach(standby -> standby.receiveBytes(frame));
         });
     network.runFor(5 * SECOND_US);
 
-    assertThat(network.listBroadcasts(FrameBody.LeaseReport.class)).isNotEmpty();
+    assertThat(edge.getCounter("head_takeovers")).isPositive();
     assertThat(edge.listHeadIds()).hasSameElementsAs(heads.stream().map(h -> h.id).toList());
   }
 }

@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.lease;
 
 import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
+import static org.gareplay.protocol.tower.UplinkMessage.Status.LOW_BATTERY_PERCENT;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -113,13 +114,15 @@ final class CandidatePool {
       session.visitor,
       penaltyUs > 0
     };
+    // Half a battery costs the hysteresis, and each further halving doubles that.
+    int batteryPercent = session.status.batteryPercent();
     int tier = 0;
     for (boolean drawback : drawbacks) {
       tier = 2 * tier + (drawback ? 1 : 0);
     }
     return DRAWBACK_DB * (tier + penaltyUs / (2.0 * TERM_US))
         + HYSTERESIS_DB * session.dutyRecord.getDutyUs(nowUs) / TERM_US
-        - HYSTERESIS_DB * Math.min(100, session.status.batteryPercent()) / 100
+        + HYSTERESIS_DB * 50 / Math.max(LOW_BATTERY_PERCENT, Math.min(100, batteryPercent))
         - candidate.getStrengthDb();
   }
 
