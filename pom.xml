@@ -27,6 +27,7 @@
     <animal.sniffer.skip>true</animal.sniffer.skip>
     <android.signature.version>8.0.0_r2</android.signature.version>
     <lint.failOnWarning>true</lint.failOnWarning>
+    <archunit.version>1.5.1</archunit.version>
     <bouncycastle.version>1.87</bouncycastle.version>
   </properties>
 
@@ -114,6 +115,13 @@
   </build>
 
   <profiles>
+    <!-- Only the app needs Android's tools and their large downloads. -->
+    <profile>
+      <id>android</id>
+      <modules>
+        <module>android</module>
+      </modules>
+    </profile>
     <!-- scripts/test activates this profile. Ordinary builds omit it, because it is slow. -->
     <profile>
       <id>lint</id>

@@ -41,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       HostCommand.class,
       PhoneCommand.class,
       ProfileCommand.class,
+      LinkCommand.class,
       HelpCommand.class,
     })
 public final class Main {

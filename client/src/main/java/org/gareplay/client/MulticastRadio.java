@@ -40,14 +40,7 @@ public final class MulticastRadio implements Radio {
       InetSocketAddress group, @Nullable NetworkInterface networkInterface, RadioProfile channel)
       throws IOException {
     this.group = group;
-    profile =
-        new RadioProfile(
-            channel.widthMhz(),
-            channel.maxRate(),
-            channel.maxPowerDbm(),
-            /* powerControl= */ false,
-            /* rssi= */ false,
-            /* rateControl= */ false);
+    profile = createProfile(channel);
     receiveSocket = new MulticastSocket(null);
     sendSocket = new MulticastSocket(null);
     try {
@@ -73,6 +66,17 @@ public final class MulticastRadio implements Radio {
           e);
     }
     transmitQueue = new TransmitQueue("multicast group " + group, this::transmitFrame);
+  }
+
+  /** Returns the profile that a radio on {@code channel} has. */
+  public static RadioProfile createProfile(RadioProfile channel) {
+    return new RadioProfile(
+        channel.widthMhz(),
+        channel.maxRate(),
+        channel.maxPowerDbm(),
+        /* powerControl= */ false,
+        /* rssi= */ false,
+        /* rateControl= */ false);
   }
 
   /** Opens a radio for a channel of 20 MHz, 54 Mbit/s and 15 dBm. */

@@ -69,6 +69,15 @@ public abstract class RadioContractTest {
   }
 
   @Test
+  void frameArrivesAtEveryRate() throws InterruptedException {
+    for (Rate rate : Rate.values()) {
+      first.radio.sendFrame(createFrame(100, rate.getMbps()), rate, 15);
+
+      assertThat(second.takeFrame()).isEqualTo(createFrame(100, rate.getMbps()));
+    }
+  }
+
+  @Test
   void senderDoesNotReceiveItsOwnFrame() throws InterruptedException {
     first.sendFrame(createFrame(10, 1));
     second.takeFrame();

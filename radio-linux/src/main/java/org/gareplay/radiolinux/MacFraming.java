@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Wraps payloads in 802.11 broadcast data frames, which a fixed BSSID marks as GaReplay's. */
 final class MacFraming {
-  static final int HEADER_BYTES = 24;
-
+  private static final int HEADER_BYTES = 24;
   private static final int ADDRESS_BYTES = 6;
   private static final int SOURCE_OFFSET = 10;
   private static final int BSSID_OFFSET = 16;

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gareplay.protocol.radio.RadioProfile;
-import org.gareplay.protocol.radio.Rate;
 
 /**
  * A Wi-Fi interface that is ready for injection. Each error names the command that corrects it.
@@ -18,11 +17,7 @@ record MonitorInterface(int index, int widthMhz, int powerDbm) {
   private static final Path INTERFACES = Path.of("/sys/class/net");
   private static final int ARPHRD_IEEE80211_RADIOTAP = 803;
   private static final int IFF_UP = 1;
-
-  /** A packet socket accepts this many bytes more than the MTU. */
-  private static final int ETHERNET_HEADER_BYTES = 14;
-
-  private static final Pattern WIDTH = Pattern.compile("width: (20|40|80) MHz");
+  private static final Pattern WIDTH = Pattern.compile("width: (20|40) MHz");
   private static final Pattern POWER = Pattern.compile("txpower (-?\\d+)\\.\\d+ dBm");
 
   /**
@@ -45,34 +40,19 @@ record MonitorInterface(int index, int widthMhz, int powerDbm) {
     Matcher width = WIDTH.matcher(description);
     requireState(
         width.find(),
-        name + " has no channel of 20, 40 or 80 MHz",
-        iwCommand + " set channel 36 " + formatWidth(channel.widthMhz()));
+        name + " has no channel of 20 or 40 MHz",
+        iwCommand + " set channel 36 " + (channel.widthMhz() == 20 ? "HT20" : "HT40+"));
     int widthMhz = Integer.parseInt(width.group(1));
     Matcher power = POWER.matcher(description);
     requireState(
         power.find(),
         name + " reports no transmit power",
-        iwCommand + " set txpower fixed " + 100 * channel.maxPowerDbm());
-
-    int minMtu =
-        Radiotap.createHeader(widthMhz, Rate.MBPS_6).length
-            + MacFraming.HEADER_BYTES
-            + RadioProfile.MAX_FRAME_BYTES
-            - ETHERNET_HEADER_BYTES;
-    requireState(
-        readAttribute(directory, "mtu") >= minMtu,
-        name + " has an MTU below " + minMtu,
-        ipCommand + " mtu " + minMtu);
+        "sudo iw phy "
+            + Files.readString(directory.resolve("phy80211/name")).strip()
+            + " set txpower fixed "
+            + 100 * channel.maxPowerDbm());
     return new MonitorInterface(
         readAttribute(directory, "ifindex"), widthMhz, Integer.parseInt(power.group(1)));
-  }
-
-  private static String formatWidth(int widthMhz) {
-    return switch (widthMhz) {
-      case 20 -> "HT20";
-      case 40 -> "HT40+";
-      default -> "80MHz";
-    };
   }
 
   /** sysfs has neither the channel nor the power. iw is in sbin, which a user's PATH can lack. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * An {@code AF_PACKET} socket on one interface; see packet(7). The constants are those of x86 and
  * Arm, and times use the 64-bit structures of Linux 5.1 on every word size.
  */
+@SuppressWarnings("ByteBufferBackingArray") // allocateStruct creates every buffer.
 final class PacketSocket implements AutoCloseable {
   /** {@code bytes} is valid until the next reception; the time is on {@link System#nanoTime}. */
   record Packet(ByteBuffer bytes, long receivedAtNs) {}

@@ -20,47 +20,34 @@ final class Radiotap {
   private static final int ANTENNA_SIGNAL = 1 << 5;
   private static final int TX_FLAGS = 1 << 15;
   private static final int MCS = 1 << 19;
-  private static final int VHT = 1 << 21;
   private static final int EXTENDED = 1 << 31;
 
   private static final int FIXED_BYTES = 8;
+  private static final short TRANSMIT_HEADER_BYTES = FIXED_BYTES + 5;
   private static final int FLAG_FCS_PRESENT = 0x10;
   private static final int FLAG_BAD_FCS = 0x40;
   private static final int FCS_BYTES = 4;
   private static final short TX_FLAG_NO_ACK = 0x0008;
   private static final byte MCS_KNOWN_WIDTH_INDEX_AND_GUARD = 0x07;
   private static final byte MCS_WIDTH_40 = 1;
-  private static final short VHT_KNOWN_WIDTH_AND_GUARD = 0x0044;
-  private static final byte VHT_WIDTH_80 = 4;
 
   private Radiotap() {}
 
-  /** Selects 802.11a at 20 MHz, 802.11n at 40 MHz and 802.11ac at 80 MHz, with one stream. */
+  /**
+   * Selects an 802.11n rate with one stream, at 20 or 40 MHz. Linux 6.1 sends other rates than
+   * those requested through the fields for 802.11a and 802.11ac; see journal/injection-radio.md.
+   */
   static byte[] createHeader(int widthMhz, Rate rate) {
-    return switch (widthMhz) {
-      case 20 ->
-          allocateHeader(RATE | TX_FLAGS, 4)
-              .put((byte) (2 * rate.getMbps()))
-              .put((byte) 0)
-              .putShort(TX_FLAG_NO_ACK)
-              .array();
-      case 40 ->
-          allocateHeader(TX_FLAGS | MCS, 5)
-              .putShort(TX_FLAG_NO_ACK)
-              .put(MCS_KNOWN_WIDTH_INDEX_AND_GUARD)
-              .put(MCS_WIDTH_40)
-              .put((byte) getMcsIndex(rate))
-              .array();
-      case 80 ->
-          allocateHeader(TX_FLAGS | VHT, 14)
-              .putShort(TX_FLAG_NO_ACK)
-              .putShort(VHT_KNOWN_WIDTH_AND_GUARD)
-              .put((byte) 0)
-              .put(VHT_WIDTH_80)
-              .put((byte) (getMcsIndex(rate) << 4 | 1))
-              .array();
-      default -> throw new IllegalArgumentException("widthMhz is " + widthMhz);
-    };
+    return ByteBuffer.allocate(TRANSMIT_HEADER_BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putShort((short) 0)
+        .putShort(TRANSMIT_HEADER_BYTES)
+        .putInt(TX_FLAGS | MCS)
+        .putShort(TX_FLAG_NO_ACK)
+        .put(MCS_KNOWN_WIDTH_INDEX_AND_GUARD)
+        .put(widthMhz == 40 ? MCS_WIDTH_40 : 0)
+        .put((byte) getMcsIndex(rate))
+        .array();
   }
 
   /** Returns null if the header is malformed or reports a wrong checksum. */
@@ -108,15 +95,6 @@ final class Radiotap {
       case MBPS_48 -> 5;
       case MBPS_54 -> 6;
     };
-  }
-
-  private static ByteBuffer allocateHeader(int present, int fieldBytes) {
-    int headerBytes = FIXED_BYTES + fieldBytes;
-    return ByteBuffer.allocate(headerBytes)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .putShort((short) 0)
-        .putShort((short) headerBytes)
-        .putInt(present);
   }
 
   private static int skipField(int offset, int presentBit, int alignment, int fieldBytes) {

@@ -1,0 +1,224 @@
+package org.gareplay.android;
+
+import static android.net.NetworkCapabilities.TRANSPORT_CELLULAR;
+import static android.net.NetworkCapabilities.TRANSPORT_WIFI;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.robolectric.Shadows.shadowOf;
+
+import android.app.Application;
+import android.app.Notification;
+import android.app.NotificationManager;
+import android.content.DialogInterface;
+import android.content.Intent;
+import android.net.ConnectivityManager;
+import android.net.Network;
+import android.net.Uri;
+import android.net.wifi.WifiManager;
+import android.os.BatteryManager;
+import android.os.Handler;
+import android.os.Looper;
+import android.widget.TextView;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.awaitility.Awaitility;
+import org.gareplay.protocol.record.Sha256;
+import org.junit.After;
+import org.junit.ClassRule;
+import org.junit.Test;
+import org.junit.runner.RunWith;
+import org.robolectric.Robolectric;
+import org.robolectric.RobolectricTestRunner;
+import org.robolectric.RuntimeEnvironment;
+import org.robolectric.android.controller.ServiceController;
+import org.robolectric.annotation.Config;
+import org.robolectric.annotation.ConscryptMode;
+import org.robolectric.annotation.GraphicsMode;
+import org.robolectric.shadow.api.Shadow;
+import org.robolectric.shadows.ShadowAlertDialog;
+
+/** Runs the app on Robolectric's Android 8 and 15, against a venue of real processes. */
+@RunWith(RobolectricTestRunner.class)
+@Config(
+    sdk = {26, 35},
+    shadows = {TestNetworks.class, TestNetworks.ResolvingNetwork.class})
+@GraphicsMode(GraphicsMode.Mode.LEGACY)
+@ConscryptMode(ConscryptMode.Mode.ON)
+public class AppTest {
+  @ClassRule public static final TestVenue VENUE = new TestVenue();
+
+  private final Application application = RuntimeEnvironment.getApplication();
+  private final TestNetworks networks =
+      Shadow.extract(application.getSystemService(ConnectivityManager.class));
+  private ServiceController<FanService> service =
+      Robolectric.buildService(FanService.class).create();
+
+  @After
+  public void destroyService() {
+    service.destroy();
+    waitUntil(() -> networks.getRequestCount() == 0 && findNotification() == null);
+    assertThat(getWifiLockCount()).isZero();
+  }
+
+  @Test
+  public void playsVerifiedVideoThroughNetworkChangesAndSleep() throws Exception {
+    FanPage page = joinVenue();
+    assertThat(page.sendRequest("GET", "", "").body())
+        .asString(StandardCharsets.UTF_8)
+        .contains("<video");
+    waitForStatus("Turn on mobile data");
+    Network firstCellular = networks.connectNetwork(TRANSPORT_CELLULAR, "rmnet0");
+    waitForStatus("Join the venue's Wi-Fi");
+    Network firstWifi = networks.connectNetwork(TRANSPORT_WIFI, "wlan0");
+    waitForStatus("Sharing video");
+    waitForNewVerifiedSegment(page);
+    assertThat(shadowOf(firstCellular).boundSocketCount()).isPositive();
+
+    Network secondCellular = networks.connectNetwork(TRANSPORT_CELLULAR, "rmnet1");
+    waitForNewVerifiedSegment(page);
+    int edgeSocketCount = shadowOf(secondCellular).boundSocketCount();
+    assertThat(edgeSocketCount).isPositive();
+    String cut = "{\"stream\": \"live\", \"last_seconds\": 10}";
+    assertThat(page.sendRequest("POST", "api/origin/clips", cut).body())
+        .asString(StandardCharsets.UTF_8)
+        .contains("\"duration_ms\"");
+    assertThat(shadowOf(secondCellular).boundSocketCount()).isGreaterThan(edgeSocketCount);
+    assertThat(shadowOf(firstWifi).boundSocketCount()).isZero();
+
+    application.sendBroadcast(new Intent(Intent.ACTION_SCREEN_OFF));
+    waitUntil(() -> getWifiLockCount() == 0);
+    int publishedCount = VENUE.readPublishedHashes().size();
+    waitUntil(() -> VENUE.readPublishedHashes().size() > publishedCount + 20);
+    assertThat(findLatestSegmentIndex(page)).isLessThanOrEqualTo(publishedCount + 2);
+    application.sendBroadcast(new Intent(Intent.ACTION_SCREEN_ON));
+    waitUntil(() -> getWifiLockCount() == 2);
+    waitForNewVerifiedSegment(page);
+
+    // Without cellular, video can come only from the other phone, on the new Wi-Fi network.
+    Process otherPhone = VENUE.startPhone("wlan1");
+    networks.loseNetwork(TRANSPORT_WIFI, firstWifi);
+    networks.connectNetwork(TRANSPORT_WIFI, "wlan1");
+    networks.loseNetwork(TRANSPORT_CELLULAR, secondCellular);
+    waitForStatus("Turn on mobile data");
+    waitForNewVerifiedSegment(page);
+    otherPhone.destroyForcibly().waitFor();
+  }
+
+  @Test
+  public void restartUsesTheSavedLinkAndPortDespiteALaterInvalidLink() throws Exception {
+    FanPage page = joinVenue();
+    String link = VENUE.createLink();
+    JoinActivity activity = openLink(link.substring(0, link.length() - 8));
+    waitUntil(() -> getMessage(activity).contains("damaged"));
+    assertThat(page.fetchState().get("stream").textValue()).isEqualTo("live");
+
+    destroyService();
+    assertThatThrownBy(page::fetchState).isInstanceOf(IOException.class);
+    service = Robolectric.buildService(FanService.class).create();
+    service.get().onStartCommand(/* intent= */ null, 0, 1);
+    waitForStatus("Turn on mobile data");
+    assertThat(page.fetchState().get("sharing_available").booleanValue()).isTrue();
+
+    Intent leave = shadowOf(findNotification().actions[0].actionIntent).getSavedIntent();
+    service.get().onStartCommand(leave, 0, 2);
+    assertThat(shadowOf(service.get()).isStoppedBySelf()).isTrue();
+  }
+
+  @Test
+  public void launchWithoutTicketAsksForOne() {
+    JoinActivity activity = Robolectric.buildActivity(JoinActivity.class).setup().get();
+    service.get().onStartCommand(shadowOf(application).getNextStartedService(), 0, 1);
+
+    waitUntil(() -> getMessage(activity).contains("scan its QR code"));
+    assertThat(shadowOf(service.get()).isStoppedBySelf()).isTrue();
+  }
+
+  @Test
+  public void readsTheBatteryLevel() {
+    try (PowerMonitor power = new PowerMonitor(application, new Handler(Looper.getMainLooper()))) {
+      application.sendBroadcast(
+          new Intent(Intent.ACTION_BATTERY_CHANGED)
+              .putExtra(BatteryManager.EXTRA_LEVEL, 30)
+              .putExtra(BatteryManager.EXTRA_SCALE, 200));
+      shadowOf(Looper.getMainLooper()).idle();
+      assertThat(power.getBatteryLevel()).isEqualTo(0.15);
+    }
+  }
+
+  private FanPage joinVenue() throws Exception {
+    JoinActivity activity = openLink(VENUE.createLink());
+    waitUntil(activity::isFinishing);
+    assertThat(shadowOf(service.get()).getLastForegroundNotification()).isNotNull();
+    assertThat(getWifiLockCount()).isEqualTo(2);
+    return new FanPage(URI.create(shadowOf(activity).getNextStartedActivity().getDataString()));
+  }
+
+  /** Opens {@code link} and confirms it, and then starts the service as Android would. */
+  private JoinActivity openLink(String link) {
+    Intent intent = new Intent(Intent.ACTION_VIEW, Uri.parse(link));
+    JoinActivity activity = Robolectric.buildActivity(JoinActivity.class, intent).setup().get();
+    assertThat(shadowOf(application).peekNextStartedService()).isNull();
+    ShadowAlertDialog.getLatestAlertDialog()
+        .getButton(DialogInterface.BUTTON_POSITIVE)
+        .performClick();
+    shadowOf(Looper.getMainLooper()).idle();
+    var request = shadowOf(activity).getLastRequestedPermission();
+    if (request != null) {
+      activity.onRequestPermissionsResult(
+          request.requestCode, request.requestedPermissions, new int[1]);
+    }
+    service.get().onStartCommand(shadowOf(application).getNextStartedService(), 0, 1);
+    return activity;
+  }
+
+  /** Waits for a segment with the source's hash that is captured at least a second from now. */
+  private static void waitForNewVerifiedSegment(FanPage page) throws IOException {
+    int firstIndex = VENUE.readPublishedHashes().size() + 5;
+    waitUntil(() -> findLatestSegmentIndex(page) >= firstIndex);
+  }
+
+  /** Returns -1 unless the page's latest key segment has a published hash. */
+  private static int findLatestSegmentIndex(FanPage page) throws Exception {
+    String hash = Sha256.hashBytes(page.fetchLatestKeySegment()).toString();
+    return VENUE.readPublishedHashes().indexOf(hash);
+  }
+
+  private void waitForStatus(String prefix) {
+    waitUntil(
+        () -> {
+          Notification notification = findNotification();
+          return notification != null
+              && shadowOf(notification).getContentText().toString().startsWith(prefix);
+        });
+  }
+
+  private Notification findNotification() {
+    return shadowOf(application.getSystemService(NotificationManager.class))
+        .getAllNotifications()
+        .stream()
+        .findFirst()
+        .orElse(null);
+  }
+
+  private int getWifiLockCount() {
+    return shadowOf(application.getSystemService(WifiManager.class)).getActiveLockCount();
+  }
+
+  private static String getMessage(JoinActivity activity) {
+    return activity.<TextView>findViewById(android.R.id.message).getText().toString();
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) {
+    Awaitility.await()
+        .pollInSameThread()
+        .atMost(Duration.ofSeconds(90))
+        .until(
+            () -> {
+              shadowOf(Looper.getMainLooper()).idle();
+              return condition.call();
+            });
+  }
+}

@@ -1,0 +1,42 @@
+package org.gareplay.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class SuspendSwitchTest {
+  private long bootClockOffsetNs = TimeUnit.DAYS.toNanos(3);
+  private final SuspendSwitch suspendSwitch =
+      new SuspendSwitch(() -> System.nanoTime() + bootClockOffsetNs);
+
+  @Test
+  void clockIncludesEverySleepBeforeTheClientResumes() {
+    List<Long> hoursAtResume = new ArrayList<>();
+    suspendSwitch.setSuspended(true);
+    suspendSwitch.setTarget(
+        suspended -> {
+          if (!suspended) {
+            hoursAtResume.add(Math.round(suspendSwitch.convertTime(0) / 3.6e9));
+          }
+        });
+    for (int hours : new int[] {1, 2}) {
+      suspendSwitch.setSuspended(true);
+      bootClockOffsetNs += TimeUnit.HOURS.toNanos(hours);
+      suspendSwitch.setSuspended(false);
+    }
+
+    assertThat(hoursAtResume).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void clockNeverStepsBack() {
+    suspendSwitch.setSuspended(true);
+    bootClockOffsetNs -= TimeUnit.HOURS.toNanos(1);
+    suspendSwitch.setSuspended(false);
+
+    assertThat(suspendSwitch.convertTime(5000)).isEqualTo(5);
+  }
+}
