@@ -56,3 +56,27 @@ The same benchmark on 8 vCPUs, at a load average of up to 65 on the host. Median
 In a deployment with four phones, the fan page's, the dashboard's and the edge's read endpoints took
 0.5 to 4.5 ms with both 50 and 5,000 clips, and `status` 1.1 and 1.3 s. That match was three minutes
 long. Only the rebuild, which copies the video, grows with the match, so nothing was changed.
+
+## With replay editing and 200 ms segments
+
+Three processes, one rendition of 4 Mbit/s, on a virtual disk; 32 cores at a load average of 24 to 46. One run each; medians in ms.
+
+| Action | 18 minutes, 500 clips | 3 hours, 5,000 clips |
+|---|---|---|
+| Cut with in and out points | 11.9 | 7.4 |
+| A fan's cut that an existing clip covers | 4.4 | 3.7 |
+| Rename a clip or a stream; pin | 6.8-7.2 | 7.7-9.1 |
+| List pinned clips | 3.6 | 4.0 |
+| Preview of 10 s; of 64 s | 86; 289 | 92; 318 |
+| Resume a feed | 17 | 27 |
+| `clip cut`, `rename`, `pin`; `stream rename` | 1,140-1,740 | 1,090-1,280 |
+| Rebuild of an empty replica | 11,900 | 43,100 |
+| `match backup`; `verify`; `new`; `restore` | 4,300; 2,600; 1,100; 3,800 | 17,000; 5,000; 1,200; 19,200 |
+
+Nothing but copying grows with the match. The widest gap was a command, which takes over a hundred times as long as its request. picocli built the models of all 27 commands;
+with only the named one, `stream rename` takes 0.88-0.99 s instead of 1.03-1.12 (five alternating runs, load 21). The rest is presumably class loading; a class-data archive was not tried.
+
+A preview signed a manifest for each segment and decrypted it, both on the replica's event loop. Without the signature and with the decryption on the request's thread, 64 s take
+48-55 ms of that loop instead of 67-86 (three alternating rounds of ten, after one of warm-up; the old build was the leader). The response time did not change: 127-161 ms before, 133-149 after.
+
+The benchmark's heap of 192 MB had to go: a replica died during a 60 s upload, presumably because all its renditions are held in memory.

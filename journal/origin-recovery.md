@@ -96,7 +96,18 @@ prints the command. Two replicas that fail within that time, of which one never 
 `--disk-is-current` on one survivor gave no leader, because the other still waited. The flag now travels in the status and holds for both.
 
 The campaign got a variant in which crashed and cut-off nodes refuse connections, so that exclusions happen all the time. 800 seeds pass.
-MUTATIONS
+We again removed one safeguard at a time. The campaign's 20 default seeds noticed none of the five, so the directed tests carry them.
+
+| Removed | Failing directed cases |
+|---|---|
+| The leader sends nothing to the excluded replica | 1 |
+| The same until the inclusion is committed | 1 |
+| The witness's log must exclude the silent peer | 3 |
+| After two restarts, both logs must | **0**, then 1 with a new assertion |
+| An answer confirms only its request (below) | **0**, then 1 with a new assertion |
+
+On three processes, with the third killed, a restart of the second to the next acknowledgement took 3.0 to 4.0 s in six runs at a load average of 24 to 46, mostly the JVM's start.
+
 ## A diverged follower crashed the leader
 
 The first guess was an answer to an earlier leader in a reused term. The cause was in MicroRaft: a follower answers any request that starts below its

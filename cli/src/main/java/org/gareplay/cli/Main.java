@@ -1,5 +1,6 @@
 package org.gareplay.cli;
 
+import java.util.List;
 import org.gareplay.cli.demo.DemoCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -13,48 +14,64 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     versionProvider = VersionProvider.class,
     usageHelpAutoWidth = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      CampaignCommand.class,
-      CheckCommand.class,
-      CompareCommand.class,
-      SearchCommand.class,
-      SweepCommand.class,
-      EdgeCommand.class,
-      KeygenCommand.class,
-      StatusCommand.class,
-      DashboardCommand.class,
-      SimulateCommand.class,
-      PlanCommand.class,
-      CalibrateCommand.class,
-      OriginCommand.class,
-      PublishCommand.class,
-      ClipCommand.class,
-      StreamCommand.class,
-      ExportCommand.class,
-      MatchCommand.class,
-      TicketCommand.class,
-      RotateKeyCommand.class,
-      EmulateCommand.class,
-      MediumCommand.class,
-      HostCommand.class,
-      PhoneCommand.class,
-      ProfileCommand.class,
-      LinkCommand.class,
-      HelpCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          CampaignCommand.class,
+          CheckCommand.class,
+          CompareCommand.class,
+          SearchCommand.class,
+          SweepCommand.class,
+          EdgeCommand.class,
+          KeygenCommand.class,
+          StatusCommand.class,
+          DashboardCommand.class,
+          SimulateCommand.class,
+          PlanCommand.class,
+          CalibrateCommand.class,
+          OriginCommand.class,
+          PublishCommand.class,
+          ClipCommand.class,
+          StreamCommand.class,
+          ExportCommand.class,
+          MatchCommand.class,
+          TicketCommand.class,
+          RotateKeyCommand.class,
+          EmulateCommand.class,
+          MediumCommand.class,
+          HostCommand.class,
+          PhoneCommand.class,
+          LinkCommand.class,
+          ProfileCommand.class,
+          HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // picocli builds each command's model by reflection, which would delay a short command.
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type != HelpCommand.class
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    System.exit(createCommandLine(named.isEmpty() ? COMMANDS : named).execute(arguments));
   }
 
   /** Returns the command tree with its error handling. Tests can redirect its output. */
   public static CommandLine createCommandLine() {
+    return createCommandLine(COMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> commands) {
+    CommandLine commandLine = new CommandLine(new Main());
+    commands.forEach(commandLine::addSubcommand);
     ErrorHandler errorHandler = new ErrorHandler();
-    return new CommandLine(new Main())
+    return commandLine
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(errorHandler)

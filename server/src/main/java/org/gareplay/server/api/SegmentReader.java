@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.CommandResult;
@@ -51,7 +52,7 @@ final class SegmentReader {
   /** Waits briefly if the file is being repaired from a peer. */
   private byte[] readSource(SegmentId segment) throws InterruptedException {
     for (int attempt = 0; attempt < REPAIR_ATTEMPT_COUNT; attempt++) {
-      Optional<byte[]> stored =
+      Optional<Supplier<byte[]>> stored =
           replica.queryMatch(
               match -> {
                 if (!match.isSaved(segment)) {
@@ -62,7 +63,7 @@ final class SegmentReader {
                 return Optional.ofNullable(match.readSource(segment));
               });
       if (stored.isPresent()) {
-        return stored.get();
+        return stored.get().get();
       }
       Thread.sleep(REPAIR_POLL_MS);
     }

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
@@ -236,29 +238,35 @@ public final class MatchState {
 
   /** Reads one rendition of a saved segment, or returns null while its file is being repaired. */
   public OriginMessage.@Nullable StoredSegment readSegment(SegmentId segment) {
+    MatchEntry entry = readEntry(getLogIndex(segment));
+    List<byte[]> contents = readContents(segment, entry);
+    return contents == null
+        ? null
+        : new OriginMessage.StoredSegment(signManifest(entry, segment.rendition()), contents);
+  }
+
+  /**
+   * Reads a segment, or returns null like {@link #readSegment}. The result decrypts it to the
+   * camera's bytes on any thread, so that a download takes less time from live video.
+   */
+  public @Nullable Supplier<byte[]> readSource(SegmentId segment) {
+    MatchEntry entry = readEntry(getLogIndex(segment));
+    List<byte[]> contents = readContents(segment, entry);
+    Manifest manifest = createManifest(entry, segment.rendition());
+    ContentKey key = access.getKey(manifest.encryption().keyEpoch());
+    return contents == null ? null : () -> RlncContentEngine.joinContents(manifest, key, contents);
+  }
+
+  private @Nullable List<byte[]> readContents(SegmentId segment, MatchEntry entry) {
     WireReader blob = log.readBlob(getLogIndex(segment));
     if (blob == null) {
       return null;
     }
-    MatchEntry entry = readEntry(getLogIndex(segment));
     SavedSegment description = Objects.requireNonNull(entry.change().segment());
     blob.skipBytes(description.getBlobOffset(segment.rendition()));
-    return new OriginMessage.StoredSegment(
-        signManifest(entry, segment.rendition()),
-        description.renditions().get(segment.rendition()).generations().stream()
-            .map(generation -> blob.readBytes(generation.length()))
-            .toList());
-  }
-
-  /** Reads the bytes that the camera produced, or returns null like {@link #readSegment}. */
-  public byte @Nullable [] readSource(SegmentId segment) {
-    OriginMessage.StoredSegment stored = readSegment(segment);
-    if (stored == null) {
-      return null;
-    }
-    Manifest manifest = (Manifest) stored.manifest().getBody();
-    return RlncContentEngine.joinContents(
-        manifest, access.getKey(manifest.encryption().keyEpoch()), stored.contents());
+    return description.renditions().get(segment.rendition()).generations().stream()
+        .map(generation -> blob.readBytes(generation.length()))
+        .toList();
   }
 
   @Nullable SignedRecord getDirectoryRecord() {

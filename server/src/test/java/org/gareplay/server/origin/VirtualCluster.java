@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.media.CaptureChunk;
@@ -452,9 +453,9 @@ final class VirtualCluster implements AutoCloseable {
     for (int id = 0; id < replicaCount; id++) {
       assertThat(getOrigin(id).getStatus().malformedMessageCount()).isZero();
       for (Manifest manifest : published.values()) {
-        byte[] segment = getOrigin(id).getMatch().readSource(manifest.segment());
+        Supplier<byte[]> segment = getOrigin(id).getMatch().readSource(manifest.segment());
         assertThat(segment).as("%s on replica %d", manifest.segment(), id).isNotNull();
-        assertThat(Sha256.hashBytes(segment)).isEqualTo(manifest.sha256());
+        assertThat(Sha256.hashBytes(segment.get())).isEqualTo(manifest.sha256());
       }
     }
   }
