@@ -112,7 +112,7 @@ class OriginCommandsTest {
     "publish --built-in --gop-ms 500, --gop-ms",
     "publish --built-in --renditions-mbps 5, --renditions-mbps",
     "publish tcp://127.0.0.1:1 --backup absent.png, absent.png",
-    "publish --listen rtsp://127.0.0.1:1, cannot listen",
+    "publish --listen rtsp://127.0.0.1:1, --listen needs an rtmp://",
     "publish --built-in --stream ../a, stream name",
     "origin --id 3 --data unused, replica id is 3",
     "clip list, no origin replica is usable"
