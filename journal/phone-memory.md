@@ -44,6 +44,9 @@ before, its exit only became a warning in a report that the demo never writes.
 The same demo after 400 s, at a load average of 31: 0.58 cores, 60 MB/s of garbage, and the five replays cost no
 viewer a segment. Everybody had a lower rendition for about 2 s.
 
+With the default 100 phones, at a load average of 26 to 33, the live heap was 933 MB after 5.5 minutes and 939 MB after 11.
+The old limit's old generation was 741 MB. The five replays cost nobody a segment or a rendition.
+
 Three hours in virtual time (6 phones, two streams of 200 ms segments at low bitrates, 88 replays): 2,670 indexed
 segments per phone after 78 minutes and 2,770 after 149, of at most 3,200. Of the phones' classes, only the clip
 catalogue and a bounded table of overheard requests grew as well. This covers the protocol's state, not the player or the disk
