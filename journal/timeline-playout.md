@@ -100,8 +100,22 @@ through two outages of 7 and 8 s gave 779 outcomes up to 5.9 s late, and 496 pla
 The same run now has no late outcome and no violation. The local clock counts from boot, so a reboot can only understate the elapsed time;
 the checkpoint is then nearly always discarded, because the clock went backwards. A restored clock allows skips, never playback.
 
-A head's frame clock is used in one direction only: if it agrees with the signed records, they are fresh enough to skip by. Without that,
-a phone with an empty cache that hears one timeline and then nothing would lose the timely skips that it gave before.
+A phone with an empty cache needs other evidence that its records are fresh. Heads' frame clocks are used in that direction only: they can allow
+a skip, but never move it. Two sets of generated scenarios decided how. The first has 360 runs of ten phones, with overlapping restarts, wiped caches, and
+outages of all edges, the origin and the camera. The second has 80, in which nine wiped phones start without a tower link beside working heads.
+
+| Evidence | First set: runs with late outcomes | With violations | Second set: with violations |
+|---|---|---|---|
+| Any record (81c4eb3) | 106 | 46 | 0 |
+| One head's frame that agrees | 5 of 120 | 4 of 120 | 0 |
+| No head's clock is ahead | 4 | 10 | Not run |
+| None: a round trip or three timelines | 0 | 10 | 6 |
+| Eight agreeing frames in a row | **0** | **9** | **0** |
+
+The second and third rows fail on frames that the channel repeats 2 to 6 s late, which are all that a phone hears once the heads are silent. The second row also
+dropped expired numbers by the clock's lower bound, which left first skips up to 249 ms late.
+
+All nine remaining runs have a wiped phone while no edge has a feed: it gives no outcome, instead of a late one. Two of them passed before, by a guess that happened to be right.
 
 **What had expired gets no outcome.** My first rule dropped every number whose scheduled deadline had passed when the phone learned the
 stream's schedule. That is wrong for a backlog, whose real deadlines are later. The rule now counts from when the phone first knew the time.
@@ -109,7 +123,7 @@ stream's schedule. That is wrong for a backlog, whose real deadlines are later. 
 `shouldNotPlayLateAfterDelayedProof` then failed, and turned out never to have tested a proof: the phone had already repeated its request
 with a new nonce. It passed on a skip by the stale clock.
 
-The checkpoint costs about 80 lines and two constants, and one write of a few hundred bytes per playout delay.
+The checkpoint costs about 100 lines and three constants with the rest of this change, and one write of a few hundred bytes per playout delay.
 
 ## The first segment
 

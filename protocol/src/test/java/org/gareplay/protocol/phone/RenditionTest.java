@@ -8,6 +8,7 @@ import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.radio.FrameBody;
@@ -105,7 +106,8 @@ class RenditionTest {
     phone.restartNode();
     phone.subscribeStream("live");
     network.runFor(SHORT_SEGMENT_US);
-    phone.receiveRecord(origin.publishDirectory(false));
+    // A head's frames allow skips, but do not confirm the clock.
+    Collections.nCopies(8, origin.publishDirectory(false)).forEach(phone::receiveRecord);
     phone.receiveRecord(origin.captureSegment().record());
     for (int count = 0; count < 2; count++) {
       network.runFor(SHORT_SEGMENT_US);

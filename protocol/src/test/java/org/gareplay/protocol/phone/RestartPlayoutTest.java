@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.testing.TestNetwork;
@@ -92,7 +94,7 @@ class RestartPlayoutTest {
   }
 
   @Test
-  void shouldSkipOnTimeWithoutCacheIfHeadsClockAgreesWithOnlyTimeline() {
+  void shouldSkipOnTimeWithoutCacheIfHeadsClocksAgreeWithOnlyTimeline() {
     startStream(2000);
     setEdgesRunning(false);
     phone.receiveFilter = frame -> false;
@@ -101,6 +103,9 @@ class RestartPlayoutTest {
     phone.subscribeStream("live");
     phone.receiveRecord(origin.publishDirectory(false));
     phone.receiveTimeline();
+    for (int count = 0; count < 10; count++) {
+      phone.receiveFromHead(new FrameBody.RecordCopy(oldRecords.get(0)));
+    }
     publishSegments(6);
 
     assertThat(phone.playouts).hasSizeGreaterThanOrEqualTo(2).allMatch(this::isOnTime);
@@ -135,6 +140,17 @@ class RestartPlayoutTest {
     phone.subscribeStream("live");
     if (hearsOldRecords) {
       oldRecords.forEach(phone::receiveRecord);
+      // A head's frame from the time of those records arrives again.
+      int oldClockUs = (int) (1000 * oldRecords.get(1).getSignedAtMs());
+      phone.receiveBytes(
+          new Frame(
+                  TestPhone.NEIGHBOUR_ID,
+                  0,
+                  true,
+                  15,
+                  oldClockUs,
+                  new FrameBody.RecordCopy(oldRecords.get(1)))
+              .toBytes());
     }
     publishSegments(6);
     phone.receiveFilter = frame -> true;

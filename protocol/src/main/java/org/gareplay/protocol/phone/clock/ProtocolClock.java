@@ -14,6 +14,9 @@ public final class ProtocolClock {
   /** Bounds widen at the largest drift of a phone's oscillator. */
   private static final double MAX_DRIFT = 100e-6;
 
+  /** Copies that a radio delays by seconds rarely agree with each other this often in a row. */
+  private static final int CURRENT_FRAME_COUNT = 8;
+
   private double lowerOffsetUs = Double.NEGATIVE_INFINITY;
   private double upperOffsetUs = Double.POSITIVE_INFINITY;
   private long updatedAtUs;
@@ -26,6 +29,7 @@ public final class ProtocolClock {
   private int agreeingCount;
   private boolean timelinesAgree;
   private boolean current;
+  private int agreeingFrameCount;
 
   /** A venue with a short playout delay must have a fast tower, so its records are fresher. */
   public void setPlayoutDelayMs(int playoutDelayMs) {
@@ -85,13 +89,15 @@ public final class ProtocolClock {
     updatedAtUs = nowUs;
   }
 
-  /** Adds the clock of a head's frame that {@link #checkFrameTime} has accepted. */
+  /** Adds the clock of a head's frame. A delayed or replayed copy does not move the turns. */
   public void addOverheardClock(long receivedAtUs, int senderId, int clockUs) {
-    if (isSet()) {
-      long offsetUs = getTowerOffsetUs() + (clockUs - (int) getTowerTimeUs(receivedAtUs));
-      // An honest clock is at most match time less one downlink delay, which is below the middle.
+    long offsetUs = getTowerOffsetUs() + (clockUs - (int) getTowerTimeUs(receivedAtUs));
+    boolean plausible = isSet() && checkFrameTime(receivedAtUs, clockUs);
+    // An honest clock is at most match time less one downlink delay, which is below the middle.
+    agreeingFrameCount = plausible && offsetUs <= getMiddleOffsetUs() ? agreeingFrameCount + 1 : 0;
+    current |= agreeingFrameCount >= CURRENT_FRAME_COUNT;
+    if (plausible) {
       turns.addOffset(receivedAtUs, senderId, Math.min((double) offsetUs, getMiddleOffsetUs()));
-      current |= offsetUs <= getMiddleOffsetUs();
     }
   }
 
@@ -110,8 +116,8 @@ public final class ProtocolClock {
   }
 
   /**
-   * Returns whether a skip on this clock is on time. Signed records alone can be of any age, unless
-   * a head's clock agrees with them.
+   * Returns whether a skip on this clock is on time. Single records can be of any age, unless the
+   * heads' clocks agree with them.
    */
   public boolean isCurrent() {
     return current;

@@ -256,8 +256,7 @@ public final class Phone implements PhoneNode {
     if (sampled) {
       survey.onControlFrame(frame, snrDb);
     }
-    // A delayed or replayed copy says nothing about its sender's clock.
-    if (frame.fromHead() && clock.checkFrameTime(receivedAtUs, frame.clockUs())) {
+    if (frame.fromHead()) {
       clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
     }
     head.onFrame(frame, receivedAtUs, rssiDbm);

@@ -37,7 +37,7 @@ final class Checkpoint {
 
   /** Saves once per playout delay. */
   void saveIfDue(long nowUs) {
-    if (nowUs < dueUs || !clock.isCurrent()) {
+    if (nowUs < dueUs || !clock.isCurrent() || records.getTimeline().timeMs() == 0) {
       return;
     }
     dueUs = nowUs + 1000L * records.getDirectory().playoutDelayMs();

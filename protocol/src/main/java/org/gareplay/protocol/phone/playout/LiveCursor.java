@@ -103,12 +103,11 @@ final class LiveCursor {
    */
   void advance(long informedAtUs, Consumer<PlayedSegment> listener) {
     nextNumber = started ? nextNumber : findFirstNumber();
-    long expiredBeforeMs = (clock.getEarliestTimeUs(informedAtUs) - MAX_LATENESS_US) / 1000;
     for (PlayedSegment played = decideOutcome(); played != null; played = decideOutcome()) {
       referenceRendition = played.outcome().isWhole() ? played.rendition() : NO_RENDITION;
       nextNumber = played.number() + 1;
       started = true;
-      if (getDeadlineMs(played.number()) >= expiredBeforeMs) {
+      if (getDeadlineUs(played.number()) + MAX_LATENESS_US >= informedAtUs) {
         listener.accept(played);
       }
     }
@@ -227,16 +226,14 @@ final class LiveCursor {
     return new SegmentId(stream.streamId(), number);
   }
 
+  /** Uses the signed deadline, or else the earliest that the number can have. */
   private long getDeadlineUs(int number) {
-    return clock.getEarliestLocalUs(getDeadlineMs(number)) - DEADLINE_MARGIN_US;
-  }
-
-  /** Returns the signed deadline in match time, or else the earliest that the number can have. */
-  private long getDeadlineMs(int number) {
     Manifest manifest = cache.findManifestFor(getId(number));
-    return manifest != null
-        ? manifest.deadlineMs()
-        : schedule.getEarliestPublicationMs(number) + getPlayoutDelayMs();
+    long deadlineMs =
+        manifest != null
+            ? manifest.deadlineMs()
+            : schedule.getEarliestPublicationMs(number) + getPlayoutDelayMs();
+    return clock.getEarliestLocalUs(deadlineMs) - DEADLINE_MARGIN_US;
   }
 
   private int getPlayoutDelayMs() {

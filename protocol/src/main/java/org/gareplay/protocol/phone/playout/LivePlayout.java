@@ -123,12 +123,12 @@ public final class LivePlayout {
 
   public void onTimer() {
     long nowUs = timer.getNowUs();
-    if (clock.isConfirmed() && records.getTimeline().timeMs() > 0) {
+    if (clock.isCurrent() && (cursor != null || records.getTimeline().timeMs() > 0)) {
       informedAtUs = Math.min(informedAtUs, nowUs);
     }
     checkpoint.saveIfDue(nowUs);
     if (cursor != null) {
-      cursor.advance(Math.min(informedAtUs, nowUs), this::reportOutcome);
+      cursor.advance(informedAtUs, this::reportOutcome);
       cursor.declareNeeds(requests);
     } else if (streamName != null) {
       requests.needDirectory(records.getDirectory().version());
