@@ -27,6 +27,7 @@ public sealed interface DownlinkMessage {
       case KeyDelivery.TYPE_CODE -> new KeyDelivery(KeyGrant.Sealed.readFrom(reader));
       case Dismissal.TYPE_CODE -> new Dismissal();
       case HeadAssignment.TYPE_CODE -> HeadAssignment.readFrom(reader);
+      case ProbeRequest.TYPE_CODE -> new ProbeRequest();
       case LeaseRenewals.TYPE_CODE -> LeaseRenewals.readFrom(reader);
       case RecordDelivery.TYPE_CODE ->
           new RecordDelivery(SignedRecord.parseRecord(reader.readBlob()), reader.readUint8());
@@ -146,6 +147,16 @@ public sealed interface DownlinkMessage {
     }
   }
 
+  /** Asks a standby for one probe in its cluster's next turn. */
+  record ProbeRequest() implements DownlinkMessage {
+    static final int TYPE_CODE = 31;
+
+    @Override
+    public byte[] toBytes() {
+      return new byte[] {TYPE_CODE};
+    }
+  }
+
   /** Tells a standby what the edge knows of each lease, in the order of their turns. */
   record LeaseRenewals(List<Renewal> renewals) implements DownlinkMessage {
     static final int TYPE_CODE = 30;
@@ -155,7 +166,11 @@ public sealed interface DownlinkMessage {
      *
      * @param impaired whether its radio or its tower link has been silent since
      */
-    public record Renewal(long witnessedAtUs, long receivingAtUs, boolean impaired) {}
+    public record Renewal(long witnessedAtUs, long receivingAtUs, boolean impaired) {
+      public long getServedAtUs() {
+        return Math.min(witnessedAtUs, receivingAtUs);
+      }
+    }
 
     static LeaseRenewals readFrom(WireReader reader) {
       return new LeaseRenewals(

@@ -117,7 +117,7 @@ public sealed interface UplinkMessage {
   /**
    * What a phone has measured on the radio.
    *
-   * @param reachDb 30 times the logarithm of the number of blocks that it hears, or 0 if unknown
+   * @param reachDb 30 times the logarithm of 1 plus the blocks that it hears, or 0 if unknown
    * @param successPercents share of heads' frames strong enough for each {@link Rate}; may be empty
    */
   record RadioReport(double reachDb, List<Integer> successPercents, Placement placement) {}

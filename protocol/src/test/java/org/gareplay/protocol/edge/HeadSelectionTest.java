@@ -33,7 +33,6 @@ class HeadSelectionTest {
   private final TestEdge edge = network.edges.get(0);
   private List<TestPhone> initialHeads;
   private TestPhone head;
-  private int lastStandbyId;
 
   @BeforeEach
   void startStream() {
@@ -41,9 +40,6 @@ class HeadSelectionTest {
     network.streamSegments(1);
     initialHeads = network.listHeads();
     head = initialHeads.get(0);
-    List<DownlinkMessage.HeadAssignment> assignments =
-        head.listDownlink(DownlinkMessage.HeadAssignment.class);
-    lastStandbyId = assignments.get(assignments.size() - 1).standbyIds().get(STANDBY_COUNT - 1);
     network.phones.forEach(TestPhone::clearTraffic);
   }
 
@@ -80,6 +76,57 @@ class HeadSelectionTest {
     assertThat(edge.removals).as(kind).containsExactly(new TestEdge.Removal(head.id, false));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {300_000, 600_000, 900_000, SECOND_US})
+  void shouldKeepHeadThroughStallOfItsTowerLink(long stallUs) {
+    network.startLiveSegment();
+    head.stallTower(stallUs);
+    network.runFor(890_000);
+    assertThat(countTransmittingReplacements()).isEqualTo(stallUs < 900_000 ? 0 : 1);
+
+    network.runFor(SECOND_US);
+    assertThat(network.listHeads()).isEqualTo(initialHeads);
+    assertThat(edge.removals).noneMatch(removal -> removal.phoneId() == head.id);
+    network.assertAllSegmentsFull(2);
+  }
+
+  @Test
+  void shouldStartAnotherHeadForOneThatCrashesBesideItsDeputy() {
+    network.startLiveSegment();
+    head.stallTower(SECOND_US);
+    network.runUntil(() -> countTransmittingReplacements() == 1, SECOND_US);
+    network.runFor(SECOND_US / 10);
+    List<TestPhone> earlier = network.listHeads();
+    head.running = false;
+
+    network.runUntil(() -> !earlier.containsAll(network.listHeads()), SECOND_US);
+  }
+
+  @Test
+  void shouldStartAnotherHeadForDeputyThatCrashesBeforeItsDismissal() {
+    network.startLiveSegment();
+    head.stallTower(SECOND_US);
+    network.runFor(SECOND_US);
+    List<TestPhone> earlier = network.listHeads();
+    assertThat(earlier).hasSize(HEAD_COUNT + 1);
+    earlier.stream()
+        .filter(phone -> !initialHeads.contains(phone))
+        .forEach(phone -> phone.running = false);
+
+    network.runUntil(() -> !earlier.containsAll(network.listHeads()), SECOND_US);
+  }
+
+  @Test
+  void shouldKeepOnlyHeadWithWorkingRadio() {
+    network.phones.stream()
+        .filter(phone -> phone != head)
+        .forEach(phone -> phone.transmitFilter = frame -> null);
+    network.streamSegments(5);
+
+    assertThat(edge.listHeadIds()).contains(head.id);
+    assertThat(edge.listFailedHeadIds()).doesNotContain(head.id);
+  }
+
   @Test
   void shouldReplaceHeadThatWithholdsVideoWithinTwoSeconds() {
     head.transmitFilter = frame -> frame.body() instanceof FrameBody.Data ? null : frame;
@@ -114,7 +161,7 @@ class HeadSelectionTest {
   @Test
   void shouldRecruitMembersWhenHeadsAndStandbysCrashTogether() {
     network.runFor(SECOND_US);
-    List<TestPhone> standbys = network.phones.stream().filter(TestPhone::isStandby).toList();
+    List<TestPhone> standbys = listStandbys();
     assertThat(standbys).isNotEmpty();
     network.startLiveSegment();
     Stream.concat(initialHeads.stream(), standbys.stream()).forEach(phone -> phone.running = false);
@@ -127,7 +174,7 @@ class HeadSelectionTest {
   void shouldNotSpendLastDownloaderSlotsOnDeadStandbys() {
     edge.setCapacity(TestNetwork.RADIO, 100, 3 * HEAD_COUNT);
     network.runFor(SECOND_US);
-    List<TestPhone> standbys = listMembers().stream().filter(TestPhone::isStandby).toList();
+    List<TestPhone> standbys = listStandbys();
     assertThat(standbys).hasSize(STANDBY_COUNT);
     network.startLiveSegment();
     Stream.concat(initialHeads.stream(), standbys.stream()).forEach(phone -> phone.running = false);
@@ -147,15 +194,21 @@ class HeadSelectionTest {
   @MethodSource("listRadioFaults")
   void shouldAppointOnlyCandidateWithWorkingRadio(String name, Consumer<TestPhone> fault) {
     network.streamSegments(2);
-    TestPhone expected = network.phones.get(lastStandbyId);
+    TestPhone expected =
+        listMembers().stream()
+            .filter(phone -> !listStandbys().contains(phone))
+            .findAny()
+            .orElseThrow();
     network.startLiveSegment();
     listMembers().stream().filter(phone -> phone != expected).forEach(fault);
     fault.accept(head);
     network.runFor(SECOND_US);
 
     assertThat(expected.listBroadcasts(FrameBody.Data.class)).as(name).isNotEmpty();
+
+    network.runFor(SECOND_US / 2);
     assertThat(edge.listHeadIds()).contains(expected.id);
-    // The edge cannot know a standby's transmitter, so it may try one before the takeover.
+    // A standby that only transmits is better than the head, and may hold the lease meanwhile.
     assertThat(edge.listFailedHeadIds()).startsWith(head.id).hasSizeLessThanOrEqualTo(2);
   }
 
@@ -183,12 +236,14 @@ class HeadSelectionTest {
     network.runFor(15 * SECOND_US);
     edge.setCapacity(TestNetwork.RADIO, 100, 14);
     initialHeads.subList(1, 4).forEach(phone -> phone.running = false);
+    network.origin.publishSegment(network.origin.captureSegment());
     network.runFor(300_000);
     lowerHeadScore();
     network.runFor(3 * SECOND_US / 4);
     assertThat(edge.listHeadIds()).contains(head.id);
 
-    network.runFor(3 * SECOND_US);
+    network.runFor(SECOND_US);
+    network.streamSegments(2);
     assertThat(edge.removals).contains(new TestEdge.Removal(head.id, true));
   }
 
@@ -216,7 +271,7 @@ class HeadSelectionTest {
     assertThat(earlyCount).isLessThanOrEqualTo(3 * HEAD_COUNT);
     assertThat(edge.listFailedHeadIds()).hasSizeLessThanOrEqualTo(earlyCount + HEAD_COUNT);
     assertThat(network.listBroadcasts(FrameBody.LeaseReport.class))
-        .hasSizeLessThan(10 * 5 * (HEAD_COUNT + STANDBY_COUNT));
+        .hasSizeLessThan(10 * (HEAD_COUNT + STANDBY_COUNT));
   }
 
   @Test
@@ -331,6 +386,10 @@ class HeadSelectionTest {
     assertThat(network.edges)
         .anyMatch(edge -> edge.getCounter("head_failures_silent") > 0)
         .allMatch(edge -> edge.getCounter("head_failures_not_delivering") == 0);
+  }
+
+  private List<TestPhone> listStandbys() {
+    return head.getAssignment().standbyIds().stream().map(network.phones::get).toList();
   }
 
   private List<TestPhone> listMembers() {

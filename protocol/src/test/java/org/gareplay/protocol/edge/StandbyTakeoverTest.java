@@ -124,6 +124,19 @@ class StandbyTakeoverTest {
   }
 
   @Test
+  void shouldSendNoReportsForHeadThatEdgeRenewsInTime() {
+    startStream(15);
+    network.phones.forEach(phone -> phone.setTowerDelayUs(TOWER_DELAY_US / 2));
+    network.runFor(5 * SECOND_US);
+    standbys.forEach(phone -> phone.receiveFilter = frame -> frame.senderId() != heads.get(0).id);
+    network.phones.forEach(TestPhone::clearTraffic);
+    network.runFor(5 * SECOND_US);
+
+    assertThat(network.listBroadcasts(FrameBody.LeaseReport.class)).isEmpty();
+    assertThat(network.listHeads()).isEqualTo(heads);
+  }
+
+  @Test
   void shouldKeepHeadWhoseImpairmentIsForged() {
     startStream(15);
     TestPhone head = heads.get(0);

@@ -88,7 +88,7 @@ public final class TestEdge implements EdgeHost {
     TestPhone phone = network.phones.get(connectionId);
     network.sendMessage(
         TestNetwork.Link.DOWNLINK,
-        phone.downlinkDelayUs,
+        phone.downlinkDelayUs + phone.getStallUs(),
         message,
         bytes -> phone.receiveTowerMessage(id, bytes));
   }

@@ -246,7 +246,7 @@ public final class TestNetwork {
             if (receiver != sender
                 && random.nextDouble() >= radioLossShare
                 && receiver.receiveFilter.test(frame)) {
-              receiver.receiveBytes(bytes);
+              receiver.receiveBytes(bytes, sender.txBiasDb);
             }
           }
         });

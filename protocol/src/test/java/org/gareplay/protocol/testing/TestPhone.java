@@ -40,6 +40,8 @@ import org.gareplay.protocol.venue.Ticket;
 public final class TestPhone implements PhoneHost, RenditionListener {
   public static final DutyLimits NO_HEAD_DUTY = new DutyLimits(false, 0.15, Long.MAX_VALUE);
 
+  private static final int ASSIGNMENT_TYPE_CODE = 4;
+
   /** The sender of frames that a test injects. */
   public static final int NEIGHBOUR_ID = 9000;
 
@@ -67,6 +69,10 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   public boolean towerConnected = true;
   public long downlinkDelayUs = TestNetwork.TOWER_DELAY_US;
   public long uplinkDelayUs = TestNetwork.TOWER_DELAY_US;
+
+  /** Added to the strength at which others receive this phone. */
+  public float txBiasDb;
+
   public double batteryLevel = 0.8;
   public float rssiDbm = -60;
   public RadioProfile radio = TestNetwork.RADIO;
@@ -85,6 +91,8 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   private final List<UplinkMessage> uplinkMessages = new ArrayList<>();
   private final List<byte[]> downlinkMessages = new ArrayList<>();
   private final Map<String, Integer> lastSegments = new HashMap<>();
+  private byte[] assignmentBytes;
+  private long stallEndUs;
   private PhoneNode node;
   private long epochUs;
 
@@ -112,6 +120,20 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   public void setTowerDelayUs(long delayUs) {
     downlinkDelayUs = delayUs;
     uplinkDelayUs = delayUs;
+  }
+
+  /** Holds the tower messages that are sent within {@code durationUs}, in both directions. */
+  public void stallTower(long durationUs) {
+    stallEndUs = network.getNowUs() + durationUs;
+  }
+
+  long getStallUs() {
+    return Math.max(0, stallEndUs - network.getNowUs());
+  }
+
+  /** Returns the newest assignment that the phone has received. */
+  public DownlinkMessage.HeadAssignment getAssignment() {
+    return (DownlinkMessage.HeadAssignment) DownlinkMessage.parseMessage(assignmentBytes);
   }
 
   /** Returns whether the phone's newest recorded heartbeat is that of a standby. */
@@ -153,8 +175,12 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   }
 
   public void receiveBytes(byte[] frame) {
+    receiveBytes(frame, 0);
+  }
+
+  void receiveBytes(byte[] frame, float gainDb) {
     if (running) {
-      node.onRadioFrame(getLocalUs(), frame, rssiDbm);
+      node.onRadioFrame(getLocalUs(), frame, rssiDbm + gainDb);
     }
   }
 
@@ -186,6 +212,9 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   public void receiveTowerMessage(int edgeId, byte[] message) {
     if (running && towerConnected) {
       downlinkMessages.add(message);
+      if (message.length > 0 && message[0] == ASSIGNMENT_TYPE_CODE) {
+        assignmentBytes = message;
+      }
       node.onTowerMessage(getLocalUs(), edgeId, message);
     }
   }
@@ -264,7 +293,7 @@ public final class TestPhone implements PhoneHost, RenditionListener {
     if (towerConnected) {
       network.sendMessage(
           TestNetwork.Link.UPLINK,
-          uplinkDelayUs,
+          uplinkDelayUs + getStallUs(),
           message.toBytes(),
           received -> network.edges.get(edgeId).receiveMessage(id, received));
     }

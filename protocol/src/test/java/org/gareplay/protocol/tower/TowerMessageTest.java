@@ -81,6 +81,7 @@ class TowerMessageTest {
         arguments(new DownlinkMessage.TicketRejected(2, true), "02 02 01"),
         arguments(new DownlinkMessage.KeyDelivery(GRANT), "28" + GRANT.ciphertextHex()),
         arguments(new DownlinkMessage.Dismissal(), "03"),
+        arguments(new DownlinkMessage.ProbeRequest(), "1f"),
         arguments(
             new DownlinkMessage.LeaseRenewals(
                 List.of(new DownlinkMessage.LeaseRenewals.Renewal(7000, 9000, true))),

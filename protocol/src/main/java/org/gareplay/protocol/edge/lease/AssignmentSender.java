@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.lease;
 
 import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
+import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -65,10 +66,13 @@ final class AssignmentSender {
     for (int position = 0; !due && position < renewals.size(); position++) {
       LeaseRenewals.Renewal sent = sentRenewals.get(position);
       LeaseRenewals.Renewal renewal = renewals.get(position);
+      long advanceUs = renewal.getServedAtUs() - sent.getServedAtUs();
       due =
-          renewal.impaired() != sent.impaired()
-              || (timeUs - sent.witnessedAtUs() > OVERDUE_US - 2 * Heartbeat.INTERVAL_US
-                  && renewal.witnessedAtUs() - sent.witnessedAtUs() > Heartbeat.INTERVAL_US);
+          sent.impaired()
+              ? !renewal.impaired() && renewal.receivingAtUs() - sent.receivingAtUs() > SILENCE_US
+              : renewal.impaired()
+                  || (timeUs - sent.getServedAtUs() > OVERDUE_US - 2 * Heartbeat.INTERVAL_US
+                      && advanceUs > Heartbeat.INTERVAL_US);
     }
     return due;
   }

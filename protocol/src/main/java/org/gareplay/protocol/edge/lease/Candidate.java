@@ -15,7 +15,7 @@ final class Candidate {
   private static final double PRIOR_VARIANCE = 4;
 
   /** The error of one comparison, squared: fading, and each phone's mean signal strength. */
-  private static final double COMPARISON_VARIANCE = 4;
+  private static final double COMPARISON_VARIANCE = 8;
 
   /** Old comparisons lose their weight in this time: phones move, and hear more senders. */
   private static final double MEMORY_US = 10e6;
@@ -30,6 +30,7 @@ final class Candidate {
   private long reportedAtUs = Times.NEVER_US;
   private long receivingAtUs = Times.NEVER_US;
   private long witnessedAtUs = Times.NEVER_US;
+  private boolean claiming;
   private double reachDb;
   private int reachCount;
   private long comparedAtUs;
@@ -63,7 +64,13 @@ final class Candidate {
 
   void onHeartbeat(long nowUs, Heartbeat heartbeat) {
     reportedAtUs = Math.min(nowUs, heartbeat.clockUs());
+    claiming = heartbeat.claim() != null;
     receivingAtUs = reportedAtUs - 1000L * heartbeat.silenceMs();
+  }
+
+  /** Returns whether the newest heartbeat was that of a transmitting phone. */
+  boolean isClaiming() {
+    return claiming;
   }
 
   /** Notes that a peer heard the phone transmit as a head. */

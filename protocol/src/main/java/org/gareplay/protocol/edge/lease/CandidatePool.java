@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.edge.session.TokenBucket;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
@@ -21,17 +23,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The enrolled phones of one cluster, ranked for head duty, with the best kept as standbys. */
 final class CandidatePool {
-  /** The least advantage that is worth a change of roles: about the error of an estimate. */
-  private static final double HYSTERESIS_DB = 1;
+  /** The least advantage that is worth a handover; estimates of equal phones differ by less. */
+  private static final double HYSTERESIS_DB = 2.5;
 
   /** Duty of this length costs the hysteresis. A failed phone ranks last for as long. */
-  private static final long TERM_US = 48_000_000;
+  private static final long TERM_US = 90_000_000;
 
   /** Limits the reach that a phone can claim; a crowd's body loss varies by less. */
   private static final double MAX_REACH_DB = 4;
 
-  /** Trying a member costs probes. A cluster tries this many at first, and per two terms. */
-  private static final int TRIAL_COUNT = 20;
+  /** A cluster probes at most once per second: this often at first, and then per two terms. */
+  private static final int PROBE_COUNT = 16;
 
   /** The cost of the smallest drawback, which no strength or past duty outweighs. */
   private static final double DRAWBACK_DB = 1000;
@@ -44,8 +46,10 @@ final class CandidatePool {
   private final List<Candidate> heads = new ArrayList<>();
   private final Map<Integer, Candidate> candidatesByPhoneId = new LinkedHashMap<>();
   private final Downlink downlink;
-  private final TokenBucket trials = new TokenBucket();
+  private final TokenBucket probes = new TokenBucket();
   private double meanReachDb;
+  private long reachKnownAtUs = Times.NEVER_US;
+  private long probedAtUs = Times.NEVER_US;
 
   CandidatePool(Downlink downlink) {
     this.downlink = downlink;
@@ -73,7 +77,10 @@ final class CandidatePool {
   void onStatus(Session session) {
     double reachDb = session.status.radio().reachDb();
     if (reachDb > 0) {
-      meanReachDb = meanReachDb == 0 ? reachDb : meanReachDb;
+      if (meanReachDb == 0) {
+        meanReachDb = reachDb;
+        reachKnownAtUs = session.heardAtUs;
+      }
       double sampleDb = Math.max(-MAX_REACH_DB, Math.min(MAX_REACH_DB, reachDb - meanReachDb));
       getCandidate(session).addReach(sampleDb);
       meanReachDb += sampleDb / Candidate.REACH_SAMPLE_COUNT;
@@ -114,7 +121,7 @@ final class CandidatePool {
       session.visitor,
       penaltyUs > 0
     };
-    // Half a battery costs the hysteresis, and each further halving doubles that.
+    // A quarter of a battery costs the hysteresis, and each further halving doubles that.
     int batteryPercent = session.status.batteryPercent();
     int tier = 0;
     for (boolean drawback : drawbacks) {
@@ -122,7 +129,7 @@ final class CandidatePool {
     }
     return DRAWBACK_DB * (tier + penaltyUs / (2.0 * TERM_US))
         + HYSTERESIS_DB * session.dutyRecord.getDutyUs(nowUs) / TERM_US
-        + HYSTERESIS_DB * 50 / Math.max(LOW_BATTERY_PERCENT, Math.min(100, batteryPercent))
+        + HYSTERESIS_DB * 25 / Math.max(LOW_BATTERY_PERCENT, Math.min(100, batteryPercent))
         - candidate.getStrengthDb();
   }
 
@@ -132,9 +139,11 @@ final class CandidatePool {
         && candidate.session.status.claim() != null;
   }
 
-  boolean isClearlyBetter(long nowUs, Candidate candidate, Candidate incumbent) {
-    return getCostDb(nowUs, candidate) + HYSTERESIS_DB + candidate.getErrorDb()
-        < getCostDb(nowUs, incumbent);
+  /** Returns an advantage in units of the hysteresis, which is halved for a head chosen blindly. */
+  double getAdvantage(long nowUs, Candidate candidate, Candidate head) {
+    double hysteresisDb =
+        head.getDutySinceUs() < reachKnownAtUs ? HYSTERESIS_DB / 2 : HYSTERESIS_DB;
+    return (getCostDb(nowUs, head) - getCostDb(nowUs, candidate)) / hysteresisDb;
   }
 
   /** Returns the best standby that still reports and meets {@code condition}. */
@@ -195,7 +204,9 @@ final class CandidatePool {
         setDuty(nowUs, best, Duty.STANDBY);
       } else if (worst != null
           && !keepSurplus
-          && (surplusCount > 0 || tryMember(nowUs, best, worst))) {
+          && (surplusCount > 0
+              || (best != null
+                  && getBoundDb(nowUs, best) + HYSTERESIS_DB / 5 < getBoundDb(nowUs, worst)))) {
         dismissPhone(nowUs, worst);
       } else {
         break;
@@ -205,11 +216,24 @@ final class CandidatePool {
     standbys.sort(Comparator.comparingLong(standby -> getTier(nowUs, standby)));
   }
 
-  private boolean tryMember(long nowUs, @Nullable Candidate member, Candidate standby) {
-    return member != null
-        && getBoundDb(nowUs, member) + HYSTERESIS_DB / 2 < getBoundDb(nowUs, standby)
-        && (getTier(nowUs, member) < getTier(nowUs, standby)
-            || trials.tryTake(nowUs, 1, TRIAL_COUNT * 1e6 / (2 * TERM_US), TRIAL_COUNT));
+  /** Has the standby measured that is most likely to beat {@code head}, if one may. */
+  void requestProbe(long nowUs, Candidate head) {
+    if (nowUs - probedAtUs < LIMIT_US) {
+      return;
+    }
+    Candidate standby =
+        standbys.stream()
+            .filter(
+                phone -> phone.getDuty() == Duty.STANDBY && phone.getErrorDb() > HYSTERESIS_DB / 2)
+            .min(Comparator.comparingDouble(phone -> getBoundDb(nowUs, phone)))
+            .orElse(null);
+    if (standby != null
+        && getBoundDb(nowUs, standby) - standby.getErrorDb() + HYSTERESIS_DB
+            < getCostDb(nowUs, head)
+        && probes.tryTake(nowUs, 1, PROBE_COUNT * 1e6 / (2 * TERM_US), PROBE_COUNT)) {
+      probedAtUs = nowUs;
+      downlink.sendMessage(standby.session.connectionId, new DownlinkMessage.ProbeRequest());
+    }
   }
 
   /** Returns the rank of a phone's drawbacks. */

@@ -204,7 +204,7 @@ public final class HeadLeases {
       while (arriving && table.leases.size() < claim.headCount()) {
         table.addLease(nowUs - OVERDUE_US); // The standbys know better when it was served.
       }
-      if (!arriving && !(duty == Duty.STANDBY && claim.deputy()) || table.leases.isEmpty()) {
+      if (table.leases.isEmpty() || !(arriving || (duty == Duty.STANDBY && claim.deputy()))) {
         table.releaseSubstitute(nowUs, candidate);
       } else {
         acceptClaim(nowUs, candidate, claim);

@@ -12,7 +12,6 @@ import org.gareplay.protocol.edge.lease.Lease.State;
 import org.gareplay.protocol.edge.lease.LeaseMonitor.Fault;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.time.Times;
-import org.gareplay.protocol.tower.DownlinkMessage.LeaseRenewals.Renewal;
 import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.gareplay.protocol.wire.Counters;
@@ -23,12 +22,16 @@ final class HeadSelector {
   /** In this time a new head's stripes arrive, and its peers hear and report several turns. */
   private static final long TRIAL_US = 2 * LIMIT_US;
 
+  /** After a deputy has not helped on a channel that carries no head, none starts for this long. */
+  private static final long JAM_BACKOFF_US = 5 * TRIAL_US;
+
   private final LeaseTable table;
   private final CandidatePool pool;
   private final LeaseMonitor monitor;
   private final DownloaderBudget downloaders;
   private final Counters counters;
   private long reviewedAtUs = Times.NEVER_US;
+  private long jammedUntilUs = Times.NEVER_US;
 
   HeadSelector(
       LeaseTable table,
@@ -48,6 +51,9 @@ final class HeadSelector {
     boolean recruiting = false;
     for (Lease lease : table.leases) {
       lease.updateRenewal();
+      if (lease.getState() == State.ACTIVE && nowUs < jammedUntilUs) {
+        lease.excuseHolder();
+      }
       if (lease.getState() != State.VACANT) {
         checkHolder(nowUs, readUpToUs, lease);
       }
@@ -57,6 +63,7 @@ final class HeadSelector {
       for (Candidate substitute : new ArrayList<>(lease.substitutes)) {
         checkSubstitute(nowUs, readUpToUs, lease, substitute);
       }
+      replaceLostSubstitutes(nowUs, readUpToUs, lease);
       recruiting |= needsMembers(readUpToUs, lease);
     }
     if (recruiting) {
@@ -79,8 +86,7 @@ final class HeadSelector {
   private void checkHolder(long nowUs, long readUpToUs, Lease lease) {
     Head head = lease.getHolder();
     boolean lost = monitor.isLost(readUpToUs, head.candidate);
-    if (lease.getState() != State.SILENT
-        && (lost || monitor.getSilenceUs(readUpToUs, head.candidate) > SILENCE_US)) {
+    if (lease.getState() != State.SILENT && monitor.getOverdueUs(readUpToUs, head.candidate) > 0) {
       lease.setState(State.SILENT);
       table.reportLoss(nowUs, lease);
     }
@@ -102,7 +108,7 @@ final class HeadSelector {
   private @Nullable Candidate findDeputy(long nowUs, Lease lease) {
     Candidate holder = lease.getHolder().candidate;
     for (Candidate deputy : lease.substitutes) {
-      if (monitor.getSilenceUs(nowUs, deputy) < SILENCE_US
+      if (monitor.getOverdueUs(nowUs, deputy) < 0
           && deputy.isReceiving()
           && (!monitor.isUnheard(holder)
               || holder.getWitnessedAtUs() + monitor.getFrameGapUs() < deputy.getDutySinceUs())) {
@@ -154,6 +160,7 @@ final class HeadSelector {
   private void checkSubstitute(long nowUs, long readUpToUs, Lease lease, Candidate substitute) {
     if (monitor.isLost(readUpToUs, substitute)) {
       table.releaseSubstitute(nowUs, substitute);
+      lease.released.add(substitute);
       return;
     } else if (lease.getState() != State.ACTIVE) {
       return;
@@ -164,6 +171,10 @@ final class HeadSelector {
     boolean bridging =
         substitute.getDuty() == Duty.DEPUTY && holder.getDutySinceUs() > sinceUs - LIMIT_US;
     boolean served = holder.getServedAtUs() > sinceUs + (bridging ? LIMIT_US : 0);
+    // A former holder stops by itself when it hears its successor.
+    boolean relieved =
+        !substitute.isClaiming()
+            || (served && (substitute.getDuty() == Duty.DEPUTY || !substitute.isReceiving()));
     boolean over = nowUs - sinceUs > TRIAL_US;
     int rating = monitor.rateRadio(holder, true);
     int advantage = monitor.rateRadio(substitute, false) - rating;
@@ -171,13 +182,48 @@ final class HeadSelector {
         && rating < 3
         && (advantage > 0 || (rating == 0 && over && lease.tryReplacement(nowUs)))) {
       expireLease(nowUs, lease, Fault.RADIO, substitute);
-    } else if (served || over) {
-      if (!served && over) {
+    } else if (relieved || over) {
+      if (substitute.isClaiming()) {
+        lease.released.add(substitute);
+      }
+      boolean failed = !served && !relieved;
+      if (failed && table.leases.size() > 1 && !isAnyServed(nowUs)) {
+        jammedUntilUs = nowUs + JAM_BACKOFF_US;
+      } else if (failed) {
         substitute.session.dutyRecord.recordFailure(nowUs);
       }
       table.releaseSubstitute(nowUs, substitute);
       pool.setDuty(nowUs, substitute, Duty.STANDBY);
     }
+  }
+
+  /**
+   * Starts a new head for a substitute that does not confirm its dismissal. It may have been lost
+   * while it transmitted, and the failover promise covers every such phone.
+   */
+  private void replaceLostSubstitutes(long nowUs, long readUpToUs, Lease lease) {
+    lease.released.removeIf(
+        phone -> !phone.isDismissalPending() || nowUs - phone.getDutySinceUs() > TRIAL_US);
+    for (Candidate phone : lease.released) {
+      long silentUs = Math.min(readUpToUs, monitor.getHeardAtUs()) - phone.session.heardAtUs;
+      Candidate successor =
+          pool.findStandby(
+              nowUs,
+              standby ->
+                  !lease.released.contains(standby)
+                      && standby.session.heardAtUs > phone.session.heardAtUs + SILENCE_US / 2);
+      if (silentUs > SILENCE_US && successor != null && lease.getState() == State.ACTIVE) {
+        lease.released.remove(phone);
+        counters.increment("head_failures_substitute");
+        table.revokeLease(nowUs, lease, true);
+        table.grantLease(nowUs, lease, successor, false);
+        return;
+      }
+    }
+  }
+
+  private boolean isAnyServed(long nowUs) {
+    return table.heads.stream().anyMatch(head -> nowUs - head.candidate.getServedAtUs() < LIMIT_US);
   }
 
   /** Returns whether a lease is about to expire, or has just done so, and no standby can help. */
@@ -187,12 +233,14 @@ final class HeadSelector {
     }
     Head head = lease.getHolder();
     long lostAtUs = head.session.heardAtUs + 2 * Heartbeat.INTERVAL_US;
-    Renewal renewal = lease.getRenewal();
-    long servedAtUs = Math.min(renewal.witnessedAtUs(), renewal.receivingAtUs());
+    long servedAtUs = lease.getRenewal().getServedAtUs();
     long roundTripUs = head.session.roundTrip.getTimeoutUs();
     long unservedUs = nowUs - Math.max(monitor.getResetAtUs(), servedAtUs);
     long timeoutUs = Math.max(OVERDUE_US, monitor.getFrameGapUs() + SILENCE_US / 2 + roundTripUs);
-    return (unservedUs > timeoutUs || nowUs - monitor.getHeardAtUs() > SILENCE_US)
+    // If no head of several is heard, the channel is more likely at fault than all standbys.
+    boolean radioFault =
+        unservedUs > timeoutUs && (table.leases.size() == 1 || isAnyServed(nowUs + SILENCE_US));
+    return (radioFault || nowUs - monitor.getHeardAtUs() > SILENCE_US)
         && nowUs - servedAtUs < TRIAL_US
         && (lease.getState() != State.SILENT
             || pool.findStandby(nowUs, standby -> standby.session.heardAtUs > lostAtUs) == null);
@@ -224,6 +272,7 @@ final class HeadSelector {
       return;
     }
     Head head = lease.getHolder();
+    pool.requestProbe(nowUs, head.candidate);
     boolean declining = !head.session.status.headDutyAllowed();
     boolean surplus = table.heads.size() > targetCount;
     Candidate successor =
@@ -250,7 +299,9 @@ final class HeadSelector {
   private boolean canHandOver(long nowUs, Head head, Candidate standby) {
     int phoneId = standby.session.phoneId;
     // The phones that a displaced head left behind take all optional slots with direct downloads.
-    return pool.isClearlyBetter(nowUs, standby, head.candidate)
+    // Without video, a successor would have nothing to prove its radio with.
+    double advantage = pool.getAdvantage(nowUs, standby, head.candidate);
+    return advantage > (nowUs - head.getPaidAtUs() < LIMIT_US ? 1 : 3)
         && (head.session.isDisplaced()
             ? downloaders.canAdmitWithMargin(phoneId)
             : downloaders.canAdmitOptional(phoneId)

@@ -37,6 +37,9 @@ final class Lease {
   /** The phones that transmit at this position without holding it: deputies and former holders. */
   final List<Candidate> substitutes = new ArrayList<>();
 
+  /** Substitutes that have not confirmed their dismissal yet. */
+  final List<Candidate> released = new ArrayList<>();
+
   private State state = State.VACANT;
   private @Nullable Head holder;
   private long predecessorHeardAtUs = Times.NEVER_US;
@@ -110,6 +113,12 @@ final class Lease {
     }
   }
 
+  /** Renews the lease without evidence from the radio. */
+  void excuseHolder() {
+    witnessedAtUs = Math.max(witnessedAtUs, getHolder().candidate.getReportedAtUs());
+    receivingAtUs = Math.max(receivingAtUs, witnessedAtUs);
+  }
+
   LeaseRenewals.Renewal getRenewal() {
     boolean impaired =
         holder != null
@@ -127,7 +136,7 @@ final class Lease {
     if (heldUs < backoffUs) {
       return false;
     }
-    boolean helped = heldUs > 2 * (backoffUs + 2 * LIMIT_US);
+    boolean helped = heldUs > MAX_BACKOFF_US / 2 + 2 * backoffUs;
     backoffUs = helped ? LIMIT_US : Math.min(MAX_BACKOFF_US, 3 * backoffUs);
     replacedAtUs = nowUs;
     return true;

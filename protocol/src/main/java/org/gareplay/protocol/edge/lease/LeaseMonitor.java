@@ -104,7 +104,7 @@ final class LeaseMonitor {
   }
 
   /** Returns for how long a phone that has had the time to learn of its duty has sent nothing. */
-  long getSilenceUs(long nowUs, Candidate candidate) {
+  private long getSilenceUs(long nowUs, Candidate candidate) {
     RoundTripEstimator roundTrip = candidate.session.roundTrip;
     long answerUs = roundTrip.hasSample() ? roundTrip.getSmoothedUs() : roundTrip.getTimeoutUs();
     long startedAtUs = Math.max(resetAtUs, candidate.getDutySinceUs() + answerUs);
@@ -138,13 +138,17 @@ final class LeaseMonitor {
     return (heard ? 2 : 0) + (candidate.isReceiving() ? 1 : 0);
   }
 
+  /** Returns for how long a phone has missed its heartbeats beyond the jitter of its link. */
+  long getOverdueUs(long nowUs, Candidate candidate) {
+    return getSilenceUs(nowUs, candidate)
+        - 2 * Heartbeat.INTERVAL_US
+        - Math.min(candidate.session.roundTrip.getMarginUs(), OVERDUE_US / 4);
+  }
+
   /** Returns whether a phone's silence is no stall: it lasts longer, or the radio is silent too. */
   boolean isLost(long nowUs, Candidate candidate) {
-    long excessUs =
-        getSilenceUs(nowUs, candidate)
-            - 2 * Heartbeat.INTERVAL_US
-            - Math.min(candidate.session.roundTrip.getMarginUs(), OVERDUE_US / 4);
-    return excessUs > LIMIT_US || (excessUs > 0 && isUnheard(candidate));
+    long overdueUs = getOverdueUs(nowUs, candidate);
+    return overdueUs > LIMIT_US || (overdueUs > 0 && isUnheard(candidate));
   }
 
   /** Returns whether a phone has missed a turn. */

@@ -56,7 +56,7 @@ public final class RadioSurvey {
   private long blockEpochStartUs = Times.NEVER_US;
   private long ownSampleDueUs = Times.NEVER_US;
   private int epochFrameCount;
-  private boolean placementKnown;
+  private long videoSinceUs = Times.FOREVER_US;
   private Placement placement = Placement.EXPECTED;
 
   public RadioSurvey(LocalTimer timer, Locality locality, FrameSender sender) {
@@ -91,6 +91,7 @@ public final class RadioSurvey {
   /** Samples the own heads' video, because they may send no control frame for a whole epoch. */
   public void onDataFrame(Frame frame, float snrDb) {
     if (frame.block() == locality.getBlock() && timer.getNowUs() >= ownSampleDueUs) {
+      videoSinceUs = Math.min(videoSinceUs, timer.getNowUs());
       ownSampleDueUs = timer.getNowUs() + BLOCK_EPOCH_US / (4 * MIN_BLOCK_SAMPLE_COUNT);
       recordBlock(frame, Float.isNaN(snrDb) ? 0 : frame.powerDbm() - snrDb - sender.getNoiseDbm());
     }
@@ -116,8 +117,13 @@ public final class RadioSurvey {
       successPercents.add(Math.round(100 * successShares[index]));
     }
     // Body loss is reciprocal, and each dB of it hides about 8 % of the blocks in range.
-    double reachDb = placementKnown ? 30 * StrictMath.log10(locality.getNearbyBlockCount()) : 0;
+    double reachDb = isReachKnown() ? 30 * StrictMath.log10(1 + locality.getNearbyBlockCount()) : 0;
     return new UplinkMessage.RadioReport(reachDb, successPercents, placement);
+  }
+
+  /** Returns whether the phone has heard video for long enough to count the blocks in range. */
+  public boolean isReachKnown() {
+    return timer.getNowUs() - videoSinceUs > BLOCK_EPOCH_US;
   }
 
   public Placement getPlacement() {
@@ -146,7 +152,6 @@ public final class RadioSurvey {
             && lossDbByBlock.keySet().stream()
                 .allMatch(other -> getDistanceM(other) > SERVED_DISTANCE_M);
     placement = displaced ? Placement.DISPLACED : remote ? Placement.REMOTE : Placement.EXPECTED;
-    placementKnown = epochFrameCount > 0;
     lossDbByBlock.clear();
     epochFrameCount = 0;
     blockEpochStartUs = timer.getNowUs();

@@ -370,6 +370,8 @@ public final class Phone implements PhoneNode {
       onGrant(delivery.grant(), DownlinkMessage.KeyDelivery.NONCE);
     } else if (message instanceof DownlinkMessage.LeaseRenewals renewals) {
       head.onRenewals(renewals);
+    } else if (message instanceof DownlinkMessage.ProbeRequest) {
+      head.onProbeRequest();
     } else if (message instanceof DownlinkMessage.Dismissal) {
       head.onDismissed();
     } else if (message instanceof DownlinkMessage.TimeProofDelivery delivery) {

@@ -103,12 +103,15 @@ public final class HeadRelay {
     return symbols.getBacklogUs();
   }
 
-  public void onAssignment(DownlinkMessage.HeadAssignment update) {
+  /** Sends the next video at once, out of turn. */
+  public void startBurst() {
+    transmitter.onAppointed();
+  }
 
-    if (!active) {
-      active = true;
-      transmitter.onAppointed();
-    }
+  /** Starts or updates the duty. Each turn begins {@code shiftUs} late. */
+  public void onAssignment(DownlinkMessage.HeadAssignment update, int shiftUs) {
+    active = true;
+    scheduler.setShiftUs(shiftUs);
     assignment = update;
     scheduler.setTurns(
         update

@@ -39,6 +39,7 @@ final class TurnScheduler {
   /** Airtime that the previous turn left unused (positive) or took in advance (negative). */
   private long carryUs;
 
+  private int shiftUs;
   private double usedUs;
   private double controlUs;
   private double deferredUs;
@@ -54,6 +55,10 @@ final class TurnScheduler {
   /** Sets the head's turns, which have equal lengths. */
   void setTurns(List<Turn> turns) {
     this.turns = turns;
+  }
+
+  void setShiftUs(int shiftUs) {
+    this.shiftUs = shiftUs;
   }
 
   /** Returns the share of the turns that control frames and other senders have recently left. */
@@ -118,7 +123,7 @@ final class TurnScheduler {
    * Returns the local start of the usable turn that contains {@code localUs}, or of the next one.
    */
   private long getNextStartUs(long localUs) {
-    long timeUs = clock.getTimeUs(localUs);
+    long timeUs = clock.getTimeUs(localUs) - shiftUs;
     long startUs = Long.MAX_VALUE;
     for (Turn turn : turns) {
       startUs = Math.min(startUs, turn.getStartUs(timeUs));

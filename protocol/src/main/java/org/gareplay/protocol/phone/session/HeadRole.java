@@ -27,11 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A phone's {@link Duty}: its assignment, heartbeats, takeover and step-down. */
 public final class HeadRole {
-  /** A new standby probes within this time, and then at four times the previous interval. */
-  private static final long FIRST_PROBE_US = 1_250_000;
-
-  /** Ten standbys then send a probe every three seconds, which follows phones that move. */
-  private static final long MAX_PROBE_INTERVAL_US = 30_000_000;
+  /** Lets carrier sense, which takes 4 us, order the frames of heads that share a turn. */
+  private static final int MAX_TURN_SHIFT_US = 200;
 
   private final PhoneListener listener;
   private final LocalTimer timer;
@@ -57,8 +54,7 @@ public final class HeadRole {
   private long resumedAtUs = Times.NEVER_US;
   private long replyEdgeTimeUs;
   private long replyAtUs;
-  private long probeDueUs;
-  private long probeIntervalUs;
+  private boolean probeRequested;
 
   /** The edge time of the newest tower symbols of this term, or 0. */
   private long stripedAtUs;
@@ -102,48 +98,66 @@ public final class HeadRole {
         : null;
   }
 
-  private void setDuty(Duty next, int nextPosition) {
+  /** Changes the duty. An {@code urgent} start replaces a lost head, and waits for no turn. */
+  private void setDuty(Duty next, int nextPosition, boolean urgent) {
     assert next == duty || duty.canBecome(next) : duty + " to " + next;
     assert next.isTransmitting() == nextPosition >= 0 : next + " at position " + nextPosition;
-    if (duty == Duty.MEMBER || (next.isTransmitting() && !isActive())) {
-      heartbeatDueUs = timer.getNowUs();
-      stripedAtUs = 0;
-      recoder.restart();
-      probeIntervalUs = FIRST_PROBE_US;
-      probeDueUs = timer.getNowUs() + Times.drawDelayUs(random, probeIntervalUs);
-    }
+    boolean starting = next.isTransmitting() && !isActive();
+    heartbeatDueUs =
+        next.isTransmitting() != isActive() || duty == Duty.MEMBER
+            ? timer.getNowUs()
+            : heartbeatDueUs;
     duty = next;
     position = nextPosition;
     watcher.setPosition(position);
-    if (assignment != null && isActive()) {
-      List<Integer> headIds = new ArrayList<>(assignment.headIds());
-      headIds.set(position, sender.getPhoneId());
-      relay.onAssignment(
-          new HeadAssignment(assignment.schedule(), headIds, assignment.standbyIds()));
-    } else {
+    if (assignment == null || !isActive()) {
       relay.drainQueue();
+      return;
+    }
+    List<Integer> headIds = new ArrayList<>(assignment.headIds());
+    headIds.set(position, sender.getPhoneId());
+    relay.onAssignment(
+        new HeadAssignment(assignment.schedule(), headIds, assignment.standbyIds()),
+        duty == Duty.HEAD ? 0 : MAX_TURN_SHIFT_US - random.nextInt(MAX_TURN_SHIFT_US - 10));
+    if (starting) {
+      stripedAtUs = 0;
+      recoder.setRunning(false);
+      recoder.setRunning(urgent);
+    }
+    if (starting && urgent) {
+      relay.startBurst();
     }
   }
 
   public void onAssignment(HeadAssignment update) {
-    assignment = update;
-    watcher.onAssignment(update);
     int assignedPosition = update.headIds().indexOf(sender.getPhoneId());
     int lastPosition = update.headIds().size() - 1;
+    // In a planned handover the predecessor stays on duty, and transmits until this phone does.
+    boolean planned =
+        assignment != null
+            && assignedPosition >= 0
+            && assignedPosition < assignment.headIds().size()
+            && update.standbyIds().contains(assignment.headIds().get(assignedPosition));
+    assignment = update;
+    watcher.onAssignment(update);
     if (assignedPosition >= 0) {
-      setDuty(Duty.HEAD, assignedPosition);
+      setDuty(Duty.HEAD, assignedPosition, !planned);
     } else if (isActive() && lastPosition >= 0) {
       // Only a dismissal ends a takeover, because an assignment may predate it.
-      setDuty(duty == Duty.DEPUTY ? duty : Duty.RETIRING, Math.min(position, lastPosition));
+      setDuty(duty == Duty.DEPUTY ? duty : Duty.RETIRING, Math.min(position, lastPosition), false);
     } else {
-      setDuty(Duty.STANDBY, -1);
+      setDuty(Duty.STANDBY, -1, false);
     }
+  }
+
+  public void onProbeRequest() {
+    probeRequested = true;
   }
 
   public void onDismissed() {
     assignment = null;
     watcher.clear();
-    setDuty(Duty.MEMBER, -1);
+    setDuty(Duty.MEMBER, -1, false);
   }
 
   public void onRenewals(DownlinkMessage.LeaseRenewals renewals) {
@@ -181,23 +195,13 @@ public final class HeadRole {
       if (duty == Duty.RETIRING
           && senderPosition == position
           && frame.body() instanceof FrameBody.Data) {
-        setDuty(Duty.STANDBY, -1);
-      } else if (duty == Duty.STANDBY
-          && assignment != null
-          && senderPosition >= 0
-          && pathLossDb > 0) {
-        sendDueProbe(assignment.headIds());
+        setDuty(Duty.STANDBY, -1, false);
+        timer.scheduleTimer(heartbeatDueUs);
+      } else if (probeRequested && assignment != null && senderPosition >= 0 && pathLossDb > 0) {
+        probeRequested = false; // It follows a head's frame, and so falls into the cluster's turn.
+        sender.sendControlFrame(
+            peers.createProbe(assignment.headIds()), sender.getProfile().maxPowerDbm());
       }
-    }
-  }
-
-  /** Follows a frame of one of the own heads, and so falls into the cluster's turn. */
-  private void sendDueProbe(List<Integer> headIds) {
-    if (timer.getNowUs() >= probeDueUs) {
-      sender.sendControlFrame(peers.createProbe(headIds), sender.getProfile().maxPowerDbm());
-      probeIntervalUs = Math.min(MAX_PROBE_INTERVAL_US, 4 * probeIntervalUs);
-      probeDueUs =
-          timer.getNowUs() + probeIntervalUs - Times.drawDelayUs(random, probeIntervalUs / 2);
     }
   }
 
@@ -215,7 +219,7 @@ public final class HeadRole {
     int expiredPosition = duty == Duty.STANDBY ? watcher.pollTakeover() : -1;
     if (expiredPosition >= 0) {
       listener.onHeadReplaced(watcher.getPredecessorId());
-      setDuty(Duty.DEPUTY, expiredPosition);
+      setDuty(Duty.DEPUTY, expiredPosition, true);
     }
     if (assignment != null) {
       watcher.sendReports();

@@ -33,6 +33,9 @@ final class LeaseWatcher {
   /** Most stalls of the tower end before this, so a silent link gets only the last query. */
   private static final long LAST_QUERY_US = EXPIRY_US - QUERY_INTERVAL_US;
 
+  /** A phone sends this many reports in a row, and then one per two seconds, whatever happens. */
+  private static final int MAX_REPORT_COUNT = 12;
+
   private final LocalTimer timer;
   private final SplittableRandom random;
   private final FrameSender sender;
@@ -55,6 +58,10 @@ final class LeaseWatcher {
   private long answerDueUs = Times.FOREVER_US;
   private int queriedPosition = Integer.MAX_VALUE;
   private int repeatCount;
+  private boolean answeringLoneHead;
+
+  /** When the reports sent so far are paid for. */
+  private long budgetEndUs = Times.NEVER_US;
 
   LeaseWatcher(LocalTimer timer, SplittableRandom random, FrameSender sender, EdgeSelector edge) {
     this.timer = timer;
@@ -135,6 +142,7 @@ final class LeaseWatcher {
   private void onReport(LeaseReport report, long frameAtUs) {
     long delayUs =
         report.answerRequested() && position < 0 ? rank * RANK_STEP_US / 2 : Times.FOREVER_US;
+    answeringLoneHead = report.answerRequested() && leases.size() == 1;
     for (int index = 0; index < leases.size(); index++) {
       long ageUs = 1000L * report.agesMs().get(index);
       if (index == report.position()) {
@@ -220,12 +228,18 @@ final class LeaseWatcher {
       agesMs.add(Times.toUint16Ms(impaired ? Times.FOREVER_US : getAgeUs(index)));
     }
     boolean silent = getSilenceUs() >= (isAlone() ? SILENCE_US : IMPAIRED_US);
-    sender.sendFrame(
-        new LeaseReport(position, position >= 0 && silent, agesMs),
-        position >= 0,
-        sender.getControlRate(),
-        sender.getProfile().maxPowerDbm());
     sentAtUs = timer.getNowUs();
+    // The answers that prove a lone head's receiver are free, because its channel is empty.
+    boolean free = answeringLoneHead || (position >= 0 && leases.size() == 1 && isAlone());
+    if (free || budgetEndUs - sentAtUs < MAX_REPORT_COUNT * 2 * LIMIT_US) {
+      budgetEndUs = Math.max(budgetEndUs, sentAtUs) + (free ? 0 : 2 * LIMIT_US);
+      sender.sendFrame(
+          new LeaseReport(position, position >= 0 && silent, agesMs),
+          position >= 0,
+          sender.getControlRate(),
+          sender.getProfile().maxPowerDbm());
+    }
+    answeringLoneHead = false;
     answerDueUs = repeatCount > 0 ? sentAtUs + RANK_STEP_US : Times.FOREVER_US;
     repeatCount = Math.max(0, repeatCount - 1);
     timer.scheduleTimer(Math.min(answerDueUs, sentAtUs + QUERY_INTERVAL_US));
@@ -270,7 +284,7 @@ final class LeaseWatcher {
       sendReport();
       return position;
     }
-    if (timer.pollDeadline(queryDueUs + delayUs / 2)) {
+    if (listed && timer.pollDeadline(queryDueUs + delayUs / 2)) {
       sendReport();
     }
     return -1;

@@ -44,12 +44,6 @@ final class ShareRecoder {
     this.relay = relay;
   }
 
-  /** Starts a term, whose first turn is filled at once. */
-  void restart() {
-    running = true;
-    creditFrameCount = Double.POSITIVE_INFINITY;
-  }
-
   void setRunning(boolean running) {
     creditFrameCount = this.running ? creditFrameCount : Double.POSITIVE_INFINITY;
     this.running = running;

@@ -45,6 +45,7 @@ public final class StatusReporter {
   private boolean reportedDutyAllowed;
   private boolean reportedSpareBattery;
   private boolean reportedClaim;
+  private boolean reportedReach;
   private Placement reportedPlacement = Placement.EXPECTED;
   private int reportedStreamId;
 
@@ -96,11 +97,13 @@ public final class StatusReporter {
             && (dutyAllowed != reportedDutyAllowed
                 || spareBattery != reportedSpareBattery
                 || playout.getStreamId() != reportedStreamId
+                || survey.isReachKnown() != reportedReach
                 || survey.getPlacement() != reportedPlacement
                 || (reportedClaim && !head.isActive()));
     if (timer.pollDeadline(Math.min(dueUs, sentAtUs + getRoleIntervalUs())) || changed) {
       reportedDutyAllowed = dutyAllowed;
       reportedSpareBattery = spareBattery;
+      reportedReach = survey.isReachKnown();
       reportedClaim = head.isActive();
       reportedPlacement = survey.getPlacement();
       reportedStreamId = playout.getStreamId();

@@ -1,0 +1,76 @@
+package org.gareplay.protocol.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.testing.TestEdge;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.venue.VenueMap;
+import org.junit.jupiter.api.Test;
+
+/** One occupied block, whose first heads are chosen before anything is measured. */
+class StrongHeadTest {
+  private static final int BLOCK_COUNT = 4;
+
+  private final TestNetwork network =
+      new TestNetwork(
+          new VenueMap(
+              IntStream.range(0, BLOCK_COUNT).mapToObj(x -> new VenueMap.Block(x, 0, 0)).toList(),
+              1));
+  private final TestEdge edge = network.edges.get(0);
+  private final List<TestPhone> phones = network.enrolViewers(14);
+  private final List<TestPhone> members =
+      phones.stream().filter(phone -> !phone.getStatus().head()).toList();
+
+  @Test
+  void shouldPreferStrongTransmittersToOverestimatingReceivers() {
+    List<TestPhone> expected = members.subList(4, 9);
+    expected.forEach(phone -> phone.txBiasDb = 6);
+    members.subList(0, 2).forEach(phone -> phone.rssiDbm += 10);
+    members.subList(2, 4).forEach(phone -> phone.rssiDbm -= 10);
+    network.streamSegments(8);
+
+    assertThat(network.listHeads()).isEqualTo(expected);
+    assertThat(edge.removals).allMatch(TestEdge.Removal::planned);
+    network.assertAllSegmentsFull(8);
+  }
+
+  @Test
+  void shouldPreferPhonesThatHearMoreBlocksWithoutSignalStrength() {
+    List<TestPhone> expected = members.subList(0, 3);
+    phones.forEach(phone -> phone.rssiDbm = RadioProfile.NO_RSSI);
+    network.repeatTask(
+        SECOND_US / 4,
+        () -> {
+          for (int block = 1; block < BLOCK_COUNT; block++) {
+            FrameBody body = new FrameBody.Beacon(true, 0, 0);
+            byte[] frame =
+                new Frame(TestPhone.NEIGHBOUR_ID, block, true, 15, (int) network.getNowUs(), body)
+                    .toBytes();
+            expected.forEach(phone -> phone.receiveBytes(frame));
+          }
+        });
+    network.streamSegments(5);
+
+    assertThat(network.listHeads()).containsAll(expected);
+    assertThat(network.listBroadcasts(FrameBody.Probe.class)).isEmpty();
+  }
+
+  @Test
+  void shouldProbeSeldomAndKeepHeadsAmongEqualPhones() {
+    network.streamSegments(5);
+    assertThat(network.listBroadcasts(FrameBody.Probe.class)).hasSizeBetween(1, 10);
+
+    network.streamSegments(5);
+    phones.forEach(TestPhone::clearTraffic);
+    network.streamSegments(5);
+    assertThat(network.listBroadcasts(FrameBody.Probe.class)).hasSizeLessThanOrEqualTo(2);
+    assertThat(edge.removals).isEmpty();
+  }
+}
