@@ -25,7 +25,8 @@ The nonce also names the second input, whose line ends the description of the fi
 the input could state in its headers anyway: colour tags, the frame rate, "I am live", and a late audio track, which reconnects that
 source. Error text ends `publish` only before the input has first been opened.
 
-The ingest tests ran on ffmpeg 5.1 and 9.0.
+The ingest tests pass on ffmpeg 5.1. On 9.0, `reconnectsToSourceThatEndsCleanly` lost its first half second of sound in one run of four.
+Its source arrives at once, so I suspect a late start of ffmpeg's audio thread; that is not traced.
 
 ## RTMP
 
@@ -34,6 +35,13 @@ The ingest tests ran on ffmpeg 5.1 and 9.0.
 | Check the key in a proxy before ffmpeg's listener | Needs the same chunk parser, and leaves an unauthenticated loopback port. Not built. |
 | A library | The Java ones that I know are parts of whole media servers. Not tried. |
 | **Our own listener, with FLV on ffmpeg's standard input** | About 450 lines. The port stays bound between senders, idle connections exclude nobody, and the sender's metadata never reaches ffmpeg. |
+
+OBS 29 (33 s, an empty scene), librtmp 2.3 and ffmpeg published through it, the last also across the 24-bit timestamp limit.
+From a chunk's first captured frame until it is ready, medians at a load of 23 were 258 ms through the listener, 255 ms as FLV over plain TCP,
+and 210 ms for raw video without sound. So the listener adds nothing measurable.
+
+`ScreenDelayBenchmark#measureRtmpDelay` gave medians of 1,112, 742, 826, 827, 804, 761 and 732 ms, at loads of 15 to 53 on 32 cores.
+One control run with raw video, which takes about 600 ms on an idle machine, gave 988 ms at a load of 40. An idle run is still needed.
 
 ffmpeg's UDP and RTP inputs bind all interfaces whatever the URL's host, so the loopback rule also sets `localaddr`.
 

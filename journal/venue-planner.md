@@ -58,6 +58,9 @@ depending on the declared capacity.
 Four stands of 900 seats in all, with the protocol of 81c4eb3, 3 threads, load about 30: 419 s for five runs of 44 s (1,066 s of CPU time; all phones decode real bytes).
 The small east stand had 52 % and 61 % in motion at 20 and 40 MHz. At 80 MHz it needed 100 Mbit/s, and 70 failed, although the peak traffic was 74.
 
+10,000 seats, all simulated, at 40 MHz for 20 s: 920 s of CPU time at a load of 37, or 230 phone-seconds per second. The sample of 100,000 seats
+reached 28 % of one width in 100 s on 3 threads, about 300. The default plans of the arena and of 100,000 seats have not been timed.
+
 ### Seat lists
 
 A list of words such as "Total" would miss "Summe" and misspelt tiers. The rule is geometric instead: a name none of whose seats has a neighbour is refused
