@@ -16,7 +16,7 @@ final class CoefficientVector {
    */
   private void loadImplicit(int symbolId, int symbolCount) {
     if (symbolId < symbolCount) {
-      Arrays.fill(elements, (byte) 0);
+      Arrays.fill(elements, 0, symbolCount, (byte) 0);
       elements[symbolId] = 1;
       return;
     }

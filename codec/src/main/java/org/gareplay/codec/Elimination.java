@@ -118,7 +118,7 @@ final class Elimination {
   }
 
   private void classifySymbols(CoefficientSource symbols, BitSet excluded) {
-    Arrays.fill(sourceIndices, MISSING);
+    Arrays.fill(sourceIndices, 0, symbols.format.symbolCount(), MISSING);
     codedCount = 0;
     for (int index = 0; index < symbols.getHeldCount(); index++) {
       if (excluded.get(index)) {

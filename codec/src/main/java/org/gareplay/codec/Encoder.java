@@ -31,11 +31,18 @@ public final class Encoder {
    * the kernel's tables, so dense ones cost less than from separate calls.
    */
   public void encodeSymbols(int firstSymbolId, byte[][] outputs) {
-    Workspace workspace = Workspace.getCurrent();
-    workspace.coefficients.resetSize(outputs.length, Gf256.countWords(format.symbolCount()));
     for (int row = 0; row < outputs.length; row++) {
       checkSymbolId(firstSymbolId + row);
       SymbolFormat.writeSymbolId(firstSymbolId + row, outputs[row]);
+    }
+    writePayloads(outputs);
+  }
+
+  /** Writes the payloads that the non-negative identifiers in {@code outputs} imply. */
+  public void writePayloads(byte[][] outputs) {
+    Workspace workspace = Workspace.getCurrent();
+    workspace.coefficients.resetSize(outputs.length, Gf256.countWords(format.symbolCount()));
+    for (int row = 0; row < outputs.length; row++) {
       loadCoefficients(workspace, outputs[row], row);
     }
     long[][] payloads = multiplyContent(workspace);

@@ -15,7 +15,8 @@ final class RowMultiplier {
 
   private static final int MAX_GROUP_SIZE = 5;
 
-  private static final int MAX_SHORT_ROW_WORDS = SymbolFormat.MAX_SYMBOL_COUNT / 8;
+  /** The coefficient vector of the largest single generation. */
+  private static final int MAX_SHORT_ROW_WORDS = 32;
 
   private final RowPool tablePool = new RowPool();
   private final long[][] table = new long[(BLOCK_SIZE / MAX_GROUP_SIZE + 1) << MAX_GROUP_SIZE][];

@@ -8,10 +8,10 @@ import java.util.Arrays;
  */
 final class RowPool {
   /**
-   * Holds a payload plus one element per held symbol. With its 16-byte header, a row occupies 33
+   * Holds a payload plus one element per held symbol. With its 16-byte header, a row occupies 49
    * cache lines exactly, so consecutively allocated rows share their alignment.
    */
-  static final int ROW_WORDS = 262;
+  static final int ROW_WORDS = 390;
 
   private long[][] rows = new long[0][];
 

@@ -11,7 +11,9 @@ package org.gareplay.codec;
  * @param symbolBytes payload size, a multiple of 8 up to {@link #MAX_SYMBOL_BYTES}
  */
 public record SymbolFormat(int symbolCount, int symbolBytes) {
-  public static final int MAX_SYMBOL_COUNT = 256;
+  /** Several generations that are decoded as one have up to this many. */
+  public static final int MAX_SYMBOL_COUNT = 800;
+
   public static final int MAX_SYMBOL_BYTES = 1440;
   public static final int RECODED_SYMBOL_ID = -1;
   public static final int ID_BYTES = 4;
@@ -35,7 +37,8 @@ public record SymbolFormat(int symbolCount, int symbolBytes) {
         | (bytes[offset + 3] & 0xff);
   }
 
-  static void writeSymbolId(int symbolId, byte[] output) {
+  /** Writes the identifier at the start of {@code output}. */
+  public static void writeSymbolId(int symbolId, byte[] output) {
     for (int index = 0; index < ID_BYTES; index++) {
       output[index] = (byte) (symbolId >> (24 - 8 * index));
     }
@@ -48,6 +51,13 @@ public record SymbolFormat(int symbolCount, int symbolBytes) {
     }
     int symbolId = readSymbolId(bytes, offset);
     return symbolId >= RECODED_SYMBOL_ID && length == getEncodedLength(symbolId);
+  }
+
+  /** Copies the coefficient vector of the encoded {@code symbol}, whose payload may be absent. */
+  public void copyVector(byte[] symbol, byte[] output, int outputOffset) {
+    CoefficientVector vector = Workspace.getCurrent().vector;
+    vector.loadEncoded(symbol, symbolCount);
+    System.arraycopy(vector.elements, 0, output, outputOffset, symbolCount);
   }
 
   public boolean isSourceSymbol(int symbolId) {

@@ -73,7 +73,7 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     if (heldCount == computeCapacity(format.symbolCount())
         || (verifier != null
             && senderId != TRUSTED_SENDER
-            && !verifier.verifySymbol(reference, bytes, offset, length))) {
+            && !verifier.verifySymbol(bytes, offset, length, reference::verifySymbol))) {
       payloadBuffer = createPayloadBuffer();
       return payloadBuffer.addSymbol(bytes, offset, length, senderId);
     }
@@ -153,7 +153,29 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
 
   @Override
   public int getHeldCount() {
-    return heldCount;
+    return payloadBuffer == null ? heldCount : payloadBuffer.getHeldCount();
+  }
+
+  /** Returns whether every held symbol is known to be correct. */
+  boolean isClean() {
+    return payloadBuffer == null;
+  }
+
+  @Override
+  public byte[] copySymbol(int index, boolean withPayload) {
+    if (payloadBuffer != null) {
+      return payloadBuffer.copySymbol(index, withPayload);
+    }
+    int key = getKey(index);
+    if (key >= 0) {
+      return withPayload
+          ? getEncoder().encodeSymbol(key)
+          : ByteBuffer.allocate(SymbolFormat.ID_BYTES).putInt(key).array();
+    }
+    ByteBuffer recoded = recodedSymbols.get(~key);
+    byte[] symbol = new byte[recoded.remaining() - (withPayload ? 0 : format.symbolBytes())];
+    recoded.get(recoded.position(), symbol);
+    return symbol;
   }
 
   @Override
@@ -210,14 +232,8 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   private GenerationBuffer createPayloadBuffer() {
     GenerationBuffer buffer = new RlncContentEngine(registry).createBuffer(generation);
     for (int index = 0; index < heldCount; index++) {
-      int key = getKey(index);
-      ByteBuffer symbol =
-          key < 0 ? recodedSymbols.get(~key) : ByteBuffer.wrap(getEncoder().encodeSymbol(key));
-      buffer.addSymbol(
-          symbol.array(),
-          symbol.arrayOffset() + symbol.position(),
-          symbol.remaining(),
-          getSenderId(index));
+      byte[] symbol = copySymbol(index, true);
+      buffer.addSymbol(symbol, 0, symbol.length, getSenderId(index));
     }
     return buffer;
   }
@@ -234,7 +250,10 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     return (int) (words[FILTER_WORDS + index] >> 32);
   }
 
-  private int getSenderId(int index) {
-    return (int) words[FILTER_WORDS + index];
+  @Override
+  public int getSenderId(int index) {
+    return payloadBuffer == null
+        ? (int) words[FILTER_WORDS + index]
+        : payloadBuffer.getSenderId(index);
   }
 }

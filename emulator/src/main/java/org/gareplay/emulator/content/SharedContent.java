@@ -3,12 +3,17 @@ package org.gareplay.emulator.content;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import org.gareplay.codec.Decoder;
+import org.gareplay.codec.SymbolFormat;
 import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.GenerationBuffer;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.content.SymbolEncoder;
+import org.gareplay.protocol.content.WindowSymbol;
+import org.gareplay.protocol.content.WindowSystem;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.Sha256;
@@ -81,6 +86,11 @@ public final class SharedContent {
     }
 
     @Override
+    public WindowSystem.Solution solveSystem(WindowSystem system) {
+      return productionEngine.solveSystem(system);
+    }
+
+    @Override
     public SymbolEncoder createEncoder(GenerationInfo generation, byte[] content) {
       return productionEngine.createEncoder(
           generation, registry.internContent(generation, content));
@@ -123,6 +133,52 @@ public final class SharedContent {
     @Override
     public GenerationBuffer createBuffer(GenerationInfo generation) {
       return new CoefficientBuffer(generation, registry, verifier, exactRank);
+    }
+
+    /** While each symbol is correct, full rank implies the registered contents. */
+    @Override
+    public WindowSystem.Solution solveSystem(WindowSystem system) {
+      if (!system.buffers().values().stream()
+              .allMatch(buffer -> ((CoefficientBuffer) buffer).isClean())
+          || !system.windows().stream().allMatch(this::isCorrect)) {
+        return super.solveSystem(system);
+      }
+      SymbolFormat format = system.createFormat(false);
+      Decoder vectors = new Decoder(format);
+      system.forEachSymbol(
+          false, (symbol, senderId) -> vectors.addSymbol(symbol, 0, symbol.length));
+      int deficit = format.symbolCount() - vectors.computeRank();
+      return new WindowSystem.Solution(
+          deficit > 0
+              ? List.of()
+              : system.buffers().keySet().stream().map(registry::getContent).toList(),
+          deficit,
+          false,
+          new int[0]);
+    }
+
+    private boolean isCorrect(WindowSystem.Window window) {
+      return verifier == null
+          || window.symbols().stream()
+              .allMatch(
+                  symbol ->
+                      verifier.verifySymbol(
+                          symbol.bytes(),
+                          symbol.payloadOffset(),
+                          symbol.payloadBytes(),
+                          payload -> matchesPayload(window.generations(), symbol.seed(), payload)));
+    }
+
+    private boolean matchesPayload(List<GenerationInfo> window, int seed, byte[] payload) {
+      byte[] expected =
+          WindowSymbol.encodeSymbol(
+              window,
+              window.stream()
+                  .map(generation -> createEncoder(generation, registry.getContent(generation)))
+                  .toList(),
+              seed);
+      return Arrays.equals(
+          expected, expected.length - payload.length, expected.length, payload, 0, payload.length);
     }
 
     @Override

@@ -2,7 +2,7 @@ package org.gareplay.emulator.content;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.gareplay.codec.Encoder;
+import java.util.function.Predicate;
 
 /**
  * Compares a transmitted symbol with the true content once for its thousands of receivers. The
@@ -16,13 +16,15 @@ final class SymbolVerifier {
 
   private final AtomicReferenceArray<Result> results = new AtomicReferenceArray<>(CACHE_SIZE);
 
-  /** Returns whether the well-formed symbol equals the one that {@code encoder} would produce. */
-  boolean verifySymbol(Encoder encoder, byte[] frame, int offset, int length) {
+  /**
+   * Returns whether the bytes in the range meet {@code condition}, which depends only on the frame.
+   */
+  boolean verifySymbol(byte[] frame, int offset, int length, Predicate<byte[]> condition) {
     int slot = (System.identityHashCode(frame) + offset) & (CACHE_SIZE - 1);
     Result result = results.get(slot);
     if (result == null || result.frame() != frame || result.offset() != offset) {
       byte[] symbol = Arrays.copyOfRange(frame, offset, offset + length);
-      result = new Result(frame, offset, encoder.verifySymbol(symbol));
+      result = new Result(frame, offset, condition.test(symbol));
       results.set(slot, result);
     }
     return result.correct();

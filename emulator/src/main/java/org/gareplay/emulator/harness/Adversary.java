@@ -2,7 +2,6 @@ package org.gareplay.emulator.harness;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -144,6 +143,8 @@ final class Adversary {
       return new UplinkMessage.DeliveryReport(
               report.lastEpoch(),
               report.frameCounts().stream().map(count -> 3 * count / 5).toList(),
+              List.of(0xffff, report.probeCounts().get(1), 0),
+              true,
               true)
           .toBytes();
     }
@@ -224,9 +225,6 @@ final class Adversary {
     UplinkMessage.RadioReport radio =
         new UplinkMessage.RadioReport(
             claimsHead ? 50 : status.radio().reachDb(),
-            claimsLoss
-                ? Collections.nCopies(Rate.values().length, 1)
-                : status.radio().successPercents(),
             claimsLoss ? Placement.REMOTE : status.radio().placement());
     return new UplinkMessage.Status(
         status.sentAtUs(),

@@ -3,8 +3,11 @@ package org.gareplay.emulator.content;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.content.GenerationBuffer.TRUSTED_SENDER;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -17,6 +20,8 @@ import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.GenerationBuffer;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.content.SymbolEncoder;
+import org.gareplay.protocol.content.WindowSymbol;
+import org.gareplay.protocol.content.WindowSystem;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -75,6 +80,62 @@ class SharedContentTest {
     // Checksums in the last step can complete the generation without a further symbol.
     assertThat(actual.tryDecode()).isEqualTo(content);
     assertThat(actual.getPollutingSenders()).isEqualTo(expected.getPollutingSenders());
+  }
+
+  @Property(tries = 150, seed = "1")
+  void coefficientEngineSolvesWindowsLikeTheProductionEngine(
+      @ForAll @IntRange(min = 2, max = 5) int span,
+      @ForAll @IntRange(min = -3, max = 8) int surplusCount,
+      @ForAll boolean polluting,
+      @ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    ContentEngine production = new RlncContentEngine();
+    Map<GenerationInfo, byte[]> contents = new LinkedHashMap<>();
+    Map<GenerationInfo, GenerationBuffer> expectedBuffers = new LinkedHashMap<>();
+    Map<GenerationInfo, GenerationBuffer> actualBuffers = new LinkedHashMap<>();
+    List<SymbolEncoder> encoders = new ArrayList<>();
+    int missingCount = 0;
+    for (int index = 0; index < span; index++) {
+      byte[] content = createContent(random.nextInt(16, 30_000), random.nextLong());
+      GenerationInfo generation =
+          GenerationInfo.describeContent(new SegmentId(1, index), 0, true, content);
+      SymbolEncoder encoder = shared.getPayloadEngine().createEncoder(generation, content);
+      contents.put(generation, content);
+      encoders.add(encoder);
+      if (index == 0 || random.nextBoolean()) {
+        expectedBuffers.put(generation, production.createBuffer(generation));
+        actualBuffers.put(generation, shared.getCoefficientEngine().createBuffer(generation));
+        for (int count = random.nextInt(generation.getSymbolCount()); count > 0; count--) {
+          byte[] symbol = encoder.encodeSymbol(random.nextInt(2 * generation.getSymbolCount()));
+          expectedBuffers.get(generation).addSymbol(symbol, 0, symbol.length, 1);
+          actualBuffers.get(generation).addSymbol(symbol, 0, symbol.length, 1);
+        }
+        missingCount += expectedBuffers.get(generation).getDeficit();
+      }
+    }
+    List<GenerationInfo> generations = List.copyOf(contents.keySet());
+    List<WindowSymbol> symbols = new ArrayList<>();
+    while (symbols.size() < missingCount + surplusCount) {
+      byte[] symbol = WindowSymbol.encodeSymbol(generations, encoders, random.nextInt());
+      WindowSymbol parsed = WindowSymbol.parseSymbol(symbol, 0, symbol.length, 2 + symbols.size());
+      symbol[parsed.payloadOffset()] ^= (byte) (polluting && symbols.isEmpty() ? 1 : 0);
+      symbols.add(parsed);
+    }
+    List<WindowSystem.Window> windows = List.of(new WindowSystem.Window(generations, symbols));
+    WindowSystem.Solution expected =
+        production.solveSystem(new WindowSystem(expectedBuffers, windows, contents::get));
+
+    assertThat(
+            shared
+                .getCoefficientEngine()
+                .solveSystem(new WindowSystem(actualBuffers, windows, contents::get)))
+        .usingRecursiveComparison()
+        .withEqualsForType(Arrays::equals, byte[].class)
+        .isEqualTo(expected);
+    if (!polluting && surplusCount >= 2) {
+      assertThat(expected.contents())
+          .containsExactlyElementsOf(expectedBuffers.keySet().stream().map(contents::get).toList());
+    }
   }
 
   @Test

@@ -3,95 +3,80 @@ package org.gareplay.protocol.airtime;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
-import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
 /**
- * The cycle of one zone, and the rate and power of its heads.
+ * The round of one zone, and the rate of its heads.
  *
- * @param spatialReuse whether distant blocks transmit in the same slot
+ * @param reuseDistanceM how far apart the senders of one slot should be
  */
-public record AirtimePlan(
-    int slotCount, int slotUs, boolean spatialReuse, Rate rate, int powerDbm) {
+public record AirtimePlan(int slotCount, Rate rate, int reuseDistanceM) {
   /** Nothing decodes below the preamble threshold, and this is the fastest rate that reaches it. */
-  public static final Rate BASE_RATE = Rate.MBPS_18;
+  private static final Rate BASE_RATE = Rate.MBPS_18;
 
-  /** Without spatial reuse, a head's turn is several times the clock error of 0.3 ms. */
-  private static final int MIN_EXCLUSIVE_SLOT_US = 5000;
+  /** The reuse distance in radio ranges at which the weakest phones of a bowl receive most. */
+  private static final double REUSE_RANGE_FACTOR = 2.7;
 
-  private static final int MIN_CYCLE_US = 20_000;
+  /**
+   * Longer turns collide less under clock error and send jitter, but a round of this many
+   * transmissions delays the video enough.
+   */
+  private static final double ROUND_TRANSMISSION_COUNT = 50;
 
-  private static final int LONG_TURN_FACTOR = 3;
+  /** A head's downlink refills a turn of this many transmissions while the other heads send. */
+  private static final double MAX_TURN_TRANSMISSION_COUNT = 5;
 
-  /** Leaves several repair rounds before a deadline. */
-  private static final int MAX_LONG_CYCLE_US = 250_000;
+  /** A lone cluster's turn lasts over ten times the clock error. */
+  private static final int MIN_ROUND_US = 4000;
 
   /** The symbol size of a generation that the origin closes at its target size. */
-  private static final int TYPICAL_SYMBOL_BYTES = 1272;
+  public static final int TYPICAL_SYMBOL_BYTES = 1272;
 
-  /** Returns the plan in which each head's turn holds at least one full transmission. */
-  public static AirtimePlan createPlan(
-      RadioProfile radio, int slotCount, boolean spatialReuse, Rate rate, int powerDbm) {
-    int slotUs =
-        DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT * radio.getTransmissionIntervalUs(rate);
+  /** Returns the plan that holds until the channel has been measured, for a single slot. */
+  public static AirtimePlan assumePlan(RadioProfile radio) {
     return new AirtimePlan(
-        slotCount,
+        1, radio.limitRate(BASE_RATE), (int) (REUSE_RANGE_FACTOR * PlanningModel.getRangeM(radio)));
+  }
+
+  /** Returns the length of a turn, which holds at least one typical transmission. */
+  public int getTurnUs(RadioProfile radio) {
+    double transmissionCount =
         Math.max(
-            MIN_CYCLE_US / slotCount,
-            spatialReuse ? slotUs : Math.max(slotUs, MIN_EXCLUSIVE_SLOT_US)),
-        spatialReuse,
-        rate,
-        powerDbm);
+            1,
+            Math.min(
+                MAX_TURN_TRANSMISSION_COUNT, Math.floor(ROUND_TRANSMISSION_COUNT / slotCount)));
+    return Math.max(
+        MIN_ROUND_US / slotCount,
+        (int) (transmissionCount * getTransmissionUs(radio, rate, TYPICAL_SYMBOL_BYTES)));
   }
 
   /**
-   * Returns this plan with turns that outlast a radio's send jitter. They collide less, but repair
-   * takes longer. Under spatial reuse the cycle has no room for them.
+   * Returns the video bitrate that a phone would receive if it decoded every slot at {@code rate}.
    */
-  public AirtimePlan withLongTurns(RadioProfile radio) {
-    int shortUs = createPlan(radio, slotCount, spatialReuse, rate, powerDbm).slotUs;
-    return spatialReuse
-        ? this
-        : new AirtimePlan(
-            slotCount,
-            Math.max(shortUs, Math.min(LONG_TURN_FACTOR * shortUs, MAX_LONG_CYCLE_US / slotCount)),
-            false,
-            rate,
-            powerDbm);
-  }
-
-  public int getCycleUs() {
-    return slotCount * slotUs;
-  }
-
-  /** Returns the video bitrate that a phone would receive if it decoded every slot. */
-  public double getChannelKbps(RadioProfile radio) {
-    int frameCount = radio.getAggregation();
-    int airtimeUs =
-        radio.getAirtimeUs(
-            rate, frameCount * (TYPICAL_SYMBOL_BYTES + Integer.BYTES + Frame.OVERHEAD_BYTES));
+  public static double getChannelKbps(RadioProfile radio, Rate rate) {
     return 8e3
-        * frameCount
+        * radio.getAggregation()
         * TYPICAL_SYMBOL_BYTES
-        / (airtimeUs + RadioProfile.MEAN_ACCESS_DELAY_US);
+        / getTransmissionUs(radio, rate, TYPICAL_SYMBOL_BYTES);
+  }
+
+  /** Returns the channel time of a full aggregate of symbols. */
+  public static int getTransmissionUs(RadioProfile radio, Rate rate, int symbolBytes) {
+    return radio.getAirtimeUs(
+            rate, radio.getAggregation() * (symbolBytes + Integer.BYTES + Frame.OVERHEAD_BYTES))
+        + RadioProfile.MEAN_ACCESS_DELAY_US;
   }
 
   public static AirtimePlan readFrom(WireReader reader) {
     return new AirtimePlan(
-        reader.readUint16(),
-        reader.readInt32(),
-        reader.readBoolean(),
+        WireReader.checkRange("slot count", reader.readUint16(), 1, VenueMap.MAX_BLOCK_COUNT),
         Rate.findAtMost(reader.readUint8()),
-        reader.readInt8());
+        reader.readUint16());
   }
 
   public WireWriter writeTo(WireWriter writer) {
-    return writer
-        .writeInt16(slotCount)
-        .writeInt32(slotUs)
-        .writeBoolean(spatialReuse)
-        .writeInt8(rate.getMbps())
-        .writeInt8(powerDbm);
+    return writer.writeInt16(slotCount).writeInt8(rate.getMbps()).writeInt16(reuseDistanceM);
   }
 }

@@ -26,6 +26,9 @@ public interface ContentEngine extends KeyChain.SignatureVerifier {
 
   GenerationBuffer createBuffer(GenerationInfo generation);
 
+  /** Decodes the generations of {@code system} together, and checks their hashes. */
+  WindowSystem.Solution solveSystem(WindowSystem system);
+
   /** Creates an encoder for a complete, verified generation. */
   SymbolEncoder createEncoder(GenerationInfo generation, byte[] content);
 

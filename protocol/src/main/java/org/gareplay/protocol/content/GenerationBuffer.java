@@ -60,4 +60,12 @@ public interface GenerationBuffer {
    * element per symbol. Honest recoders of polluted input are included.
    */
   int[] getPollutingSenders();
+
+  /** Returns the number of held symbols, linearly dependent ones included. */
+  int getHeldCount();
+
+  int getSenderId(int index);
+
+  /** Returns a held encoded symbol, or only its identifier and vector. */
+  byte[] copySymbol(int index, boolean withPayload);
 }

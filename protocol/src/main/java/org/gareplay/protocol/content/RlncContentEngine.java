@@ -63,7 +63,30 @@ public final class RlncContentEngine implements ContentEngine {
 
   @Override
   public GenerationBuffer createBuffer(GenerationInfo generation) {
-    return new RlncGenerationBuffer(generation, pool);
+    return new RlncGenerationBuffer(
+        createFormat(generation),
+        () -> pool.allocateContent(generation.length()),
+        content ->
+            generation.matchesContent(content) ? pool.exchangeContent(generation, content) : null);
+  }
+
+  @Override
+  public WindowSystem.Solution solveSystem(WindowSystem system) {
+    SymbolFormat format = system.createFormat(true);
+    List<byte[]> contents = new ArrayList<>();
+    GenerationBuffer buffer =
+        new RlncGenerationBuffer(
+            format,
+            () -> new byte[format.symbolCount() * format.symbolBytes()],
+            block -> contents.addAll(system.splitBlock(block, pool)) ? block : null);
+    system.forEachSymbol(
+        true, (symbol, senderId) -> buffer.addSymbol(symbol, 0, symbol.length, senderId));
+    buffer.tryDecode();
+    return new WindowSystem.Solution(
+        contents,
+        buffer.getDeficit(),
+        buffer.isPolluted(),
+        buffer.isPolluted() ? buffer.getPollutingSenders() : new int[0]);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.gareplay.codec.Decoder;
 import org.gareplay.codec.Encoder;
@@ -15,16 +16,23 @@ import org.gareplay.codec.ErrorLocator;
 import org.gareplay.codec.Projection;
 import org.gareplay.codec.Recoder;
 import org.gareplay.codec.SymbolFormat;
-import org.gareplay.protocol.record.GenerationInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one generation from untrusted symbols. See journal/pollution-recovery.md. */
 final class RlncGenerationBuffer implements GenerationBuffer {
+  /** Checks decoded bytes against their signed hash. */
+  interface Verifier {
+    /**
+     * Returns an immutable array with the bytes of {@code candidate}, or null if they are wrong.
+     */
+    byte @Nullable [] verifyContent(byte[] candidate);
+  }
+
   private static final int MAX_DECODES_PER_ATTEMPT = 3;
   private static final int ID_FILTER_BITS = 1024;
 
-  private final GenerationInfo generation;
-  private final ContentPool pool;
+  private final Supplier<byte[]> allocator;
+  private final Verifier verifier;
   private final SymbolFormat format;
   private final Decoder decoder;
   private final int[] senderIds;
@@ -48,10 +56,10 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   private @Nullable Predicate<byte[]> checksumFilter;
   private byte @Nullable [] content;
 
-  RlncGenerationBuffer(GenerationInfo generation, ContentPool pool) {
-    this.pool = pool;
-    this.generation = generation;
-    format = RlncContentEngine.createFormat(generation);
+  RlncGenerationBuffer(SymbolFormat format, Supplier<byte[]> allocator, Verifier verifier) {
+    this.format = format;
+    this.allocator = allocator;
+    this.verifier = verifier;
     decoder = new Decoder(format);
     senderIds = new int[decoder.getCapacity()];
     pendingCount = format.symbolCount();
@@ -119,13 +127,13 @@ final class RlncGenerationBuffer implements GenerationBuffer {
           return null;
         }
       }
-      byte[] candidate = pool.allocateContent(generation.length());
+      byte[] candidate = allocator.get();
       if (!decoder.decodeContent(candidate)) {
         updateRank();
         return null;
       }
-      if (generation.matchesContent(candidate)) {
-        content = pool.exchangeContent(generation, candidate);
+      content = verifier.verifyContent(candidate);
+      if (content != null) {
         return content;
       }
       polluted = true;
@@ -188,6 +196,22 @@ final class RlncGenerationBuffer implements GenerationBuffer {
     Encoder encoder = new Encoder(format, content);
     BitSet wrong = selectSymbols(index -> !encoder.verifySymbol(decoder.copySymbol(index)));
     return IntStream.concat(rejected, wrong.stream().map(index -> senderIds[index])).toArray();
+  }
+
+  @Override
+  public int getHeldCount() {
+    return decoder.getHeldCount();
+  }
+
+  @Override
+  public int getSenderId(int index) {
+    return senderIds[index];
+  }
+
+  @Override
+  public byte[] copySymbol(int index, boolean withPayload) {
+    byte[] symbol = decoder.copySymbol(index);
+    return withPayload ? symbol : Arrays.copyOf(symbol, symbol.length - format.symbolBytes());
   }
 
   private void recordRejection(int senderId) {
@@ -262,10 +286,13 @@ final class RlncGenerationBuffer implements GenerationBuffer {
     }
     exclusions.addAll(findConsistentExclusions());
     for (int index = 0; index < Math.min(exclusions.size(), MAX_DECODES_PER_ATTEMPT); index++) {
-      byte[] candidate = pool.allocateContent(generation.length());
-      if (decoder.decodeContent(candidate, exclusions.get(index))
-          && generation.matchesContent(candidate)) {
-        return pool.exchangeContent(generation, candidate);
+      byte[] candidate = allocator.get();
+      byte[] verified =
+          decoder.decodeContent(candidate, exclusions.get(index))
+              ? verifier.verifyContent(candidate)
+              : null;
+      if (verified != null) {
+        return verified;
       }
     }
     return null;

@@ -16,7 +16,7 @@ import org.gareplay.protocol.wire.WireWriter;
  */
 public record Frame(
     int senderId, int block, boolean fromHead, int powerDbm, int clockUs, FrameBody body) {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
   private static final int HEADER_BYTES = 13;
   private static final int CHECKSUM_BYTES = 4;
   private static final int HEAD_FLAG = 0x80;
@@ -51,7 +51,7 @@ public record Frame(
   /** Returns whether an encoded frame carries video, without parsing it. */
   public static boolean isData(byte[] bytes) {
     int typeCode = bytes.length > 1 ? bytes[1] & (HEAD_FLAG - 1) : 0;
-    return typeCode == FrameBody.Data.TYPE_CODE || typeCode == FrameBody.Data.PROACTIVE_TYPE_CODE;
+    return typeCode == FrameBody.Data.TYPE_CODE || typeCode >= FrameBody.Data.PROBE_TYPE_CODE;
   }
 
   /** Returns {@link #fromHead} of an encoded frame, without parsing it. */

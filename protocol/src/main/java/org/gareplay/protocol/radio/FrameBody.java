@@ -20,13 +20,18 @@ public sealed interface FrameBody {
   /** Parses the body of {@code frame} at the position of {@code reader}. */
   static FrameBody readFrom(int typeCode, WireReader reader, byte[] frame) {
     return switch (typeCode) {
-      case Data.TYPE_CODE, Data.PROACTIVE_TYPE_CODE ->
+      case Data.TYPE_CODE,
+          Data.PROBE_TYPE_CODE,
+          Data.PROBE_TYPE_CODE + 1,
+          Data.PROBE_TYPE_CODE + 2 ->
           new Data(
               reader.readInt64(),
               frame,
               reader.getPosition(),
               reader.getRemaining(),
-              typeCode == Data.PROACTIVE_TYPE_CODE);
+              typeCode == Data.TYPE_CODE
+                  ? null
+                  : RateStep.VALUES.get(typeCode - Data.PROBE_TYPE_CODE));
       case RecordCopy.TYPE_CODE ->
           new RecordCopy(SignedRecord.parseRecord(reader.readBytes(reader.getRemaining())));
       case Feedback.TYPE_CODE ->
@@ -37,7 +42,10 @@ public sealed interface FrameBody {
               reader.readList(Feedback.MAX_ENTRY_COUNT, RecordKey::readFrom));
       case Beacon.TYPE_CODE ->
           new Beacon(
-              reader.readBoolean(), reader.readInt64(), reader.readInt32(), reader.readUint16());
+              reader.readBoolean(),
+              reader.readInt64(),
+              reader.readInt32(),
+              SpareAirtime.readFrom(reader));
 
       case Offer.TYPE_CODE ->
           new Offer(reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readInt64));
@@ -65,22 +73,21 @@ public sealed interface FrameBody {
   /**
    * One encoded symbol (see {@link org.gareplay.protocol.content.ContentEngine}) in a byte range.
    *
-   * @param proactive whether it is part of a head's quota of a live generation, which phones count
-   *     to measure delivery
+   * @param probe null unless the frame is part of a head's quota of a live generation
    */
   @SuppressWarnings("ArrayRecordComponent") // A view of the frame; never compared.
-  record Data(long generationId, byte[] bytes, int offset, int length, boolean proactive)
+  record Data(long generationId, byte[] bytes, int offset, int length, @Nullable RateStep probe)
       implements FrameBody {
     static final int TYPE_CODE = 1;
-    static final int PROACTIVE_TYPE_CODE = 6;
+    static final int PROBE_TYPE_CODE = 64;
 
     public Data(long generationId, byte[] bytes, int offset, int length) {
-      this(generationId, bytes, offset, length, false);
+      this(generationId, bytes, offset, length, null);
     }
 
     @Override
     public int getTypeCode() {
-      return proactive ? PROACTIVE_TYPE_CODE : TYPE_CODE;
+      return probe == null ? TYPE_CODE : PROBE_TYPE_CODE + RateStep.VALUES.indexOf(probe);
     }
 
     @Override
@@ -138,18 +145,18 @@ public sealed interface FrameBody {
    * Shows that the sender's radio works, whether it has video to send, and which directory and
    * catalogue it holds.
    *
-   * @param replayKbps the replay bitrate that a head's schedule leaves, or 0
+   * @param spare counts only in a head's frame
    */
-  record Beacon(boolean idle, long directoryVersion, int clipSequence, int replayKbps)
+  record Beacon(boolean idle, long directoryVersion, int clipSequence, SpareAirtime spare)
       implements FrameBody {
     static final int TYPE_CODE = 4;
 
     public Beacon(boolean idle, long directoryVersion, int clipSequence) {
-      this(idle, directoryVersion, clipSequence, 0);
+      this(idle, directoryVersion, clipSequence, SpareAirtime.UNLIMITED);
     }
 
-    public Beacon withReplayKbps(int kbps) {
-      return new Beacon(idle, directoryVersion, clipSequence, kbps);
+    public Beacon withSpareAirtime(SpareAirtime granted) {
+      return new Beacon(idle, directoryVersion, clipSequence, granted);
     }
 
     @Override
@@ -159,11 +166,8 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer
-          .writeBoolean(idle)
-          .writeInt64(directoryVersion)
-          .writeInt32(clipSequence)
-          .writeInt16(replayKbps);
+      spare.writeTo(
+          writer.writeBoolean(idle).writeInt64(directoryVersion).writeInt32(clipSequence));
     }
   }
 

@@ -1,5 +1,7 @@
 package org.gareplay.protocol.radio;
 
+import java.util.List;
+
 /** A head's periodic transmit window on the protocol clock. */
 public record Turn(int cycleUs, int offsetUs, int lengthUs) {
 
@@ -7,5 +9,16 @@ public record Turn(int cycleUs, int offsetUs, int lengthUs) {
   public long getStartUs(long timeUs) {
     long phaseUs = Math.floorMod(timeUs - offsetUs, (long) cycleUs);
     return timeUs - phaseUs + (phaseUs < lengthUs ? 0 : cycleUs);
+  }
+
+  /**
+   * Returns the start of the one of {@code turns} that contains {@code timeUs}, or of the next one.
+   */
+  public static long findStartUs(List<Turn> turns, long timeUs) {
+    long startUs = Long.MAX_VALUE;
+    for (Turn turn : turns) {
+      startUs = Math.min(startUs, turn.getStartUs(timeUs));
+    }
+    return startUs;
   }
 }

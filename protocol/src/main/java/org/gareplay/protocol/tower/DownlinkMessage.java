@@ -222,18 +222,31 @@ public sealed interface DownlinkMessage {
   /**
    * Encoded symbols of one generation.
    *
+   * @param optional whether the frames only fill turns that nothing else needs
    * @param quota how many frames a head transmits for it: these symbols, then recoded ones; 0 for a
    *     direct download
    */
-  record Stripe(long generationId, long edgeTimeUs, boolean live, int quota, List<byte[]> symbols)
+  record Stripe(
+      long generationId,
+      long edgeTimeUs,
+      boolean live,
+      boolean optional,
+      int quota,
+      List<byte[]> symbols)
       implements DownlinkMessage {
     static final int TYPE_CODE = 7;
-    static final int HEADER_BYTES = 22;
+    static final int HEADER_BYTES = 23;
+
+    public Stripe(
+        long generationId, long edgeTimeUs, boolean live, int quota, List<byte[]> symbols) {
+      this(generationId, edgeTimeUs, live, false, quota, symbols);
+    }
 
     static Stripe readFrom(WireReader reader) {
       return new Stripe(
           reader.readInt64(),
           reader.readInt64(),
+          reader.readBoolean(),
           reader.readBoolean(),
           reader.readUint16(),
           reader.readList(GenerationInfo.MAX_SYMBOL_COUNT, in -> in.readBytes(in.readUint16())));
@@ -251,7 +264,8 @@ public sealed interface DownlinkMessage {
     /** Appends the encoded message to the big-endian {@code output}, and returns it. */
     public ByteBuffer writeTo(ByteBuffer output) {
       output.put((byte) TYPE_CODE).putLong(generationId).putLong(edgeTimeUs);
-      output.put((byte) (live ? 1 : 0)).putShort((short) quota).putShort((short) symbols.size());
+      output.put((byte) (live ? 1 : 0)).put((byte) (optional ? 1 : 0));
+      output.putShort((short) quota).putShort((short) symbols.size());
       for (byte[] symbol : symbols) {
         output.putShort((short) symbol.length).put(symbol);
       }

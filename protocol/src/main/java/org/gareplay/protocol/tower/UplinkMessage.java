@@ -1,6 +1,9 @@
 package org.gareplay.protocol.tower;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.RadioProfile;
@@ -46,11 +49,8 @@ public sealed interface UplinkMessage {
               reader.readUint16(),
               reader.readUint8(),
               reader.readUint16());
-      case DeliveryReport.TYPE_CODE ->
-          new DeliveryReport(
-              reader.readInt32(),
-              reader.readList(DeliveryReport.EPOCH_COUNT, WireReader::readUint16),
-              reader.readBoolean());
+      case DeliveryReport.TYPE_CODE -> DeliveryReport.readFrom(reader);
+      case HearingReport.TYPE_CODE -> HearingReport.readFrom(reader);
       case Leave.TYPE_CODE -> new Leave(reader.readInt8());
       case ChecksumRequest.TYPE_CODE ->
           new ChecksumRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readBoolean());
@@ -118,9 +118,8 @@ public sealed interface UplinkMessage {
    * What a phone has measured on the radio.
    *
    * @param reachDb 30 times the logarithm of 1 plus the blocks that it hears, or 0 if unknown
-   * @param successPercents share of heads' frames strong enough for each {@link Rate}; may be empty
    */
-  record RadioReport(double reachDb, List<Integer> successPercents, Placement placement) {}
+  record RadioReport(double reachDb, Placement placement) {}
 
   /**
    * A phone's statement that it acts as a head, from which a new edge continues without a gap.
@@ -196,7 +195,6 @@ public sealed interface UplinkMessage {
               reader.readUint16());
       double reachDb = reader.readUint16() / 100.0;
 
-      List<Integer> successPercents = reader.readList(8, WireReader::readUint8);
       PlaybackReport playback = PlaybackReport.readFrom(reader);
       HeadClaim claim = HeadClaim.readFrom(reader);
       Placement placement = Placement.fromCode(reader.readUint8());
@@ -209,7 +207,7 @@ public sealed interface UplinkMessage {
           batteryPercent,
           headDutyAllowed,
           versions,
-          new RadioReport(reachDb, successPercents, placement),
+          new RadioReport(reachDb, placement),
           playback,
           claim);
     }
@@ -234,7 +232,7 @@ public sealed interface UplinkMessage {
           .writeInt64(versions.matchId)
           .writeInt16(versions.keyEpoch);
       writer.writeInt16((int) Math.round(100 * radio.reachDb));
-      writer.writeList(radio.successPercents, WireWriter::writeInt8);
+
       playback.writeTo(writer);
       return HeadClaim.writeTo(writer, claim).writeInt8(radio.placement.code).toByteArray();
     }
@@ -357,16 +355,27 @@ public sealed interface UplinkMessage {
   }
 
   /**
-   * The proactive frames that a phone has received in each epoch up to {@code lastEpoch}.
+   * What a phone has received of the heads' live quotas.
    *
+   * @param frameCounts for each epoch up to {@code lastEpoch}
+   * @param probeCounts by {@link Probe}, since the previous report
    * @param missed whether a live segment since the previous report did not play whole
+   * @param fetching whether the phone waits for saved segments
    */
-  record DeliveryReport(int lastEpoch, List<Integer> frameCounts, boolean missed)
+  record DeliveryReport(
+      int lastEpoch,
+      List<Integer> frameCounts,
+      List<Integer> probeCounts,
+      boolean missed,
+      boolean fetching)
       implements UplinkMessage {
     /** Two groups of pictures: the time from the start of a segment's capture to its deadline. */
     public static final int EPOCH_COUNT = 16;
 
     public static final long EPOCH_US = 250_000;
+
+    /** The epochs between two reports: about the span over which the code averages the loss. */
+    public static final int RECENT_EPOCH_COUNT = 4;
 
     static final int TYPE_CODE = 21;
 
@@ -377,14 +386,90 @@ public sealed interface UplinkMessage {
       return (int) Math.floorDiv(timeUs, EPOCH_US);
     }
 
+    static DeliveryReport readFrom(WireReader reader) {
+      return new DeliveryReport(
+          reader.readInt32(),
+          reader.readList(EPOCH_COUNT, WireReader::readUint16),
+          Arrays.asList(reader.readUint16(), reader.readUint16(), reader.readUint16()),
+          reader.readBoolean(),
+          reader.readBoolean());
+    }
+
     @Override
     public byte[] toBytes() {
-      return new WireWriter()
-          .writeInt8(TYPE_CODE)
-          .writeInt32(lastEpoch)
-          .writeList(frameCounts, WireWriter::writeInt16)
-          .writeBoolean(missed)
-          .toByteArray();
+      WireWriter writer =
+          new WireWriter()
+              .writeInt8(TYPE_CODE)
+              .writeInt32(lastEpoch)
+              .writeList(frameCounts, WireWriter::writeInt16);
+      probeCounts.forEach(writer::writeInt16);
+      return writer.writeBoolean(missed).writeBoolean(fetching).toByteArray();
+    }
+  }
+
+  /** The frames per second that a head receives from the heads of {@code block}. */
+  record HeardBlock(int block, int frameRate) {
+    public static HeardBlock readFrom(WireReader reader) {
+      return new HeardBlock(reader.readUint16(), reader.readUint16());
+    }
+
+    public static void writeTo(WireWriter writer, HeardBlock heard) {
+      writer.writeInt16(heard.block).writeInt16(heard.frameRate);
+    }
+  }
+
+  /**
+   * The frames per second that a head sends, how many blocks it hears at all, and the best of them.
+   */
+  record HearingReport(int sentFrameRate, int heardBlockCount, List<HeardBlock> blocks)
+      implements UplinkMessage {
+    /**
+     * A block's neighbours on all sides, and a few more: enough to connect all that share the air.
+     */
+    public static final int MAX_BLOCK_COUNT = 16;
+
+    static final int TYPE_CODE = 22;
+
+    /**
+     * Creates a report of the highest of {@code countsByBlock}, which {@code factor} turns into
+     * rates.
+     */
+    public static HearingReport createReport(
+        double sentFrameRate,
+        int heardBlockCount,
+        Map<Integer, Integer> countsByBlock,
+        double factor) {
+      return new HearingReport(
+          (int) Math.min(0xffff, Math.round(sentFrameRate)),
+          heardBlockCount,
+          countsByBlock.entrySet().stream()
+              .sorted(Map.Entry.<Integer, Integer>comparingByValue().reversed())
+              .limit(MAX_BLOCK_COUNT)
+              .map(
+                  entry ->
+                      new HeardBlock(
+                          entry.getKey(),
+                          (int) Math.min(0xffff, Math.round(factor * entry.getValue()))))
+              .collect(Collectors.toList()));
+    }
+
+    public static HearingReport readFrom(WireReader reader) {
+      return new HearingReport(
+          reader.readUint16(),
+          reader.readUint16(),
+          reader.readList(MAX_BLOCK_COUNT, HeardBlock::readFrom));
+    }
+
+    public WireWriter writeTo(WireWriter writer) {
+      return writer
+          .writeInt16(sentFrameRate)
+          .writeInt16(heardBlockCount)
+          .writeList(blocks, HeardBlock::writeTo);
+    }
+
+    @Override
+    public byte[] toBytes() {
+      return writeTo(new WireWriter().writeInt8(TYPE_CODE)).toByteArray();
     }
   }
 

@@ -77,8 +77,8 @@ public final class WireReader {
     return (long) readInt32() << 32 | (readInt32() & 0xffffffffL);
   }
 
-  public double readFloat64() {
-    return Double.longBitsToDouble(readInt64());
+  public double readFloat32() {
+    return Float.intBitsToFloat(readInt32());
   }
 
   public byte[] readBytes(int length) {

@@ -48,8 +48,8 @@ public final class WireWriter {
     return writeInt32((int) (value >> 32)).writeInt32((int) value);
   }
 
-  public WireWriter writeFloat64(double value) {
-    return writeInt64(Double.doubleToLongBits(value));
+  public WireWriter writeFloat32(double value) {
+    return writeInt32(Float.floatToIntBits((float) value));
   }
 
   public WireWriter writeBytes(byte[] value) {

@@ -3,7 +3,9 @@ package org.gareplay.protocol.airtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.radio.Turn;
 import org.gareplay.protocol.tower.ClusterSchedule;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,15 +22,30 @@ class TurnTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, 5000", "9999, 12000", "12999, 12000", "13000, 25000"})
+  void shouldFindEarliestOfSeveralTurns(long timeUs, long expectedStartUs) {
+    assertThat(Turn.findStartUs(List.of(new Turn(20_000, 12_000, 1000), TURN), timeUs))
+        .isEqualTo(expectedStartUs);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
-  void shouldDivideWindowWithoutOverlap(int partCount) {
-    ClusterSchedule schedule = new ClusterSchedule(4, 5000, List.of(1), Rate.MBPS_18, 15, 0, 0);
-    int endUs = 5000;
-    for (int index = 0; index < partCount; index++) {
-      Turn part = schedule.listTurns(index, partCount).get(0);
-      assertThat(part.offsetUs()).isBetween(endUs, endUs + 1);
-      endUs = part.offsetUs() + part.lengthUs();
+  void shouldGiveEachTurnOfOwnedSlotsToExactlyOneHead(int headCount) {
+    ClusterSchedule schedule =
+        new ClusterSchedule(
+            4, 5000, List.of(1, 2), Rate.MBPS_18, 15, 0, 48, SpareAirtime.UNLIMITED);
+    List<Turn> turns =
+        IntStream.range(0, headCount)
+            .boxed()
+            .flatMap(position -> schedule.listTurns(position, headCount).stream())
+            .toList();
+
+    for (int timeUs = 0; timeUs < 2 * schedule.getCycleUs(); timeUs++) {
+      long nowUs = timeUs;
+      boolean owned =
+          schedule.slots().contains(timeUs / schedule.getTurnUs() % schedule.slotCount());
+      assertThat(turns.stream().filter(turn -> turn.getStartUs(nowUs) <= nowUs).count())
+          .isEqualTo(owned ? 1 : 0);
     }
-    assertThat(endUs).isBetween(9999, 10_000);
   }
 }

@@ -109,10 +109,10 @@ class TowerBudgetTest {
   @Test
   void shouldServeOnlyHeadsWhileNoOptionalSlotIsFree() {
     network.radioLossShare = 0;
-    edge.setCapacity(TestNetwork.RADIO, 100, 7);
+    edge.setCapacity(TestNetwork.RADIO, 100, 2);
     TestPhone member = network.addMember();
     network.enrolViewers(6);
-    TestSegment segment = network.streamSegments(1).get(0);
+    TestSegment segment = network.streamSegments(3).get(2);
     TestPhone head = network.listHeads().get(0);
     network.phones.forEach(TestPhone::clearTraffic);
 

@@ -11,6 +11,7 @@ import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.radio.Turn;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
@@ -92,7 +93,8 @@ class HeadRoleTest {
     head.receiveTowerMessage(
         0,
         new DownlinkMessage.HeadAssignment(
-                new ClusterSchedule(8, 5000, List.of(2), Rate.MBPS_24, 15, 1, 0),
+                new ClusterSchedule(
+                    8, 25_000, List.of(2), Rate.MBPS_24, 15, 1, 48, SpareAirtime.UNLIMITED),
                 List.of(head.id),
                 List.of())
             .toBytes());

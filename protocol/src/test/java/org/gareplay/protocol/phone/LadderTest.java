@@ -13,6 +13,8 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.radio.RateStep;
+import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
@@ -105,7 +107,8 @@ class LadderTest {
     phone.receiveSegment(complete, 0);
     for (FrameBody.Data data : complete.encodeSymbols(1, 0).subList(0, 10)) {
       phone.receiveFromHead(
-          new FrameBody.Data(data.generationId(), data.bytes(), 0, data.length(), true));
+          new FrameBody.Data(
+              data.generationId(), data.bytes(), 0, data.length(), RateStep.PLANNED));
       network.runFor(200_000);
     }
     receiveNextSegment(3);
@@ -123,6 +126,55 @@ class LadderTest {
     assertThat(listFeedback())
         .isNotEmpty()
         .allMatch(report -> report.relayId() == FrameBody.Feedback.HEADS_ONLY);
+  }
+
+  @Test
+  void shouldAskOnlyTowerOnFullChannel() {
+    startHeads(1, IDLE_BEACON.withSpareAirtime(new SpareAirtime(0, 0)));
+    receiveNextSegment(3);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listBroadcasts(FrameBody.Feedback.class)).isEmpty();
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL);
+  }
+
+  @Test
+  void shouldAskNeighboursOnFullChannelOnceNoHeadIsHeard() {
+    network.runFor(SECOND_US);
+    phone.receiveFromHead(IDLE_BEACON.withSpareAirtime(new SpareAirtime(0, 0)));
+    network.runFor(5 * SEGMENT_US);
+    TestSegment segment = network.origin.captureSegment(LIVE_ID, 80_000, false);
+    phone.receiveFromMember(new FrameBody.RecordCopy(segment.record()));
+    network.runFor(SECOND_US);
+
+    assertThat(listFeedback()).isNotEmpty();
+  }
+
+  @Test
+  void shouldNotReportWhileNeighboursUseUpBudget() {
+    startHeads(1, IDLE_BEACON.withSpareAirtime(new SpareAirtime(10, 0)));
+    FrameBody.Feedback request =
+        new FrameBody.Feedback(
+            FrameBody.Feedback.HEADS_ONLY, List.of(new Deficit(9, 1)), List.of());
+    network.repeatTask(
+        10_000,
+        () ->
+            IntStream.range(1, 3)
+                .forEach(
+                    index ->
+                        phone.receiveBytes(
+                            new Frame(
+                                    TestPhone.NEIGHBOUR_ID + index,
+                                    0,
+                                    false,
+                                    15,
+                                    (int) network.getNowUs(),
+                                    request)
+                                .toBytes())));
+    receiveNextSegment(3);
+    network.runFor(SEGMENT_US);
+
+    assertThat(listFeedback()).isEmpty();
   }
 
   @Test
@@ -145,7 +197,8 @@ class LadderTest {
     segment.encodeSymbols(0, 0).forEach(phone::receiveFromHead);
     for (FrameBody.Data data : segment.encodeSymbols(1, 0)) {
       phone.receiveFromHead(
-          new FrameBody.Data(data.generationId(), data.bytes(), 0, data.length(), true));
+          new FrameBody.Data(
+              data.generationId(), data.bytes(), 0, data.length(), RateStep.PLANNED));
       network.runFor(3000);
     }
     assertThat(listFeedback()).isEmpty();

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
@@ -166,7 +167,7 @@ class RenditionTest {
   @CsvSource({"5000, 0", "2500, 1", "100, 2"})
   void shouldRequestBestRenditionWithinAdvertisedBitrate(int replayKbps, int expectedRendition) {
     phone.receiveRecord(origin.publishClip("goal", origin.uploadSegments(3)));
-    phone.receiveFromHead(new FrameBody.Beacon(true, 0, 0, replayKbps));
+    phone.receiveFromHead(new FrameBody.Beacon(true, 0, 0, new SpareAirtime(100, replayKbps)));
     phone.requestClip("goal");
     network.runFor(SECOND_US);
 

@@ -140,9 +140,8 @@ class ReplayTest {
         .isEqualTo(expectedRequest);
   }
 
-  /** While the heads' queues are full, only the guaranteed generation is striped. */
   @ParameterizedTest
-  @CsvSource({"2, 6", "3, 1"})
+  @CsvSource({"2, 6", "3, 0"})
   void shouldPauseReplayIfMostHeadsReportFullQueue(
       int reportingHeadCount, long expectedGenerationCount) {
     assertThat(network.listHeads()).hasSize(5);
@@ -160,11 +159,12 @@ class ReplayTest {
 
     assertThat(network.edges.get(0).getCounter("replay_generations_supplied"))
         .isEqualTo(expectedGenerationCount);
+    network.runUntil(() -> member.fetchedClipIndexes.size() == 3, 10 * SECOND_US);
   }
 
   /** Live video of 2 Mbit/s takes all that a sector of 3 Mbit/s allows for stripes. */
   @ParameterizedTest
-  @CsvSource({"100, 6", "3, 1"})
+  @CsvSource({"100, 6", "3, 0"})
   void shouldGiveReplayOnlyTowerBandwidthThatLiveVideoLeaves(
       double sectorMbps, long expectedGenerationCount) {
     network.edges.get(0).setCapacity(TestNetwork.RADIO, sectorMbps, 25);
@@ -176,6 +176,7 @@ class ReplayTest {
 
     assertThat(network.edges.get(0).getCounter("replay_generations_supplied"))
         .isEqualTo(expectedGenerationCount);
+    network.runUntil(() -> member.fetchedClipIndexes.size() == 3, 10 * SECOND_US);
   }
 
   @Test

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FrameTest {
   private static final String HEADER_FIELDS = "00000102 0003 fb 0a0b0c0d";
   private static final byte[] GOLDEN_FRAME =
-      Hex.decode("02 87" + HEADER_FIELDS + "0001 0000000000000009 4d1492bb");
+      Hex.decode("03 87" + HEADER_FIELDS + "0001 0000000000000009 d667786f");
 
   static Stream<Arguments> listBodies() {
     return Stream.of(
@@ -43,7 +43,9 @@ class FrameTest {
             "03",
             "ffffffff 00 0000 0000"),
         arguments(
-            new FrameBody.Beacon(true, -1, 7, 800), "04", "01 ffffffffffffffff 00000007 0320"),
+            new FrameBody.Beacon(true, -1, 7, new SpareAirtime(30, 800)),
+            "04",
+            "01 ffffffffffffffff 00000007 1e 0320"),
         arguments(
             new FrameBody.ReplayRequest(new SegmentId(77, 5), 6),
             "05",
@@ -66,7 +68,7 @@ class FrameTest {
   @MethodSource("listBodies")
   void shouldMatchGoldenBytesAndIgnoreAppendedFields(
       FrameBody body, String typeHex, String bodyHex) {
-    String hex = "02" + typeHex + HEADER_FIELDS + bodyHex;
+    String hex = "03" + typeHex + HEADER_FIELDS + bodyHex;
     Frame frame = createFrame(false, body);
 
     assertThat(frame.toBytes()).isEqualTo(encodeHex(hex));
@@ -86,7 +88,7 @@ class FrameTest {
 
   @Test
   void shouldCarrySymbolUpToChecksum() {
-    byte[] bytes = encodeHex("02 81" + HEADER_FIELDS + "0000000000000009 0203");
+    byte[] bytes = encodeHex("03 81" + HEADER_FIELDS + "0000000000000009 0203");
     FrameBody.Data parsed = (FrameBody.Data) Frame.parseFrame(bytes).body();
 
     assertThat(createFrame(true, new FrameBody.Data(9, new byte[] {1, 2, 3, 4}, 1, 2)).toBytes())
@@ -98,7 +100,7 @@ class FrameTest {
   @Test
   void shouldCarryRecordUnchanged() {
     SignedRecord record = SignedRecord.signRecord(Directory.EMPTY, 1, 0, new byte[32]);
-    byte[] bytes = encodeHex("02 02" + HEADER_FIELDS + Hex.toHexString(record.getBytes()));
+    byte[] bytes = encodeHex("03 02" + HEADER_FIELDS + Hex.toHexString(record.getBytes()));
 
     assertThat(createFrame(false, new FrameBody.RecordCopy(record)).toBytes()).isEqualTo(bytes);
     assertThat(((FrameBody.RecordCopy) Frame.parseFrame(bytes).body()).record().getBytes())
@@ -135,8 +137,8 @@ class FrameTest {
   @Test
   void phoneShouldCountAndIgnoreUnknownVersionAndType() {
     TestPhone phone = new TestNetwork().addMember();
-    phone.receiveBytes(encodeHex("01 06" + HEADER_FIELDS + "0007 8001"));
-    phone.receiveBytes(encodeHex("02 7f" + HEADER_FIELDS));
+    phone.receiveBytes(encodeHex("02 06" + HEADER_FIELDS + "0007 8001"));
+    phone.receiveBytes(encodeHex("03 7f" + HEADER_FIELDS));
     phone.receiveBytes(new byte[0]);
 
     assertThat(phone.getStatus().counters())

@@ -13,6 +13,7 @@ import org.gareplay.protocol.access.KeyGrant;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
@@ -30,9 +31,9 @@ class TowerMessageTest {
   private static final SegmentId SEGMENT = new SegmentId(77, 5);
   private static final KeyGrant.Sealed GRANT = new KeyGrant.Sealed("ab".repeat(48));
   private static final String STATUS_HEX =
-      "02 02 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
+      "02 03 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
           + "06 0000000000000007 00000008 ffffffff 00000000000a 000000000000000b 000c"
-          + "1c52 0002 6463 0000004e 0003 090100 0001e240 ";
+          + "1c52 0000004e 0003 090100 0001e240 ";
 
   static Stream<Arguments> listUplinkMessages() {
     return Stream.of(
@@ -69,6 +70,12 @@ class TowerMessageTest {
             "0a 0000004d 00000005 0000000000000009 01"),
         arguments(new UplinkMessage.Leave(1), "07 01"),
         arguments(
+            new UplinkMessage.DeliveryReport(9, List.of(1, 2), List.of(3, 4, 5), false, true),
+            "15 00000009 0002 0001 0002 0003 0004 0005 00 01"),
+        arguments(
+            new UplinkMessage.HearingReport(100, 7, List.of(new UplinkMessage.HeardBlock(3, 80))),
+            "16 0064 0007 0001 0003 0050"),
+        arguments(
             new UplinkMessage.TimeProofRequest(7, 3, 9), "0c 00000007 0003 0000000000000009"));
   }
 
@@ -88,17 +95,28 @@ class TowerMessageTest {
             "1e 0001 000000000007 000000000009 01"),
         arguments(
             new DownlinkMessage.HeadAssignment(
-                new ClusterSchedule(5, 0x1000, List.of(1, 3), Rate.MBPS_24, -3, 0x8001, 800),
+                new ClusterSchedule(
+                    5,
+                    0x1000,
+                    List.of(1, 3),
+                    Rate.MBPS_24,
+                    -3,
+                    0x8001,
+                    48,
+                    new SpareAirtime(30, 800)),
                 List.of(9, DownlinkMessage.HeadAssignment.VACANT),
                 List.of(7)),
-            "04 0005 00001000 0002 0001 0003 18 fd 8001 0320"
+            "04 0005 00001000 0002 0001 0003 18 fd 8001 30 1e 0320"
                 + "0002 00000009 ffffffff 0001 00000007"),
         arguments(
             new DownlinkMessage.RecordDelivery(record, 3),
             "05 00000060" + Hex.toHexString(record.getBytes()) + "03"),
         arguments(
             new DownlinkMessage.Stripe(1, 2, true, 3, List.of(new byte[] {4, 5})),
-            "07 0000000000000001 0000000000000002 01 0003 0001 0002 0405"),
+            "07 0000000000000001 0000000000000002 01 00 0003 0001 0002 0405"),
+        arguments(
+            new DownlinkMessage.Stripe(1, 2, true, true, 3, List.of(new byte[] {4, 5})),
+            "07 0000000000000001 0000000000000002 01 01 0003 0001 0002 0405"),
         arguments(new DownlinkMessage.StatusRequest(9), "08 0000000000000009"),
         arguments(
             new DownlinkMessage.Checksums(1, 2, new byte[] {3, 4}),
@@ -138,7 +156,15 @@ class TowerMessageTest {
   void shouldRejectAssignmentWithInvalidSchedule(int slotCount, int slotUs, int slot) {
     byte[] bytes =
         new DownlinkMessage.HeadAssignment(
-                new ClusterSchedule(slotCount, slotUs, List.of(slot), Rate.MBPS_24, 0, 0, 0),
+                new ClusterSchedule(
+                    slotCount,
+                    slotUs,
+                    List.of(slot),
+                    Rate.MBPS_24,
+                    0,
+                    0,
+                    48,
+                    SpareAirtime.UNLIMITED),
                 List.of(),
                 List.of())
             .toBytes();
@@ -189,7 +215,7 @@ class TowerMessageTest {
         80,
         true,
         new UplinkMessage.RecordVersions(6, 7, 8, -1, 10, 11, 12),
-        new UplinkMessage.RadioReport(72.5, List.of(100, 99), Placement.EXPECTED),
+        new UplinkMessage.RadioReport(72.5, Placement.EXPECTED),
         new PlaybackReport(78, List.of(9, 1, 0), 123_456),
         claim);
   }

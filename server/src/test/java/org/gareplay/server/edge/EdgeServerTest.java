@@ -158,7 +158,7 @@ class EdgeServerTest {
             100,
             true,
             new UplinkMessage.RecordVersions(0, 0, 0, 0, 0, 0, 0),
-            new UplinkMessage.RadioReport(0, List.of(), Placement.EXPECTED),
+            new UplinkMessage.RadioReport(0, Placement.EXPECTED),
             PlaybackReport.NONE,
             null)
         .toBytes();

@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.admission;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,19 @@ public final class DirectDownloads {
   /** Visitors may load a sector whose edges do not count them, so they get few downloads. */
   private static final double VISITOR_DOWNLOADS_PER_SECOND = 1.5;
 
+  /** Phones ask about this long before their answer would come too late. */
+  private static final long MAX_WAIT_US = 250_000;
+
+  private static final int MAX_WAITING_COUNT = 256;
+
+  private record Request(
+      long receivedAtUs,
+      Session session,
+      boolean supplied,
+      UplinkMessage.SymbolRequest message,
+      int symbolCount) {}
+
+  private final List<Request> waiting = new ArrayList<>();
   private final ContentCatalogue catalogue;
   private final Downlink downlink;
   private final DownloaderBudget downloaders;
@@ -49,6 +63,9 @@ public final class DirectDownloads {
 
   private double liveBytesPerSecond;
   private double totalBytesPerSecond;
+
+  /** While heads lag, every download would take from the video of a whole cluster. */
+  private boolean congested;
 
   public DirectDownloads(
       ContentCatalogue catalogue,
@@ -68,30 +85,81 @@ public final class DirectDownloads {
     liveBytesPerSecond = Math.min(clusterCount * LIVE_BYTES_PER_SECOND, totalBytesPerSecond);
   }
 
-  /** Serves a request. A {@code supplied} phone relays for others, and holds a slot anyway. */
-  public void serveRequest(
-      long nowUs, Session session, boolean supplied, UplinkMessage.SymbolRequest request) {
-    int sentBytes = 0;
-    if (isAdmitted(nowUs, session, supplied, request.segment())) {
-      int keyBytes = serveLayer(nowUs, session, supplied, request, true);
-      sentBytes =
-          keyBytes < 0
-              ? 0
-              : keyBytes + Math.max(0, serveLayer(nowUs, session, supplied, request, false));
+  /**
+   * Serves a request now, or soon if a slot frees. A {@code supplied} phone relays for others, and
+   * holds one anyway.
+   */
+  public void addRequest(
+      long nowUs, Session session, boolean supplied, UplinkMessage.SymbolRequest message) {
+    Request request =
+        new Request(
+            nowUs,
+            session,
+            supplied,
+            message,
+            message.deficits().stream().mapToInt(Deficit::symbolCount).sum());
+    waiting.removeIf(
+        other ->
+            other.session == session
+                && other.message.deficits().stream()
+                    .anyMatch(
+                        old ->
+                            message.deficits().stream()
+                                .anyMatch(
+                                    deficit -> deficit.generationId() == old.generationId())));
+    if (catalogue.isRecovery(nowUs, message.segment())) {
+      recoveryTimesUs.put(session.phoneId, nowUs);
     }
-    counters.increment(sentBytes > 0 ? "direct_downloads" : "direct_downloads_refused");
-    counters.add("direct_download_bytes", sentBytes);
-    if (sentBytes > 0 && !supplied) {
-      downloaders.endDownload(nowUs, session.phoneId);
-      downlink.requestStatus(nowUs, session);
+    if (!serveRequest(nowUs, request) && waiting.size() < MAX_WAITING_COUNT) {
+      waiting.add(request);
     }
   }
 
-  private boolean isAdmitted(long nowUs, Session session, boolean supplied, SegmentId segment) {
-    recoveryTimesUs.values().removeIf(atUs -> nowUs - atUs > 1e6 * BURST_SECONDS);
-    if (catalogue.isRecovery(nowUs, segment)) {
-      recoveryTimesUs.put(session.phoneId, nowUs);
+  /** Gives free slots to the waiting requests: live video first, and there the cheapest rescue. */
+  public void serveRequests(long nowUs, boolean towerCongested) {
+    congested = towerCongested;
+    waiting.sort(
+        Comparator.<Request, Boolean>comparing(
+                request -> !catalogue.isLive(nowUs, request.message.segment()))
+            .thenComparingInt(Request::symbolCount));
+    waiting.removeIf(
+        request -> nowUs - request.receivedAtUs > MAX_WAIT_US || serveRequest(nowUs, request));
+  }
+
+  /**
+   * Returns whether the request is finished: served, or refused for another reason than a lack of
+   * slots.
+   */
+  private boolean serveRequest(long nowUs, Request request) {
+    Session session = request.session;
+    SegmentId segment = request.message.segment();
+    if (congested
+        || !isAdmitted(nowUs, session, request.supplied)
+        || request.message.deficits().stream()
+            .anyMatch(
+                deficit ->
+                    catalogue.loadGeneration(nowUs, segment, deficit.generationId()) == null)) {
+      counters.add("direct_downloads_refused", nowUs == request.receivedAtUs ? 1 : 0);
+      return false;
     }
+    int keyBytes = serveLayer(nowUs, session, request.supplied, request.message, true);
+    int sentBytes =
+        keyBytes < 0
+            ? 0
+            : keyBytes
+                + Math.max(0, serveLayer(nowUs, session, request.supplied, request.message, false));
+    counters.increment(sentBytes > 0 ? "direct_downloads" : "direct_downloads_refused");
+    counters.add("direct_download_bytes", sentBytes);
+    if (sentBytes > 0 && !request.supplied) {
+      downloaders.endDownload(nowUs, session.phoneId);
+      downlink.requestStatus(nowUs, session);
+    }
+    return true;
+  }
+
+  private boolean isAdmitted(long nowUs, Session session, boolean supplied) {
+    recoveryTimesUs.values().removeIf(atUs -> nowUs - atUs > 1e6 * BURST_SECONDS);
+
     // Many small live downloads would otherwise hold every slot, and recovery is a promise.
     double awaitedCount =
         recoveryTimesUs.containsKey(session.phoneId)

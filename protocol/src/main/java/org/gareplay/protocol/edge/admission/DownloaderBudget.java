@@ -75,7 +75,14 @@ public final class DownloaderBudget {
 
   /** Like {@link #canAdmitOptional(int)}, but leaves {@code awaitedCount} slots to others. */
   boolean canAdmitOptional(int phoneId, double awaitedCount) {
-    return fitsLimit(phoneId, settledLimit * (1 - RESERVED_SHARE) - awaitedCount);
+    return fitsLimit(phoneId, getOptionalLimit(settledLimit) - awaitedCount);
+  }
+
+  /**
+   * Returns how many of {@code slotCount} slots may be in use when a download that can wait begins.
+   */
+  public static double getOptionalLimit(double slotCount) {
+    return slotCount * (1 - RESERVED_SHARE);
   }
 
   /** Returns how many of {@code phoneIds} lack a slot, as far as half of the limit holds them. */

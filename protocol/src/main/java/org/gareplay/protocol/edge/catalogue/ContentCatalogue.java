@@ -44,7 +44,7 @@ public final class ContentCatalogue {
   private static final long FETCH_RETRY_US = 1000L * TimelineMonitor.STALE_AFTER_MS;
 
   /** A generation with its content, and the record that authenticates it. */
-  public final class Entry {
+  public final class Entry implements SymbolEncoder {
     public final GenerationInfo info;
     public final SignedRecord record;
     public final Map<Long, byte[]> checksumsBySeed = new HashMap<>();
@@ -64,6 +64,7 @@ public final class ContentCatalogue {
     }
 
     /** Returns an encoded symbol, which other callers may share and none may modify. */
+    @Override
     public byte[] encodeSymbol(int symbolId) {
       if (encoder == null) {
         encoder = engine.createEncoder(info, content);

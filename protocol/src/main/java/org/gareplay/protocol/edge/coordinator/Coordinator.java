@@ -1,17 +1,18 @@
 package org.gareplay.protocol.edge.coordinator;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.gareplay.protocol.airtime.Zone;
+import java.util.stream.IntStream;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.venue.VenueMap;
+import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -34,16 +35,16 @@ public final class Coordinator {
   private static final int REPORT_TYPE = 1;
   private static final int SCHEDULE_TYPE = 2;
 
-  private record Reports(long receivedAtUs, List<ZoneReport> zones) {}
+  private record Reports(long receivedAtUs, List<BlockReport> blocks) {}
 
   private final int edgeId;
   private final EdgeHost host;
-  private final List<Zone> zones;
+  private final VenueMap venue;
   private final RenditionRates rates;
   private final Map<Integer, Reports> reportsByEdgeId = new TreeMap<>();
 
-  /** Empty unless this edge has decided the schedule that is in force. */
-  private final List<ZoneController> controllers = new ArrayList<>();
+  /** Null unless this edge has decided the schedule that is in force. */
+  private @Nullable VenuePlanner planner;
 
   private @Nullable VenueSchedule schedule;
   private @Nullable VenueSchedule previousSchedule;
@@ -52,10 +53,10 @@ public final class Coordinator {
   private long echoedAtUs = Times.NEVER_US;
   private long connectedSinceUs;
 
-  public Coordinator(int edgeId, EdgeHost host, List<Zone> zones, RenditionRates rates) {
+  public Coordinator(int edgeId, EdgeHost host, VenueMap venue, RenditionRates rates) {
     this.edgeId = edgeId;
     this.host = host;
-    this.zones = zones;
+    this.venue = venue;
     this.rates = rates;
   }
 
@@ -80,9 +81,7 @@ public final class Coordinator {
     WireReader reader = new WireReader(message);
     int typeCode = reader.readUint8();
     if (typeCode == REPORT_TYPE) {
-      reportsByEdgeId.put(
-          reader.readInt32(),
-          new Reports(nowUs, reader.readList(zones.size(), ZoneReport::readFrom)));
+      reportsByEdgeId.put(reader.readInt32(), new Reports(nowUs, readReports(reader)));
     } else if (typeCode == SCHEDULE_TYPE) {
       onSchedule(nowUs, VenueSchedule.readFrom(reader));
     } else {
@@ -90,18 +89,33 @@ public final class Coordinator {
     }
   }
 
+  private List<BlockReport> readReports(WireReader reader) {
+    List<BlockReport> reports = reader.readList(venue.blocks().size(), BlockReport::readFrom);
+    reports.forEach(
+        report -> WireReader.checkRange("block", report.block(), 0, venue.blocks().size() - 1));
+    return reports;
+  }
+
   private void onSchedule(long nowUs, VenueSchedule received) {
-    WireReader.checkRange("zone count", received.zones().size(), zones.size(), zones.size());
-    for (int index = 0; index < zones.size(); index++) {
-      int blockCount = zones.get(index).blocks().size();
-      WireReader.checkRange(
-          "block count", received.zones().get(index).blocks().size(), blockCount, blockCount);
+    int[] blockIds =
+        received.zones().stream()
+            .flatMap(zone -> zone.blocks().stream())
+            .mapToInt(ZoneSchedule.Block::id)
+            .sorted()
+            .toArray();
+    if (!Arrays.equals(blockIds, IntStream.range(0, venue.blocks().size()).toArray())) {
+      throw new MalformedMessageException(
+          "schedule has "
+              + blockIds.length
+              + " blocks, expected each of "
+              + venue.blocks().size()
+              + " once");
     }
     if (received.coordinatorId() == edgeId) {
       connectedSinceUs = nowUs - echoedAtUs > 2 * INTERVAL_US ? nowUs : connectedSinceUs;
       echoedAtUs = nowUs;
     } else if (schedule == null || received.supersedes(schedule)) {
-      controllers.clear();
+      planner = null;
       setSchedule(received);
       takeoverAtUs = nowUs + TIMEOUT_US + edgeId * TAKEOVER_STEP_US;
     }
@@ -119,7 +133,7 @@ public final class Coordinator {
       long nowUs,
       RadioProfile radio,
       Directory directory,
-      Supplier<List<ZoneReport>> reportSupplier) {
+      Supplier<List<BlockReport>> reportSupplier) {
     if (takeoverAtUs == Times.FOREVER_US) {
       takeoverAtUs = nowUs + INTERVAL_US + (edgeId + 1) * TAKEOVER_STEP_US;
     }
@@ -135,9 +149,7 @@ public final class Coordinator {
       WireWriter writer = new WireWriter().writeInt8(REPORT_TYPE).writeInt32(edgeId);
       host.sendToEdges(
           schedule.coordinatorId(),
-          writer
-              .writeList(reportSupplier.get(), (out, report) -> report.writeTo(out))
-              .toByteArray());
+          writer.writeList(reportSupplier.get(), BlockReport::writeTo).toByteArray());
     }
   }
 
@@ -145,19 +157,17 @@ public final class Coordinator {
       long nowUs,
       RadioProfile radio,
       Directory directory,
-      Supplier<List<ZoneReport>> reportSupplier) {
+      Supplier<List<BlockReport>> reportSupplier) {
     VenueSchedule current = schedule;
     int radioHash = radio.toString().hashCode();
     if (current == null || current.radioHash() != radioHash) {
-      controllers.clear();
+      planner = new VenuePlanner(nowUs, venue, radio, rates, null);
       return new VenueSchedule(
           current == null ? 0 : current.version() + 1,
           edgeId,
           nowUs,
           radioHash,
-          zones.stream()
-              .map(zone -> ZoneController.createFirstSchedule(nowUs, zone, radio))
-              .collect(Collectors.toList()));
+          planner.planZones(nowUs, null, reportSupplier.get(), directory));
     }
     // Until the others have had time to answer, missing reports would look like empty blocks.
     if (nowUs - echoedAtUs > 2 * INTERVAL_US || nowUs - connectedSinceUs < INTERVAL_US) {
@@ -166,25 +176,16 @@ public final class Coordinator {
     }
     reportsByEdgeId.put(edgeId, new Reports(nowUs, reportSupplier.get()));
     reportsByEdgeId.values().removeIf(reports -> nowUs - reports.receivedAtUs > TIMEOUT_US);
-    Map<Integer, List<ZoneReport>> reportsByZoneId =
+    List<BlockReport> reports =
         reportsByEdgeId.values().stream()
-            .flatMap(reports -> reports.zones.stream())
-            .collect(Collectors.groupingBy(ZoneReport::zoneId));
-    List<ZoneSchedule> decided = new ArrayList<>();
-    for (int index = 0; index < zones.size(); index++) {
-      if (index == controllers.size()) {
-        controllers.add(
-            new ZoneController(nowUs, zones.get(index), radio, current.zones().get(index)));
-      }
-      decided.add(
-          controllers
-              .get(index)
-              .decideSchedule(
-                  nowUs,
-                  reportsByZoneId.getOrDefault(zones.get(index).getId(), Collections.emptyList()),
-                  directory,
-                  rates));
-    }
-    return new VenueSchedule(current.version() + 1, edgeId, nowUs, radioHash, decided);
+            .flatMap(edge -> edge.blocks.stream())
+            .collect(Collectors.toList());
+    planner = planner == null ? new VenuePlanner(nowUs, venue, radio, rates, current) : planner;
+    return new VenueSchedule(
+        current.version() + 1,
+        edgeId,
+        nowUs,
+        radioHash,
+        planner.planZones(nowUs, current, reports, directory));
   }
 }

@@ -6,49 +6,36 @@ import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
-import org.jspecify.annotations.Nullable;
 
-/** The bitrates of the live renditions: nominal, unless the published segments show otherwise. */
+/**
+ * The bitrates that the live renditions can reach. A quiet scene can end with any frame, so no
+ * rendition counts as less than its nominal bitrate.
+ */
 public final class RenditionRates {
   /** Encoders vary by this share around their target, which must not cause a switch. */
-  private static final double NOMINAL_TOLERANCE = 0.15;
-
-  private static final double SMOOTHING = 0.3;
+  private static final double NOMINAL_TOLERANCE = 1.15;
 
   /** Measures one rendition over whole groups of pictures. */
   private static final class Meter {
-    @Nullable Bitrates rates;
     int latestNumber = -1;
-
-    /** The bits of the current group, and its duration so far. */
-    Bitrates bits = Bitrates.ZERO;
-
+    long byteCount;
+    long keyByteCount;
     int durationMs;
+    double kbps;
+    double keyKbps;
 
     void addSegment(Manifest manifest, int gopMs) {
       latestNumber = manifest.segment().number();
       durationMs += manifest.durationMs();
       for (GenerationInfo generation : manifest.generations()) {
-        int length = generation.length();
-        // The end of a segment closes one generation of each layer.
-        boolean closing = generation.index() >= manifest.generations().size() - 2;
-        bits =
-            bits.addWeighted(
-                new Bitrates(
-                    length,
-                    generation.keyLayer() ? length : 0,
-                    Protection.getMarginSymbolCount(generation.getSymbolCount())
-                        * generation.getSymbolBytes(),
-                    closing ? length : 0),
-                Byte.SIZE);
+        byteCount += generation.length();
+        keyByteCount += generation.keyLayer() ? generation.length() : 0;
       }
       if (durationMs + manifest.durationMs() / 2 > gopMs) {
-        Bitrates sample = Bitrates.ZERO.addWeighted(bits, 1.0 / durationMs);
-        rates =
-            rates == null || Math.abs(sample.kbps() / rates.kbps() - 1) > 2 * NOMINAL_TOLERANCE
-                ? sample
-                : rates.addWeighted(sample.addWeighted(rates, -1), SMOOTHING);
-        bits = Bitrates.ZERO;
+        kbps = (double) Byte.SIZE * byteCount / durationMs;
+        keyKbps = (double) Byte.SIZE * keyByteCount / durationMs;
+        byteCount = 0;
+        keyByteCount = 0;
         durationMs = 0;
       }
     }
@@ -73,19 +60,20 @@ public final class RenditionRates {
     Directory.Entry stream = directory.findStream(streamId);
     return stream == null || rendition >= stream.format().getRenditionCount()
         ? 0
-        : getRates(stream, rendition).kbps() / 1000;
+        : getKbps(stream, rendition) / 1000;
   }
 
-  Bitrates getRates(Directory.Entry stream, int rendition) {
+  double getKbps(Directory.Entry stream, int rendition) {
     int nominalKbps = stream.format().renditionKbps().get(rendition);
-    Meter meter = meters.get(new SegmentId(stream.streamId(), 0, rendition));
-    Bitrates measured = meter == null ? null : meter.rates;
-    if (measured == null) {
-      // Until it is measured, a stream must not be given protection that builds a queue.
-      return new Bitrates(nominalKbps, 0, nominalKbps / 2.0, nominalKbps);
-    }
-    return Math.abs(measured.kbps() / nominalKbps - 1) > NOMINAL_TOLERANCE
-        ? measured
-        : Bitrates.ZERO.addWeighted(measured, nominalKbps / measured.kbps());
+    double measuredKbps = findMeter(stream, rendition).kbps;
+    return measuredKbps > NOMINAL_TOLERANCE * nominalKbps ? measuredKbps : nominalKbps;
+  }
+
+  double getKeyKbps(Directory.Entry stream, int rendition) {
+    return findMeter(stream, rendition).keyKbps;
+  }
+
+  private Meter findMeter(Directory.Entry stream, int rendition) {
+    return meters.getOrDefault(new SegmentId(stream.streamId(), 0, rendition), new Meter());
   }
 }

@@ -15,13 +15,8 @@ final class StreamAllocator {
   /** A lower rank that does not fit leaves this free, because its backlog delays the top rank. */
   private static final double LOWER_RANK_HEADROOM_SHARE = 0.15;
 
-  /**
-   * The allocations and their bitrates.
-   *
-   * @param rates the mean bitrates that are relayed
-   * @param shedding whether any stream lacks dependent layers
-   */
-  record Result(List<Allocation> allocations, Bitrates rates, boolean shedding) {}
+  /** The allocations, and the mean bitrate that they relay. */
+  record Result(List<Allocation> allocations, double kbps) {}
 
   private StreamAllocator() {}
 
@@ -40,49 +35,38 @@ final class StreamAllocator {
       int playoutDelayMs) {
     int[] runLengths = new int[streams.size()];
     double usedKbps =
-        streams.stream()
-            .mapToDouble(stream -> rates.getRates(stream, getLowest(stream)).keyKbps())
-            .sum();
+        streams.stream().mapToDouble(stream -> rates.getKeyKbps(stream, getLowest(stream))).sum();
     boolean shedding = false;
     for (int index = 0; index < streams.size(); index++) {
       Directory.Entry stream = streams.get(index);
-      Bitrates lowest = rates.getRates(stream, getLowest(stream));
-      double availableKbps = sheddingKbps - usedKbps + lowest.keyKbps();
-      if (index > 0 && lowest.kbps() > availableKbps) {
+      double lowestKbps = rates.getKbps(stream, getLowest(stream));
+      double keyKbps = rates.getKeyKbps(stream, getLowest(stream));
+      double availableKbps = sheddingKbps - usedKbps + keyKbps;
+      if (index > 0 && lowestKbps > availableKbps) {
         availableKbps -= LOWER_RANK_HEADROOM_SHARE * sheddingKbps;
       }
-      double backlogMs = (lowest.kbps() / Math.max(1, availableKbps) - 1) * stream.format().gopMs();
+      double backlogMs = (lowestKbps / Math.max(1, availableKbps) - 1) * stream.format().gopMs();
       runLengths[index] =
           (int)
               Math.min(
                   Allocation.UNLIMITED_RUN,
                   MAX_BACKLOG_SHARE * playoutDelayMs / Math.max(0, backlogMs));
       shedding |= runLengths[index] < Allocation.UNLIMITED_RUN;
-      usedKbps += getWholeShare(runLengths[index]) * (lowest.kbps() - lowest.keyKbps());
+      usedKbps += getWholeShare(runLengths[index]) * (lowestKbps - keyKbps);
     }
     List<Allocation> allocations = new ArrayList<>();
-    Bitrates total = Bitrates.ZERO;
     for (int index = 0; index < streams.size(); index++) {
       Directory.Entry stream = streams.get(index);
       int rendition = shedding ? getLowest(stream) : 0;
-      usedKbps -= rates.getRates(stream, getLowest(stream)).kbps();
+      usedKbps -= rates.getKbps(stream, getLowest(stream));
       while (rendition < getLowest(stream)
-          && usedKbps + rates.getRates(stream, rendition).kbps() > capacityKbps) {
+          && usedKbps + rates.getKbps(stream, rendition) > capacityKbps) {
         rendition++;
       }
-      Bitrates selected = rates.getRates(stream, rendition);
-      usedKbps += selected.kbps();
-      double wholeShare = getWholeShare(runLengths[index]);
-      total =
-          total
-              .addWeighted(selected, wholeShare)
-              .addWeighted(
-                  new Bitrates(
-                      selected.keyKbps(), selected.keyKbps(), selected.marginKbps() / 2, 0),
-                  1 - wholeShare);
+      usedKbps += rates.getKbps(stream, rendition);
       allocations.add(new Allocation(stream.streamId(), rendition, runLengths[index]));
     }
-    return new Result(allocations, total, shedding);
+    return new Result(allocations, Math.round(usedKbps));
   }
 
   private static int getLowest(Directory.Entry stream) {

@@ -6,7 +6,7 @@ import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
 /**
- * The schedules of all zones, in the order of their first blocks.
+ * The schedules of all zones. Each block is in exactly one.
  *
  * @param version counts decisions, so that an edge that was cut off or restarted cannot displace
  *     them
@@ -35,5 +35,13 @@ public record VenueSchedule(
   boolean supersedes(VenueSchedule other) {
     return version > other.version
         || (version == other.version && coordinatorId <= other.coordinatorId);
+  }
+
+  /** Returns the zone of {@code block}. */
+  public ZoneSchedule getZone(int block) {
+    return zones.stream()
+        .filter(zone -> zone.blocks().stream().anyMatch(member -> member.id() == block))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("block " + block + " is in no zone"));
   }
 }

@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.Map;
 import org.gareplay.protocol.edge.EdgeStatus;
+import org.gareplay.protocol.edge.coordinator.Load;
 import org.gareplay.protocol.edge.lease.HeadLeases;
 import org.gareplay.protocol.edge.schedule.ClusterScheduler;
 import org.gareplay.protocol.edge.session.Session;
@@ -52,14 +53,15 @@ public final class Cluster {
 
   public EdgeStatus.Cluster getStatus() {
     ClusterSchedule schedule = scheduler.getSchedule();
+    Load load = scheduler.getLoad();
     return new EdgeStatus.Cluster(
         block,
         leases.getSessions().size(),
         leases.listHeadIds(),
         schedule == null ? 0 : schedule.rate().getMbps(),
-        scheduler.getRedundancy(),
-        scheduler.getAirtimeDemand(),
-        scheduler.getTowerDemand(),
+        load == null ? 0 : load.redundancy(),
+        load == null ? 0 : load.airtimeDemand(),
+        load == null ? 0 : load.towerDemand(),
         new EnumMap<>(outcomeCounts));
   }
 }

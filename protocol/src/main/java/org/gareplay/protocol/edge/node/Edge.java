@@ -17,6 +17,7 @@ import org.gareplay.protocol.edge.access.KeyService;
 import org.gareplay.protocol.edge.admission.ChecksumService;
 import org.gareplay.protocol.edge.admission.DirectDownloads;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
+import org.gareplay.protocol.edge.admission.TowerMeter;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.schedule.ClipPopularity;
 import org.gareplay.protocol.edge.schedule.SectorScheduler;
@@ -66,6 +67,7 @@ public final class Edge implements EdgeNode {
   private final Sector sector;
   private final SectorScheduler scheduler;
   private final ClipPopularity popularity = new ClipPopularity();
+  private final TowerMeter tower = new TowerMeter();
   private EdgeConfig.Capacity declaredCapacity;
   private final PlaybackLedger ledger = new PlaybackLedger();
 
@@ -82,7 +84,12 @@ public final class Edge implements EdgeNode {
     downlink = new Downlink(host, counters);
     downloaders = new DownloaderBudget();
     declaredCapacity = config.capacity();
-    Supplier<EdgeConfig.Capacity> capacity = () -> declaredCapacity;
+    Supplier<EdgeConfig.Capacity> capacity =
+        () ->
+            new EdgeConfig.Capacity(
+                declaredCapacity.radio(),
+                tower.getMbps(declaredCapacity.sectorMbps()),
+                declaredCapacity.sectorDownloaderLimit());
     SplittableRandom random = new SplittableRandom(config.randomSeed());
     directDownloads = new DirectDownloads(catalogue, downlink, downloaders, random, counters);
     checksums = new ChecksumService(catalogue, downlink, capacity, counters, ticketSecret);
@@ -245,7 +252,7 @@ public final class Edge implements EdgeNode {
       records.serveRequest(nowUs, session, request.key());
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
       cluster.scheduler.onSymbolRequest(nowUs, session, request.segment());
-      directDownloads.serveRequest(nowUs, session, cluster.scheduler.isSupplied(session), request);
+      directDownloads.addRequest(nowUs, session, cluster.scheduler.isSupplied(session), request);
     } else if (message instanceof UplinkMessage.TimeProofRequest request) {
       downlink.sendMessage(
           session.connectionId,
@@ -256,7 +263,9 @@ public final class Edge implements EdgeNode {
         && cluster.leases.isHead(session)) {
       cluster.scheduler.onStripeRequest(nowUs, session, request);
     } else if (message instanceof UplinkMessage.DeliveryReport report) {
-      scheduler.onDeliveryReport(session, report);
+      cluster.scheduler.onDeliveryReport(nowUs, session, report);
+    } else if (message instanceof UplinkMessage.HearingReport report) {
+      cluster.scheduler.onHearingReport(session, report);
     } else if (message instanceof UplinkMessage.Leave leave) {
       sector.onLeave(
           nowUs, session, leave, catalogue.getTimelines().getState(nowUs) == FeedState.STALE);
@@ -308,7 +317,7 @@ public final class Edge implements EdgeNode {
     }
     if (nowUs - 1000 * record.getSignedAtMs() < MAX_RECORD_AGE_US
         && records.forwardRecord(nowUs, record)) {
-      scheduler.onRecord(record);
+      scheduler.onRecord(nowUs, record);
     }
   }
 
@@ -347,7 +356,10 @@ public final class Edge implements EdgeNode {
       sector.reviewSessions(nowUs);
     }
     sector.updateHeads(nowUs);
+    tower.addSample(
+        nowUs, scheduler.takeConfirmedBytes(), sector.listHeads(), sector.getServedShare());
     scheduler.stripeVideo(nowUs);
+    directDownloads.serveRequests(nowUs, tower.isCongested());
   }
 
   @Override

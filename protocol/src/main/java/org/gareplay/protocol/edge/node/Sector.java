@@ -11,12 +11,14 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DirectDownloads;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.lease.HeadLeases;
 import org.gareplay.protocol.edge.schedule.ClusterScheduler;
 import org.gareplay.protocol.edge.schedule.SectorScheduler;
@@ -104,6 +106,17 @@ final class Sector {
     return sessionsByConnectionId.get(connectionId);
   }
 
+  List<Head> listHeads() {
+    return clusters.values().stream()
+        .flatMap(cluster -> cluster.leases.getHeads().stream())
+        .collect(Collectors.toList());
+  }
+
+  /** Returns this edge's share of the sector's blocks, counting those that are empty as its own. */
+  double getServedShare() {
+    return Math.max(1.0, Math.max(clusters.size(), preferredBlockCount)) / blockCount;
+  }
+
   boolean isPreferredEdge(int block) {
     return venue.getEdgeId(block, 0) == edgeId;
   }
@@ -134,8 +147,8 @@ final class Sector {
     HeadLeases leases = new HeadLeases(host, downlink, downloaders, counters, nowUs);
     ClusterScheduler clusterScheduler =
         new ClusterScheduler(
-            catalogue, downlink, downloaders, capacity, random, counters, scheduler, leases);
-    scheduler.addCluster(block, clusterScheduler);
+            block, catalogue, downlink, downloaders, random, counters, scheduler, leases);
+    scheduler.addCluster(nowUs, block, clusterScheduler);
     return new Cluster(block, leases, clusterScheduler);
   }
 
@@ -179,11 +192,16 @@ final class Sector {
       double share = getDownloaderShare(entry.getKey());
       limit += leases.getUsableShare(nowUs, share);
       settledLimit += leases.isSettled(nowUs) ? share : 0;
+      entry
+          .getValue()
+          .scheduler
+          .setTopUpSlotCount(
+              (int)
+                  Math.max(0, DownloaderBudget.getOptionalLimit(share) - leases.getHeads().size()));
     }
     downloaders.setLimits(limit, settledLimit);
     directDownloads.setBudget(
-        clusters.size(),
-        DIRECT_BANDWIDTH_SHARE * clusters.size() / blockCount * capacity.get().sectorMbps());
+        clusters.size(), DIRECT_BANDWIDTH_SHARE * getServedShare() * capacity.get().sectorMbps());
   }
 
   void updateHeads(long nowUs) {

@@ -1,28 +1,39 @@
 package org.gareplay.protocol.edge.schedule;
 
-import java.util.List;
+import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.tower.ClusterSchedule;
+import org.gareplay.protocol.tower.DownlinkMessage;
 
-/** One cluster's part of its zone's schedule; {@code index} is its position in the zone. */
-record ClusterPart(ZoneSchedule zone, int index) {
-  List<Integer> getSlots() {
-    return zone.blocks().get(index).slots();
-  }
-
-  /**
-   * Returns the share of the cycle, and therefore of each generation, that the cluster transmits.
-   */
+/** One cluster's part of its zone's schedule. */
+record ClusterPart(ZoneSchedule zone, ZoneSchedule.Block block, RadioProfile radio) {
   double getSlotShare() {
-    return (double) getSlots().size() / zone.plan().slotCount();
+    return zone.getSlotShare(block);
   }
 
-  /** Returns the copies of the video that the cluster downloads. */
-  double getSupplyShare() {
-    return Math.min(1, zone.protection().supplyRatio() * getSlotShare());
+  /** Returns the bitrate that the cluster's heads download of live video. */
+  double getSupplyKbps() {
+    return zone.getSupplyShare(block) * zone.load().kbps();
   }
 
-  /** Returns the bitrate of frames that the cluster can transmit. */
-  double getAirtimeKbps() {
-    return zone.capacity().airtimeKbps() * getSlotShare();
+  ClusterSchedule createSchedule(int watchedMask) {
+    AirtimePlan plan = zone.plan();
+    return new ClusterSchedule(
+        plan.slotCount(),
+        DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT * plan.getTurnUs(radio),
+        block.slots(),
+        plan.rate(),
+        radio.maxPowerDbm(),
+        watchedMask,
+        zone.probeInterval(),
+        zone.load().spare());
+  }
+
+  /** Returns the channel time of one frame of {@code generation}. */
+  int getFrameUs(GenerationInfo generation) {
+    return AirtimePlan.getTransmissionUs(radio, zone.plan().rate(), generation.getSymbolBytes())
+        / radio.getAggregation();
   }
 }

@@ -1,145 +1,148 @@
 package org.gareplay.protocol.edge.schedule;
 
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
-import java.util.stream.DoubleStream;
+import java.util.function.Predicate;
 import org.gareplay.protocol.airtime.AirtimePlan;
-import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.admission.RemoteSupply;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
-import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
+import org.gareplay.protocol.edge.coordinator.BlockReport;
+import org.gareplay.protocol.edge.coordinator.Load;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.lease.HeadLeases;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what the heads of one cluster transmit, and in which turns. */
+/**
+ * Fills the turns of one cluster's heads: with needed live frames, then replays, then optional
+ * frames.
+ */
 public final class ClusterScheduler {
   /** A key frame arrives at once, and may borrow most of the bandwidth of direct downloads. */
   private static final double BURST_RATE_FACTOR = 1.25;
 
+  /** Free turns are filled this far ahead: one tick of the edge, and the transfer of the frames. */
+  private static final long HORIZON_US = 30_000;
+
+  /** Replays pause while heads report this much queue beyond a cycle. */
+  private static final long MAX_REPLAY_QUEUE_US = 350_000;
+
+  /** A starting cluster relays at least the video of this share of the playout delay. */
+  private static final double MIN_CATCH_UP_SHARE = 0.15;
+
+  private final int block;
   private final ContentCatalogue catalogue;
+  private final Counters counters;
   private final SectorScheduler sector;
   private final HeadLeases leases;
   private final HeadLinks links;
+  private final ShareCutter cutter;
   private final Striper striper;
   private final ReplayQueue replays;
-  private final ReplayScheduler replayScheduler;
   private final RemoteSupply remoteSupply;
+  private final DeliveryLedger ledger = new DeliveryLedger();
   private final StreamDemand demand = new StreamDemand();
 
   /** Per stream, the arrival sequence number of the newest live generation that was handled. */
   private final Map<Integer, Long> stripedSequences = new HashMap<>();
 
-  /** The window was last scanned up to this sequence number, for these streams. */
-  private long handledSequence = -1;
+  /** Whether the live window may hold generations that this cluster should relay and has not. */
+  private boolean behind = true;
 
-  private int relayedMask;
+  /** Generations that arrived before this are not relayed. */
+  private long startedAtUs = Times.FOREVER_US;
+
   private boolean demandChanged;
+  private int topUpSlotCount;
 
   /** Null while a starting edge has no schedule. */
   private @Nullable ClusterPart part;
 
   public ClusterScheduler(
+      int block,
       ContentCatalogue catalogue,
       Downlink downlink,
       DownloaderBudget downloaders,
-      Supplier<EdgeConfig.Capacity> capacity,
       SplittableRandom random,
       Counters counters,
       SectorScheduler sector,
       HeadLeases leases) {
+    this.block = block;
     this.catalogue = catalogue;
+    this.counters = counters;
     this.sector = sector;
     this.leases = leases;
     links = new HeadLinks(leases.getHeads());
-    striper = new Striper(downlink, capacity, random, counters, leases.getHeads(), links);
+    cutter = new ShareCutter(random);
+    striper = new Striper(downlink, counters, links);
     replays = new ReplayQueue(catalogue);
-    replayScheduler =
-        new ReplayScheduler(catalogue, counters, replays, striper, leases.getHeads(), links);
     remoteSupply = new RemoteSupply(downlink, downloaders, counters, leases.getSessions());
   }
 
-  void setSchedule(ZoneSchedule zone, int index) {
-    part = new ClusterPart(zone, index);
-    links.setLoadKbps(getStripedKbps(part));
+  void setPart(long nowUs, ClusterPart update) {
+    part = update;
+    behind = true;
+    ledger.setSchedule(nowUs, update.zone());
+  }
+
+  /** Sets the block's share of the downloader slots that heads leave. */
+  public void setTopUpSlotCount(int topUpSlotCount) {
+    this.topUpSlotCount = topUpSlotCount;
   }
 
   /** Returns the turns of the heads, or null while the edge has no schedule. */
   public @Nullable ClusterSchedule getSchedule() {
-    if (part == null) {
-      return null;
-    }
-    AirtimePlan plan = part.zone().plan();
-    return new ClusterSchedule(
-        plan.slotCount(),
-        plan.slotUs(),
-        part.getSlots(),
-        plan.rate(),
-        plan.powerDbm(),
-        getWatchedMask(),
-        part.zone().replayKbps());
+    return part == null ? null : part.createSchedule(getWatchedMask());
   }
 
-  List<Session> getSessions() {
-    return leases.getSessions();
+  /** Returns the load of the cluster's zone, or null while the edge has no schedule. */
+  public @Nullable Load getLoad() {
+    return part == null ? null : part.zone().load();
   }
 
-  int getSuppliedHeadCount() {
-    return (int) leases.getHeads().stream().filter(head -> head.supplied).count();
-  }
-
-  int getWatchedMask() {
+  private int getWatchedMask() {
     return demand.getWatchedMask() | links.getOverheardMask();
   }
 
-  DoubleStream streamUsableShares() {
-    return leases.getHeads().stream().mapToDouble(links::getUsableShare);
+  DeliveryLedger getLedger() {
+    return ledger;
   }
 
-  /**
-   * Returns the bandwidth at which the heads can be supplied: declared or measured, whichever is
-   * lower.
-   */
-  double getTowerKbps() {
-    return Math.min(getAllowanceKbps(), links.getDownlinkKbps());
+  /** Expires old measurements, and returns the others. */
+  BlockReport takeReport(long nowUs, Map<Integer, Double> sentCounts) {
+    ClusterPart current = Objects.requireNonNull(part);
+    ledger.expireReports(nowUs);
+    return new BlockReport(
+        block,
+        current.zone().measuredFromUs(),
+        leases.getHeads().size(),
+        getWatchedMask(),
+        links.getHearing(),
+        (int) (100 * links.getMedian(HeadLink::getUsableShare, 1)),
+        (int) Math.min(sector.getAllowanceKbps(current), links.getDownlinkKbps()),
+        topUpSlotCount,
+        ledger.listSamples(nowUs, sentCounts));
   }
 
-  private double getAllowanceKbps() {
-    return sector.getSlotKbps() * (part == null ? 1 : part.getSlots().size());
-  }
-
-  private static double getStripedKbps(ClusterPart part) {
-    return part.getSupplyShare() * part.zone().capacity().liveKbps();
-  }
-
-  boolean isReplaying(long nowUs) {
-    return replayScheduler.isActive(nowUs);
-  }
-
-  public double getRedundancy() {
-    return part == null ? 0 : part.zone().protection().redundancy();
-  }
-
-  public double getAirtimeDemand() {
-    return part == null ? 0 : part.zone().capacity().demand();
-  }
-
-  public double getTowerDemand() {
-    return part == null ? 0 : part.zone().capacity().towerDemand();
+  long takeConfirmedBytes() {
+    return striper.takeConfirmedBytes();
   }
 
   public void onHeadLost(Head head) {
@@ -158,16 +161,21 @@ public final class ClusterScheduler {
 
   public void onRelayReport(long nowUs, Session session, UplinkMessage.RelayReport report) {
     Head head = leases.findHead(session.phoneId);
-    if (head != null && session.assignment != null && part != null) {
-      int frameCount = links.addReport(head, report);
-      sector
-          .getZone(session.status.block())
-          .addTransmissions(
-              nowUs,
-              report.epoch(),
-              frameCount,
-              part.getSlotShare() / session.assignment.headIds().size());
+    if (head != null) {
+      HeadLink link = links.openLink(head);
+      ledger.addTransmissions(nowUs, report.epoch(), link.addReport(report), link.getRoundShare());
     }
+  }
+
+  public void onHearingReport(Session session, UplinkMessage.HearingReport report) {
+    Head head = leases.findHead(session.phoneId);
+    if (head != null) {
+      links.addHearing(head, report);
+    }
+  }
+
+  public void onDeliveryReport(long nowUs, Session session, UplinkMessage.DeliveryReport report) {
+    ledger.addReport(nowUs, session.phoneId, report);
   }
 
   /** Notes that the set of watched streams may have changed. */
@@ -178,22 +186,24 @@ public final class ClusterScheduler {
   public void updateDemand(long nowUs) {
     if (demandChanged) {
       demandChanged = false;
+      behind = true;
       demand.updateDemand(nowUs, catalogue.getDirectory(), leases.getSessions());
     }
   }
 
-  /** Returns the streams that are watched here or by phones that depend on this cluster's slots. */
-  private int getRelayedMask() {
-    return part == null
-        ? 0
-        : getWatchedMask() | part.zone().blocks().get(part.index()).relayedMask();
-  }
-
+  /**
+   * Returns whether the stream is watched here or by phones that depend on this cluster's slots.
+   */
   private boolean isRelayed(int streamId) {
     int rank = catalogue.getDirectory().getRank(streamId);
-    return rank >= 0
-        && (getRelayedMask() >> rank & 1) != 0
+    return part != null
+        && rank >= 0
+        && ((getWatchedMask() | part.block().relayedMask()) >> rank & 1) != 0
         && !catalogue.getDirectory().isStopped(streamId);
+  }
+
+  private boolean isChosen(SegmentId segment) {
+    return sector.getChoices().getChoice(block, segment).rendition() == segment.rendition();
   }
 
   public void pushClip(long nowUs, ClipEntry clip, int rendition) {
@@ -204,62 +214,129 @@ public final class ClusterScheduler {
     replays.addRequest(nowUs, session.phoneId, request);
   }
 
-  void broadcastRecord(SignedRecord record) {
-    if (part != null
-        && (!(record.getBody() instanceof Manifest manifest)
-            || isRelayed(manifest.segment().streamId()))) {
-      striper.broadcastRecord(record, part);
-    }
+  /**
+   * Has the heads broadcast a record, unless it is the manifest of something that they do not
+   * relay.
+   */
+  void broadcastRecord(long nowUs, SignedRecord record) {
     if (record.getBody() instanceof Manifest manifest) {
+      if (!isChosen(manifest.segment()) || !isRelayed(manifest.segment().streamId())) {
+        return;
+      }
       remoteSupply.supplyManifest(record, manifest);
     }
-  }
-
-  /** Stripes the relayed generations of {@code window} that this cluster has not handled yet. */
-  void stripeLiveShares(long nowUs, Deque<LiveShare> window) {
-    if (!striper.hasWork()
-        && (window.isEmpty()
-            || (window.getLast().sequence() == handledSequence
-                && relayedMask == getRelayedMask()))) {
-      return;
-    }
-    ClusterPart current = part;
-    List<Head> senders = links.listReceivers(nowUs);
-    if (current == null || !leases.isReady(nowUs) || senders.isEmpty()) {
-      return;
-    }
-    striper.setTowerKbps(BURST_RATE_FACTOR * getAllowanceKbps());
-    striper.sendPendingShares(nowUs);
-    striper.resendLostShares(nowUs, senders);
-    relayedMask = getRelayedMask();
-    for (LiveShare share : window) {
-      handledSequence = share.sequence();
-      int streamId = share.entry().info.segment().streamId();
-      if (share.sequence() > stripedSequences.getOrDefault(streamId, -1L) && isRelayed(streamId)) {
-        stripedSequences.put(streamId, share.sequence());
-        if (share.receivedAtUs() > leases.getHandedOverAtUs()) {
-          int frameCount =
-              striper.stripeGeneration(
-                  nowUs,
-                  share.entry(),
-                  current,
-                  share.frameCount(),
-                  share.supplyCount(),
-                  true,
-                  senders);
-          replayScheduler.addAirtime(nowUs, share.entry().info, frameCount, current);
-          remoteSupply.supplyGeneration(nowUs, share.entry());
-        }
-      }
-    }
-  }
-
-  /** Fills the airtime that live video leaves with requested saved segments. */
-  void stripeReplays(long nowUs) {
     if (part != null) {
-      replayScheduler.setTowerMbps(getAllowanceKbps() / 1000);
-      replayScheduler.stripeReplays(nowUs, part);
+      // The next timeline makes up for a lost one.
+      striper.broadcastRecord(
+          nowUs,
+          record,
+          cutter.drawBroadcastCount(part, record.getBody() instanceof Timeline ? 0.5 : 1));
     }
+  }
+
+  void onLiveGeneration(long nowUs, GenerationInfo generation, Deque<LiveGeneration> window) {
+    if (isChosen(generation.segment())) {
+      behind = true;
+      stripeLiveVideo(nowUs, window);
+    }
+  }
+
+  /** Stripes the needed frames, and returns the heads that can take more. */
+  private List<HeadLink> stripeLiveVideo(long nowUs, Deque<LiveGeneration> window) {
+    ClusterPart current = part;
+    List<HeadLink> senders = links.listSenders(nowUs);
+    if (current == null
+        || !leases.isReady(nowUs)
+        || senders.stream().noneMatch(link -> link.head.supplied)) {
+      return Collections.emptyList();
+    }
+    if (behind) {
+      behind = false;
+      if (startedAtUs == Times.FOREVER_US) {
+        // Catching up takes the spare airtime; without enough, all later video would be late too.
+        startedAtUs =
+            Math.max(
+                leases.getHandedOverAtUs(),
+                nowUs
+                    - (long)
+                        (1000
+                            * catalogue.getDirectory().playoutDelayMs()
+                            * Math.max(
+                                MIN_CATCH_UP_SHARE, 1 - current.zone().load().airtimeDemand())));
+      }
+      window.forEach(generation -> addLiveShare(nowUs, generation, current));
+    }
+    striper.sendShares(
+        nowUs, current, BURST_RATE_FACTOR * sector.getAllowanceKbps(current), senders);
+    return senders;
+  }
+
+  private void addLiveShare(long nowUs, LiveGeneration generation, ClusterPart current) {
+    GenerationInfo info = generation.entry().info;
+    int streamId = info.segment().streamId();
+    if (generation.sequence() <= stripedSequences.getOrDefault(streamId, -1L)
+        || !isChosen(info.segment())
+        || !isRelayed(streamId)) {
+      return;
+    }
+    stripedSequences.put(streamId, generation.sequence());
+    if (!info.keyLayer() && !sector.getChoices().getChoice(block, info.segment()).whole()) {
+      counters.increment("dependent_generations_shed");
+    } else if (generation.receivedAtUs() > Math.max(startedAtUs, leases.getHandedOverAtUs())) {
+      striper.addShare(
+          cutter.cutLiveShare(
+              nowUs,
+              generation.entry(),
+              current,
+              catalogue.getDirectory().playoutDelayMs(),
+              (long) links.getMedian(link -> link.getBacklogUs(nowUs), 0)));
+      remoteSupply.supplyGeneration(nowUs, generation.entry());
+    }
+  }
+
+  void stripeVideo(long nowUs, Deque<LiveGeneration> window) {
+    List<HeadLink> senders = stripeLiveVideo(nowUs, window);
+    ClusterPart current = part;
+    while (current != null
+        && senders.stream().anyMatch(link -> link.hasFreeTurn(nowUs, HORIZON_US))
+        && !striper.hasPendingShares()) {
+      boolean supplied =
+          striper.isIdle(nowUs) && links.getMedian(link -> link.isLagging(nowUs) ? 1 : 0, 0) == 0;
+      Share share =
+          supplied && !replays.isEmpty() && !isQueued(nowUs, current)
+              ? pollReplayShare(nowUs, current)
+              : null;
+      share =
+          share == null
+              ? cutter.cutOptionalShare(nowUs, current.radio().getAggregation(), supplied)
+              : share;
+      if (share == null) {
+        return;
+      }
+      striper.addShare(share);
+      striper.sendShares(nowUs, current, sector.getAllowanceKbps(current), senders);
+    }
+  }
+
+  /** Repair and lost turns take airtime that only the heads see. */
+  private boolean isQueued(long nowUs, ClusterPart current) {
+    double channelKbps = AirtimePlan.getChannelKbps(current.radio(), current.zone().plan().rate());
+    double queueUs =
+        links.getMedian(
+            link -> 8e3 * link.getReport().queuedByteCount() / (link.getRoundShare() * channelKbps),
+            0);
+    return queueUs > MAX_REPLAY_QUEUE_US + current.createSchedule(0).getCycleUs();
+  }
+
+  private @Nullable Share pollReplayShare(long nowUs, ClusterPart current) {
+    ReplayQueue.Item item = replays.pollItem(nowUs);
+    if (item == null) {
+      return null;
+    }
+    Predicate<Head> holders = head -> !item.lackingIds().contains(head.session.phoneId);
+    boolean cached = item.cached() && leases.getHeads().stream().anyMatch(holders);
+    counters.increment(cached ? "replay_generations_cached" : "replay_generations_supplied");
+    return cutter.cutReplayShare(nowUs, item.entry(), current, cached ? holders : null);
   }
 
   /** Gives remote phones the part of the tower allowance that the heads' stripes leave. */
@@ -267,7 +344,7 @@ public final class ClusterScheduler {
     if (part != null) {
       remoteSupply.reviewSuppliers(
           nowUs,
-          (getAllowanceKbps() - getStripedKbps(part)) / 1000,
+          (sector.getAllowanceKbps(part) - part.getSupplyKbps()) / 1000,
           this::getRelayedMbps,
           leases::isHead);
     }
@@ -275,19 +352,19 @@ public final class ClusterScheduler {
 
   private double getRelayedMbps(Session session) {
     int streamId = session.status.streamId();
-    int number = catalogue.getLatestNumber(streamId);
-    return sector.getMbps(streamId, sector.getRendition(session.status.block(), streamId, number));
+    return sector.getMbps(
+        streamId, sector.getRendition(block, streamId, catalogue.getLatestNumber(streamId)));
   }
 
-  /** Notes a direct request. One for a segment that the heads sent in full shows poor coverage. */
+  /** Notes a direct request. One for live video that the heads sent whole shows poor coverage. */
   public void onSymbolRequest(long nowUs, Session session, SegmentId segment) {
-    if (catalogue.isRecovery(nowUs, segment)) {
-      sector.getZone(session.status.block()).onRecoveryRequest(nowUs, session.phoneId);
-    }
     if (segment.streamId() == session.status.streamId()
-        && sector.isRelayedWhole(session.status.block(), segment)
-        && !leases.isHead(session)) {
-      remoteSupply.onLiveRequest(nowUs, session, segment);
+        && catalogue.isLive(nowUs, segment)
+        && sector.getChoices().getChoice(block, segment).whole()) {
+      ledger.addTopUp(nowUs, session.phoneId);
+      if (!leases.isHead(session)) {
+        remoteSupply.onLiveRequest(nowUs, session, segment);
+      }
     }
   }
 

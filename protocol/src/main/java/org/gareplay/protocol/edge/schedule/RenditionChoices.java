@@ -4,12 +4,16 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.gareplay.media.StreamFormat;
+import java.util.function.IntPredicate;
 import org.gareplay.protocol.edge.coordinator.Allocation;
+import org.gareplay.protocol.edge.coordinator.VenueSchedule;
+import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
 import org.gareplay.protocol.record.Directory;
-import org.jspecify.annotations.Nullable;
+import org.gareplay.protocol.record.SegmentId;
 
-/** The rendition that a zone relays of each group of pictures, fixed when the group begins. */
+/**
+ * The schedule that all edges held when each group of pictures began, which fixes its renditions.
+ */
 final class RenditionChoices {
   /** Phones ask about no live segment that is older than this many groups. */
   private static final int MAX_GROUP_COUNT = 64;
@@ -17,34 +21,46 @@ final class RenditionChoices {
   /** A rendition, and whether its dependent layers are relayed too. */
   record Choice(int rendition, boolean whole) {}
 
-  private final Map<Integer, NavigableMap<Integer, Choice>> choicesByStreamId = new HashMap<>();
+  /** By stream and first number of the group, the choice of each block of the sector. */
+  private final Map<Integer, NavigableMap<Integer, Map<Integer, Choice>>> choicesByStreamId =
+      new HashMap<>();
 
-  /**
-   * Returns the choice for a segment. One that has a key frame takes it from {@code allocation}.
-   */
-  Choice fixChoice(Directory.Entry stream, int number, boolean keyFrame, Allocation allocation) {
-    NavigableMap<Integer, Choice> choices =
+  /** Takes the choices from {@code agreed} if the segment begins a group. */
+  void fixChoices(
+      Directory.Entry stream,
+      int number,
+      boolean keyFrame,
+      VenueSchedule agreed,
+      IntPredicate inSector) {
+    NavigableMap<Integer, Map<Integer, Choice>> groups =
         choicesByStreamId.computeIfAbsent(stream.streamId(), unused -> new TreeMap<>());
-    Map.Entry<Integer, Choice> earlier = choices.floorEntry(number);
-    if (earlier != null && (!keyFrame || earlier.getKey() == number)) {
-      return earlier.getValue();
+    if (groups.containsKey(number) || (!keyFrame && groups.floorKey(number) != null)) {
+      return;
     }
-    StreamFormat format = stream.format();
-    Choice choice =
-        new Choice(
-            Math.min(allocation.rendition(), format.renditionKbps().size() - 1),
-            allocation.isWhole(number / (format.gopMs() / format.segmentMs())));
-    choices.put(number, choice);
-    if (choices.size() > MAX_GROUP_COUNT) {
-      choices.pollFirstEntry();
+    Map<Integer, Choice> choices = new HashMap<>();
+    for (ZoneSchedule zone : agreed.zones()) {
+      Allocation allocation = zone.load().getAllocation(stream.streamId());
+      Choice choice =
+          new Choice(
+              Math.min(allocation.rendition(), stream.format().getRenditionCount() - 1),
+              allocation.isWhole(number / stream.format().getSegmentsPerGop()));
+      zone.blocks().stream()
+          .filter(block -> inSector.test(block.id()))
+          .forEach(block -> choices.put(block.id(), choice));
     }
-    return choice;
+    groups.put(number, choices);
+    if (groups.size() > MAX_GROUP_COUNT) {
+      groups.pollFirstEntry();
+    }
   }
 
-  @Nullable Choice findChoice(int streamId, int number) {
-    NavigableMap<Integer, Choice> choices = choicesByStreamId.get(streamId);
-    Map.Entry<Integer, Choice> earlier = choices == null ? null : choices.floorEntry(number);
-    return earlier == null ? null : earlier.getValue();
+  /** Returns the choice for a segment's number; the whole top rendition if none is known. */
+  Choice getChoice(int block, SegmentId segment) {
+    NavigableMap<Integer, Map<Integer, Choice>> groups = choicesByStreamId.get(segment.streamId());
+    Map.Entry<Integer, Map<Integer, Choice>> group =
+        groups == null ? null : groups.floorEntry(segment.number());
+    Choice choice = group == null ? null : group.getValue().get(block);
+    return choice == null ? new Choice(0, true) : choice;
   }
 
   void retainStreams(Directory directory) {

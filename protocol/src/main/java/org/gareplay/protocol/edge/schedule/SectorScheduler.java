@@ -1,30 +1,31 @@
 package org.gareplay.protocol.edge.schedule;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.gareplay.protocol.airtime.Zone;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.catalogue.RenditionSelector;
+import org.gareplay.protocol.edge.coordinator.BlockReport;
 import org.gareplay.protocol.edge.coordinator.Coordinator;
 import org.gareplay.protocol.edge.coordinator.RenditionRates;
 import org.gareplay.protocol.edge.coordinator.VenueSchedule;
-import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -34,23 +35,28 @@ public final class SectorScheduler implements RenditionSelector {
   /** The share of the sector's bandwidth for stripes; direct downloads get most of the rest. */
   private static final double STRIPE_BANDWIDTH_SHARE = 0.65;
 
-  private final int sector;
+  /** A cluster that gains heads or viewers receives the live generations of this period. */
+  private static final long LIVE_WINDOW_US = 1000L * StreamFormat.MAX_SEGMENT_MS;
+
+  private final IntPredicate inSector;
   private final ContentCatalogue catalogue;
   private final Supplier<EdgeConfig.Capacity> capacity;
   private final RenditionRates rates = new RenditionRates();
+  private final RenditionChoices choices = new RenditionChoices();
   private final Coordinator coordinator;
   private final Counters counters;
-
-  /** The zones with a block in this sector, by their position in the venue's schedule. */
-  private final Map<Integer, ZoneScheduler> zonesByPosition = new TreeMap<>();
-
-  private final Map<Integer, ZoneScheduler> zonesByBlock = new HashMap<>();
+  private final Map<Integer, ClusterScheduler> clustersByBlock = new TreeMap<>();
+  private final Map<Integer, ClusterPart> partsByBlock = new HashMap<>();
+  private final Deque<LiveGeneration> liveWindow = new ArrayDeque<>();
 
   /** Live generations wait here while a starting edge has no schedule. */
   private final Deque<ContentCatalogue.Entry> pendingEntries = new ArrayDeque<>();
 
   private @Nullable VenueSchedule applied;
-  private int slotCount = 1;
+  private long liveSequence;
+
+  /** The copies of the video that the occupied blocks of the sector need together. */
+  private double copyCount;
 
   public SectorScheduler(
       EdgeConfig config,
@@ -61,53 +67,42 @@ public final class SectorScheduler implements RenditionSelector {
     this.catalogue = catalogue;
     this.capacity = capacity;
     this.counters = counters;
-    sector = config.edgeId() / config.venue().edgesPerSector();
-    List<Zone> zones = Zone.listZones(config.venue());
-    coordinator = new Coordinator(config.edgeId(), host, zones, rates);
-    for (int position = 0; position < zones.size(); position++) {
-      Zone zone = zones.get(position);
-      for (int block : zone.blockIds()) {
-        if (config.venue().blocks().get(block).sector() == sector) {
-          zonesByBlock.put(
-              block,
-              zonesByPosition.computeIfAbsent(
-                  position, unused -> new ZoneScheduler(zone, counters)));
-        }
-      }
+    inSector =
+        block ->
+            config.venue().blocks().get(block).sector()
+                == config.edgeId() / config.venue().edgesPerSector();
+    coordinator = new Coordinator(config.edgeId(), host, config.venue(), rates);
+  }
+
+  public void addCluster(long nowUs, int block, ClusterScheduler cluster) {
+    clustersByBlock.put(block, cluster);
+    ClusterPart part = partsByBlock.get(block);
+    if (part != null) {
+      cluster.setPart(nowUs, part);
     }
   }
 
-  ZoneScheduler getZone(int block) {
-    return Objects.requireNonNull(zonesByBlock.get(block));
-  }
-
-  public void addCluster(int block, ClusterScheduler cluster) {
-    getZone(block).addCluster(block, cluster);
-  }
-
   public void removeCluster(int block) {
-    getZone(block).removeCluster(block);
+    clustersByBlock.remove(block);
   }
 
-  /** Returns the tower bandwidth that a cluster may use for each slot that it fills. */
-  double getSlotKbps() {
-    return STRIPE_BANDWIDTH_SHARE * 1000 * capacity.get().sectorMbps() / slotCount;
+  /** Returns the tower bandwidth that the stripes of a cluster may use. */
+  double getAllowanceKbps(ClusterPart part) {
+    double share = part.zone().getSupplyShare(part.block());
+    return STRIPE_BANDWIDTH_SHARE
+        * 1000
+        * capacity.get().sectorMbps()
+        * share
+        / Math.max(share, copyCount);
   }
 
   @Override
   public int getRendition(int block, int streamId, int number) {
-    RenditionChoices.Choice choice = getZone(block).getChoices().findChoice(streamId, number);
-    return choice == null ? 0 : choice.rendition();
+    return choices.getChoice(block, new SegmentId(streamId, number)).rendition();
   }
 
-  /** Returns whether the zone of {@code block} relays all layers of a live segment. */
-  boolean isRelayedWhole(int block, SegmentId segment) {
-    return new RenditionChoices.Choice(segment.rendition(), true)
-        .equals(getZone(block).getChoices().findChoice(segment.streamId(), segment.number()));
-  }
-
-  public void onDeliveryReport(Session session, UplinkMessage.DeliveryReport report) {
-    getZone(session.status.block()).onDeliveryReport(session.phoneId, report);
+  RenditionChoices getChoices() {
+    return choices;
   }
 
   public void onEdgeMessage(long nowUs, byte[] message) {
@@ -125,32 +120,47 @@ public final class SectorScheduler implements RenditionSelector {
   }
 
   /** Handles a new and recent record. */
-  public void onRecord(SignedRecord record) {
+  public void onRecord(long nowUs, SignedRecord record) {
     if (record.getBody() instanceof Manifest manifest) {
       rates.addManifest(manifest, catalogue.getDirectory());
     } else if (record.getBody() instanceof Directory directory) {
-      zonesByPosition.values().forEach(zone -> zone.getChoices().retainStreams(directory));
+      choices.retainStreams(directory);
     }
-    zonesByPosition.values().forEach(zone -> zone.broadcastRecord(record));
+    clustersByBlock.values().forEach(cluster -> cluster.broadcastRecord(nowUs, record));
   }
 
   /** Exchanges reports and schedules with the other edges. */
   public void updateSchedule(long nowUs) {
     coordinator.onTimer(
-        nowUs,
-        capacity.get().radio(),
-        catalogue.getDirectory(),
-        () ->
-            zonesByPosition.values().stream()
-                .map(zone -> zone.takeReport(nowUs))
-                .filter(Objects::nonNull)
-                .collect(Collectors.toList()));
+        nowUs, capacity.get().radio(), catalogue.getDirectory(), () -> takeReports(nowUs));
     applySchedule(nowUs);
   }
 
-  /** Stripes what is due to the heads that have become ready. */
+  private List<BlockReport> takeReports(long nowUs) {
+    Map<Integer, List<ClusterScheduler>> clustersByZoneId = new TreeMap<>();
+    clustersByBlock.forEach(
+        (block, cluster) -> {
+          ClusterPart part = partsByBlock.get(block);
+          if (part != null) {
+            clustersByZoneId
+                .computeIfAbsent(part.zone().blocks().get(0).id(), unused -> new ArrayList<>())
+                .add(cluster);
+          }
+        });
+    List<BlockReport> reports = new ArrayList<>();
+    for (List<ClusterScheduler> clusters : clustersByZoneId.values()) {
+      Map<Integer, Double> sentCounts =
+          DeliveryLedger.estimateSentCounts(
+              clusters.stream().map(ClusterScheduler::getLedger).collect(Collectors.toList()));
+      clusters.forEach(cluster -> reports.add(cluster.takeReport(nowUs, sentCounts)));
+    }
+    return reports;
+  }
+
+  /** Stripes what is due, and fills the turns that would stay empty. */
   public void stripeVideo(long nowUs) {
-    zonesByPosition.values().forEach(zone -> zone.onTimer(nowUs));
+    liveWindow.removeIf(generation -> nowUs - generation.receivedAtUs() > LIVE_WINDOW_US);
+    clustersByBlock.values().forEach(cluster -> cluster.stripeVideo(nowUs, liveWindow));
   }
 
   private void applySchedule(long nowUs) {
@@ -162,17 +172,28 @@ public final class SectorScheduler implements RenditionSelector {
         || schedule.version() != applied.version()
         || schedule.coordinatorId() != applied.coordinatorId()) {
       applied = schedule;
-      zonesByPosition.forEach((position, zone) -> zone.setSchedule(schedule.zones().get(position)));
-      slotCount =
-          Math.max(
-              1, zonesByPosition.values().stream().mapToInt(zone -> zone.countSlots(sector)).sum());
+      copyCount = 0;
+      for (ZoneSchedule zone : schedule.zones()) {
+        zone.blocks().stream()
+            .filter(block -> inSector.test(block.id()))
+            .forEach(block -> setPart(nowUs, new ClusterPart(zone, block, capacity.get().radio())));
+      }
     }
     while (!pendingEntries.isEmpty()) {
-      stripeLiveGeneration(nowUs, pendingEntries.removeFirst());
+      addLiveGeneration(nowUs, pendingEntries.removeFirst());
     }
   }
 
-  private void stripeLiveGeneration(long nowUs, ContentCatalogue.Entry entry) {
+  private void setPart(long nowUs, ClusterPart part) {
+    partsByBlock.put(part.block().id(), part);
+    copyCount += part.block().occupied() ? part.zone().getSupplyShare(part.block()) : 0;
+    ClusterScheduler cluster = clustersByBlock.get(part.block().id());
+    if (cluster != null) {
+      cluster.setPart(nowUs, part);
+    }
+  }
+
+  private void addLiveGeneration(long nowUs, ContentCatalogue.Entry entry) {
     Directory.Entry stream = catalogue.getDirectory().findStream(entry.info.segment().streamId());
     VenueSchedule agreed = coordinator.getScheduleAt(1000 * entry.record.getSignedAtMs());
     RecordBody body = entry.record.getBody();
@@ -181,13 +202,20 @@ public final class SectorScheduler implements RenditionSelector {
             ? manifest.keyFrame()
             : ((GenerationAnnouncement) body).keyFrame();
     if (stream != null && agreed != null) {
-      zonesByPosition.forEach(
-          (position, zone) ->
-              zone.onLiveGeneration(nowUs, entry, stream, keyFrame, agreed.zones().get(position)));
+      choices.fixChoices(stream, entry.info.segment().number(), keyFrame, agreed, inSector);
+      liveWindow.addLast(new LiveGeneration(liveSequence++, nowUs, entry));
+      clustersByBlock
+          .values()
+          .forEach(cluster -> cluster.onLiveGeneration(nowUs, entry.info, liveWindow));
     }
   }
 
   double getMbps(int streamId, int rendition) {
     return rates.getMbps(catalogue.getDirectory(), streamId, rendition);
+  }
+
+  /** Returns the bytes of stripes that heads have confirmed since the previous call. */
+  public long takeConfirmedBytes() {
+    return clustersByBlock.values().stream().mapToLong(ClusterScheduler::takeConfirmedBytes).sum();
   }
 }

@@ -2,296 +2,238 @@ package org.gareplay.protocol.edge.schedule;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.gareplay.protocol.content.ContentEngine;
-import org.gareplay.protocol.edge.EdgeConfig;
-import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import java.util.stream.Collectors;
+import org.gareplay.protocol.edge.admission.TowerMeter;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.session.Downlink;
-import org.gareplay.protocol.edge.session.Session;
-import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.wire.Counters;
 
-/** Divides a cluster's share of each generation and of each record's broadcasts among its heads. */
+/**
+ * Sends a cluster's shares to its heads: each transmission to the head that can put it on the air
+ * first.
+ */
 final class Striper {
-  /**
-   * Copies of a record that a poorly placed phone should receive; a burst of loss takes several.
-   */
-  private static final double ANNOUNCEMENT_COPY_COUNT = 4.2;
-
-  private static final double RECORD_COPY_COUNT = 6.3;
+  /** Stripes run at most this far ahead of the cluster's tower bandwidth. */
+  private static final long MAX_BURST_US = 60_000;
 
   /** A lost share is sent again while it is younger than this; later it would miss its deadline. */
   private static final long HISTORY_US = 1_500_000;
 
-  /** Stripes run at most this far ahead of the cluster's tower bandwidth. */
-  private static final long MAX_BURST_US = 60_000;
+  /**
+   * A share that would reach the air later than this is withheld, so that the following ones are in
+   * time.
+   */
+  private static final long MAX_DELAY_US = 1_800_000;
 
-  private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
-
-  /** Tower symbols of one generation, and the frames and record broadcasts that go with them. */
-  private record Share(
-      long createdAtUs,
-      ContentCatalogue.Entry entry,
-      boolean live,
-      int quota,
-      List<Integer> symbolIds,
-      int broadcastCount) {}
-
-  private record Delivery(Head head, long sentAtUs, Share share) {}
+  private record SentShare(Head head, long sentAtUs, Share share) {}
 
   private final Downlink downlink;
-  private final Supplier<EdgeConfig.Capacity> capacity;
-  private final SplittableRandom random;
   private final Counters counters;
-  private final List<Head> heads;
   private final HeadLinks links;
-  private final Deque<Delivery> history = new ArrayDeque<>();
-
-  /** The live shares that lost heads did not transmit. */
-  private final List<Share> lostShares = new ArrayList<>();
+  private final Deque<SentShare> history = new ArrayDeque<>();
+  private final Deque<SentShare> unconfirmed = new ArrayDeque<>();
 
   /** Shares wait here for the tower, in whose queue they would delay every lease renewal. */
-  private final Deque<Delivery> pending = new ArrayDeque<>();
+  private final List<Share> pending = new ArrayList<>();
 
-  /** Live key layers leave before {@link #pending}. */
-  private final Deque<Delivery> pendingKeys = new ArrayDeque<>();
-
-  private double towerKbps = Double.POSITIVE_INFINITY;
   private long towerBusyUntilUs = Times.NEVER_US;
-  private int rotation;
-  private double rounding;
-  private long suppliedBytes;
 
-  Striper(
-      Downlink downlink,
-      Supplier<EdgeConfig.Capacity> capacity,
-      SplittableRandom random,
-      Counters counters,
-      List<Head> heads,
-      HeadLinks links) {
+  Striper(Downlink downlink, Counters counters, HeadLinks links) {
     this.downlink = downlink;
-    this.capacity = capacity;
-    this.random = random;
     this.counters = counters;
-    this.heads = heads;
     this.links = links;
-    rounding = random.nextDouble();
   }
 
-  /**
-   * Sends a cluster's part of one generation to its heads, and returns the number of frames that
-   * they will transmit.
-   *
-   * @param frameCount the frames of the whole zone, of which the tower supplies {@code supplyCount}
-   * @param senders at least one head
-   */
-  int stripeGeneration(
-      long nowUs,
-      ContentCatalogue.Entry entry,
-      ClusterPart part,
-      double frameCount,
-      double supplyCount,
-      boolean live,
-      List<Head> senders) {
-    // Golden-ratio rounding spreads the fractions evenly over the generations.
-    rounding = (rounding + GOLDEN_RATIO_FRACTION) % 1;
-    int quota = (int) (frameCount * part.getSlotShare() + rounding);
-    int supply =
-        (int) Math.min(entry.info.getSymbolCount(), supplyCount * part.getSlotShare() + rounding);
-    boolean manifestFollows =
-        entry.record.getBody() instanceof GenerationAnnouncement announcement
-            && announcement.segmentComplete();
-    int broadcastCount =
-        live && manifestFollows
-            ? 0
-            : drawBroadcastCount(
-                live ? ANNOUNCEMENT_COPY_COUNT : ANNOUNCEMENT_COPY_COUNT / 2, part);
-    divideShare(
-        nowUs,
-        new Share(
-            nowUs, entry, live, quota, listSymbolIds(entry.info, part, supply), broadcastCount),
-        senders);
-    return quota;
+  void addShare(Share share) {
+    pending.add(share);
   }
 
-  /** Each slot of the cycle carries different source symbols; coded symbols fill the rest. */
-  private List<Integer> listSymbolIds(GenerationInfo generation, ClusterPart part, int count) {
-    int slotCount = part.zone().plan().slotCount();
-    List<Integer> symbolIds = new ArrayList<>();
-    for (int position = 0; position < count; position++) {
-      int slot = part.getSlots().get(position % part.getSlots().size());
-      int index =
-          (int) Math.floorMod(generation.id() % slotCount + slot, (long) slotCount)
-              + position / part.getSlots().size() * slotCount;
-      symbolIds.add(
-          index < generation.getSymbolCount() ? index : ContentEngine.drawCodedSymbolId(random));
-    }
-    return symbolIds;
+  boolean hasPendingShares() {
+    return !pending.isEmpty();
   }
 
-  /**
-   * Divides the symbols by downlink rate, and the recoded frames so that the turns are evenly
-   * filled.
-   */
-  private void divideShare(long nowUs, Share share, List<Head> receivers) {
-    List<Head> senders = new ArrayList<>(receivers);
-    if (share.live) {
-      // A head without a downloader slot still recodes what it overhears.
-      heads.stream()
-          .filter(head -> !head.supplied && head.session.assignment != null)
-          .forEach(senders::add);
-    }
-    List<List<Integer>> symbolIds = new ArrayList<>();
-    senders.forEach(head -> symbolIds.add(new ArrayList<>()));
-    int[] quotas = new int[senders.size()];
-    // Whole aggregates keep each head's transmissions full.
-    int unit = capacity.get().radio().getAggregation();
-    int supply = share.symbolIds.size();
-    for (int start = 0; start < supply; start += unit) {
-      List<Integer> aggregate = share.symbolIds.subList(start, Math.min(supply, start + unit));
-      int position = links.assignSymbols(receivers, aggregate.size());
-      symbolIds.get(position).addAll(aggregate);
-      quotas[position] += aggregate.size();
-    }
-    rotation = (rotation + 1) % heads.size();
-    for (int start = supply; start < share.quota; start += unit) {
-      int position =
-          IntStream.range(0, quotas.length)
-              .mapToObj(index -> (index + rotation) % quotas.length)
-              .min(
-                  Comparator.comparingDouble(
-                      index -> quotas[index] / links.getUsableShare(senders.get(index))))
-              .orElse(0);
-      quotas[position] += Math.min(unit, share.quota - start);
-    }
-    Deque<Delivery> queue = share.live && share.entry.info.keyLayer() ? pendingKeys : pending;
-    for (int position = 0; position < senders.size(); position++) {
-      queue.addLast(
-          new Delivery(
-              senders.get(position),
-              nowUs,
-              new Share(
-                  share.createdAtUs,
-                  share.entry,
-                  share.live,
-                  quotas[position],
-                  symbolIds.get(position),
-                  divideCount(share.broadcastCount, position, senders.size()))));
-    }
-    suppliedBytes += (long) supply * share.entry.info.getSymbolBytes();
-    sendPendingShares(nowUs);
+  /** Returns whether nothing waits for the tower. */
+  boolean isIdle(long nowUs) {
+    return pending.isEmpty() && towerBusyUntilUs - nowUs < MAX_BURST_US;
   }
 
-  /** Sets the bitrate at which shares leave. */
-  void setTowerKbps(double towerKbps) {
-    this.towerKbps = towerKbps;
-  }
-
-  /** Returns whether shares wait for the tower or for another head. */
-  boolean hasWork() {
-    return !pendingKeys.isEmpty() || !pending.isEmpty() || !lostShares.isEmpty();
-  }
-
-  /** Sends the shares for which the tower has bandwidth. */
-  void sendPendingShares(long nowUs) {
-    while (!(pendingKeys.isEmpty() && pending.isEmpty())
-        && towerBusyUntilUs - nowUs < MAX_BURST_US) {
-      Delivery next = (pendingKeys.isEmpty() ? pending : pendingKeys).removeFirst();
-      long queueDelayUs = next.head.getQueueDelayUs(nowUs);
-      boolean congested = queueDelayUs > Session.CONGESTION_LAG_US;
-      // A wait here is no sign of congestion: a whole segment may have arrived at once.
-      boolean late = nowUs - next.sentAtUs + queueDelayUs > 2 * Session.CONGESTION_LAG_US;
-      if (late || (congested && !next.share.entry.info.keyLayer())) {
+  /** Sends the shares for which the tower has bandwidth, live key layers first. */
+  void sendShares(long nowUs, ClusterPart part, double towerKbps, List<HeadLink> senders) {
+    while (!pending.isEmpty()) {
+      Share share =
+          pending.stream().filter(Share::isLiveKeyLayer).findFirst().orElse(pending.get(0));
+      List<HeadLink> holders =
+          senders.stream()
+              .filter(link -> share.holders().test(link.head))
+              .collect(Collectors.toList());
+      double lagUs =
+          Quantiles.getMedian(
+              holders.stream().mapToDouble(link -> link.head.getQueueDelayUs(nowUs)),
+              Double.POSITIVE_INFINITY);
+      long waitUs =
+          share.isLiveKeyLayer()
+              ? 0
+              : holders.stream()
+                  .mapToLong(link -> link.getStartUs(nowUs, 0, 0) - nowUs)
+                  .min()
+                  .orElse(0);
+      // The first key layer of a long segment has until the end of the capture too.
+      boolean expired =
+          share.isLiveKeyLayer()
+              ? holders.isEmpty() || nowUs - share.createdAtUs() + lagUs > 2 * MAX_DELAY_US
+              : nowUs - share.createdAtUs() + Math.max(lagUs, waitUs) > MAX_DELAY_US;
+      if (!expired
+          && !share.symbols().isEmpty()
+          && (towerBusyUntilUs - nowUs >= MAX_BURST_US
+              || (lagUs > TowerMeter.CONGESTED_LAG_US && !share.isLiveKeyLayer()))) {
+        return;
+      }
+      pending.remove(share);
+      if (expired) {
         counters.increment("stripes_withheld");
-      } else if (heads.contains(next.head)) {
-        sendShare(nowUs, next.head, next.share);
-      } else if (next.share.live) {
-        lostShares.add(next.share);
+      } else {
+        divideShare(nowUs, share, part, holders);
+        towerBusyUntilUs =
+            Math.max(nowUs, towerBusyUntilUs) + (long) (8e3 * share.getSuppliedBytes() / towerKbps);
       }
     }
   }
 
-  /** Returns and resets the size of the symbols sent to heads. */
-  long takeSuppliedBytes() {
-    long bytes = suppliedBytes;
-    suppliedBytes = 0;
-    return bytes;
+  private void divideShare(long nowUs, Share share, ClusterPart part, List<HeadLink> holders) {
+    GenerationInfo generation = share.entry().info;
+    // A head without a downloader slot still recodes what it overhears.
+    List<HeadLink> receivers =
+        holders.stream().filter(link -> link.head.supplied).collect(Collectors.toList());
+    int supplyCount = receivers.isEmpty() ? 0 : share.symbols().size();
+    Map<HeadLink, List<Supplier<byte[]>>> symbols = new HashMap<>();
+    Map<HeadLink, Integer> quotas = new HashMap<>();
+    List<HeadLink> order = sortByNextTurn(nowUs, holders);
+
+    for (int start = 0, end; start < share.symbols().size() + share.recodedCount(); start = end) {
+      // Whole aggregates keep each transmission full.
+      end =
+          Math.min(
+              start + part.radio().getAggregation(),
+              start < supplyCount ? supplyCount : share.symbols().size() + share.recodedCount());
+      long airtimeUs = (long) (end - start) * part.getFrameUs(generation);
+      double kilobits =
+          start < supplyCount ? 8e-3 * (end - start) * generation.getSymbolBytes() : 0;
+
+      HeadLink link =
+          Collections.min(
+              kilobits > 0 ? receivers : holders,
+              Comparator.comparingLong(
+                  other -> other.getStartUs(nowUs, airtimeUs, getTransferUs(other, kilobits))));
+      link.bookTransmission(nowUs, end - start, airtimeUs, getTransferUs(link, kilobits));
+      quotas.merge(link, end - start, Integer::sum);
+      symbols
+          .computeIfAbsent(link, unused -> new ArrayList<>())
+          .addAll(
+              share.symbols().subList(Math.min(start, supplyCount), Math.min(end, supplyCount)));
+    }
+    for (HeadLink link : order) {
+      List<Supplier<byte[]>> own = symbols.getOrDefault(link, Collections.emptyList());
+      int broadcastCount = divideCount(share.broadcastCount(), order.indexOf(link), order.size());
+      sendShare(
+          nowUs,
+          link,
+          new Share(
+              share.createdAtUs(),
+              share.entry(),
+              share.purpose(),
+              own,
+              quotas.getOrDefault(link, 0) - own.size(),
+              broadcastCount,
+              share.holders()));
+    }
   }
 
-  /**
-   * Sends a record to every head, and has some of them broadcast it. The next timeline makes up for
-   * a lost one.
-   */
-  void broadcastRecord(SignedRecord record, ClusterPart part) {
-    int broadcastCount =
-        drawBroadcastCount(
-            record.getBody() instanceof Timeline ? RECORD_COPY_COUNT / 2 : RECORD_COPY_COUNT, part);
-    rotation++;
-    for (int position = 0; position < heads.size(); position++) {
+  private long getTransferUs(HeadLink link, double kilobits) {
+    return (long) Math.ceil(1e6 * kilobits / links.getKbps(link));
+  }
+
+  private static List<HeadLink> sortByNextTurn(long nowUs, List<HeadLink> senders) {
+    List<HeadLink> order = new ArrayList<>(senders);
+    order.sort(Comparator.comparingLong(link -> link.getNextTurnUs(nowUs)));
+    return order;
+  }
+
+  private static int divideCount(int count, int position, int headCount) {
+    return (count + headCount - 1 - position) / headCount;
+  }
+
+  private void sendShare(long nowUs, HeadLink link, Share share) {
+    int quota = share.symbols().size() + share.recodedCount();
+    if (share.broadcastCount() > 0 || (quota > 0 && link.pollRecord(share.entry().info))) {
+      downlink.sendRecord(link.head.session, share.entry().record, share.broadcastCount());
+    }
+    if (quota > 0) {
+      downlink.sendStripe(
+          link.head.session,
+          new DownlinkMessage.Stripe(
+              share.entry().info.id(),
+              nowUs,
+              share.purpose() != Share.Purpose.REPLAY,
+              share.purpose() == Share.Purpose.OPTIONAL,
+              quota,
+              share.symbols().stream().map(Supplier::get).collect(Collectors.toList())));
+    }
+    if (!share.symbols().isEmpty()) {
+      unconfirmed.addLast(new SentShare(link.head, nowUs, share));
+      while (nowUs - unconfirmed.getFirst().sentAtUs > 4 * HISTORY_US) {
+        unconfirmed.removeFirst();
+      }
+    }
+    if (quota > 0 && share.purpose() == Share.Purpose.LIVE) {
+      history.addLast(new SentShare(link.head, nowUs, share));
+      while (nowUs - history.getFirst().sentAtUs > HISTORY_US) {
+        history.removeFirst();
+      }
+    }
+  }
+
+  /** Returns the bytes of the symbols that heads have confirmed since the previous call. */
+  long takeConfirmedBytes() {
+    long byteCount = 0;
+    for (Iterator<SentShare> iterator = unconfirmed.iterator(); iterator.hasNext(); ) {
+      SentShare sent = iterator.next();
+      if (sent.sentAtUs < sent.head.session.confirmedAtUs) {
+        byteCount += sent.share.getSuppliedBytes();
+        iterator.remove();
+      }
+    }
+    return byteCount;
+  }
+
+  /** Sends a record to every head, and has those with the next turns broadcast it. */
+  void broadcastRecord(long nowUs, SignedRecord record, int broadcastCount) {
+    List<HeadLink> order = sortByNextTurn(nowUs, links.listLinks());
+    for (int position = 0; position < order.size(); position++) {
       downlink.sendRecord(
-          heads.get(position).session, record, divideCount(broadcastCount, position, heads.size()));
+          order.get(position).head.session,
+          record,
+          divideCount(broadcastCount, position, order.size()));
     }
   }
 
-  private int drawBroadcastCount(double copyCount, ClusterPart part) {
-    return (int)
-        Math.min(
-            40,
-            copyCount * part.getSlotShare() / part.zone().capacity().deliveryShare()
-                + random.nextDouble());
-  }
-
-  private int divideCount(int count, int position, int headCount) {
-    return (count + Math.floorMod(position + rotation, headCount)) / headCount;
-  }
-
-  /** Keeps the live shares that {@code head} did not transmit for the other heads. */
+  /** Passes the live shares that {@code head} did not transmit to the other heads. */
   void onHeadLost(Head head) {
-    for (Delivery delivery : history) {
-      if (delivery.head == head
-          && delivery.share.live
-          && delivery.sentAtUs >= head.transmittedUpToUs) {
-        lostShares.add(delivery.share);
+    for (SentShare sent : history) {
+      if (sent.head == head && sent.sentAtUs >= head.transmittedUpToUs) {
+        pending.add(sent.share);
       }
-    }
-  }
-
-  /** Divides the shares of lost heads among {@code senders}. */
-  void resendLostShares(long nowUs, List<Head> senders) {
-    for (Share share : lostShares) {
-      if (nowUs - share.createdAtUs < HISTORY_US) {
-        divideShare(nowUs, share, senders);
-      }
-    }
-    lostShares.clear();
-  }
-
-  private void sendShare(long nowUs, Head head, Share share) {
-
-    List<byte[]> symbols = new ArrayList<>();
-    share.symbolIds.forEach(symbolId -> symbols.add(share.entry.encodeSymbol(symbolId)));
-    towerBusyUntilUs =
-        Math.max(nowUs, towerBusyUntilUs)
-            + (long) (8e3 * symbols.size() * share.entry.info.getSymbolBytes() / towerKbps);
-    downlink.sendRecord(head.session, share.entry.record, share.broadcastCount);
-    downlink.sendStripe(
-        head.session,
-        new DownlinkMessage.Stripe(share.entry.info.id(), nowUs, share.live, share.quota, symbols));
-    links.addQuota(head, share.quota);
-    history.addLast(new Delivery(head, nowUs, share));
-    while (nowUs - history.getFirst().sentAtUs > HISTORY_US) {
-      history.removeFirst();
     }
   }
 }

@@ -70,6 +70,7 @@ public final class Downlink {
               stripe.generationId(),
               stripe.edgeTimeUs(),
               stripe.live(),
+              stripe.optional(),
               partQuota,
               symbols.subList(start, end));
       counters.add("downlink_bytes", part.getSizeBytes());

@@ -1,25 +1,32 @@
 package org.gareplay.protocol.phone.acquire;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
 import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.link.EpochCounter;
+import org.gareplay.protocol.radio.RateStep;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
 
-/** Tells the edge how many of the heads' proactive frames this phone receives. */
+/** Tells the edge how many frames of the heads' live quotas this phone receives. */
 public final class DeliveryMeter {
-  /** Shorter than a report's span. Phones report at different times, so some always have news. */
-  private static final long MAX_INTERVAL_US = 3_000_000;
+  private static final long INTERVAL_US =
+      UplinkMessage.DeliveryReport.RECENT_EPOCH_COUNT * UplinkMessage.DeliveryReport.EPOCH_US;
 
   private final LocalTimer timer;
   private final ProtocolClock clock;
-  private final SplittableRandom random;
   private final EdgeSelector edge;
   private final EpochCounter received = new EpochCounter();
+  private final int[] probeCounts = new int[RateStep.VALUES.size()];
+
+  /** Spreads the phones' reports evenly over the interval. */
+  private final long phaseUs;
+
   private int reportedMissedCount;
   private long heardAtUs = Times.NEVER_US;
   private long reportDueUs = Times.FOREVER_US;
@@ -28,27 +35,23 @@ public final class DeliveryMeter {
       LocalTimer timer, ProtocolClock clock, SplittableRandom random, EdgeSelector edge) {
     this.timer = timer;
     this.clock = clock;
-    this.random = random;
     this.edge = edge;
+    phaseUs = Times.drawDelayUs(random, INTERVAL_US);
   }
 
   /** Counts a head's own frame, unless it hears no other: an outage is no measure of capacity. */
   public void countSentFrame() {
-    if (timer.getNowUs() - heardAtUs < MAX_INTERVAL_US / 3) {
-      countFrame(timer.getNowUs());
+    if (timer.getNowUs() - heardAtUs < INTERVAL_US) {
+      received.countFrame(clock.getTimeUs(timer.getNowUs()));
     }
   }
 
-  public void countReceivedFrame(long receivedAtUs) {
+  public void countReceivedFrame(long receivedAtUs, RateStep probe) {
     heardAtUs = receivedAtUs;
-    countFrame(receivedAtUs);
-  }
-
-  private void countFrame(long receivedAtUs) {
     received.countFrame(clock.getTimeUs(receivedAtUs));
+    probeCounts[RateStep.VALUES.indexOf(probe)]++;
     if (reportDueUs == Times.FOREVER_US) {
-      reportDueUs =
-          receivedAtUs + MAX_INTERVAL_US - Times.drawDelayUs(random, 2 * MAX_INTERVAL_US / 3);
+      reportDueUs = receivedAtUs + INTERVAL_US - Math.floorMod(receivedAtUs - phaseUs, INTERVAL_US);
     }
   }
 
@@ -57,7 +60,7 @@ public final class DeliveryMeter {
    *
    * @param missedCount the live segments so far that did not play whole
    */
-  public void onTimer(int missedCount) {
+  public void onTimer(int missedCount, boolean fetching) {
     if (timer.pollDeadline(reportDueUs)) {
       reportDueUs = Times.FOREVER_US;
       int lastEpoch = UplinkMessage.DeliveryReport.getEpoch(clock.getTimeUs(timer.getNowUs())) - 1;
@@ -67,7 +70,12 @@ public final class DeliveryMeter {
       }
       edge.sendMessage(
           new UplinkMessage.DeliveryReport(
-              lastEpoch, frameCounts, missedCount != reportedMissedCount));
+              lastEpoch,
+              frameCounts,
+              Arrays.stream(probeCounts).boxed().collect(Collectors.toList()),
+              missedCount != reportedMissedCount,
+              fetching));
+      Arrays.fill(probeCounts, 0);
       reportedMissedCount = missedCount;
     }
   }

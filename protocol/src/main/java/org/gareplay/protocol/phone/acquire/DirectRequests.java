@@ -28,6 +28,16 @@ public final class DirectRequests {
   /** Until then, a repeated request could duplicate symbols that are still in the downlink. */
   private long receivingUntilUs = Times.NEVER_US;
 
+  /** The time of the current pass over the live segments, and of the last one that asked. */
+  private long passAtUs = Times.NEVER_US;
+
+  private long requestedAtUs = Times.NEVER_US;
+
+  /** What the radio has left missing, in the current pass and in the previous one. */
+  private int backlogBytes;
+
+  private int previousBacklogBytes;
+
   /** Creates the step; {@code downlinkKbps} returns the measured rate, or 0. */
   public DirectRequests(
       LocalTimer timer,
@@ -43,36 +53,50 @@ public final class DirectRequests {
   }
 
   /**
-   * Asks for the deficits of a live segment. Generations that the radio has not been asked for are
-   * probably on their way, and wait until the last moment.
+   * Asks for the deficits of a live segment as late as the deadline allows. A request holds a
+   * downloader slot for a second whatever its size, so the following segments, which are declared
+   * next, ask along with it for what the radio has left missing.
    */
   void needSegment(SegmentState segment, long deadlineUs) {
+    long nowUs = timer.getNowUs();
+    if (passAtUs != nowUs) {
+      passAtUs = nowUs;
+      previousBacklogBytes = backlogBytes;
+      backlogBytes = 0;
+    }
     int missingBytes = 0;
-    int reportedBytes = 0;
     boolean stalled = false;
     for (GenerationState generation : segment.generations) {
       missingBytes += getMissingBytes(generation);
-      reportedBytes += isReported(generation) ? getMissingBytes(generation) : 0;
+      backlogBytes += isFinished(generation) ? getMissingBytes(generation) : 0;
       stalled |= !generation.complete && generation.need.stallCount > 0;
     }
     long leadUs =
-        getTransferUs(Math.min(reportedBytes, UplinkMessage.SymbolRequest.MAX_LAYER_BYTES));
+        getTransferUs(
+            Math.min(
+                Math.max(backlogBytes, previousBacklogBytes),
+                UplinkMessage.SymbolRequest.MAX_LAYER_BYTES));
+    long stepUs = ladder.getTowerStepUs(deadlineUs, leadUs, stalled);
+    boolean following = requestedAtUs == nowUs && segment.isMostlyHeld();
     List<Deficit> deficits = new ArrayList<>();
     for (GenerationState generation : segment.generations) {
-      boolean reported = isReported(generation);
-      long startUs = ladder.getTowerStepUs(deadlineUs, reported ? leadUs : 0, stalled && reported);
       // However slow the tower is, a radio that works gets one step.
-      startUs =
-          startUs == Times.NEVER_US
-              ? startUs
-              : Math.max(startUs, generation.activatedAtUs + ladder.getMaxWaitUs());
+      long startUs =
+          stepUs == Times.NEVER_US || (following && isFinished(generation))
+              ? Times.NEVER_US
+              : Math.max(stepUs, generation.activatedAtUs + ladder.getMaxWaitUs());
+      // If a top-up has not completed it, its windows reach back to video that this phone never
+      // had.
+      int deficit = generation.need.answered ? generation.getOwnDeficit() : generation.getDeficit();
       // The key layer plays alone; a dependent generation is of use only with all the others.
-      int byteCount =
-          generation.info.keyLayer()
-              ? getMissingBytes(generation)
-              : reported ? reportedBytes : missingBytes;
+      int byteCount = generation.info.keyLayer() ? getMissingBytes(generation) : missingBytes;
       if (!generation.complete && pollRequest(generation, startUs, deadlineUs, byteCount)) {
-        deficits.add(new Deficit(generation.info.id(), generation.getDeficit()));
+
+        generation.need.answered |= deficit == 0;
+        requestedAtUs = nowUs;
+        if (deficit > 0) {
+          deficits.add(new Deficit(generation.info.id(), deficit));
+        }
       }
     }
     if (!deficits.isEmpty()) {
@@ -97,8 +121,9 @@ public final class DirectRequests {
   public void needGeneration(GenerationState generation) {
     int symbolCount =
         Math.min(generation.getDeficit(), 1 + getWindowBytes() / generation.symbolBytes);
-    if (pollRequest(
-        generation, Times.NEVER_US, Times.FOREVER_US, symbolCount * generation.symbolBytes)) {
+    if (symbolCount > 0
+        && pollRequest(
+            generation, Times.NEVER_US, Times.FOREVER_US, symbolCount * generation.symbolBytes)) {
       edge.sendMessage(
           new UplinkMessage.SymbolRequest(
               generation.segment.id,
@@ -109,6 +134,7 @@ public final class DirectRequests {
   /** Notes symbols of a direct download. If they do not suffice, the rest can be asked for soon. */
   public void onSymbols(GenerationState generation) {
     receivingUntilUs = timer.getNowUs() + edge.getRoundTrip().getMarginUs();
+    generation.need.answered = true;
     generation.need.towerRequestCount = 1;
     generation.need.towerDueUs = receivingUntilUs;
   }
@@ -138,8 +164,9 @@ public final class DirectRequests {
     return measuredKbps == 0 ? ASSUMED_KBPS : measuredKbps;
   }
 
-  private static boolean isReported(GenerationState generation) {
-    return generation.need.requestedAtUs != Times.NEVER_US;
+  /** Returns whether heads have had the time to send the generation. */
+  private boolean isFinished(GenerationState generation) {
+    return timer.getNowUs() - generation.activatedAtUs > ladder.getMaxWaitUs();
   }
 
   private static int getMissingBytes(GenerationState generation) {

@@ -119,7 +119,8 @@ public final class FeedbackSender {
   /** Sends one feedback frame if any report is due. */
   public void onTimer() {
     Map<RecordKey, Need> keys = records.pollRequests();
-    GenerationState due = timer.pollDeadline(scanDueUs) ? scheduleReports() : null;
+    GenerationState due =
+        !ladder.getBudget().isClosed() && timer.pollDeadline(scanDueUs) ? scheduleReports() : null;
     if (due == null && keys.isEmpty()) {
       return;
     }
@@ -137,7 +138,7 @@ public final class FeedbackSender {
     List<Deficit> deficits = new ArrayList<>();
     for (GenerationState generation : cache.getActiveGenerations()) {
       if (due != null
-          && !generation.complete
+          && generation.getDeficit() > 0
           && generation.need.radioDueUs != Times.FOREVER_US
           && getRelayId(generation) == relayId
           && deficits.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
@@ -149,7 +150,7 @@ public final class FeedbackSender {
     sender.sendControlFrame(
         new FrameBody.Feedback(relayId, stallCount, deficits, new ArrayList<>(keys.keySet())),
         sender.getRequestPowerDbm(stallCount));
-    ladder.countRequest(sender.getPhoneId(), true);
+    ladder.getBudget().countRequest();
     counters.increment("feedback_frames_sent");
 
     scanDueUs = timer.getNowUs() + locality.getSymbolGapUs() / 2;
@@ -163,12 +164,12 @@ public final class FeedbackSender {
     long queuedAtUs = Times.NEVER_US;
     for (GenerationState generation : cache.getActiveGenerations()) {
       queuedAtUs = Math.max(queuedAtUs, generation.proactiveAtUs);
-      if (!generation.complete) {
-        int deficit = generation.getDeficit();
+      int deficit = generation.getDeficit();
+      if (deficit > 0) {
         long dueUs =
             ladder.scheduleRadioRequest(
                 generation.need,
-                getReadyAtUs(generation, queuedAtUs),
+                ladder.admitRequest(getReadyAtUs(generation, queuedAtUs)),
                 deficit * Math.sqrt(deficit));
         due = due == null && dueUs <= timer.getNowUs() ? generation : due;
         nextUs = Math.min(nextUs, dueUs);

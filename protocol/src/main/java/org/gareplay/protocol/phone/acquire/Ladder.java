@@ -3,6 +3,7 @@ package org.gareplay.protocol.phone.acquire;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.link.ContentionBudget;
 import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.Need;
 import org.gareplay.protocol.time.RoundTripEstimator;
@@ -22,13 +23,20 @@ public final class Ladder {
   /** Requests to the edge are spread over this share of the playout delay, to share its slots. */
   private static final double STAGGER_SHARE = 0.3;
 
+  /** The logarithm of the largest total weight of contending phones. */
+  private static final double LOG_MAX_WEIGHT = 11;
+
+  /** Members send outside the turns, which takes about this much spare airtime to do no harm. */
+  private static final double MIN_MEMBER_SHARE = 0.3;
+
   private final LocalTimer timer;
 
   private final Locality locality;
   private final HeadActivity heads;
   private final RoundTripEstimator towerRoundTrip;
   private final LongSupplier playoutDelayUs;
-  private final FeedbackBackoff backoff;
+  private final ContentionBudget budget;
+  private final SplittableRandom random;
 
   /** This phone's position, between 0 and 1, among those that ask the edge. */
   private final double stagger;
@@ -38,6 +46,7 @@ public final class Ladder {
       SplittableRandom random,
       Locality locality,
       HeadActivity heads,
+      ContentionBudget budget,
       RoundTripEstimator towerRoundTrip,
       LongSupplier playoutDelayUs) {
     this.timer = timer;
@@ -46,24 +55,23 @@ public final class Ladder {
     this.heads = heads;
     this.towerRoundTrip = towerRoundTrip;
     this.playoutDelayUs = playoutDelayUs;
-    backoff = new FeedbackBackoff(random);
+    this.budget = budget;
+    this.random = random;
     stagger = random.nextDouble();
   }
 
-  /** Counts a request from any phone, this one included, as contention. */
-  public void countRequest(int senderId, boolean own) {
-    if (own) {
-      backoff.countRequest(timer.getNowUs());
-    } else {
-      backoff.onRequestOverheard(timer.getNowUs(), senderId);
-    }
+  public ContentionBudget getBudget() {
+    return budget;
   }
 
   /**
-   * Returns a random delay after which few of many phones send; {@code weight} favours this one.
+   * Returns a random delay after which few of many phones send. Its density rises exponentially, as
+   * in RFC 5401, and the chance to be first is proportional to {@code weight}, which is at least 1.
    */
   public long drawBackoffUs(double weight) {
-    return backoff.drawDelayUs(timer.getNowUs(), locality.getSymbolGapUs(), weight);
+    return (long)
+        (locality.getSymbolGapUs()
+            * Math.max(0, 1 + StrictMath.log(random.nextDouble() / weight) / LOG_MAX_WEIGHT));
   }
 
   /** Returns the longest wait for any one step, which leaves three more before a deadline. */
@@ -101,6 +109,13 @@ public final class Ladder {
     return need.radioDueUs;
   }
 
+  /** Returns {@code readyAtUs}, or a later time while the budget has no room for a request. */
+  long admitRequest(long readyAtUs) {
+    return budget.hasRoom()
+        ? readyAtUs
+        : Math.max(readyAtUs, timer.getNowUs() + locality.getSymbolGapUs());
+  }
+
   /** Returns the stall count that a request for {@code deficit} would have now. */
   static int countStalls(Need need, int deficit) {
     return deficit > STALL_SHARE * need.requestedDeficit ? need.stallCount + 1 : 0;
@@ -116,15 +131,14 @@ public final class Ladder {
     }
   }
 
-  /** Returns whether no head has been idle for the longest wait of a step. */
-  public boolean areHeadsBacklogged() {
-    return !heads.isIdleAfter(timer.getNowUs() - getMaxWaitUs());
-  }
-
-  /** Members are asked if heads do not reach this phone, or have airtime and still do not help. */
+  /**
+   * Members are asked if heads do not reach this phone, or have had their chance and the channel is
+   * roomy.
+   */
   boolean needsMembers(Need need) {
     return !heads.isCovering()
-        || (need.stallCount >= ESCALATION_STALL_COUNT && heads.isIdleAfter(need.requestedAtUs));
+        || (need.stallCount >= ESCALATION_STALL_COUNT
+            && budget.getSpareShare() >= MIN_MEMBER_SHARE);
   }
 
   /**

@@ -116,7 +116,9 @@ public final class RecordRequests {
               request.need, getTowerStepUs(request), request.deadlineUs, 0)) {
             edge.sendMessage(new UplinkMessage.RecordRequest(key));
           }
-          if (timer.pollDeadline(ladder.scheduleRadioRequest(request.need, request.readyAtUs, 1))
+          if (timer.pollDeadline(
+                  ladder.scheduleRadioRequest(
+                      request.need, ladder.admitRequest(request.readyAtUs), 1))
               && due.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
             due.put(key, request.need);
           }
@@ -129,10 +131,12 @@ public final class RecordRequests {
     return switch (request.route) {
       case RADIO_ONLY, INTEREST -> Times.FOREVER_US;
       case RADIO_FIRST ->
-          ladder.getTowerStepUs(
-              request.deadlineUs,
-              request.need.stallCount > 0 ? 2 * ladder.getMaxWaitUs() : 0,
-              request.need.stallCount > 0);
+          ladder.getBudget().isClosed()
+              ? request.readyAtUs
+              : ladder.getTowerStepUs(
+                  request.deadlineUs,
+                  request.need.stallCount > 0 ? 2 * ladder.getMaxWaitUs() : 0,
+                  request.need.stallCount > 0);
       case TOWER_FIRST, TOWER_ONLY, FORWARDED -> Times.NEVER_US;
     };
   }

@@ -254,14 +254,16 @@ public final class RecordStore {
       clock.addSignedTime(timer.getNowUs(), record.getSignedAtMs(), body instanceof Timeline);
     }
     if (body instanceof GenerationAnnouncement announcement) {
-      receiver.onGenerationAuthenticated(cache.addGeneration(announcement.generation(), record));
+      cache.addGeneration(announcement.generation(), record);
+      receiver.onGenerationsAuthenticated();
     } else if (body instanceof Manifest manifest) {
       Manifest latest = findLatestManifest(manifest.segment().streamId());
       if (manifest.deadlineMs() != 0
           && (latest == null || latest.segment().number() < manifest.segment().number())) {
         latestManifests.put(manifest.segment().streamId(), record);
       }
-      cache.addManifest(manifest, record).generations.forEach(receiver::onGenerationAuthenticated);
+      cache.addManifest(manifest, record);
+      receiver.onGenerationsAuthenticated();
     } else if (body instanceof Timeline) {
       timelineRecord = record;
     } else if (body instanceof Directory update) {

@@ -7,7 +7,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.FrameSender;
@@ -25,8 +24,8 @@ import org.gareplay.protocol.wire.Counters;
 
 /**
  * The ladder for saved segments. Heads in range fetch what a replay request names, and feedback
- * completes it. If they arrive more slowly than they play, members' caches and the edge are asked
- * too.
+ * completes it. On a full channel the edge is asked instead. If they arrive more slowly than they
+ * play, members' caches and the edge are asked too.
  */
 public final class SegmentFetcher {
   private static final long RENEWAL_US = FrameBody.ReplayRequest.RENEWAL_INTERVAL_US;
@@ -57,6 +56,7 @@ public final class SegmentFetcher {
   /** Advances by the duration of each completed segment, but never beyond the present. */
   private long fetchedUntilUs;
 
+  private long startedAtUs;
   private boolean late;
 
   /**
@@ -101,6 +101,13 @@ public final class SegmentFetcher {
     return late;
   }
 
+  /**
+   * Returns the bitrate that the heads in range have left for replays; 0 while that is too slow.
+   */
+  public int getReplayKbps() {
+    return late ? 0 : ladder.getBudget().getGranted().replayKbps();
+  }
+
   public long getRequestDueUs() {
     return Math.min(need.radioDueUs, copyDueUs);
   }
@@ -124,7 +131,9 @@ public final class SegmentFetcher {
   /** Works on {@code neededSegments}, most urgent first, until the next call. */
   public void fetchSegments(List<SegmentId> neededSegments) {
     updateSchedule();
+    startedAtUs = segments.isEmpty() ? timer.getNowUs() : startedAtUs;
     segments = neededSegments;
+    boolean closed = ladder.getBudget().isClosed();
     List<FrameBody.ReplayRequest.Part> parts = new ArrayList<>();
     for (SegmentId id : segments) {
       SegmentState segment = cache.findSegment(id);
@@ -142,7 +151,9 @@ public final class SegmentFetcher {
     }
     if (timer.pollDeadline(
         ladder.scheduleRadioRequest(
-            need, parts.isEmpty() ? Times.FOREVER_US : timer.getNowUs(), parts.size()))) {
+            need,
+            parts.isEmpty() || (closed && !late) ? Times.FOREVER_US : timer.getNowUs(),
+            parts.size()))) {
       ladder.recordRadioRequest(need, 0);
       FrameBody.ReplayRequest request = new FrameBody.ReplayRequest(parts);
       onReplayRequest(request);
@@ -153,17 +164,43 @@ public final class SegmentFetcher {
     if (timer.pollDeadline(copyDueUs)) {
       // Full power: every cluster that this phone hears must contribute its share.
       sender.sendControlFrame(copies.removeFirst(), sender.getProfile().maxPowerDbm());
-      ladder.countRequest(sender.getPhoneId(), true);
+      ladder.getBudget().countRequest();
       counters.increment("replay_requests_sent");
       copyDueUs =
           copies.isEmpty()
               ? Times.FOREVER_US
               : timer.getNowUs() + locality.getSymbolGapUs() / copies.size();
     }
-    if (late) {
-      direct.needSavedSegments(
-          segments.stream().map(cache::findSegment).filter(Objects::nonNull).iterator());
+    // Heads get one step to begin; then the edge fills what they pass over or keep waiting.
+    if (closed || timer.getNowUs() - startedAtUs > ladder.getMaxWaitUs() / 2) {
+      direct.needSavedSegments(listUnservedSegments().iterator());
     }
+  }
+
+  /**
+   * Returns the segments before the one that heads are sending; all of them if that is too slow.
+   */
+  private List<SegmentState> listUnservedSegments() {
+    List<SegmentState> unserved = new ArrayList<>();
+    for (SegmentId id : segments) {
+      SegmentState segment = cache.findSegment(id);
+      if (segment != null) {
+        if (!late
+            && segment.generations.stream()
+                .anyMatch(
+                    generation ->
+                        timer.getNowUs() - generation.heardAtUs < ladder.getMaxWaitUs() / 2)) {
+          break;
+        }
+        unserved.add(segment);
+      }
+    }
+    return unserved;
+  }
+
+  /** Returns whether this phone waits for any saved segment. */
+  public boolean isFetching() {
+    return !segments.isEmpty();
   }
 
   /** Heads get time for a lost request and its renewal, and then as long as the video lasts. */

@@ -4,11 +4,14 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.GenerationBuffer;
+import org.gareplay.protocol.content.WindowSymbol;
+import org.gareplay.protocol.content.WindowSystem;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.GenerationState;
@@ -50,6 +53,7 @@ public final class SymbolReceiver {
   private final SegmentCache cache;
   private final RecordRequests requests;
   private final ChecksumRequests checksumRequests;
+  private final WindowDecoder windows;
   private final Consumer<GenerationState> completionListener;
   private final Deque<UnknownSymbol> unknownSymbols = new ArrayDeque<>();
   private final Map<Integer, Offences> offencesBySenderId = new HashMap<>();
@@ -72,6 +76,7 @@ public final class SymbolReceiver {
     this.cache = cache;
     this.requests = requests;
     checksumRequests = new ChecksumRequests(timer, locality, ladder);
+    windows = new WindowDecoder(engine, timer, cache, this::onWindowAttempt);
     this.completionListener = completionListener;
   }
 
@@ -100,14 +105,16 @@ public final class SymbolReceiver {
     }
     GenerationState generation = cache.findGeneration(data.generationId());
     if (generation == null) {
-      holdUnknownSymbol(frame.senderId(), data);
+      requestUnknownGeneration(data);
+      holdSymbol(new UnknownSymbol(data, frame.senderId(), timer.getNowUs()));
       return null;
     }
     if (data.length() < Integer.BYTES + generation.symbolBytes) {
       counters.increment("symbols_malformed");
       return null;
     }
-    measureDelay(generation, data.proactive());
+    measureDelay(generation, data.probe() != null);
+    generation.heardAtUs = timer.getNowUs();
     generation.countFrame(frame.fromHead());
     addSymbol(generation, data, frame.senderId(), timer.getNowUs());
     return generation;
@@ -126,28 +133,32 @@ public final class SymbolReceiver {
     }
   }
 
-  private void holdUnknownSymbol(int senderId, FrameBody.Data data) {
+  private void requestUnknownGeneration(FrameBody.Data data) {
     UnknownSymbol previous = unknownSymbols.peekLast();
     if (previous != null && previous.data.generationId() == data.generationId()) {
       requests.requestRecord(
           new RecordKey(RecordKey.Kind.GENERATION, data.generationId()),
           RecordRequests.Route.RADIO_ONLY);
     }
+  }
+
+  private void holdSymbol(UnknownSymbol symbol) {
     if (unknownSymbols.size() == MAX_UNKNOWN_SYMBOL_COUNT) {
       unknownSymbols.removeFirst();
     }
-    unknownSymbols.addLast(new UnknownSymbol(data, senderId, timer.getNowUs()));
+    unknownSymbols.addLast(symbol);
   }
 
-  /** Adds the symbols that arrived before the record that authenticates {@code generation}. */
-  void onGenerationAuthenticated(GenerationState generation) {
+  /** Adds the symbols that arrived before the records of their generations. */
+  void onGenerationsAuthenticated() {
     for (int remaining = unknownSymbols.size(); remaining > 0; remaining--) {
       UnknownSymbol symbol = unknownSymbols.removeFirst();
-      if (symbol.data.generationId() == generation.info.id()) {
-        generation.countFrame(Frame.isFromHead(symbol.data.bytes()));
-        addSymbol(generation, symbol.data, symbol.senderId, symbol.receivedAtUs);
-      } else {
+      GenerationState generation = cache.findGeneration(symbol.data.generationId());
+      if (generation == null) {
         unknownSymbols.addLast(symbol);
+      } else {
+        generation.headFrameCount += symbol.data.probe() == null ? 0 : 1;
+        addSymbol(generation, symbol.data, symbol.senderId, symbol.receivedAtUs);
       }
     }
   }
@@ -176,6 +187,12 @@ public final class SymbolReceiver {
 
   private void addSymbol(
       GenerationState generation, FrameBody.Data data, int senderId, long receivedAtUs) {
+    WindowSymbol windowSymbol =
+        WindowSymbol.parseSymbol(data.bytes(), data.offset(), data.length(), senderId);
+    if (windowSymbol != null) {
+      addWindowSymbol(generation, windowSymbol, new UnknownSymbol(data, senderId, receivedAtUs));
+      return;
+    }
     if (generation.complete) {
       return;
     }
@@ -198,6 +215,33 @@ public final class SymbolReceiver {
     generation.progressAtUs = timer.getNowUs();
     timer.scheduleTimer(timer.getNowUs() + locality.getSymbolGapUs());
     decodeGeneration(generation, buffer);
+    windows.onSymbolAdded();
+  }
+
+  private void addWindowSymbol(GenerationState newest, WindowSymbol symbol, UnknownSymbol frame) {
+    if (!newest.complete) {
+      cache.activateGeneration(newest);
+      newest.progressAtUs = timer.getNowUs();
+    }
+    if (!windows.addSymbol(newest, symbol)) {
+      FrameBody.Data data = frame.data;
+      holdSymbol(
+          new UnknownSymbol(
+              new FrameBody.Data(data.generationId(), data.bytes(), data.offset(), data.length()),
+              frame.senderId,
+              frame.receivedAtUs));
+    }
+  }
+
+  private void onWindowAttempt(List<GenerationState> generations, WindowSystem.Solution solution) {
+    pollutedAtUs = solution.polluted() ? timer.getNowUs() : pollutedAtUs;
+    if (solution.pollutingSenderIds().length > 0) {
+      recordOffences(solution.pollutingSenderIds());
+    }
+    for (int index = 0; index < solution.contents().size(); index++) {
+      cache.storeContent(generations.get(index), solution.contents().get(index));
+      completionListener.accept(generations.get(index));
+    }
   }
 
   private void decodeGeneration(GenerationState generation, GenerationBuffer buffer) {
@@ -214,6 +258,7 @@ public final class SymbolReceiver {
       }
       cache.storeContent(generation, content);
       completionListener.accept(generation);
+      windows.onGenerationCompleted();
     }
   }
 
@@ -235,6 +280,11 @@ public final class SymbolReceiver {
                         timer.getNowUs()));
           }
         });
+  }
+
+  /** Brings the deficits up to date with the window symbols that have arrived. */
+  public void updateDeficits() {
+    windows.onTimer();
   }
 
   /** Requests checksums, expires held symbols and offences, and selects the head to exclude. */

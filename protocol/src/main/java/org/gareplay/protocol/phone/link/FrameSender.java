@@ -21,6 +21,7 @@ public final class FrameSender {
   private final LocalTimer timer;
   private final ProtocolClock clock;
   private final Locality locality;
+  private int headFrameCount;
 
   public FrameSender(
       int phoneId, PhoneHost host, LocalTimer timer, ProtocolClock clock, Locality locality) {
@@ -37,6 +38,11 @@ public final class FrameSender {
 
   public RadioProfile getProfile() {
     return host.getRadioProfile();
+  }
+
+  /** Returns the number of frames sent as a head; it may wrap. */
+  public int getHeadFrameCount() {
+    return headFrameCount;
   }
 
   public int getQueuedFrameCount() {
@@ -85,6 +91,7 @@ public final class FrameSender {
     int limitedPowerDbm = limitPower(powerDbm);
     int clockUs = clock.getFrameClockUs(timer.getNowUs());
     if (asHead) {
+      headFrameCount++;
       clock.addOverheardClock(timer.getNowUs(), phoneId, clockUs); // As its listeners do.
     }
     byte[] bytes =

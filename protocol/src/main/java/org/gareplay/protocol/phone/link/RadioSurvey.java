@@ -1,6 +1,5 @@
 package org.gareplay.protocol.phone.link;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -8,16 +7,14 @@ import java.util.Map;
 import org.gareplay.protocol.airtime.PlanningModel;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.radio.Frame;
-import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 
-/** Derives reach, usable rates and the nearest block from received frames. */
+/** Derives reach and the nearest block from received frames. */
 public final class RadioSurvey {
-  private static final int MIN_SAMPLE_COUNT = 12;
-  private static final int MAX_RATE_SAMPLE_COUNT = 150;
+
   private static final long BLOCK_EPOCH_US = 2_000_000;
   private static final int MAX_BLOCK_COUNT = 128;
 
@@ -33,16 +30,13 @@ public final class RadioSurvey {
   private static final double SERVED_DISTANCE_M = 30;
 
   private static final int MIN_BLOCK_SAMPLE_COUNT = 3;
-  private static final Rate[] RATES = Rate.values();
 
-  /** A mean that weights old samples down once it has a maximum count of them. */
   private static final class Mean {
     double value;
     int count;
 
-    void addSample(double sample, int maxCount) {
-      count = Math.min(count + 1, maxCount);
-      value += (sample - value) / count;
+    void addSample(double sample) {
+      value += (sample - value) / ++count;
     }
   }
 
@@ -50,8 +44,6 @@ public final class RadioSurvey {
   private final Locality locality;
   private final FrameSender sender;
 
-  private final float[] successShares = new float[RATES.length];
-  private int rateSampleCount;
   private final Map<Integer, Mean> lossDbByBlock = new HashMap<>();
   private long blockEpochStartUs = Times.NEVER_US;
   private long ownSampleDueUs = Times.NEVER_US;
@@ -75,16 +67,6 @@ public final class RadioSurvey {
       return;
     }
     double lossDb = Math.max(30, Math.min(120, frame.powerDbm() - snrDb - sender.getNoiseDbm()));
-    if (!frame.fromHead()) {
-      return;
-    }
-
-    rateSampleCount = Math.min(rateSampleCount + 1, MAX_RATE_SAMPLE_COUNT);
-    for (int index = 0; index < RATES.length; index++) {
-      successShares[index] +=
-          ((snrDb >= RATES[index].getRequiredSnrDb() ? 1 : 0) - successShares[index])
-              / rateSampleCount;
-    }
     recordBlock(frame, lossDb);
   }
 
@@ -102,23 +84,14 @@ public final class RadioSurvey {
         && frame.block() < locality.getVenue().blocks().size()
         && lossDb < NEARBY_LOSS_DB
         && (frame.block() == locality.getBlock() || lossDbByBlock.size() < MAX_BLOCK_COUNT)) {
-      lossDbByBlock
-          .computeIfAbsent(frame.block(), unused -> new Mean())
-          .addSample(lossDb, Integer.MAX_VALUE);
+      lossDbByBlock.computeIfAbsent(frame.block(), unused -> new Mean()).addSample(lossDb);
     }
   }
 
-  /** Creates a report. A phone that heads have not {@code covered} has no say in their rate. */
-  public UplinkMessage.RadioReport createReport(boolean covered) {
-    List<Integer> successPercents = new ArrayList<>();
-    for (int index = 0;
-        rateSampleCount >= 2 * MIN_SAMPLE_COUNT && covered && index < RATES.length;
-        index++) {
-      successPercents.add(Math.round(100 * successShares[index]));
-    }
+  public UplinkMessage.RadioReport createReport() {
     // Body loss is reciprocal, and each dB of it hides about 8 % of the blocks in range.
     double reachDb = isReachKnown() ? 30 * StrictMath.log10(1 + locality.getNearbyBlockCount()) : 0;
-    return new UplinkMessage.RadioReport(reachDb, successPercents, placement);
+    return new UplinkMessage.RadioReport(reachDb, placement);
   }
 
   /** Returns whether the phone has heard video for long enough to count the blocks in range. */

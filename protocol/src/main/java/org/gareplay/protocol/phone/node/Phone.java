@@ -24,6 +24,7 @@ import org.gareplay.protocol.phone.acquire.SymbolReceiver;
 import org.gareplay.protocol.phone.acquire.TimeRelay;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
+import org.gareplay.protocol.phone.link.ContentionBudget;
 import org.gareplay.protocol.phone.link.DuplicateFilter;
 import org.gareplay.protocol.phone.link.DutyBudget;
 import org.gareplay.protocol.phone.link.EdgeSelector;
@@ -63,6 +64,7 @@ public final class Phone implements PhoneNode {
   private final Locality locality;
   private final FrameSender sender;
   private final DutyBudget duty;
+  private final ContentionBudget budget;
   private final Ladder ladder;
   private final DirectRequests direct;
   private final ContentKeys keys;
@@ -105,8 +107,10 @@ public final class Phone implements PhoneNode {
     SplittableRandom random = new SplittableRandom(config.randomSeed());
     edge = new EdgeSelector(host, timer, random, counters, locality, duty, this::onEdgeSelected);
     heads = new HeadActivity(timer);
+    budget = new ContentionBudget(timer);
     ladder =
-        new Ladder(timer, random, locality, heads, edge.getRoundTrip(), this::getPlayoutDelayUs);
+        new Ladder(
+            timer, random, locality, heads, budget, edge.getRoundTrip(), this::getPlayoutDelayUs);
     direct = new DirectRequests(timer, ladder, duty, edge, this::getDownlinkKbps);
     keys = new ContentKeys(timer, config.randomSeed());
     cache =
@@ -151,7 +155,8 @@ public final class Phone implements PhoneNode {
             engine, timer, clock, random, counters, locality, sender, duty, ladder, cache, records,
             receiver);
     headRepair = new HeadRepair(timer, locality, sender, edge, cache, records, direct, headRelay);
-    LiveRequests liveRequests = new LiveRequests(timer, direct, cache, requests, edge, heads);
+    LiveRequests liveRequests =
+        new LiveRequests(timer, direct, cache, requests, edge, heads, records::getDirectory);
     live = new LivePlayout(listener, timer, clock, cache, records, liveRequests, store);
     fetcher =
         new SegmentFetcher(
@@ -260,10 +265,13 @@ public final class Phone implements PhoneNode {
       clock.addOverheardClock(receivedAtUs, frame.senderId(), frame.clockUs());
     }
     head.onFrame(frame, receivedAtUs, rssiDbm);
+    if (frame.fromHead() && head.isActive()) {
+      headRelay.onHeadFrame(frame.block());
+    }
     timeRelay.onFrame(frame, receivedAtUs);
     if (frame.body() instanceof FrameBody.Data data) {
-      if (data.proactive()) {
-        deliveryMeter.countReceivedFrame(receivedAtUs);
+      if (data.probe() != null) {
+        deliveryMeter.countReceivedFrame(receivedAtUs, data.probe());
       }
       onDataFrame(frame, data, snrDb);
     } else {
@@ -293,7 +301,7 @@ public final class Phone implements PhoneNode {
       relay.onRecordOverheard(copy.record(), frame.fromHead());
       onRecord(copy.record(), false);
     } else if (body instanceof FrameBody.Feedback report) {
-      ladder.countRequest(frame.senderId(), false);
+      budget.onRequestOverheard(frame.senderId());
       feedback.onFeedback(report);
       if (!head.isActive()) {
         relay.onFeedback(frame, report, snrDb);
@@ -303,15 +311,15 @@ public final class Phone implements PhoneNode {
       }
     } else if (body instanceof FrameBody.Beacon beacon) {
       records.onBeacon(beacon);
-      if (beacon.replayKbps() > 0) {
-        replays.setReplayKbps(beacon.replayKbps());
+      if (frame.fromHead() && !head.isActive()) {
+        budget.setGranted(beacon.spare());
       }
 
     } else if (body instanceof FrameBody.Offer offer && !receiver.isExcluded(frame)) {
       feedback.onOffer(frame.senderId(), offer, snrDb);
       relay.onOfferOverheard(offer, snrDb);
     } else if (body instanceof FrameBody.ReplayRequest request) {
-      ladder.countRequest(frame.senderId(), false);
+      budget.onRequestOverheard(frame.senderId());
       fetcher.onReplayRequest(request);
       headRepair.onReplayRequest(request);
     }
@@ -365,7 +373,7 @@ public final class Phone implements PhoneNode {
       headRelay.onRecordDelivery(delivery);
     } else if (message instanceof DownlinkMessage.HeadAssignment assignment) {
       head.onAssignment(assignment);
-      replays.setReplayKbps(assignment.schedule().replayKbps());
+      budget.setGranted(assignment.schedule().spare());
     } else if (message instanceof DownlinkMessage.KeyDelivery delivery) {
       onGrant(delivery.grant(), DownlinkMessage.KeyDelivery.NONCE);
     } else if (message instanceof DownlinkMessage.LeaseRenewals renewals) {
@@ -391,6 +399,8 @@ public final class Phone implements PhoneNode {
   public void onTimer(long nowUs) {
     timer.setNowUs(nowUs);
     timer.resetTimer(nowUs + MAX_TIMER_INTERVAL_US);
+    receiver.updateDeficits();
+    budget.setSources(heads.isAudible(), !edge.isSearching());
     head.onTimer();
     int block = survey.selectBlock(heads.isCovering());
     if (block != locality.getBlock()) {
@@ -414,7 +424,7 @@ public final class Phone implements PhoneNode {
     relay.onTimer();
     receiver.onTimer(edge::sendMessage);
     assessGenerations();
-    deliveryMeter.onTimer(live.getMissedCount());
+    deliveryMeter.onTimer(live.getMissedCount(), fetcher.isFetching());
     cache.expireGenerations();
   }
 

@@ -45,7 +45,7 @@ public final class ReplayPlayout {
   private final Set<SegmentId> neededSegments = new HashSet<>();
   private final List<SegmentId> fetches = new ArrayList<>();
   private int fetchedMs;
-  private int replayKbps = Integer.MAX_VALUE;
+
   private long polledAtUs;
   private long pollDueUs = Times.FOREVER_US;
 
@@ -64,11 +64,6 @@ public final class ReplayPlayout {
 
   public boolean isNeeded(SegmentId segment) {
     return neededSegments.contains(segment);
-  }
-
-  /** Sets the bitrate that the heads in range have left for replays. */
-  public void setReplayKbps(int replayKbps) {
-    this.replayKbps = replayKbps;
   }
 
   public void requestClip(String name) {
@@ -143,8 +138,7 @@ public final class ReplayPlayout {
       return true;
     }
     List<SegmentId> remaining =
-        request.deliverSegments(
-            timer.getNowUs(), clip, fetcher.isLate() ? 0 : replayKbps, listener);
+        request.deliverSegments(timer.getNowUs(), clip, fetcher.getReplayKbps(), listener);
     remaining.forEach(id -> needSegment(id, clip.format()));
     return remaining.isEmpty();
   }

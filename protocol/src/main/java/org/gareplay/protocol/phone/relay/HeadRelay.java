@@ -43,6 +43,7 @@ public final class HeadRelay {
   private final EpochCounter sentFrames = new EpochCounter();
   private final DownlinkMeter downlinkMeter = new DownlinkMeter();
   private final long[] requestedAtUsByRank = new long[Directory.MAX_STREAM_COUNT];
+  private final HearingMeter hearing;
   private final TurnScheduler scheduler;
   private final HeadTransmitter transmitter;
   private DownlinkMessage.@Nullable HeadAssignment assignment;
@@ -72,16 +73,13 @@ public final class HeadRelay {
     this.records = records;
     symbols =
         new SendQueue(
-            engine, timer, clock, random, counters, locality, sender, cache, records, receiver,
-            true);
-    symbols.setProactiveCounter(
+            engine, timer, clock, random, counters, locality, sender, cache, receiver, true);
+    symbols.setQuotaListener(
         () -> {
-          if (active) {
-            sentFrames.countFrame(clock.getTimeUs(timer.getNowUs()));
-            deliveryMeter.countSentFrame();
-          }
-          return active;
+          sentFrames.countFrame(clock.getTimeUs(timer.getNowUs()));
+          deliveryMeter.countSentFrame();
         });
+    hearing = new HearingMeter(timer, edge, locality.getVenue().blocks().size());
     Arrays.fill(requestedAtUsByRank, Times.NEVER_US);
     scheduler = new TurnScheduler(timer, clock, sender);
     transmitter =
@@ -110,6 +108,9 @@ public final class HeadRelay {
 
   /** Starts or updates the duty. Each turn begins {@code shiftUs} late. */
   public void onAssignment(DownlinkMessage.HeadAssignment update, int shiftUs) {
+    if (!active) {
+      hearing.restart(sender.getHeadFrameCount());
+    }
     active = true;
     scheduler.setShiftUs(shiftUs);
     assignment = update;
@@ -142,7 +143,7 @@ public final class HeadRelay {
       discardQueue();
     }
     if (assignment != null) {
-      transmitter.transmitFrames(assignment, active);
+      transmitter.transmitFrames(assignment.schedule(), active);
     }
   }
 
@@ -150,7 +151,13 @@ public final class HeadRelay {
   public void onHeartbeatSent(long headHeardAtUs) {
     if (assignment != null) {
       sendDueReport();
+      hearing.sendDueReport(sender.getHeadFrameCount());
     }
+  }
+
+  /** Notes a frame from a head of {@code block}. */
+  public void onHeadFrame(int block) {
+    hearing.countFrame(block);
   }
 
   private void sendDueReport() {

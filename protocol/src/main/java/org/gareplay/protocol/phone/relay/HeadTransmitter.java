@@ -1,6 +1,7 @@
 package org.gareplay.protocol.phone.relay;
 
 import java.util.SplittableRandom;
+import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.FrameSender;
@@ -9,9 +10,9 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.radio.RateStep;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.ClusterSchedule;
-import org.gareplay.protocol.tower.DownlinkMessage;
 
 /** Fills a head's turns with records, video and beacons. */
 final class HeadTransmitter {
@@ -31,7 +32,9 @@ final class HeadTransmitter {
   private final TurnScheduler scheduler;
   private long idleBeaconDueUs = Times.NEVER_US;
   private long beaconSentAtUs = Times.NEVER_US;
-  private long recordsSentAtUs = Times.NEVER_US;
+  private long recordsDueUs = Times.NEVER_US;
+  private double probeCredit;
+  private RateStep lastProbe;
 
   private boolean firstFramePending;
 
@@ -52,6 +55,8 @@ final class HeadTransmitter {
     this.symbols = symbols;
     this.recordQueue = recordQueue;
     this.scheduler = scheduler;
+    probeCredit = random.nextDouble();
+    lastProbe = random.nextBoolean() ? RateStep.SLOWER : RateStep.FASTER;
   }
 
   /** Lets half a turn of video go out at once: a failover cannot wait for a long cycle. */
@@ -59,71 +64,72 @@ final class HeadTransmitter {
     firstFramePending = true;
   }
 
-  void transmitFrames(DownlinkMessage.HeadAssignment assignment, boolean beaconsEnabled) {
-    RadioProfile radio = sender.getProfile();
-    int intervalUs = radio.getTransmissionIntervalUs(assignment.schedule().rate());
+  void transmitFrames(ClusterSchedule schedule, boolean active) {
+    int intervalUs =
+        AirtimePlan.getTransmissionUs(
+            sender.getProfile(), schedule.rate(), AirtimePlan.TYPICAL_SYMBOL_BYTES);
     if (firstFramePending && symbols.hasWork()) {
       firstFramePending = false;
-      ClusterSchedule schedule = assignment.schedule();
-      int turnUs = schedule.slotUs() / Math.max(1, assignment.headIds().size());
       for (int sentUs = 0;
-          sentUs <= Math.max(intervalUs / radio.getAggregation(), turnUs / 2) && symbols.hasWork();
+          sentUs
+                  <= Math.max(
+                      intervalUs / sender.getProfile().getAggregation(), schedule.getTurnUs() / 2)
+              && symbols.hasWork();
           sentUs += intervalUs) {
-        sendAggregate(assignment);
+        sendAggregate(schedule, active);
       }
     }
     // Copies of one record go in different turns, because losses come in bursts.
-    if (recordQueue.getSize() > 0
-        && timer.pollDeadline(recordsSentAtUs + assignment.schedule().getCycleUs() / 2)) {
-      int limit =
-          1 + (assignment.schedule().slotUs() / Math.max(1, assignment.headIds().size())) / 1500;
-      for (int count = Math.min(limit, recordQueue.getSize());
-          count > 0 && scheduler.requestAirtime(0);
-          count--) {
-        recordsSentAtUs = timer.getNowUs();
-        sendControlFrame(assignment, recordQueue.removeFrame());
-        timer.scheduleTimer(recordsSentAtUs + assignment.schedule().getCycleUs() / 2);
+    if (recordQueue.getSize() > 0 && timer.pollDeadline(recordsDueUs)) {
+      for (int count = recordQueue.getSize(); count > 0 && scheduler.requestAirtime(0); count--) {
+        recordsDueUs = timer.getNowUs() + schedule.getTurnUs() * (long) schedule.slotCount();
+        sendControlFrame(schedule, recordQueue.removeFrame());
+        timer.scheduleTimer(recordsDueUs);
       }
     }
-
     long beaconDueUs =
         Math.min(
             beaconSentAtUs + BEACON_INTERVAL_US * locality.getNearbyBlockCount(),
             symbols.hasWork() ? Times.FOREVER_US : idleBeaconDueUs);
-    if (beaconsEnabled && timer.pollDeadline(beaconDueUs) && scheduler.requestAirtime(0)) {
+    if (active && timer.pollDeadline(beaconDueUs) && scheduler.requestAirtime(0)) {
       beaconSentAtUs = timer.getNowUs();
       idleBeaconDueUs =
           timer.getNowUs()
               + Math.min(
-                  IDLE_BEACON_INTERVAL_US,
-                  3L * assignment.schedule().getCycleUs()
-                      - (assignment.schedule().slotUs()
-                          / Math.max(1, assignment.headIds().size())));
+                  IDLE_BEACON_INTERVAL_US, 3L * schedule.getCycleUs() - schedule.getTurnUs());
       timer.scheduleTimer(idleBeaconDueUs);
       sendControlFrame(
-          assignment,
-          records
-              .createBeacon(!symbols.hasWork())
-              .withReplayKbps(assignment.schedule().replayKbps()));
+          schedule, records.createBeacon(!symbols.hasWork()).withSpareAirtime(schedule.spare()));
     }
     while (symbols.hasWork() && scheduler.requestAirtime(intervalUs)) {
-      sendAggregate(assignment);
+      sendAggregate(schedule, active);
     }
   }
 
-  private void sendControlFrame(DownlinkMessage.HeadAssignment assignment, FrameBody body) {
+  private void sendControlFrame(ClusterSchedule schedule, FrameBody body) {
     Rate rate = sender.getControlRate();
     int bodyBytes = body instanceof FrameBody.RecordCopy copy ? copy.record().getBytes().length : 0;
     int airtimeUs = sender.getProfile().getAirtimeUs(rate, bodyBytes + Frame.OVERHEAD_BYTES);
-    sender.sendFrame(body, true, rate, assignment.schedule().powerDbm());
+    sender.sendFrame(body, true, rate, schedule.powerDbm());
     scheduler.consumeAirtime(
         airtimeUs + RadioProfile.MEAN_ACCESS_DELAY_US,
         !(body instanceof FrameBody.Beacon beacon && beacon.idle()));
   }
 
-  private void sendAggregate(DownlinkMessage.HeadAssignment assignment) {
+  private void sendAggregate(ClusterSchedule schedule, boolean active) {
+    // Slower and faster probes alternate, at random distances so that no turn favours either.
+    RateStep probe = RateStep.PLANNED;
+    probeCredit += 4 * random.nextDouble() / schedule.probeInterval();
+    if (probeCredit >= 1) {
+      probeCredit--;
+      lastProbe = lastProbe == RateStep.SLOWER ? RateStep.FASTER : RateStep.SLOWER;
+      probe = lastProbe;
+    }
     scheduler.consumeAirtime(
-        symbols.sendAggregate(assignment.schedule().rate(), assignment.schedule().powerDbm()),
+        symbols.sendAggregate(
+            probe.selectRate(schedule.rate(), sender.getProfile()),
+            schedule.powerDbm(),
+            active ? probe : null),
         false);
     // About five heads in range say in their next turn that they have finished, which starts
     // feedback.
@@ -132,7 +138,7 @@ final class HeadTransmitter {
         timer.getNowUs()
             + Math.min(
                 IDLE_BEACON_INTERVAL_US,
-                announcing ? assignment.schedule().getCycleUs() / 2 : IDLE_BEACON_INTERVAL_US);
+                announcing ? schedule.getCycleUs() / 2 : IDLE_BEACON_INTERVAL_US);
     timer.scheduleTimer(idleBeaconDueUs);
   }
 }

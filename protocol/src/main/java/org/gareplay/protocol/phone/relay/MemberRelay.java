@@ -41,8 +41,11 @@ public final class MemberRelay {
   /** Members send in bursts of about one head's turn, and take four silent turns as idle air. */
   private static final long BURST_US = 1500;
 
-  /** Backlogged heads need the airtime for all phones; a requester is one, and may be false. */
-  private static final int BACKLOG_SPACING = 32;
+  /**
+   * On a full channel, members take this share of the time: a requester is one phone, and may be
+   * false.
+   */
+  private static final double MIN_AIRTIME_SHARE = 0.03;
 
   /** A named member advertises what it completes for this long: more than one generation lasts. */
   private static final long SERVICE_TIMEOUT_US = 1_500_000;
@@ -112,8 +115,7 @@ public final class MemberRelay {
     this.records = records;
     symbols =
         new SendQueue(
-            engine, timer, clock, random, counters, locality, sender, cache, records, receiver,
-            false);
+            engine, timer, clock, random, counters, locality, sender, cache, receiver, false);
   }
 
   private boolean isServing() {
@@ -302,14 +304,14 @@ public final class MemberRelay {
     long durationUs = 0;
     boolean blocked = sender.getQueuedFrameCount() > 2 * sender.getProfile().getAggregation();
     while (!blocked && durationUs < BURST_US && symbols.hasWork()) {
-      durationUs += symbols.sendAggregate(rate, powerDbm);
+      durationUs += symbols.sendAggregate(rate, powerDbm, null);
     }
-    // A member takes at most a quarter of the airtime beside heads, and half beside members.
-    int spacing =
+    // Beside heads a member takes the granted share of the time, and beside members half.
+    double share =
         timer.getNowUs() - headHeardAtUs < 4 * BURST_US
-            ? (ladder.areHeadsBacklogged() ? BACKLOG_SPACING : 4)
-            : timer.getNowUs() - channelBusyAtUs < 4 * BURST_US ? 2 : 1;
-    burstDueUs = timer.getNowUs() + Math.max(spacing * durationUs, BURST_US / 2);
+            ? Math.max(MIN_AIRTIME_SHARE, ladder.getBudget().getSpareShare() / 2)
+            : timer.getNowUs() - channelBusyAtUs < 4 * BURST_US ? 0.5 : 1;
+    burstDueUs = timer.getNowUs() + Math.max((long) (durationUs / share), BURST_US / 2);
     timer.scheduleTimer(burstDueUs);
   }
 }

@@ -2,59 +2,54 @@ package org.gareplay.protocol.phone.relay;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.gareplay.protocol.content.SymbolEncoder;
 import org.gareplay.protocol.phone.store.GenerationState;
-import org.gareplay.protocol.time.Times;
-import org.jspecify.annotations.Nullable;
 
-/** The frames that a relay still has to transmit for one generation: its quota, then repair. */
+/** The frames of one priority that a relay still has to transmit for one generation. */
 final class SendEntry {
+  /** The order in which frames leave. */
+  enum Priority {
+    KEY,
+    DEPENDENT,
+
+    /** Repair and replays. */
+    REQUESTED,
+    OPTIONAL
+  }
+
   final GenerationState generation;
+  final Priority priority;
   final Deque<byte[]> towerSymbols = new ArrayDeque<>();
-  boolean live;
   long queuedAtUs;
   long expiresAtUs;
   int quota;
-  int totalQuota;
 
-  /** Repair continues until {@link #getFrameCount} reaches this. */
+  /** Repair continues until this many frames of the generation have been on the air. */
   int targetFrameCount;
 
-  long repairExpiresAtUs;
   int repairCount;
-
-  /** Until then, frames that other heads are sending make this one's unnecessary or better. */
-  long heldUntilUs = Times.NEVER_US;
-
+  long repairExpiresAtUs;
   long sentSequence;
-  @Nullable SymbolEncoder encoder;
-  private final boolean asHead;
 
-  SendEntry(GenerationState generation, boolean asHead) {
+  SendEntry(GenerationState generation, Priority priority) {
     this.generation = generation;
-    this.asHead = asHead;
+    this.priority = priority;
   }
 
-  boolean hasWork(long nowUs) {
-    return nowUs >= heldUntilUs && (quota > 0 || isRepairing(nowUs));
-  }
-
-  boolean isRepairing(long nowUs) {
-    return (asHead || generation.complete)
-        && getFrameCount() < targetFrameCount
-        && nowUs < repairExpiresAtUs
-        && repairCount < 4 * generation.symbolCount + 16;
+  boolean isLiveQuota() {
+    return priority != Priority.REQUESTED;
   }
 
   /**
-   * Returns the frames that count as repair. Phones that ask members do not hear the heads' frames.
+   * Returns whether this goes before an {@code older} entry. Optional frames leave newest first.
+   * The generations of one segment alternate, which spreads a burst of loss over them, and so do
+   * requests.
    */
-  int getFrameCount() {
-    return generation.memberFrameCount + (asHead ? generation.headFrameCount : 0);
-  }
-
-  /** A member has no quota, and supplies whole generations to phones that no head covers. */
-  int getNormalRepairCount() {
-    return 2 + (asHead ? totalQuota / 2 : 2 * generation.symbolCount);
+  boolean precedes(SendEntry older) {
+    if (priority != older.priority) {
+      return priority.compareTo(older.priority) < 0;
+    }
+    return priority == Priority.OPTIONAL
+        || (sentSequence < older.sentSequence
+            && (!isLiveQuota() || generation.segment == older.generation.segment));
   }
 }

@@ -5,9 +5,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.ContentEngine;
-import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.acquire.SymbolReceiver;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.clock.ProtocolClock;
@@ -15,43 +14,47 @@ import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
+import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.phone.store.Urgency;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
-import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.radio.RateStep;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
 
-/** Holds a relay's quotas and repair requests, and produces their frames in {@link SendOrder}. */
+/** Holds a relay's quotas and repair requests, and transmits their frames by priority. */
 final class SendQueue {
   /** Frames to put on the air per missing symbol, as counted by a relay that also loses some. */
   private static final double REPAIR_FACTOR = 1.3;
 
-  private static final double REPAIR_EXTRA = 2;
-  private static final long LIVE_LIFETIME_US = 2_500_000;
+  /** The frames of a live stripe can be of use for the longest segment and a quarter more. */
+  private static final long LIVE_LIFETIME_US = 1250L * StreamFormat.MAX_SEGMENT_MS;
+
+  /** As far ahead as phones fetch saved video. */
   private static final long REPLAY_LIFETIME_US = 8_000_000;
-  private static final long REPAIR_LIFETIME_US = 700_000;
+
+  /** Repair and optional frames wait for two of the longest cycles; then they are out of date. */
+  private static final long SPARE_LIFETIME_US = 700_000;
 
   private static final int MAX_ENTRY_COUNT = 128;
 
-  private final ContentEngine engine;
+  /** A head recodes an incomplete generation while it holds this many symbols per recoded one. */
+  private static final double HELD_PER_RECODED_COUNT = 3;
 
   private final LocalTimer timer;
   private final Locality locality;
   private final ProtocolClock clock;
-  private final SplittableRandom random;
   private final Counters counters;
   private final FrameSender sender;
-  private final SegmentCache cache;
-  private final SymbolReceiver receiver;
+  private final SymbolRecoder recoder;
   private final List<SendEntry> entries = new ArrayList<>();
   private final boolean asHead;
-  private BooleanSupplier proactiveCounter = () -> false;
-  private final SendOrder order;
+  private Runnable quotaListener = () -> {};
+  private long frameSequence;
 
   SendQueue(
       ContentEngine engine,
@@ -62,28 +65,20 @@ final class SendQueue {
       Locality locality,
       FrameSender sender,
       SegmentCache cache,
-      RecordStore records,
       SymbolReceiver receiver,
       boolean asHead) {
-    this.engine = engine;
     this.timer = timer;
     this.locality = locality;
     this.clock = clock;
-    this.random = random;
     this.counters = counters;
     this.sender = sender;
     this.asHead = asHead;
-    this.cache = cache;
-    this.receiver = receiver;
-    order = new SendOrder(timer, random, locality, records::getDirectory, entries);
+    recoder = new SymbolRecoder(engine, timer, random, counters, cache, receiver);
   }
 
-  /**
-   * Sets what runs for each frame of a live quota; it returns whether the edge will learn of the
-   * frame.
-   */
-  void setProactiveCounter(BooleanSupplier counter) {
-    proactiveCounter = counter;
+  /** Sets what runs for each frame that is marked with a {@link RateStep}. */
+  void setQuotaListener(Runnable listener) {
+    quotaListener = listener;
   }
 
   void clear() {
@@ -91,97 +86,164 @@ final class SendQueue {
   }
 
   void addStripe(GenerationState generation, DownlinkMessage.Stripe stripe) {
-    SendEntry entry = getOrAddEntry(generation);
+    SendEntry.Priority live =
+        generation.info.keyLayer() ? SendEntry.Priority.KEY : SendEntry.Priority.DEPENDENT;
+    SendEntry entry =
+        getOrAddEntry(
+            generation,
+            stripe.optional()
+                ? SendEntry.Priority.OPTIONAL
+                : stripe.live() ? live : SendEntry.Priority.REQUESTED);
     long ageUs = Math.max(0, clock.getTowerTimeUs(timer.getNowUs()) - stripe.edgeTimeUs());
-    entry.live |= stripe.live();
     entry.queuedAtUs = entry.quota == 0 ? timer.getNowUs() : entry.queuedAtUs;
     entry.expiresAtUs =
-        timer.getNowUs() - ageUs + (entry.live ? LIVE_LIFETIME_US : REPLAY_LIFETIME_US);
+        timer.getNowUs()
+            + (stripe.optional()
+                ? SPARE_LIFETIME_US
+                : (stripe.live() ? LIVE_LIFETIME_US : REPLAY_LIFETIME_US) - ageUs);
     entry.quota += stripe.quota();
-    entry.totalQuota += stripe.quota();
     entry.towerSymbols.addAll(stripe.symbols());
   }
 
   /** Schedules repair; frames that other relays send for the generation count towards it. */
   void addRepair(GenerationState generation, int deficit) {
-    SendEntry entry = getOrAddEntry(generation);
-    int frameCount =
-        (int) (REPAIR_FACTOR * Math.min(deficit, generation.symbolCount) + REPAIR_EXTRA);
+    SendEntry entry = getOrAddEntry(generation, SendEntry.Priority.REQUESTED);
+    int frameCount = (int) (REPAIR_FACTOR * Math.min(deficit, generation.symbolCount)) + 2;
     entry.targetFrameCount =
         Math.max(
-            entry.isRepairing(timer.getNowUs()) ? entry.targetFrameCount : 0,
-            entry.getFrameCount() + frameCount);
-
-    entry.repairExpiresAtUs = timer.getNowUs() + REPAIR_LIFETIME_US;
+            isRepairing(entry) ? entry.targetFrameCount : 0, countFrames(generation) + frameCount);
+    entry.repairExpiresAtUs = timer.getNowUs() + SPARE_LIFETIME_US;
   }
 
-  /** Returns whether proactive frames of {@code generation} are still waiting here. */
+  /** Phones that ask members do not hear the heads' frames, so those are no repair for them. */
+  private int countFrames(GenerationState generation) {
+    return generation.memberFrameCount + (asHead ? generation.headFrameCount : 0);
+  }
+
+  /** The limit on the count bounds what forged feedback can cost. */
+  private boolean isRepairing(SendEntry entry) {
+    return (asHead || entry.generation.complete)
+        && countFrames(entry.generation) < entry.targetFrameCount
+        && timer.getNowUs() < entry.repairExpiresAtUs
+        && entry.repairCount < 4 * (entry.generation.symbolCount + 4);
+  }
+
+  /** Returns whether needed frames of {@code generation} are still waiting here. */
   boolean hasQuota(GenerationState generation) {
-    return entries.stream().anyMatch(entry -> entry.generation == generation && entry.quota > 0);
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                entry.generation == generation
+                    && entry.quota > 0
+                    && entry.priority != SendEntry.Priority.OPTIONAL);
   }
 
-  private SendEntry getOrAddEntry(GenerationState generation) {
+  private SendEntry getOrAddEntry(GenerationState generation, SendEntry.Priority priority) {
     for (SendEntry entry : entries) {
-      if (entry.generation == generation && entry.expiresAtUs > timer.getNowUs()) {
+      if (entry.generation == generation
+          && entry.priority == priority
+          && entry.expiresAtUs > timer.getNowUs()) {
         return entry;
       }
     }
     if (entries.size() == MAX_ENTRY_COUNT) {
       entries.remove(Collections.min(entries, Comparator.comparingInt(entry -> entry.quota)));
     }
-    SendEntry entry = new SendEntry(generation, asHead);
-    entry.live = generation.getUrgency(timer.getNowUs()) != Urgency.REPLAY;
+    SendEntry entry = new SendEntry(generation, priority);
     entry.expiresAtUs = timer.getNowUs() + LIVE_LIFETIME_US;
     entries.add(entry);
     return entry;
   }
 
+  /** Returns the payload of the needed frames that wait. */
   int getQueuedByteCount() {
-    return entries.stream().mapToInt(entry -> entry.quota * entry.generation.symbolBytes).sum();
+    return entries.stream()
+        .filter(entry -> entry.priority != SendEntry.Priority.OPTIONAL)
+        .mapToInt(entry -> entry.quota * entry.generation.symbolBytes)
+        .sum();
   }
 
-  /** Returns how long the oldest live stripe has been waiting. */
+  /** Returns how long the oldest needed live stripe has been waiting. */
   long getBacklogUs() {
-    return order.getBacklogUs();
+    long backlogUs = 0;
+    for (SendEntry entry : entries) {
+      if (entry.priority.compareTo(SendEntry.Priority.REQUESTED) < 0 && entry.quota > 0) {
+        backlogUs = Math.max(backlogUs, timer.getNowUs() - entry.queuedAtUs);
+      }
+    }
+    return backlogUs;
   }
 
   boolean hasWork() {
     entries.removeIf(
         entry ->
             entry.expiresAtUs <= timer.getNowUs()
-                || (entry.live && entry.generation.getUrgency(timer.getNowUs()) == Urgency.REPLAY));
-    boolean found = false;
-    for (SendEntry entry : entries) {
-      entry.heldUntilUs = getHoldEndUs(entry);
-      found |=
-          (entry.quota > 0 || entry.isRepairing(timer.getNowUs()))
-              && timer.pollDeadline(entry.heldUntilUs);
+                || (entry.isLiveQuota()
+                    && (entry.quota == 0
+                        || entry.generation.getUrgency(timer.getNowUs()) == Urgency.REPLAY)));
+    if (entries.isEmpty()) {
+      recoder.releaseContents();
     }
-    return found;
+    return selectEntry() != null;
+  }
+
+  private @Nullable SendEntry selectEntry() {
+    SendEntry best = null;
+    SendEntry bestRepair = null;
+    SegmentState replaySegment = null;
+    for (SendEntry entry : entries) {
+      boolean replay = !entry.isLiveQuota() && entry.quota > 0;
+      boolean due =
+          replay
+              ? replaySegment == null || replaySegment == entry.generation.segment
+              : entry.quota > 0 || isRepairing(entry);
+      if (due && timer.pollDeadline(getHoldEndUs(entry))) {
+        replaySegment = replay ? entry.generation.segment : replaySegment;
+        if (entry.quota > 0) {
+          best = best == null || entry.precedes(best) ? entry : best;
+        } else {
+          bestRepair = bestRepair == null || entry.precedes(bestRepair) ? entry : bestRepair;
+        }
+      }
+    }
+    // Repair and replays alternate, so that forged feedback cannot stop a replay.
+    return best == null
+            || (bestRepair != null
+                && (best.priority == SendEntry.Priority.OPTIONAL
+                    || (!best.isLiveQuota() && frameSequence % 2 == 0)))
+        ? bestRepair
+        : best;
   }
 
   /**
    * Repair waits while other heads still send their quotas, which count towards it. Recoding waits
-   * while a head's rank grows, because it would repeat the few symbols that it has just sent.
+   * while a head's rank grows and it has sent what phones can lack of the part that it holds.
    */
   private long getHoldEndUs(SendEntry entry) {
     GenerationState generation = entry.generation;
-    if (!asHead || !entry.live || !entry.towerSymbols.isEmpty()) {
+    if (!asHead || !entry.towerSymbols.isEmpty()) {
       return Times.NEVER_US;
     } else if (entry.quota == 0) {
       return generation.proactiveAtUs + locality.getSymbolGapUs();
     }
-    return generation.complete
-        ? Times.NEVER_US
-        : generation.progressAtUs + locality.getSymbolGapUs() / 4;
+    int heldCount = generation.buffer == null ? 0 : generation.buffer.getHeldCount();
+    if (generation.complete || HELD_PER_RECODED_COUNT * generation.recodedCount < heldCount) {
+      return Times.NEVER_US;
+    }
+    return (heldCount == 0 ? timer.getNowUs() : generation.progressAtUs)
+        + locality.getSymbolGapUs();
   }
 
-  /** Queues the most urgent frames as one transmission, and returns the airtime that it takes. */
-  int sendAggregate(Rate rate, int powerDbm) {
+  /**
+   * Queues the most urgent frames as one transmission, and returns the airtime that it takes.
+   *
+   * @param probe marks the frames of live quotas, unless the edge does not learn of them
+   */
+  int sendAggregate(Rate rate, int powerDbm, @Nullable RateStep probe) {
     RadioProfile radio = sender.getProfile();
     int psduBytes = 0;
     for (int count = 0; count < radio.getAggregation(); count++) {
-      FrameBody.Data data = pollFrame();
+      FrameBody.Data data = pollFrame(probe);
       if (data != null) {
         psduBytes += data.length() + Frame.OVERHEAD_BYTES;
         sender.sendFrame(data, asHead, rate, powerDbm);
@@ -190,9 +252,13 @@ final class SendQueue {
     return radio.getAirtimeUs(rate, psduBytes) + RadioProfile.MEAN_ACCESS_DELAY_US;
   }
 
-  private FrameBody.@Nullable Data pollFrame() {
-    for (SendEntry entry = order.selectEntry(); entry != null; entry = order.selectEntry()) {
-      byte[] symbol = createSymbol(entry);
+  private FrameBody.@Nullable Data pollFrame(@Nullable RateStep probe) {
+    for (SendEntry entry = selectEntry(); entry != null; entry = selectEntry()) {
+      byte[] symbol =
+          entry.towerSymbols.isEmpty()
+              ? recoder.recodeSymbol(
+                  entry.generation, entry.isLiveQuota() && entry.priority != SendEntry.Priority.KEY)
+              : entry.towerSymbols.removeFirst();
       if (symbol == null) {
         entries.remove(entry);
         continue;
@@ -201,39 +267,19 @@ final class SendQueue {
           entry.quota > 0
               ? "proactive_frames_sent"
               : asHead ? "repair_frames_sent" : "member_frames_sent");
-      order.recordFrame(entry);
-      boolean proactive = entry.live && entry.quota > 0 && proactiveCounter.getAsBoolean();
+      entry.sentSequence = ++frameSequence;
       if (entry.quota > 0) {
         entry.quota--;
       } else {
         entry.repairCount++;
       }
       entry.generation.countFrame(asHead);
-
-      return new FrameBody.Data(entry.generation.info.id(), symbol, 0, symbol.length, proactive);
+      RateStep mark = entry.isLiveQuota() ? probe : null;
+      if (mark != null) {
+        quotaListener.run();
+      }
+      return new FrameBody.Data(entry.generation.info.id(), symbol, 0, symbol.length, mark);
     }
     return null;
-  }
-
-  private byte @Nullable [] createSymbol(SendEntry entry) {
-    GenerationState generation = entry.generation;
-    if (!entry.towerSymbols.isEmpty()) {
-      return entry.towerSymbols.removeFirst();
-    }
-    if (!generation.complete) {
-      counters.increment("partial_recodes");
-      return generation.buffer == null
-          ? null
-          : generation.buffer.recodeSymbol(random, receiver.isQuarantined());
-    }
-    if (entry.encoder == null) {
-      byte[] content = cache.loadContent(generation);
-      if (content == null) {
-        return null;
-      }
-      entry.encoder = engine.createEncoder(generation.info, content);
-    }
-    return entry.encoder.encodeSymbol(
-        random.nextInt(GenerationInfo.MAX_SYMBOL_COUNT, Integer.MAX_VALUE));
   }
 }

@@ -16,7 +16,8 @@ final class TurnScheduler {
   /** Frames are queued this far ahead; a queued frame cannot be withdrawn when the turn ends. */
   private static final long LOOKAHEAD_US = 700;
 
-  private static final long SEND_LATENCY_US = 500;
+  /** A radio may hold a frame this long before it contends, so a younger one shows no deferral. */
+  private static final long SEND_JITTER_US = 10_000;
 
   /** The time constant of the measurements: several of the longest cycles. */
   private static final long MEASURING_US = 2_000_000;
@@ -40,6 +41,7 @@ final class TurnScheduler {
   private long carryUs;
 
   private int shiftUs;
+  private long burstUs;
   private double usedUs;
   private double controlUs;
   private double deferredUs;
@@ -99,7 +101,7 @@ final class TurnScheduler {
     }
     // Frames that the radio could not send yet, because others used the channel, shorten the turn.
     int waitingCount = sender.getQueuedFrameCount() / sender.getProfile().getAggregation();
-    long drainedAtUs = nowUs + Math.max(0, (waitingCount - 1) * durationUs - SEND_LATENCY_US);
+    long drainedAtUs = nowUs + Math.max(0, (waitingCount - 1) * durationUs - getBurstUs());
     deferredUs +=
         Math.max(0, Math.min(drainedAtUs, allowanceEndUs) - Math.max(queuedUntilUs, nowUs));
     queuedUntilUs = Math.max(queuedUntilUs, drainedAtUs);
@@ -112,8 +114,14 @@ final class TurnScheduler {
     return false;
   }
 
+  /** Returns the airtime of the frames that are too young to count as deferred. */
+  private long getBurstUs() {
+    return timer.getNowUs() - queuedUntilUs < SEND_JITTER_US ? burstUs : 0;
+  }
+
   /** Accounts for a queued transmission. */
   void consumeAirtime(long durationUs, boolean control) {
+    burstUs = Math.min(SEND_JITTER_US, getBurstUs() + durationUs);
     usedUs += durationUs;
     controlUs += control ? durationUs : 0;
     queuedUntilUs = Math.max(queuedUntilUs, timer.getNowUs()) + durationUs;
@@ -124,10 +132,6 @@ final class TurnScheduler {
    */
   private long getNextStartUs(long localUs) {
     long timeUs = clock.getTimeUs(localUs) - shiftUs;
-    long startUs = Long.MAX_VALUE;
-    for (Turn turn : turns) {
-      startUs = Math.min(startUs, turn.getStartUs(timeUs));
-    }
-    return localUs + startUs - timeUs;
+    return localUs + Turn.findStartUs(turns, timeUs) - timeUs;
   }
 }

@@ -117,7 +117,7 @@ public final class StatusReporter {
               duty.getBatteryPercent(),
               dutyAllowed,
               records.getVersions(reportedStreamId),
-              survey.createReport(heads.isCovering()),
+              survey.createReport(),
               playout.takePlaybackReport(),
               head.createClaim()));
 

@@ -39,6 +39,9 @@ public final class GenerationState {
 
   public int memberFrameCount;
 
+  /** The frames that this phone has recoded from a part of it. */
+  public int recodedCount;
+
   /** When the newest frame of the heads' quotas arrived. */
   public long proactiveAtUs = Times.NEVER_US;
 
@@ -50,6 +53,18 @@ public final class GenerationState {
 
   /** Whether its reception has been counted towards the delivery estimates. */
   public boolean assessed;
+
+  /** When a frame of it last arrived on the radio. */
+  public long heardAtUs = Times.NEVER_US;
+
+  /** The window symbols that stand in for own ones, once the rest of their windows is complete. */
+  public int windowSymbolCount;
+
+  /** Windows up to this span that end with it are known to be complete. */
+  public int completeSpan;
+
+  /** The symbols beyond full rank that failed joint decodes have shown to be needed. */
+  public int surplusCount;
 
   public Need need = new Need();
 
@@ -78,10 +93,21 @@ public final class GenerationState {
 
   /** Returns whether so little is missing that feedback, not a replay request, asks for it. */
   public boolean isRepairable() {
-    return 2 * getDeficit() <= symbolCount;
+    return 2 * getDeficit() <= symbolCount
+        || (2 * symbolCount < segment.getSymbolCount() - segment.getDeficit()
+            && segment.isMostlyHeld());
   }
 
+  /**
+   * Returns the symbols to ask for; 0 also while it only waits for another generation of its
+   * window.
+   */
   public int getDeficit() {
+    return Math.max(0, getOwnDeficit() - Math.max(0, windowSymbolCount - surplusCount));
+  }
+
+  /** Returns the symbols that it lacks to decode by itself. */
+  public int getOwnDeficit() {
     if (complete) {
       return 0;
     }

@@ -20,6 +20,9 @@ public final class Need {
 
   public int towerRequestCount;
 
+  /** Whether the edge has sent all that was asked for. */
+  public boolean answered;
+
   /** Starts the radio steps anew, because a new source has appeared. */
   public void resetRadioRequests() {
     radioDueUs = Times.FOREVER_US;

@@ -154,6 +154,37 @@ public final class SegmentCache {
     return generation;
   }
 
+  /**
+   * Returns up to {@code span} consecutive generations that end with {@code newest}, oldest first.
+   * The run ends early at one that is unknown.
+   */
+  public List<GenerationState> listWindow(GenerationState newest, int span) {
+    List<GenerationState> window = new ArrayList<>();
+    for (GenerationState next = newest;
+        next != null;
+        next = window.size() < span ? findPrevious(next) : null) {
+      window.add(0, next);
+    }
+    return window;
+  }
+
+  private @Nullable GenerationState findPrevious(GenerationState generation) {
+    int index = generation.info.index();
+    SegmentId id = generation.segment.id;
+    SegmentState segment =
+        index > 0 ? generation.segment : segments.get(id.withNumber(id.number() - 1));
+    if (segment == null || (index == 0 && segment.manifestRecord == null)) {
+      return null;
+    }
+    int previousIndex = (index > 0 ? index : segment.generations.size()) - 1;
+    for (GenerationState candidate : segment.generations) {
+      if (candidate.info.index() == previousIndex) {
+        return candidate;
+      }
+    }
+    return null;
+  }
+
   /** Returns the generations with recent activity, oldest first. */
   public List<GenerationState> getActiveGenerations() {
     return activeGenerations;

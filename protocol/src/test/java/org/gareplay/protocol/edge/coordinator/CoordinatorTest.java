@@ -2,18 +2,19 @@ package org.gareplay.protocol.edge.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gareplay.protocol.airtime.Zone;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.venue.VenueMap;
+import org.gareplay.protocol.wire.WireWriter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,25 +48,20 @@ class CoordinatorTest {
     }
 
     void restart() {
-      coordinator = new Coordinator(id, this, Zone.listZones(VENUE), new RenditionRates());
+      coordinator = new Coordinator(id, this, VENUE, new RenditionRates());
+    }
+
+    /** Returns the schedule at the precision with which it travels. */
+    ByteBuffer encodeSchedule() {
+      return ByteBuffer.wrap(coordinator.getSchedule().writeTo(new WireWriter()).toByteArray());
     }
 
     ZoneSchedule getZone() {
       return coordinator.getSchedule().zones().get(0);
     }
 
-    List<ZoneReport> listReports() {
-      return List.of(
-          new ZoneReport(
-              0,
-              0,
-              List.of(new ZoneReport.Block(id, headCount, 0)),
-              false,
-              false,
-              new ZoneReport.Deliveries(List.of(), 0, 0, 0, 0, 0),
-              List.of(),
-              100,
-              1000));
+    List<BlockReport> listReports() {
+      return List.of(new BlockReport(id, 0, headCount, 0, null, 100, 1000, 5, List.of()));
     }
 
     @Override
@@ -93,10 +89,9 @@ class CoordinatorTest {
 
   @Test
   void shouldAgreeOnOneScheduleThatUsesEverySlot() {
-    assertThat(members)
-        .map(member -> member.coordinator.getSchedule())
-        .containsOnly(members.get(0).coordinator.getSchedule());
-    assertThat(listUsedSlots(members.get(1))).containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(members).map(Member::encodeSchedule).containsOnly(members.get(0).encodeSchedule());
+    assertThat(listUsedSlots(members.get(1))).containsExactlyInAnyOrder(0, 1);
+    assertThat(members.get(1).getZone().plan().slotCount()).isEqualTo(2);
   }
 
   @Test
@@ -105,7 +100,8 @@ class CoordinatorTest {
     runFor(4_000_000);
 
     assertThat(members.get(2).coordinator.getSchedule().coordinatorId()).isEqualTo(1);
-    assertThat(members.get(2).getZone().blocks().get(1).slots()).containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(members.get(2).getZone().blocks().get(1).slots())
+        .hasSize(members.get(2).getZone().plan().slotCount());
   }
 
   @ParameterizedTest
@@ -122,7 +118,7 @@ class CoordinatorTest {
     assertThat(members)
         .map(member -> member.coordinator.getSchedule().coordinatorId())
         .containsOnly(1);
-    assertThat(listUsedSlots(members.get(0))).containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(listUsedSlots(members.get(0))).containsExactlyInAnyOrder(0, 1);
   }
 
   @Test
@@ -145,12 +141,11 @@ class CoordinatorTest {
     runFor(400_000);
 
     assertThat(members.get(1).getZone().plan().rate()).isEqualTo(maxRate);
-    assertThat(members.get(1).getZone().plan().powerDbm()).isEqualTo(maxPowerDbm);
   }
 
   private static List<Integer> listUsedSlots(Member member) {
     return member.getZone().blocks().stream()
-        .filter(block -> block.headCount() > 0)
+        .filter(ZoneSchedule.Block::occupied)
         .flatMap(block -> block.slots().stream())
         .toList();
   }

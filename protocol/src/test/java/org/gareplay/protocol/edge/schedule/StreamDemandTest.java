@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.radio.FrameBody;
@@ -78,6 +79,8 @@ class StreamDemandTest {
   void shouldShedWholeDependentLayersOfLowerRankFirst(Rate maxRate, double sectorMbps) {
     TestNetwork network = new TestNetwork();
     network.edges.get(0).setCapacity(new RadioProfile(20, maxRate, 15), sectorMbps, 25);
+    network.origin.format = new StreamFormat(2000, 2000, List.of(2600));
+    network.origin.publishDirectory(false);
     TestPhone first = network.addMember();
     TestPhone second = network.addMember();
     second.subscribeStream("goal-camera");
@@ -92,7 +95,7 @@ class StreamDemandTest {
       network.runFor(SEGMENT_US);
     }
 
-    // The edge learns the bitrates from the first manifests, and the initial backlog must drain.
+    // The edge measures the channel first, and the initial backlog must drain.
     assertThat(first.listOutcomes().subList(3, 8)).containsOnly(Outcome.FULL);
     assertThat(second.listOutcomes())
         .hasSize(8)

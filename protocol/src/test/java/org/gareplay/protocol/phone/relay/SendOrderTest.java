@@ -1,120 +1,117 @@
 package org.gareplay.protocol.phone.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
-import org.gareplay.protocol.phone.PhoneConfig;
-import org.gareplay.protocol.phone.clock.LocalTimer;
-import org.gareplay.protocol.phone.link.Locality;
-import org.gareplay.protocol.phone.store.GenerationState;
-import org.gareplay.protocol.phone.store.SegmentState;
-import org.gareplay.protocol.record.Directory;
-import org.gareplay.protocol.record.GenerationInfo;
+import java.util.stream.Stream;
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
-import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
+/** A lone head holds every generation whole, and gets quotas for them from the test. */
 class SendOrderTest {
   private final TestNetwork network = new TestNetwork();
-  private final LocalTimer timer = new LocalTimer();
-  private final PhoneConfig config = network.createConfig(0, 1);
-  private final List<SendEntry> entries = new ArrayList<>();
-  private Directory directory = Directory.EMPTY;
-  private final SendOrder order =
-      new SendOrder(
-          timer,
-          new SplittableRandom(1),
-          new Locality(config.venue(), 0),
-          () -> directory,
-          entries);
+  private final TestPhone head = network.enrolViewers(1).get(0);
+
+  /** A new head adds recoded frames of its own. */
+  @BeforeEach
+  void settleHead() {
+    network.streamSegments(2);
+    head.clearTraffic();
+  }
 
   @Test
-  void shouldFinishEarlierSegmentFirstAndInterleaveItsGenerations() {
+  void shouldFinishEarlierSavedSegmentFirstAndInterleaveItsGenerations() {
     List<TestSegment> segments = network.origin.uploadSegments(2);
-    SendEntry later = addEntry(segments.get(1), 0, 100);
-    SendEntry key = addEntry(segments.get(0), 0, 50);
-    SendEntry dependent = addEntry(segments.get(0), 1, 50);
+    long key = addQuota(segments.get(0), 0, 50);
+    long dependent = addQuota(segments.get(0), 1, 50);
+    long later = addQuota(segments.get(1), 0, 100);
+    List<Long> sent = sendFrames();
 
-    assertThat(sendFrames(30)).containsOnly(key, dependent);
-    assertThat(sendFrames(70)).containsOnly(key, dependent);
-    assertThat(sendFrames(100)).containsOnly(later);
-    assertThat(order.selectEntry()).isNull();
+    assertThat(sent).hasSize(200);
+    assertThat(sent.subList(0, 30)).containsOnly(key, dependent);
+    assertThat(sent.subList(30, 100)).containsOnly(key, dependent);
+    assertThat(sent.subList(100, 200)).containsOnly(later);
+  }
+
+  @Test
+  void shouldSendKeyLayersThenDependentLayersThenReplaysThenOptionalFrames() {
+    TestSegment first = network.origin.captureSegment();
+    TestSegment second = network.origin.captureSegment();
+    long optional = addStripe(network.origin.captureSegment(), 1, true, 10);
+    long replay = addQuota(network.origin.uploadSegments(1).get(0), 1, 10);
+    long firstDependent = addQuota(first, 1, 10);
+    long secondDependent = addQuota(second, 1, 10);
+    long key = addQuota(second, 0, 10);
+
+    assertThat(sendFrames())
+        .isEqualTo(
+            Stream.of(key, firstDependent, secondDependent, replay, optional)
+                .flatMap(id -> Collections.nCopies(10, id).stream())
+                .toList());
   }
 
   @Test
   void shouldGiveRepairHalfOfReplayFrames() {
     List<TestSegment> segments = network.origin.uploadSegments(10);
-    segments.subList(0, 9).forEach(this::addRepairEntry);
-    SendEntry proactive = addEntry(segments.get(9), 1, 100);
+    segments.subList(0, 9).forEach(this::requestRepair);
+    long replay = addQuota(segments.get(9), 1, 100);
 
-    assertThat(Collections.frequency(sendFrames(40), proactive)).isEqualTo(20);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "1, false, 2000, 0, 17", // Nobody waits for the live frames.
-    "0, false, 2000, 0, 0",
-    "1, true, 2000, 0, 2",
-    "1, false, 600, 0, 2",
-    "1, false, 2000, 500000, 2"
-  })
-  void shouldLetReplayAlternateOnlyWithLiveVideoThatHasSlack(
-      int generationIndex,
-      boolean published,
-      int playoutDelayMs,
-      long backlogUs,
-      int expectedReplayCount) {
-    directory = new Directory(1, 1, playoutDelayMs, List.of());
-    TestSegment segment = network.origin.captureSegment();
-    SendEntry live = addEntry(segment, generationIndex, 100);
-    live.live = true;
-    live.queuedAtUs = timer.getNowUs() - backlogUs;
-    live.generation.segment.manifestRecord = published ? segment.record() : null;
-    SendEntry replay = addEntry(network.origin.uploadSegments(1).get(0), 1, 100);
-
-    assertThat(Collections.frequency(sendFrames(34), replay)).isEqualTo(expectedReplayCount);
+    assertThat(Collections.frequency(sendFrames().subList(0, 40), replay)).isEqualTo(20);
   }
 
   @Test
   void shouldNotLetFeedbackForSavedVideoSlowLiveVideo() {
-    addEntry(network.origin.captureSegment(), 1, 100).live = true;
-    SendEntry repair = addRepairEntry(network.origin.uploadSegments(1).get(0));
+    requestRepair(network.origin.uploadSegments(1).get(0));
+    long live = addQuota(network.origin.captureSegment(), 1, 100);
+    List<Long> sent = sendFrames();
 
-    assertThat(Collections.frequency(sendFrames(34), repair)).isEqualTo(2);
+    assertThat(sent).hasSizeGreaterThan(100);
+    assertThat(sent.subList(0, 100)).containsOnly(live);
   }
 
-  private SendEntry addEntry(TestSegment segment, int generationIndex, int quota) {
-    GenerationInfo info = segment.getGeneration(generationIndex);
-    SendEntry entry =
-        new SendEntry(
-            new GenerationState(info, new SegmentState(info.segment()), segment.record()), true);
-    entry.quota = quota;
-    entries.add(entry);
-    return entry;
+  private long addQuota(TestSegment segment, int generationIndex, int quota) {
+    return addStripe(segment, generationIndex, false, quota);
   }
 
-  private SendEntry addRepairEntry(TestSegment segment) {
-    SendEntry entry = addEntry(segment, 1, 0);
-    entry.targetFrameCount = 100;
-
-    entry.repairExpiresAtUs = Times.FOREVER_US;
-    return entry;
+  /** Returns the identifier of the generation. */
+  private long addStripe(TestSegment segment, int generationIndex, boolean optional, int quota) {
+    head.receiveSegment(segment, 0);
+    long id = segment.getGeneration(generationIndex).id();
+    boolean live = segment.getManifest().deadlineMs() != 0;
+    head.receiveTowerMessage(
+        0,
+        new DownlinkMessage.Stripe(id, network.getNowUs(), live, optional, quota, List.of())
+            .toBytes());
+    return id;
   }
 
-  private List<SendEntry> sendFrames(int frameCount) {
-    List<SendEntry> sent = new ArrayList<>();
-    while (sent.size() < frameCount) {
-      SendEntry entry = order.selectEntry();
-      order.recordFrame(entry);
-      entry.quota = Math.max(0, entry.quota - 1);
-      sent.add(entry);
-    }
-    return sent;
+  private void requestRepair(TestSegment segment) {
+    head.receiveSegment(segment, 0);
+    int senderId = TestPhone.NEIGHBOUR_ID + segment.getManifest().segment().number();
+    head.receiveBytes(
+        new Frame(
+                senderId,
+                0,
+                false,
+                15,
+                (int) network.getNowUs(),
+                segment.createFeedback(FrameBody.Feedback.HEADS_ONLY, 100))
+            .toBytes());
+  }
+
+  /** Returns the generation of each frame that the head sends within one second. */
+  private List<Long> sendFrames() {
+    network.runFor(SECOND_US);
+    return head.listBroadcasts(FrameBody.Data.class).stream()
+        .map(FrameBody.Data::generationId)
+        .toList();
   }
 }

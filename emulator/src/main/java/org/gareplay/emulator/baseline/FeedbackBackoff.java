@@ -1,4 +1,4 @@
-package org.gareplay.protocol.phone.acquire;
+package org.gareplay.emulator.baseline;
 
 import java.util.SplittableRandom;
 import org.gareplay.protocol.time.Times;
@@ -9,7 +9,7 @@ import org.gareplay.protocol.time.Times;
  * of loss hear nothing and would all send, so the window also widens with the rate of requests
  * heard.
  */
-public final class FeedbackBackoff {
+final class FeedbackBackoff {
   /** The logarithm of the largest total weight of contending phones. */
   private static final double LOG_MAX_WEIGHT = 11;
 
@@ -25,12 +25,12 @@ public final class FeedbackBackoff {
   private long updatedAtUs = Times.NEVER_US;
   private int lastSenderId = -1;
 
-  public FeedbackBackoff(SplittableRandom random) {
+  FeedbackBackoff(SplittableRandom random) {
     this.random = random;
   }
 
   /** Counts an overheard request. A run from one sender counts once: it is no implosion. */
-  public void onRequestOverheard(long nowUs, int senderId) {
+  void onRequestOverheard(long nowUs, int senderId) {
     if (senderId != lastSenderId) {
       countRequest(nowUs);
     }
@@ -50,7 +50,7 @@ public final class FeedbackBackoff {
   /**
    * Returns a delay; the chance to be first is proportional to {@code weight}, which is at least 1.
    */
-  public long drawDelayUs(long nowUs, long baseWindowUs, double weight) {
+  long drawDelayUs(long nowUs, long baseWindowUs, double weight) {
     double windowUs = Math.min(MAX_WINDOW_US, baseWindowUs * StrictMath.exp(getLogScale(nowUs)));
     return (long)
         (windowUs * Math.max(0, 1 + StrictMath.log(random.nextDouble() / weight) / LOG_MAX_WEIGHT));

@@ -1,0 +1,139 @@
+package org.gareplay.protocol.content;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.gareplay.codec.SymbolFormat;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coded symbol over a window of consecutive generations: the sum of one dense symbol of each,
+ * padded to the longest. Its frame names the newest generation.
+ *
+ * <p>It is encoded as the int32 {@link #SYMBOL_ID}, the span, the checksum, the seed and the
+ * payload.
+ *
+ * @param span the number of generations in the window
+ * @param checksum of their identifiers, because a new origin leader may cut a segment differently
+ * @param senderId the claimed sender, or {@link GenerationBuffer#TRUSTED_SENDER}
+ */
+@SuppressWarnings("ArrayRecordComponent") // A view of the frame; never compared.
+public record WindowSymbol(
+    int span,
+    short checksum,
+    int seed,
+    byte[] bytes,
+    int payloadOffset,
+    int payloadBytes,
+    int senderId) {
+  public static final int SYMBOL_ID = -2;
+
+  /** Bounds the cost of a symbol: 1.4 s of a 4 Mbit/s stream. */
+  private static final int MAX_SOURCE_SYMBOL_COUNT = 512;
+
+  /** Both layers of the shortest segments, for as long. */
+  public static final int MAX_SPAN = 28;
+
+  private static final int HEADER_BYTES = 11;
+
+  /** Returns the window symbol in the byte range, or null if the range holds another kind. */
+  public static @Nullable WindowSymbol parseSymbol(
+      byte[] bytes, int offset, int length, int senderId) {
+    if (length <= HEADER_BYTES || SymbolFormat.readSymbolId(bytes, offset) != SYMBOL_ID) {
+      return null;
+    }
+    ByteBuffer header =
+        ByteBuffer.wrap(bytes, offset + Integer.BYTES, HEADER_BYTES - Integer.BYTES);
+    return new WindowSymbol(
+        header.get() & 0xff,
+        header.getShort(),
+        header.getInt(),
+        bytes,
+        offset + HEADER_BYTES,
+        length - HEADER_BYTES,
+        senderId);
+  }
+
+  /**
+   * Encodes a symbol over {@code window}. That of a single generation is an ordinary dense symbol.
+   */
+  public static byte[] encodeSymbol(
+      List<GenerationInfo> window, List<? extends SymbolEncoder> encoders, int seed) {
+    if (window.size() == 1) {
+      return encoders.get(0).encodeSymbol(deriveSymbolId(seed, window.get(0)));
+    }
+    byte[] symbol =
+        ByteBuffer.allocate(HEADER_BYTES + computePayloadBytes(window))
+            .putInt(SYMBOL_ID)
+            .put((byte) window.size())
+            .putShort(computeChecksum(window))
+            .putInt(seed)
+            .array();
+    for (int index = 0; index < window.size(); index++) {
+      addPayload(
+          encoders.get(index).encodeSymbol(deriveSymbolId(seed, window.get(index))),
+          symbol,
+          HEADER_BYTES);
+    }
+    return symbol;
+  }
+
+  /** Returns whether a symbol may span the consecutive generations of {@code window}. */
+  public static boolean fitsWindow(List<GenerationInfo> window) {
+    return window.size() <= MAX_SPAN
+        && window.stream().mapToInt(GenerationInfo::getSymbolCount).sum()
+            <= MAX_SOURCE_SYMBOL_COUNT;
+  }
+
+  /**
+   * Returns whether {@code window} needs no earlier segment: it is one generation, or a dependent
+   * one after the key layer of its segment. Key layers thus lie in the innermost of nested windows.
+   */
+  public static boolean isInnerWindow(List<GenerationInfo> window) {
+    GenerationInfo first = window.get(0);
+    GenerationInfo last = window.get(window.size() - 1);
+    return window.size() == 1
+        || (window.size() == 2
+            && first.keyLayer()
+            && !last.keyLayer()
+            && first.segment().equals(last.segment()));
+  }
+
+  /** Returns whether this symbol can belong to {@code window}. */
+  public boolean matchesWindow(List<GenerationInfo> window) {
+    return span == window.size()
+        && checksum == computeChecksum(window)
+        && payloadBytes == computePayloadBytes(window);
+  }
+
+  /** Returns the identifier of the dense symbol that {@code generation} contributes. */
+  static int deriveSymbolId(int seed, GenerationInfo generation) {
+    return ((seed ^ (int) generation.id()) & Integer.MAX_VALUE) | GenerationInfo.MAX_SYMBOL_COUNT;
+  }
+
+  /**
+   * Adds the payload of the dense symbol {@code term} to as many bytes as follow {@code offset}.
+   */
+  static void addPayload(byte[] term, byte[] sum, int offset) {
+    int length = Math.min(term.length - SymbolFormat.ID_BYTES, sum.length - offset);
+    for (int index = 0; index < length; index++) {
+      sum[offset + index] ^= term[SymbolFormat.ID_BYTES + index];
+    }
+  }
+
+  private static int computePayloadBytes(List<GenerationInfo> window) {
+    int payloadBytes = 0;
+    for (GenerationInfo generation : window) {
+      payloadBytes = Math.max(payloadBytes, generation.getSymbolBytes());
+    }
+    return payloadBytes;
+  }
+
+  private static short computeChecksum(List<GenerationInfo> window) {
+    long checksum = 0;
+    for (GenerationInfo generation : window) {
+      checksum ^= generation.id();
+    }
+    return (short) checksum;
+  }
+}

@@ -1,0 +1,160 @@
+package org.gareplay.protocol.content;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import org.gareplay.codec.Encoder;
+import org.gareplay.codec.SymbolFormat;
+import org.gareplay.protocol.record.GenerationInfo;
+
+/**
+ * The linear system of several incomplete generations: their own symbols, and the window symbols
+ * that join them. It is solved as one block, whose source symbols are theirs in sequence.
+ *
+ * @param buffers the own symbols of each incomplete generation
+ * @param contents returns the content of each other generation in the windows
+ */
+public record WindowSystem(
+    Map<GenerationInfo, GenerationBuffer> buffers,
+    List<Window> windows,
+    Function<GenerationInfo, byte[]> contents) {
+  /** The symbols over one run of generations. */
+  public record Window(List<GenerationInfo> generations, List<WindowSymbol> symbols) {}
+
+  /**
+   * The result of one attempt.
+   *
+   * @param contents the verified content of each of {@code buffers}, in order; empty after a
+   *     failure
+   * @param deficit after a failure, the further symbols that another attempt needs
+   * @param polluted whether a full-rank decode failed a hash check
+   * @param pollutingSenderIds after a success, the sender of each wrong symbol
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Solution(
+      List<byte[]> contents, int deficit, boolean polluted, int[] pollutingSenderIds) {}
+
+  /** Returns the dimensions of the block; without payloads, those that suffice for its rank. */
+  public SymbolFormat createFormat(boolean withPayloads) {
+    int symbolCount = buffers.keySet().stream().mapToInt(GenerationInfo::getSymbolCount).sum();
+    int symbolBytes =
+        buffers.keySet().stream().mapToInt(GenerationInfo::getSymbolBytes).max().orElse(0);
+    return new SymbolFormat(symbolCount, withPayloads ? symbolBytes : Long.BYTES);
+  }
+
+  /** Passes each symbol, encoded for the block, and its sender to {@code consumer}. */
+  public void forEachSymbol(boolean withPayloads, ObjIntConsumer<byte[]> consumer) {
+    SymbolFormat block = createFormat(withPayloads);
+    Map<GenerationInfo, Integer> columns = new HashMap<>();
+    int column = 0;
+    for (Map.Entry<GenerationInfo, GenerationBuffer> entry : buffers.entrySet()) {
+      SymbolFormat format = RlncContentEngine.createFormat(entry.getKey());
+      GenerationBuffer buffer = entry.getValue();
+      for (int index = 0; index < buffer.getHeldCount(); index++) {
+        consumer.accept(
+            widenSymbol(buffer.copySymbol(index, withPayloads), format, block, column),
+            buffer.getSenderId(index));
+      }
+      columns.put(entry.getKey(), column);
+      column += format.symbolCount();
+    }
+    for (Window window : windows) {
+      byte[][] rows = reduceSymbols(window, block, columns, withPayloads);
+      for (int row = 0; row < rows.length; row++) {
+        consumer.accept(rows[row], window.symbols.get(row).senderId());
+      }
+    }
+  }
+
+  private static byte[] widenSymbol(
+      byte[] symbol, SymbolFormat format, SymbolFormat block, int column) {
+    int symbolId = SymbolFormat.readSymbolId(symbol, 0);
+    int blockId =
+        format.isSourceSymbol(symbolId) ? column + symbolId : SymbolFormat.RECODED_SYMBOL_ID;
+    byte[] row = createSymbol(block, blockId);
+    if (blockId == SymbolFormat.RECODED_SYMBOL_ID) {
+      format.copyVector(symbol, row, SymbolFormat.ID_BYTES + column);
+    }
+    int offset = format.getPayloadOffset(symbolId);
+    System.arraycopy(symbol, offset, row, block.getPayloadOffset(blockId), symbol.length - offset);
+    return row;
+  }
+
+  /** Subtracts the known generations from the symbols of {@code window}, in one batch each. */
+  private byte[][] reduceSymbols(
+      Window window,
+      SymbolFormat block,
+      Map<GenerationInfo, Integer> columns,
+      boolean withPayloads) {
+    int payloadOffset = block.getPayloadOffset(SymbolFormat.RECODED_SYMBOL_ID);
+    byte[][] rows = new byte[window.symbols.size()][];
+    byte[][] terms = new byte[rows.length][SymbolFormat.ID_BYTES];
+    for (int row = 0; row < rows.length; row++) {
+      WindowSymbol symbol = window.symbols.get(row);
+      rows[row] = createSymbol(block, SymbolFormat.RECODED_SYMBOL_ID);
+      if (withPayloads) {
+        System.arraycopy(
+            symbol.bytes(),
+            symbol.payloadOffset(),
+            rows[row],
+            payloadOffset,
+            Math.min(block.symbolBytes(), symbol.payloadBytes()));
+      }
+    }
+    for (GenerationInfo generation : window.generations) {
+      SymbolFormat format = RlncContentEngine.createFormat(generation);
+      Integer column = columns.get(generation);
+      boolean subtracted = column == null && withPayloads;
+      for (int row = 0; row < rows.length; row++) {
+        terms[row] = subtracted ? new byte[format.getEncodedLength(0)] : terms[row];
+        SymbolFormat.writeSymbolId(
+            WindowSymbol.deriveSymbolId(window.symbols.get(row).seed(), generation), terms[row]);
+        if (column != null) {
+          format.copyVector(terms[row], rows[row], SymbolFormat.ID_BYTES + column);
+        }
+      }
+      if (subtracted) {
+        new Encoder(format, contents.apply(generation)).writePayloads(terms);
+        for (int row = 0; row < rows.length; row++) {
+          WindowSymbol.addPayload(terms[row], rows[row], payloadOffset);
+        }
+      }
+    }
+    return rows;
+  }
+
+  private static byte[] createSymbol(SymbolFormat block, int symbolId) {
+    byte[] symbol = new byte[block.getEncodedLength(symbolId)];
+    SymbolFormat.writeSymbolId(symbolId, symbol);
+    return symbol;
+  }
+
+  /** Cuts the decoded block into the content of each generation, and returns it if all verify. */
+  List<byte[]> splitBlock(byte[] block, ContentPool pool) {
+    int stride = createFormat(true).symbolBytes();
+    List<byte[]> parts = new ArrayList<>();
+    int offset = 0;
+    for (GenerationInfo generation : buffers.keySet()) {
+      byte[] content = pool.allocateContent(generation.length());
+      int symbolBytes = generation.getSymbolBytes();
+      for (int start = 0; start < content.length; start += symbolBytes) {
+        System.arraycopy(
+            block,
+            offset + start / symbolBytes * stride,
+            content,
+            start,
+            Math.min(symbolBytes, content.length - start));
+      }
+      if (!generation.matchesContent(content)) {
+        return Collections.emptyList();
+      }
+      parts.add(pool.exchangeContent(generation, content));
+      offset += generation.getSymbolCount() * stride;
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,67 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import java.util.List;
+import org.gareplay.protocol.radio.SpareAirtime;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+
+/**
+ * What a zone's live video takes, and what follows for its heads.
+ *
+ * @param airtimeDemand the bitrate of the top renditions over what the channel carries
+ * @param towerDemand the same bitrate over what the tower can supply
+ * @param redundancy the frames that all slots together need to carry per source symbol
+ * @param supplyRatio how many of them the tower supplies; heads recode the rest
+ * @param optionalShare further frames per needed one, for turns that would stay empty
+ */
+public record Load(
+    List<Allocation> allocations,
+    double kbps,
+    double airtimeDemand,
+    double towerDemand,
+    double redundancy,
+    double supplyRatio,
+    double optionalShare,
+    SpareAirtime spare) {
+  /**
+   * Returns the allocation of a stream. One that the coordinator does not know yet is sent whole.
+   */
+  public Allocation getAllocation(int streamId) {
+    return allocations.stream()
+        .filter(allocation -> allocation.streamId() == streamId)
+        .findFirst()
+        .orElse(new Allocation(streamId, 0, Allocation.UNLIMITED_RUN));
+  }
+
+  static Load readFrom(WireReader reader) {
+    return new Load(
+        reader.readList(
+            Directory.MAX_STREAM_COUNT,
+            in -> new Allocation(in.readInt32(), in.readUint8(), in.readUint8())),
+        reader.readFloat32(),
+        reader.readFloat32(),
+        reader.readFloat32(),
+        reader.readFloat32(),
+        reader.readFloat32(),
+        reader.readFloat32(),
+        SpareAirtime.readFrom(reader));
+  }
+
+  WireWriter writeTo(WireWriter writer) {
+    writer.writeList(
+        allocations,
+        (out, allocation) ->
+            out.writeInt32(allocation.streamId())
+                .writeInt8(allocation.rendition())
+                .writeInt8(allocation.runLength()));
+    return spare.writeTo(
+        writer
+            .writeFloat32(kbps)
+            .writeFloat32(airtimeDemand)
+            .writeFloat32(towerDemand)
+            .writeFloat32(redundancy)
+            .writeFloat32(supplyRatio)
+            .writeFloat32(optionalShare));
+  }
+}

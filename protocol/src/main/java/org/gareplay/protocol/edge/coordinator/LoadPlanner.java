@@ -1,0 +1,120 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import java.util.List;
+import org.gareplay.protocol.airtime.AirtimePlan;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.SpareAirtime;
+import org.gareplay.protocol.record.Directory;
+
+/**
+ * Divides a zone's airtime: needed live frames first, then replays, contention and optional frames.
+ */
+final class LoadPlanner {
+  /** What key layers, small symbols and a segment's variation in size leave of the goodput. */
+  static final double EFFICIENCY = 0.93;
+
+  /** The frames that the weakest phone needs, over the mean that would just suffice. */
+  private static final double REDUNDANCY_FACTOR = 1.06;
+
+  /** A higher rendition needs this much room: a segment varies in size by about as much. */
+  private static final double RISE_FACTOR = 1.1;
+
+  /** However many phones wait for saved video, live video keeps a fifth. */
+  private static final double MAX_REPLAY_SHARE = 0.8;
+
+  /** A phone that waits for saved video weighs this much more than one that watches live. */
+  private static final double REPLAY_WEIGHT = 1.5;
+
+  /** Needed frames leave the rest of the airtime for a key frame's queue to drain. */
+  private static final double MAX_NEEDED_SHARE = 0.9;
+
+  /** Optional frames per needed one while other frames contend for the rest of the airtime. */
+  private static final double OPTIONAL_SHARE = 0.6;
+
+  /** A replay starts once its first segment has arrived, so it must arrive faster than it plays. */
+  private static final double REPLAY_SPEED = 4;
+
+  /** Heads decode from what they overhear once it has this much surplus. */
+  private static final double OVERHEARD_SURPLUS = 1.15;
+
+  /** Where the median phone gets this share of the frames, nearly all senders hear each other. */
+  private static final double SHARED_MEDIUM_SHARE = 0.55;
+
+  private LoadPlanner() {}
+
+  /**
+   * Returns the load of {@code streams}, which are in rank order.
+   *
+   * @param previous the zone's schedule with the previous load
+   * @param audienceShare the share of the phones that wait for saved segments
+   */
+  static Load planLoad(
+      ZoneSchedule previous,
+      RadioProfile radio,
+      List<Directory.Entry> streams,
+      RenditionRates rates,
+      int playoutDelayMs,
+      double towerKbps,
+      double audienceShare) {
+    Delivery delivery = previous.delivery();
+    double airtimeKbps = getAirtimeKbps(previous.plan(), delivery, radio);
+    double radioKbps =
+        previous.controller().kbps() > 0
+            ? previous.controller().kbps()
+            : EFFICIENCY * delivery.recentShare() * airtimeKbps;
+    double liveKbps =
+        (1 - Math.min(MAX_REPLAY_SHARE, REPLAY_WEIGHT * audienceShare))
+            * Math.min(radioKbps, EFFICIENCY * towerKbps);
+    double sheddingKbps = Math.min(towerKbps, EFFICIENCY * delivery.quartileShare() * airtimeKbps);
+    StreamAllocator.Result live =
+        StreamAllocator.allocateStreams(streams, rates, liveKbps, sheddingKbps, playoutDelayMs);
+    if (live.kbps() > previous.load().kbps()) {
+      live =
+          StreamAllocator.allocateStreams(
+              streams,
+              rates,
+              Math.max(previous.load().kbps(), liveKbps / RISE_FACTOR),
+              sheddingKbps,
+              playoutDelayMs);
+    }
+    double kbps = Math.max(1, live.kbps());
+    boolean shared = delivery.medianShare() > SHARED_MEDIUM_SHARE;
+    // Frames beyond the airtime would only queue, and delay the following segments.
+    double redundancy =
+        Math.max(
+            1,
+            Math.min(
+                REDUNDANCY_FACTOR / delivery.weakShare(), MAX_NEEDED_SHARE * airtimeKbps / kbps));
+    double neededShare = redundancy * kbps / airtimeKbps;
+    // A frame outside the turns also destroys frames whose senders do not hear it.
+    double spareShare = Math.max(0, 1 - neededShare / (shared ? 1 : delivery.medianShare()));
+    int contentionPercent = 10 * (int) Math.round(10 * spareShare * spareShare);
+    double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
+    return new Load(
+        live.allocations(),
+        live.kbps(),
+        topKbps / Math.max(1, radioKbps),
+        topKbps / Math.max(1, towerKbps),
+        redundancy,
+        shared || topKbps > EFFICIENCY * towerKbps
+            ? Math.min(redundancy, OVERHEARD_SURPLUS / delivery.medianShare())
+            : redundancy,
+        contentionPercent == 0 ? 1 : OPTIONAL_SHARE,
+        new SpareAirtime(
+            contentionPercent, roundDown(Math.min(airtimeKbps / redundancy, towerKbps) - kbps)));
+  }
+
+  /** Returns the bitrate of frames that the heads can transmit in all slots together. */
+  static double getAirtimeKbps(AirtimePlan plan, Delivery delivery, RadioProfile radio) {
+    return delivery.usableShare() * AirtimePlan.getChannelKbps(radio, plan.rate());
+  }
+
+  /**
+   * Returns a replay bitrate in steps of a quarter octave, because every change is sent to every
+   * head.
+   */
+  private static int roundDown(double spareKbps) {
+    int kbps = (int) Math.max(4, Math.min(0xffff, spareKbps / REPLAY_SPEED));
+    return kbps - kbps % (Integer.highestOneBit(kbps) / 4);
+  }
+}

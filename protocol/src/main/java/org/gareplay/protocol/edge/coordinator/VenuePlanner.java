@@ -1,0 +1,251 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.gareplay.protocol.airtime.AirtimePlan;
+import org.gareplay.protocol.airtime.SlotPlanner;
+import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.radio.SpareAirtime;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.venue.VenueMap;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the zones' next schedules from their previous ones and the edges' reports. */
+final class VenuePlanner {
+  /** A new plan reaches most heads within this time. */
+  private static final long PLAN_CHANGE_US = 300_000;
+
+  /** Heads probe other rates often for this long after a change, and then six times less. */
+  private static final long SETTLING_US = 5_000_000;
+
+  private static final int SETTLING_PROBE_INTERVAL = 8;
+
+  /** Phones ask for top-ups at random times, so this share of the slots already causes refusals. */
+  private static final double TOLERABLE_SLOT_SHARE = 1.3;
+
+  /**
+   * The share of the phones that may miss a segment within a second: half of what counts as not
+   * served.
+   */
+  private static final double TOLERABLE_MISSED_SHARE = 0.01;
+
+  private final VenueMap venue;
+  private final RadioProfile radio;
+  private final RenditionRates rates;
+  private final Topology topology;
+
+  /** Continues from {@code schedule}, or starts from the map. */
+  VenuePlanner(
+      long nowUs,
+      VenueMap venue,
+      RadioProfile radio,
+      RenditionRates rates,
+      @Nullable VenueSchedule schedule) {
+    this.venue = venue;
+    this.radio = radio;
+    this.rates = rates;
+    topology = new Topology(nowUs, venue, radio, schedule);
+  }
+
+  /** Returns the next schedules; {@code previous} is null for the first. */
+  List<ZoneSchedule> planZones(
+      long nowUs,
+      @Nullable VenueSchedule previous,
+      Collection<BlockReport> reports,
+      Directory directory) {
+    topology.addReports(nowUs, reports);
+    Map<Integer, List<BlockReport>> reportsByBlock =
+        reports.stream().collect(Collectors.groupingBy(BlockReport::block));
+    List<ZoneSchedule> zones = new ArrayList<>();
+    for (List<Integer> blockIds : topology.listZones()) {
+      List<BlockReport> zoneReports = new ArrayList<>();
+      blockIds.forEach(
+          block -> zoneReports.addAll(reportsByBlock.getOrDefault(block, Collections.emptyList())));
+      ZoneSchedule zone =
+          previous == null ? null : previous.getZone(blockIds.get(blockIds.size() / 2));
+      zones.add(
+          planZone(
+              nowUs,
+              previous == null ? 0 : nowUs - previous.decidedAtUs(),
+              zone,
+              blockIds,
+              zoneReports,
+              directory));
+    }
+    return zones;
+  }
+
+  private ZoneSchedule planZone(
+      long nowUs,
+      long elapsedUs,
+      @Nullable ZoneSchedule previous,
+      List<Integer> blockIds,
+      List<BlockReport> reports,
+      Directory directory) {
+    ZoneSchedule zone = previous == null ? createFirstSchedule(nowUs) : previous;
+    Reception reception = new Reception(reports, zone.measuredFromUs());
+    Delivery delivery = zone.delivery();
+    RateController controller = zone.controller();
+    AirtimePlan plan = zone.plan();
+    if (reception.isMeasured()) {
+      delivery = Delivery.measureDelivery(reception, reports);
+      // Until a plan has settled, phones still report on the previous one, or on the start.
+      double pressure =
+          nowUs - zone.measuredFromUs() < SETTLING_US
+              ? 0
+              : Math.max(
+                  reception.getShare(BlockReport.Sample::toppedUp)
+                      / Math.max(
+                          Delivery.WEAK_QUANTILE, TOLERABLE_SLOT_SHARE * reception.getTopUpShare()),
+                  reception.getShare(BlockReport.Sample::missed) / TOLERABLE_MISSED_SHARE);
+      controller =
+          controller.advance(
+              nowUs,
+              elapsedUs,
+              delivery.recentShare() * LoadPlanner.getAirtimeKbps(plan, delivery, radio),
+              pressure,
+              zone.load().kbps());
+    }
+
+    plan = PlanTuner.tunePlan(plan, radio, reception, topology.getReachM(nowUs, blockIds));
+
+    Map<Integer, List<Integer>> slotsByBlock = new HashMap<>();
+    plan = assignSlots(nowUs, zone, plan, blockIds, slotsByBlock);
+    List<ZoneSchedule.Block> blocks = new ArrayList<>();
+    for (int block : blockIds) {
+      blocks.add(
+          new ZoneSchedule.Block(
+              block,
+              topology.isOccupied(nowUs, block),
+              Objects.requireNonNull(slotsByBlock.get(block)),
+              topology.getRelayedMask(nowUs, block, blockIds, plan.reuseDistanceM())));
+    }
+    boolean replanned =
+        plan.reuseDistanceM() != zone.plan().reuseDistanceM()
+            && plan.slotCount() != zone.plan().slotCount();
+    boolean changed =
+        replanned
+            || plan.rate() != zone.plan().rate()
+            || Math.abs(plan.slotCount() - zone.plan().slotCount()) > plan.slotCount() / 4;
+    long measuredFromUs = changed ? nowUs + PLAN_CHANGE_US : zone.measuredFromUs();
+    controller = replanned ? RateController.UNMEASURED : controller;
+    if (controller.kbps() == 0) {
+      delivery =
+          Delivery.assumeDelivery(
+              plan.slotCount() < blocks.stream().filter(ZoneSchedule.Block::occupied).count());
+    }
+    int probeInterval =
+        nowUs - measuredFromUs < SETTLING_US
+            ? SETTLING_PROBE_INTERVAL
+            : 6 * SETTLING_PROBE_INTERVAL;
+    ZoneSchedule measured =
+        new ZoneSchedule(
+            plan, measuredFromUs, probeInterval, blocks, delivery, controller, zone.load());
+    Load load =
+        LoadPlanner.planLoad(
+            measured,
+            radio,
+            listWatchedStreams(blocks, directory),
+            rates,
+            directory.playoutDelayMs(),
+            getTowerKbps(measured, reports),
+            reception.getShare(BlockReport.Sample::fetching));
+    return new ZoneSchedule(
+        plan, measuredFromUs, probeInterval, blocks, delivery, controller, load);
+  }
+
+  private ZoneSchedule createFirstSchedule(long nowUs) {
+    return new ZoneSchedule(
+        AirtimePlan.assumePlan(radio),
+        nowUs,
+        SETTLING_PROBE_INTERVAL,
+        Collections.emptyList(),
+        Delivery.assumeDelivery(false),
+        RateController.UNMEASURED,
+        new Load(Collections.emptyList(), 0, 0, 0, 1, 1, 0, SpareAirtime.UNLIMITED));
+  }
+
+  /**
+   * Fills {@code slotsByBlock}, and returns the plan with its slot count. Slots move only if they
+   * must.
+   */
+  private AirtimePlan assignSlots(
+      long nowUs,
+      ZoneSchedule previous,
+      AirtimePlan plan,
+      List<Integer> blockIds,
+      Map<Integer, List<Integer>> slotsByBlock) {
+    List<Integer> occupied =
+        blockIds.stream()
+            .filter(block -> topology.isOccupied(nowUs, block))
+            .collect(Collectors.toList());
+    List<Integer> senders = occupied.isEmpty() ? blockIds : occupied;
+    List<ZoneSchedule.Block> kept =
+        previous.blocks().stream()
+            .filter(block -> block.occupied() || occupied.isEmpty())
+            .collect(Collectors.toList());
+    int slotCount = plan.slotCount();
+    if (plan.reuseDistanceM() == previous.plan().reuseDistanceM()
+        && senders.equals(kept.stream().map(ZoneSchedule.Block::id).collect(Collectors.toList()))) {
+      kept.forEach(block -> slotsByBlock.put(block.id(), block.slots()));
+    } else {
+      List<List<Integer>> slots =
+          SlotPlanner.planSlots(
+              senders.stream().map(venue.blocks()::get).collect(Collectors.toList()),
+              plan.reuseDistanceM());
+      slotCount = slots.size();
+      for (int slot = 0; slot < slotCount; slot++) {
+        for (int position : slots.get(slot)) {
+          slotsByBlock
+              .computeIfAbsent(senders.get(position), unused -> new ArrayList<>())
+              .add(slot);
+        }
+      }
+    }
+    for (int block : blockIds) {
+      if (!slotsByBlock.containsKey(block)) {
+        slotsByBlock.put(
+            block,
+            Objects.requireNonNull(slotsByBlock.get(topology.findNearest(block, senders)))
+                .subList(0, 1));
+      }
+    }
+    return new AirtimePlan(slotCount, plan.rate(), plan.reuseDistanceM());
+  }
+
+  /** Returns the highest video bitrate that the tower can supply to the zone's heads. */
+  private static double getTowerKbps(ZoneSchedule zone, List<BlockReport> reports) {
+    Set<Integer> suppliedIds =
+        reports.stream()
+            .filter(report -> report.towerKbps() > 0)
+            .map(BlockReport::block)
+            .collect(Collectors.toSet());
+    double copyCount =
+        zone.blocks().stream()
+            .filter(block -> suppliedIds.contains(block.id()))
+            .mapToDouble(zone::getSupplyShare)
+            .sum();
+    return copyCount == 0
+        ? Double.POSITIVE_INFINITY
+        : reports.stream().mapToDouble(BlockReport::towerKbps).sum() / copyCount;
+  }
+
+  private static List<Directory.Entry> listWatchedStreams(
+      List<ZoneSchedule.Block> blocks, Directory directory) {
+    int mask =
+        blocks.stream()
+            .mapToInt(ZoneSchedule.Block::relayedMask)
+            .reduce(0, (first, second) -> first | second);
+    return directory.streams().stream()
+        .filter(
+            stream -> !stream.stopped() && (mask >> directory.getRank(stream.streamId()) & 1) != 0)
+        .collect(Collectors.toList());
+  }
+}

@@ -1,0 +1,162 @@
+package org.gareplay.protocol.edge.schedule;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.radio.Turn;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.time.RoundTripEstimator;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.jspecify.annotations.Nullable;
+
+/** What one head has reported, and how far its downlink and its turns are booked. */
+final class HeadLink {
+  /** Even a blocked head keeps some work, which measures it. */
+  private static final double MIN_USABLE_SHARE = 0.2;
+
+  /** Beyond the jitter of a link, for which its round trip stands, this much lag is a queue. */
+  private static final long MAX_QUEUE_US = 300_000;
+
+  final Head head;
+  private UplinkMessage.RelayReport report = new UplinkMessage.RelayReport(0, 0, 0, 0, 100, 0);
+  private UplinkMessage.@Nullable HearingReport hearing;
+  private DownlinkMessage.@Nullable HeadAssignment assignment;
+  private List<Turn> turns = Collections.emptyList();
+  private long turnsFreeAtUs = Times.NEVER_US;
+  private long downlinkFreeAtUs = Times.NEVER_US;
+
+  /** Starts with what a new head may recode by itself, or have from its previous edge. */
+  private long unreportedQuota = GenerationInfo.MAX_SYMBOL_COUNT;
+
+  private long recordedGenerationId;
+
+  HeadLink(Head head) {
+    this.head = head;
+  }
+
+  /**
+   * Stores a report, and returns the frames that it claims, at most the head's unreported quota.
+   */
+  int addReport(UplinkMessage.RelayReport update) {
+    report = update;
+    int frameCount = (int) Math.min(report.sentFrameCount(), unreportedQuota);
+    unreportedQuota -= frameCount;
+    return frameCount;
+  }
+
+  UplinkMessage.RelayReport getReport() {
+    return report;
+  }
+
+  void setHearing(UplinkMessage.HearingReport hearing) {
+    this.hearing = hearing;
+  }
+
+  UplinkMessage.@Nullable HearingReport getHearing() {
+    return hearing;
+  }
+
+  double getUsableShare() {
+    return Math.max(MIN_USABLE_SHARE, Math.min(1, report.usablePercent() / 100.0));
+  }
+
+  /** Follows the head's assignment, and returns whether it has turns. */
+  boolean updateTurns() {
+    DownlinkMessage.HeadAssignment current = head.session.assignment;
+    if (!Objects.equals(current, assignment)) {
+      assignment = current;
+      turns =
+          current == null
+              ? Collections.emptyList()
+              : current
+                  .schedule()
+                  .listTurns(
+                      Math.max(0, current.headIds().indexOf(head.session.phoneId)),
+                      current.headIds().size());
+    }
+    return !turns.isEmpty();
+  }
+
+  /** Returns the head's share of its zone's round. */
+  double getRoundShare() {
+    return turns.stream().mapToDouble(turn -> (double) turn.lengthUs() / turn.cycleUs()).sum();
+  }
+
+  /**
+   * Returns when a further transmission could be on the air, on the clock of the turns. That lags
+   * by the least downlink delay, so only the jitter and the {@code transferUs} add to the time.
+   */
+  long getStartUs(long nowUs, long airtimeUs, long transferUs) {
+    long arrivalUs = Math.max(nowUs, downlinkFreeAtUs) + transferUs + getJitterUs();
+    // A head sends in a turn if half of the transmission fits.
+    long middleUs = Math.max(turnsFreeAtUs, arrivalUs) + airtimeUs / 2;
+    return Math.max(middleUs - airtimeUs / 2, Turn.findStartUs(turns, middleUs));
+  }
+
+  /** Books one transmission of {@code frameCount} frames. */
+  void bookTransmission(long nowUs, int frameCount, long airtimeUs, long transferUs) {
+    long startUs = getStartUs(nowUs, airtimeUs, transferUs);
+    long turnUs = turns.get(0).lengthUs();
+    // What the previous transmission left of its turn is carried over, as the head does.
+    long carriedUs =
+        Math.max(
+            0,
+            Turn.findStartUs(turns, turnsFreeAtUs)
+                + turnUs
+                - Math.max(turnsFreeAtUs, Turn.findStartUs(turns, turnsFreeAtUs)));
+    long remainingUs =
+        (long) (airtimeUs / getUsableShare())
+            - (carriedUs <= airtimeUs / 2 && turnsFreeAtUs > nowUs ? carriedUs : 0);
+    turnsFreeAtUs = startUs;
+    while (remainingUs > 0) {
+      long turnStartUs = Turn.findStartUs(turns, turnsFreeAtUs);
+      turnsFreeAtUs = Math.max(turnsFreeAtUs, turnStartUs);
+      long usedUs = Math.min(remainingUs, turnStartUs + turnUs - turnsFreeAtUs);
+      turnsFreeAtUs += usedUs;
+      remainingUs -= usedUs;
+    }
+    downlinkFreeAtUs = Math.max(nowUs, downlinkFreeAtUs) + transferUs;
+    unreportedQuota += frameCount;
+  }
+
+  /**
+   * Returns whether the head still has to be sent the record of {@code generation}, and notes that
+   * it is.
+   */
+  boolean pollRecord(GenerationInfo generation) {
+    boolean needed = recordedGenerationId != generation.id();
+    recordedGenerationId = generation.id();
+    return needed;
+  }
+
+  /** Returns the start of the first turn that a message sent now can reach. */
+  long getNextTurnUs(long nowUs) {
+    return Turn.findStartUs(turns, nowUs + getJitterUs());
+  }
+
+  /**
+   * Returns whether a transmission sent within {@code horizonUs} from now would find a turn
+   * unbooked.
+   */
+  boolean hasFreeTurn(long nowUs, long horizonUs) {
+    return getStartUs(nowUs, turns.get(0).lengthUs() / 2, 0) < nowUs + getJitterUs() + horizonUs;
+  }
+
+  /** Returns whether more bytes would only queue in the tower, ahead of the next key layer. */
+  boolean isLagging(long nowUs) {
+    return head.getQueueDelayUs(nowUs) > MAX_QUEUE_US + head.session.roundTrip.getMinimumUs();
+  }
+
+  private long getJitterUs() {
+    RoundTripEstimator roundTrip = head.session.roundTrip;
+    return roundTrip.hasSample() ? roundTrip.getSmoothedUs() - roundTrip.getMinimumUs() : 0;
+  }
+
+  /** Returns how far the turns are booked beyond the next one. */
+  long getBacklogUs(long nowUs) {
+    return Math.max(0, turnsFreeAtUs - getNextTurnUs(nowUs));
+  }
+}

@@ -1,0 +1,272 @@
+package org.gareplay.protocol.edge.schedule;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.gareplay.protocol.content.WindowSymbol;
+import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.edge.coordinator.Allocation;
+import org.gareplay.protocol.edge.coordinator.Load;
+import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.record.GenerationAnnouncement;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.SegmentId;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which symbols of each generation one cluster transmits. See journal/window-code.md. */
+final class ShareCutter {
+  /** Key layers get this much more than dependent layers, and lie in their inner windows too. */
+  private static final double KEY_LAYER_FACTOR = 1.1;
+
+  /**
+   * This share of the needed frames spans no earlier segment. Most phones decode from these alone,
+   * and the weakest still get fewer of them than they can use.
+   */
+  private static final double INNER_SHARE = 0.7;
+
+  /** The tower supplies optional frames up to this many copies; heads recode the rest. */
+  private static final double OPTIONAL_COPY_COUNT = 0.13;
+
+  /**
+   * Copies of a record that a poorly placed phone should receive; a burst of loss takes several.
+   */
+  private static final double RECORD_COPY_COUNT = 4;
+
+  /** With a smaller share of the needed frames, most phones would need the tower. */
+  private static final double MIN_TRIMMED_SHARE = 0.85;
+
+  /** A queue of up to this share of the playout delay drains by itself. */
+  private static final double UNTRIMMED_BACKLOG_SHARE = 0.2;
+
+  /** A window spans this share of the playout delay, so its oldest segment can still use it. */
+  private static final double WINDOW_SHARE = 0.45;
+
+  /** Optional frames that found no free turn lapse, so that they do not follow stale video. */
+  private static final double OPTIONAL_CARRY_SHARE = 0.7;
+
+  private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
+
+  /** The newest generations of a stream, and the optional frames that may still follow them. */
+  private static final class Chain {
+    final List<ContentCatalogue.Entry> entries = new ArrayList<>();
+    double optionalCount;
+    double supplyCount;
+  }
+
+  private final SplittableRandom random;
+  private final Map<Integer, Chain> chainsByStreamId = new TreeMap<>();
+  private double rounding;
+
+  ShareCutter(SplittableRandom random) {
+    this.random = random;
+    rounding = random.nextDouble();
+  }
+
+  /** Returns the needed frames of a live generation. */
+  Share cutLiveShare(
+      long nowUs,
+      ContentCatalogue.Entry entry,
+      ClusterPart part,
+      int playoutDelayMs,
+      long backlogUs) {
+    Chain chain = extendChain(entry, playoutDelayMs);
+    List<ContentCatalogue.Entry> outer = new ArrayList<>(chain.entries);
+    List<ContentCatalogue.Entry> inner = outer.subList(Math.max(0, outer.size() - 2), outer.size());
+    inner = WindowSymbol.isInnerWindow(listInfos(inner)) ? inner : Collections.singletonList(entry);
+    int symbolCount = entry.info.getSymbolCount();
+    Load load = part.zone().load();
+    boolean shedding =
+        load.getAllocation(entry.info.segment().streamId()).runLength() < Allocation.UNLIMITED_RUN;
+    double redundancy = load.redundancy() * (entry.info.keyLayer() ? KEY_LAYER_FACTOR : 1);
+    // Behind a long queue, the tower tops up more phones so that all others catch up.
+    redundancy =
+        Math.max(
+            1,
+            redundancy
+                * Math.max(
+                    MIN_TRIMMED_SHARE,
+                    Math.min(
+                        1, 1 + UNTRIMMED_BACKLOG_SHARE - backlogUs / (1000.0 * playoutDelayMs))));
+    List<Supplier<byte[]>> symbols = listSourceSymbols(entry, part);
+    double marginCount = shedding && entry.info.keyLayer() ? getMarginCount(symbolCount) : 0;
+    int frameCount =
+        symbols.size()
+            + roundCount(
+                (redundancy * (symbolCount + marginCount) - symbolCount) * part.getSlotShare());
+    // A tower that limits the video supplies only what the heads need to decode.
+    double supplyCount =
+        load.supplyRatio() < load.redundancy()
+            ? part.zone().getSupplyShare(part.block()) * symbolCount
+            : symbolCount;
+    while (symbols.size() < Math.min(frameCount, supplyCount)) {
+      symbols.add(
+          codeSymbol(
+              entry.info.keyLayer()
+                      || symbols.size() + random.nextDouble() < INNER_SHARE * frameCount
+                  ? inner
+                  : outer));
+    }
+    // Loss averages out less in few frames, so a generation earns as if it were a little longer.
+    double earnedCount =
+        part.zone().load().optionalShare()
+            * redundancy
+            * (symbolCount + Math.sqrt(symbolCount))
+            * part.getSlotShare();
+    chain.optionalCount = chain.optionalCount * OPTIONAL_CARRY_SHARE + earnedCount;
+    chain.supplyCount =
+        Math.max(
+            0,
+            Math.min(
+                chain.optionalCount,
+                chain.supplyCount + OPTIONAL_COPY_COUNT * symbolCount - symbols.size()));
+    boolean manifestFollows =
+        entry.record.getBody() instanceof GenerationAnnouncement announcement
+            && announcement.segmentComplete();
+    return new Share(
+        nowUs,
+        entry,
+        Share.Purpose.LIVE,
+        symbols,
+        frameCount - symbols.size(),
+        manifestFollows ? 0 : drawBroadcastCount(part, 1),
+        head -> true);
+  }
+
+  private Chain extendChain(ContentCatalogue.Entry entry, int playoutDelayMs) {
+    SegmentId segment = entry.info.segment();
+    Chain chain = chainsByStreamId.computeIfAbsent(segment.streamId(), unused -> new Chain());
+    List<ContentCatalogue.Entry> entries = chain.entries;
+    GenerationInfo previous = entries.isEmpty() ? entry.info : entries.get(entries.size() - 1).info;
+    boolean consecutive =
+        entry.info.index() == 0
+            ? previous.segment().equals(segment.withNumber(segment.number() - 1))
+            : previous.segment().equals(segment) && previous.index() == entry.info.index() - 1;
+    entries.removeIf(
+        earlier ->
+            !consecutive
+                || (!earlier.info.segment().equals(segment)
+                    && entry.record.getSignedAtMs() - earlier.record.getSignedAtMs()
+                        > playoutDelayMs * WINDOW_SHARE));
+    entries.add(entry);
+    while (!WindowSymbol.fitsWindow(listInfos(entries))) {
+      entries.remove(0);
+    }
+    return chain;
+  }
+
+  /**
+   * Returns up to {@code frameCount} optional frames of the stream that has earned most, or null.
+   */
+  @Nullable Share cutOptionalShare(long nowUs, int frameCount, boolean supplied) {
+    Chain chain =
+        chainsByStreamId.values().stream()
+            .max(Comparator.comparingDouble(other -> other.optionalCount))
+            .orElse(null);
+    if (chain == null || chain.optionalCount < frameCount) {
+      return null;
+    }
+    chain.optionalCount -= frameCount;
+    List<ContentCatalogue.Entry> window = new ArrayList<>(chain.entries);
+    List<Supplier<byte[]>> symbols = new ArrayList<>();
+    while (supplied && chain.supplyCount > 0 && symbols.size() < frameCount) {
+      symbols.add(codeSymbol(window));
+    }
+    chain.supplyCount -= symbols.size();
+    return new Share(
+        nowUs,
+        window.get(window.size() - 1),
+        Share.Purpose.OPTIONAL,
+        symbols,
+        frameCount - symbols.size(),
+        0,
+        head -> true);
+  }
+
+  /**
+   * Returns the frames of a saved generation, which is self-contained and so needs a margin.
+   *
+   * @param holders the heads that have it cached and send it without supply; null if none has
+   */
+  Share cutReplayShare(
+      long nowUs,
+      ContentCatalogue.Entry entry,
+      ClusterPart part,
+      @Nullable Predicate<Head> holders) {
+    int symbolCount = entry.info.getSymbolCount();
+    double marginCount = holders == null ? getMarginCount(symbolCount) : 0;
+    List<Supplier<byte[]>> symbols =
+        holders == null ? listSourceSymbols(entry, part) : new ArrayList<>();
+    int frameCount =
+        Math.max(
+            symbols.size(),
+            roundCount(
+                part.zone().load().redundancy()
+                    * (symbolCount + marginCount)
+                    * part.getSlotShare()));
+    while (holders == null && symbols.size() < Math.min(frameCount, symbolCount)) {
+      symbols.add(codeSymbol(Collections.singletonList(entry)));
+    }
+    return new Share(
+        nowUs,
+        entry,
+        Share.Purpose.REPLAY,
+        symbols,
+        frameCount - symbols.size(),
+        drawBroadcastCount(part, 0.5),
+        holders == null ? head -> true : holders);
+  }
+
+  /**
+   * Returns the further symbols for a generation that no window covers: about one burst of loss.
+   */
+  private static double getMarginCount(int symbolCount) {
+    return 2 * (1 + Math.sqrt(symbolCount));
+  }
+
+  /**
+   * Returns the cluster's share of a record's broadcasts; {@code weight} is 1 for one that phones
+   * wait for.
+   */
+  int drawBroadcastCount(ClusterPart part, double weight) {
+    return (int)
+        (weight * RECORD_COPY_COUNT * part.zone().load().redundancy() * part.getSlotShare()
+            + random.nextDouble());
+  }
+
+  /** Each slot of the round carries different source symbols. */
+  private static List<Supplier<byte[]>> listSourceSymbols(
+      ContentCatalogue.Entry entry, ClusterPart part) {
+    int slotCount = part.zone().plan().slotCount();
+    List<Supplier<byte[]>> symbols = new ArrayList<>();
+    for (int slot : part.block().slots()) {
+      for (int index = (int) Math.floorMod(entry.info.id() % slotCount + slot, (long) slotCount);
+          index < entry.info.getSymbolCount();
+          index += slotCount) {
+        int symbolId = index;
+        symbols.add(() -> entry.encodeSymbol(symbolId));
+      }
+    }
+    return symbols;
+  }
+
+  private Supplier<byte[]> codeSymbol(List<ContentCatalogue.Entry> window) {
+    return () -> WindowSymbol.encodeSymbol(listInfos(window), window, random.nextInt());
+  }
+
+  private static List<GenerationInfo> listInfos(List<ContentCatalogue.Entry> window) {
+    return window.stream().map(entry -> entry.info).collect(Collectors.toList());
+  }
+
+  /** Golden-ratio rounding spreads the fractions evenly over the generations. */
+  private int roundCount(double count) {
+    rounding = (rounding + GOLDEN_RATIO_FRACTION) % 1;
+    return (int) (count + rounding);
+  }
+}

@@ -1,0 +1,276 @@
+package org.gareplay.protocol.phone.acquire;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.gareplay.codec.SymbolFormat;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.content.GenerationBuffer;
+import org.gareplay.protocol.content.WindowSymbol;
+import org.gareplay.protocol.content.WindowSystem;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.phone.store.GenerationState;
+import org.gareplay.protocol.phone.store.SegmentCache;
+import org.gareplay.protocol.phone.store.Urgency;
+import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.SegmentId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds window symbols, and decodes runs of generations together as soon as they have enough.
+ *
+ * <p>Each symbol is matched to one incomplete generation of its window. Windows that start late go
+ * first and serve their newest generation first, so the matching is maximal, and what it leaves
+ * missing in an old generation does not depend on frames that are still to come.
+ */
+final class WindowDecoder {
+  private static final Comparator<Window> LATEST_START_FIRST =
+      Comparator.<Window, SegmentId>comparing(window -> window.infos.get(0).segment())
+          .thenComparingInt(window -> window.infos.get(0).index())
+          .reversed();
+
+  /** Without new symbols, windows are checked for missed deadlines this often. */
+  private static final long EXPIRY_INTERVAL_US = 1000L * StreamFormat.MIN_SEGMENT_MS;
+
+  private static final class Window {
+    final List<GenerationState> generations;
+    final List<GenerationInfo> infos = new ArrayList<>();
+    final List<WindowSymbol> symbols = new ArrayList<>();
+
+    /** The generations that the current matching has given symbols of this window. */
+    final List<GenerationState> matched = new ArrayList<>();
+
+    Window(List<GenerationState> generations) {
+      this.generations = generations;
+      generations.forEach(generation -> infos.add(generation.info));
+    }
+  }
+
+  /** Receives each attempt; the contents of a successful one follow {@code generations}. */
+  interface Listener {
+    void onAttempt(List<GenerationState> generations, WindowSystem.Solution solution);
+  }
+
+  private final ContentEngine engine;
+  private final LocalTimer timer;
+  private final SegmentCache cache;
+  private final Listener listener;
+  private final List<Window> windows = new ArrayList<>();
+  private final List<GenerationState> creditedGenerations = new ArrayList<>();
+
+  /** No run can be decoded before this many further symbols have arrived. */
+  private int pendingCount;
+
+  private boolean changed;
+  private long matchedAtUs;
+
+  WindowDecoder(ContentEngine engine, LocalTimer timer, SegmentCache cache, Listener listener) {
+    this.engine = engine;
+    this.timer = timer;
+    this.cache = cache;
+    this.listener = listener;
+  }
+
+  /** Adds a symbol, and returns false if the records of its window are still missing. */
+  boolean addSymbol(GenerationState newest, WindowSymbol symbol) {
+    if (symbol.span() <= newest.completeSpan) {
+      return true;
+    }
+    Window window = findWindow(newest, symbol.span());
+    if (window == null) {
+      window = new Window(cache.listWindow(newest, symbol.span()));
+      if (window.generations.size() < symbol.span()) {
+        return false;
+      }
+      if (!isUseful(window)) {
+        newest.completeSpan =
+            window.generations.stream().allMatch(generation -> generation.complete)
+                ? symbol.span()
+                : newest.completeSpan;
+        return true;
+      }
+      windows.add(window);
+      windows.sort(LATEST_START_FIRST);
+      pendingCount = 0;
+    }
+    if (symbol.matchesWindow(window.infos)
+        && !isDuplicate(window, symbol)
+        && window.symbols.size() < SymbolFormat.MAX_SYMBOL_COUNT) {
+      window.symbols.add(symbol);
+      onSymbolAdded();
+    }
+    return true;
+  }
+
+  private @Nullable Window findWindow(GenerationState newest, int span) {
+    for (Window window : windows) {
+      if (window.generations.size() == span && window.generations.get(span - 1) == newest) {
+        return window;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isDuplicate(Window window, WindowSymbol symbol) {
+    for (WindowSymbol held : window.symbols) {
+      if (held.seed() == symbol.seed() && Arrays.equals(held.bytes(), symbol.bytes())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A generation that has missed its deadline takes the symbols that span it along. */
+  private boolean isUseful(Window window) {
+    boolean useful = false;
+    for (GenerationState generation : window.generations) {
+      if (!generation.complete
+          && (!generation.active || generation.getUrgency(timer.getNowUs()) == Urgency.REPLAY)) {
+        return false;
+      }
+      useful |= !generation.complete;
+    }
+    return useful;
+  }
+
+  /** Notes a further symbol, of a window or of a single generation. */
+  void onSymbolAdded() {
+    changed = true;
+    if (--pendingCount <= 0) {
+      matchSymbols();
+    }
+  }
+
+  /** Notes that a generation has been decoded by itself. */
+  void onGenerationCompleted() {
+    matchSymbols();
+  }
+
+  /** Brings the generations' deficits up to date. */
+  void onTimer() {
+    if (!windows.isEmpty() && (changed || timer.getNowUs() - matchedAtUs > EXPIRY_INTERVAL_US)) {
+      matchSymbols();
+    }
+  }
+
+  private void matchSymbols() {
+    do {
+      changed = false;
+      windows.removeIf(window -> !isUseful(window));
+      creditedGenerations.forEach(generation -> generation.windowSymbolCount = 0);
+      creditedGenerations.clear();
+      for (int index = 0; index < windows.size() && !changed; index++) {
+        changed = matchWindow(windows.get(index)) && solveRun(windows.subList(0, index + 1));
+      }
+    } while (changed);
+    matchedAtUs = timer.getNowUs();
+    pendingCount = Integer.MAX_VALUE;
+    for (Window window : windows) {
+      int missingCount = 0;
+      for (GenerationState generation : window.generations) {
+        missingCount += generation.getDeficit();
+      }
+      pendingCount = missingCount > 0 ? Math.min(pendingCount, missingCount) : pendingCount;
+    }
+  }
+
+  /** Returns whether each generation of {@code window} now has enough symbols. */
+  private boolean matchWindow(Window window) {
+    window.matched.clear();
+    int freeCount = window.symbols.size();
+    for (int index = window.generations.size() - 1; index >= 0; index--) {
+      GenerationState generation = window.generations.get(index);
+      int count = Math.min(freeCount, countMissing(generation));
+      if (count > 0) {
+        freeCount -= count;
+        generation.windowSymbolCount += count;
+        window.matched.add(generation);
+        creditedGenerations.add(generation);
+      }
+      if (countMissing(generation) > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int countMissing(GenerationState generation) {
+    return generation.complete
+        ? 0
+        : generation.getOwnDeficit() + generation.surplusCount - generation.windowSymbolCount;
+  }
+
+  /**
+   * Solves the last of {@code matchedWindows} and those that it relies on, and returns whether it
+   * tried.
+   */
+  private boolean solveRun(List<Window> matchedWindows) {
+    List<GenerationState> unknowns = new ArrayList<>();
+    addIncomplete(matchedWindows.get(matchedWindows.size() - 1), unknowns);
+    for (int index = 0; index < unknowns.size(); index++) {
+      if (countMissing(unknowns.get(index)) > 0) {
+        return false;
+      }
+      for (Window window : matchedWindows) {
+        if (window.matched.contains(unknowns.get(index))) {
+          addIncomplete(window, unknowns);
+        }
+      }
+    }
+    if (unknowns.stream().mapToInt(generation -> generation.symbolCount).sum()
+        > SymbolFormat.MAX_SYMBOL_COUNT) {
+      return false;
+    }
+    Map<GenerationInfo, GenerationBuffer> buffers = new LinkedHashMap<>();
+    unknowns.forEach(
+        generation ->
+            buffers.put(
+                generation.info,
+                generation.buffer == null
+                    ? engine.createBuffer(generation.info)
+                    : generation.buffer));
+    Map<GenerationInfo, byte[]> contents = new HashMap<>();
+    List<WindowSystem.Window> equations = new ArrayList<>();
+    for (Window window : matchedWindows) {
+      if (window.generations.stream()
+          .allMatch(generation -> generation.complete || unknowns.contains(generation))) {
+        if (!loadContents(window, contents)) {
+          return true;
+        }
+        equations.add(new WindowSystem.Window(window.infos, window.symbols));
+      }
+    }
+    WindowSystem.Solution solution =
+        engine.solveSystem(
+            new WindowSystem(
+                buffers, equations, info -> Objects.requireNonNull(contents.get(info))));
+    unknowns.get(0).surplusCount += solution.deficit();
+    listener.onAttempt(unknowns, solution);
+    return true;
+  }
+
+  private static void addIncomplete(Window window, List<GenerationState> unknowns) {
+    for (GenerationState generation : window.generations) {
+      if (!generation.complete && !unknowns.contains(generation)) {
+        unknowns.add(generation);
+      }
+    }
+  }
+
+  /** Returns false if the store has lost a generation, which is then incomplete again. */
+  private boolean loadContents(Window window, Map<GenerationInfo, byte[]> contents) {
+    return window.generations.stream()
+        .allMatch(
+            generation ->
+                !generation.complete
+                    || contents.computeIfAbsent(
+                            generation.info, unused -> cache.loadContent(generation))
+                        != null);
+  }
+}

@@ -1,0 +1,87 @@
+package org.gareplay.protocol.phone.link;
+
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.radio.SpareAirtime;
+
+/**
+ * Limits the frames outside the turns to the airtime that the coordinator grants. Each phone counts
+ * the requests that it hears as well as its own, so their rate does not grow with the crowd.
+ */
+public final class ContentionBudget {
+  /**
+   * Requests per second on an idle channel. At 100 microseconds each, they take 3 % of the time.
+   */
+  private static final double MAX_REQUEST_RATE = 300;
+
+  /** A phone that hears no head disturbs none, and always has this share of that rate. */
+  private static final double UNREACHED_SHARE = 0.4;
+
+  /** A phone that no edge can top up has this share on any channel. */
+  private static final double UNCONNECTED_SHARE = 0.05;
+
+  /** The requests that may follow each other without a pause: two for each head of a block. */
+  private static final double BURST_COUNT = 10;
+
+  private final LocalTimer timer;
+  private SpareAirtime granted = SpareAirtime.UNLIMITED;
+  private double minShare;
+  private double usedCount;
+  private long updatedAtUs;
+  private int lastSenderId = -1;
+
+  public ContentionBudget(LocalTimer timer) {
+    this.timer = timer;
+  }
+
+  public void setGranted(SpareAirtime granted) {
+    this.granted = granted;
+  }
+
+  public SpareAirtime getGranted() {
+    return granted;
+  }
+
+  /** Sets whether this phone hears a head, and whether it reaches an edge. */
+  public void setSources(boolean reached, boolean connected) {
+    minShare = !reached ? UNREACHED_SHARE : connected ? 0 : UNCONNECTED_SHARE;
+  }
+
+  /** Returns the share of the time that neighbours may take to repair. */
+  public double getSpareShare() {
+    return granted.contentionPercent() / 100.0;
+  }
+
+  /** Returns whether this phone leaves the channel to the heads. */
+  public boolean isClosed() {
+    return getRequestRate() == 0;
+  }
+
+  /** Returns whether a request may be sent now. */
+  public boolean hasRoom() {
+    return !isClosed() && getUsedCount() < BURST_COUNT;
+  }
+
+  /**
+   * Counts an overheard request. A run from one sender counts once, so that it cannot silence the
+   * others.
+   */
+  public void onRequestOverheard(int senderId) {
+    if (senderId != lastSenderId) {
+      countRequest();
+    }
+    lastSenderId = senderId;
+  }
+
+  public void countRequest() {
+    usedCount = Math.min(2 * BURST_COUNT, getUsedCount() + 1);
+    updatedAtUs = timer.getNowUs();
+  }
+
+  private double getUsedCount() {
+    return Math.max(0, usedCount - getRequestRate() * (timer.getNowUs() - updatedAtUs) / 1e6);
+  }
+
+  private double getRequestRate() {
+    return MAX_REQUEST_RATE * Math.max(getSpareShare(), minShare);
+  }
+}

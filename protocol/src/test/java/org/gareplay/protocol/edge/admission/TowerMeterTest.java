@@ -1,0 +1,99 @@
+package org.gareplay.protocol.edge.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.edge.lease.TestHeads;
+import org.gareplay.protocol.edge.session.Session;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TowerMeterTest {
+  private static final long TICK_US = 20_000;
+  private static final double DECLARED_MBPS = 100;
+  private static final int HEAD_COUNT = 5;
+
+  private final TowerMeter meter = new TowerMeter();
+  private final List<Head> heads =
+      IntStream.range(0, HEAD_COUNT).mapToObj(TestHeads::createHead).toList();
+  private double servedShare = 1;
+  private long nowUs;
+
+  @BeforeEach
+  void runWithoutLag() {
+    runFor(5 * SECOND_US, 0, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void shouldNotMeasureDemandAsCapacityUnlessMostHeadsLag(int laggingCount) {
+    runFor(10 * SECOND_US, laggingCount, 2);
+
+    assertThat(meter.isCongested()).isFalse();
+    assertThat(meter.getMbps(DECLARED_MBPS)).isEqualTo(DECLARED_MBPS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 8", "0.5, 16"})
+  void shouldMeasureConfirmedBitrateWhileMostHeadsLag(double share, double expectedMbps) {
+    servedShare = share;
+    runFor(3 * SECOND_US, 3, 8);
+
+    assertThat(meter.isCongested()).isTrue();
+    assertThat(meter.getMbps(DECLARED_MBPS)).isCloseTo(expectedMbps, withinPercentage(5));
+    assertThat(meter.getMbps(5)).isEqualTo(5);
+  }
+
+  @Test
+  void shouldReturnGraduallyToDeclaredCapacity() {
+    runFor(3 * SECOND_US, HEAD_COUNT, 25);
+    runFor(SECOND_US / 2, 0, 2);
+    assertThat(meter.isCongested()).isFalse();
+    assertThat(meter.getMbps(DECLARED_MBPS)).isBetween(25.0, 50.0);
+
+    runFor(10 * SECOND_US, 0, 2);
+    assertThat(meter.getMbps(DECLARED_MBPS)).isEqualTo(DECLARED_MBPS);
+  }
+
+  @Test
+  void shouldNotMeasureStallAsCapacity() {
+    runFor(3 * SECOND_US, HEAD_COUNT, 0);
+
+    assertThat(meter.getMbps(DECLARED_MBPS)).isEqualTo(DECLARED_MBPS);
+  }
+
+  /** The heads' first heartbeats after the stall arrive in different ticks, each with 50 kB. */
+  @Test
+  void shouldNotMeasureEndOfStallAsCapacity() {
+    runFor(3 * SECOND_US, HEAD_COUNT, 0);
+    for (int laggingCount = HEAD_COUNT - 1; laggingCount >= 0; laggingCount--) {
+      runFor(TICK_US, laggingCount, 20);
+    }
+
+    assertThat(meter.getMbps(DECLARED_MBPS)).isGreaterThanOrEqualTo(20);
+  }
+
+  /**
+   * The first {@code laggingCount} heads confirm nothing newer than they have, or than 1.2 s ago.
+   */
+  private void runFor(long durationUs, int laggingCount, double confirmedMbps) {
+    for (long endUs = nowUs + durationUs; nowUs < endUs; ) {
+      nowUs += TICK_US;
+      for (int index = 0; index < HEAD_COUNT; index++) {
+        Session session = heads.get(index).session;
+        session.confirmedAtUs =
+            Math.max(
+                session.confirmedAtUs,
+                nowUs - (index < laggingCount ? 1_200_000 : session.roundTrip.getMinimumUs()));
+      }
+      meter.addSample(nowUs, (long) (confirmedMbps * TICK_US / Byte.SIZE), heads, servedShare);
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.gareplay.protocol.airtime.AirtimePlan;
+import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.testing.TestMaps;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The coordinator's choice of rendition and rate for one stand, on synthetic reports. */
+class RateControlTest {
+  private static final int BLOCK_COUNT = 10;
+  private static final int TOP_KBPS = SyntheticVenue.LADDER_KBPS.get(0);
+
+  /** A delivery at which the top rendition fits with little to spare. */
+  private static final double SUFFICIENT_SHARE = 0.34;
+
+  /** Long enough for a plan to settle and for every transient to end. */
+  private static final long SETTLED_US = 30 * SECOND_US;
+
+  private final SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(BLOCK_COUNT, 5, 7));
+
+  @BeforeEach
+  void settleAtTopRendition() {
+    setDelivery(SUFFICIENT_SHARE);
+    venue.runFor(SETTLED_US);
+    assertThat(venue.getLiveKbps(0)).isEqualTo(TOP_KBPS);
+  }
+
+  @Test
+  void shouldFallWithNextScheduleWhenCapacityHalves() {
+    setDelivery(SUFFICIENT_SHARE / 2);
+    venue.runFor(SECOND_US / 5);
+
+    assertThat(venue.getLiveKbps(0)).isBetween(1600, (int) getGoodputKbps(SUFFICIENT_SHARE / 2));
+  }
+
+  @Test
+  void shouldClimbWithinSecondsButNotOnOneReport() {
+    setDelivery(SUFFICIENT_SHARE / 2);
+    venue.runFor(SETTLED_US);
+    setDelivery(SUFFICIENT_SHARE);
+
+    assertThat(venue.runFor(SECOND_US / 2)).doesNotContain(TOP_KBPS);
+    assertThat(venue.runFor(9 * SECOND_US)).isSorted().endsWith(TOP_KBPS);
+  }
+
+  @Test
+  void shouldClimbWithinTenSecondsAfterFallWithMisses() {
+    setPhones(
+        25,
+        SyntheticVenue.createSample(SUFFICIENT_SHARE / 2, true, true, false),
+        SUFFICIENT_SHARE / 2);
+    venue.runFor(2 * SECOND_US);
+    setDelivery(SUFFICIENT_SHARE / 2);
+    venue.runFor(5 * SECOND_US);
+    setDelivery(SUFFICIENT_SHARE);
+
+    assertThat(venue.runFor(10 * SECOND_US)).endsWith(TOP_KBPS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void shouldStepDownOneRenditionOnTopUpDemandOrMissesAndReturn(boolean toppedUp, boolean missed) {
+    setPhones(
+        10,
+        SyntheticVenue.createSample(SUFFICIENT_SHARE, toppedUp, missed, false),
+        SUFFICIENT_SHARE);
+    venue.runFor(SECOND_US / 5);
+
+    // Phones report on the previous load for another playout delay.
+    assertThat(venue.runFor(2 * SECOND_US)).containsOnly(3200);
+    setDelivery(SUFFICIENT_SHARE);
+    assertThat(venue.runFor(SETTLED_US)).isSorted().endsWith(TOP_KBPS);
+  }
+
+  @Test
+  void shouldIgnoreTopUpsThatLeaveSlotsFree() {
+    setPhones(
+        1, SyntheticVenue.createSample(SUFFICIENT_SHARE, true, false, false), SUFFICIENT_SHARE);
+
+    assertThat(venue.runFor(SETTLED_US)).containsOnly(TOP_KBPS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "5, 0.2", "5, 1", "500, 0.2"})
+  void shouldIgnoreOneFalseReport(int phoneCount, double claimedShare) {
+    List<BlockReport.Sample> samples =
+        new ArrayList<>(
+            Collections.nCopies(
+                phoneCount, SyntheticVenue.createSample(SUFFICIENT_SHARE, false, false, false)));
+    venue.samples = block -> block == 0 ? List.copyOf(samples) : List.of();
+    venue.runFor(SETTLED_US);
+    ZoneSchedule expected = getZone();
+    samples.set(0, SyntheticVenue.createSample(claimedShare, true, true, true));
+    venue.runFor(SETTLED_US);
+
+    assertThat(getZone().load()).isEqualTo(expected.load());
+    assertThat(getZone().plan()).isEqualTo(expected.plan());
+  }
+
+  @Test
+  void shouldServeWeakBlockInsteadOfDroppingItAsOutlier() {
+    venue.samples = block -> SyntheticVenue.createSamples(block == 7 ? 0.15 : 0.8);
+    venue.runFor(SETTLED_US);
+
+    assertThat((double) venue.getLiveKbps(7)).isLessThan(getGoodputKbps(0.15));
+    assertThat(getZone().load().redundancy()).isGreaterThan(1 / 0.15);
+  }
+
+  @Test
+  void shouldLeaveShadowedPhonesOfEachBlockToNeighboursAndTower() {
+    setPhones(8, SyntheticVenue.createSample(0.05, false, false, false), SUFFICIENT_SHARE);
+
+    assertThat(venue.runFor(SETTLED_US)).containsOnly(TOP_KBPS);
+  }
+
+  @Test
+  void shouldNotMeasureOutageAsCapacity() {
+    setPhones(45, SyntheticVenue.createSample(0, true, true, false), 0.05);
+
+    assertThat(venue.runFor(5 * SECOND_US)).containsOnly(TOP_KBPS);
+  }
+
+  @Test
+  void shouldContinueFromScheduleOfPreviousCoordinator() {
+    setPhones(
+        10, SyntheticVenue.createSample(SUFFICIENT_SHARE, true, false, false), SUFFICIENT_SHARE);
+    venue.runFor(SECOND_US);
+    setDelivery(SUFFICIENT_SHARE);
+    ZoneSchedule previous = getZone();
+    int expectedKbps = venue.getLiveKbps(0);
+    venue.replaceCoordinator();
+
+    assertThat(venue.runFor(2 * SECOND_US)).containsOnly(expectedKbps).doesNotContain(TOP_KBPS);
+    assertThat(venue.getSchedule().coordinatorId()).isEqualTo(1);
+    assertThat(getZone().controller()).isNotEqualTo(previous.controller());
+    assertThat(getZone().blocks()).isEqualTo(previous.blocks());
+    assertThat(getZone().measuredFromUs()).isEqualTo(previous.measuredFromUs());
+  }
+
+  @Test
+  void shouldFallWithinOneGroupOfPicturesDuringChangeOfCoordinator() {
+    venue.replaceCoordinator();
+    setDelivery(SUFFICIENT_SHARE / 2);
+    venue.runFor(2 * SECOND_US);
+
+    assertThat((double) venue.getLiveKbps(0)).isLessThan(getGoodputKbps(SUFFICIENT_SHARE / 2));
+  }
+
+  @Test
+  void shouldPlanWithNominalBitratesInQuietScene() {
+    setDelivery(SUFFICIENT_SHARE / 2);
+    venue.runFor(SETTLED_US);
+    int expectedKbps = venue.getLiveKbps(0);
+    addSegments(12_000);
+
+    assertThat(venue.runFor(SETTLED_US)).containsOnly(expectedKbps);
+  }
+
+  @Test
+  void shouldPlanWithMeasuredBitrateOfRenditionThatExceedsItsNominalOne() {
+    addSegments(1_500_000);
+
+    assertThat(venue.runFor(SECOND_US)).endsWith(3200);
+  }
+
+  @Test
+  void shouldLimitRenditionToTowerSupply() {
+    venue.towerKbps = 700;
+    venue.runFor(SETTLED_US);
+
+    assertThat(venue.getLiveKbps(0)).isBetween(1600, (int) (SUFFICIENT_SHARE * 700 * BLOCK_COUNT));
+  }
+
+  @Test
+  void shouldGiveReplaysAirtimeInProportionToAudience() {
+    List<Integer> liveKbps = new ArrayList<>();
+    List<Integer> replayKbps = new ArrayList<>();
+    for (int fetchingCount : List.of(0, 10, 25)) {
+      setPhones(
+          fetchingCount,
+          SyntheticVenue.createSample(SUFFICIENT_SHARE, false, false, true),
+          SUFFICIENT_SHARE);
+      venue.runFor(SECOND_US);
+      liveKbps.add(venue.getLiveKbps(0));
+      replayKbps.add(getZone().load().spare().replayKbps());
+    }
+
+    assertThat(liveKbps).doesNotHaveDuplicates().isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(replayKbps).doesNotHaveDuplicates().isSorted();
+  }
+
+  @Test
+  void shouldKeepMovingVideoWhileEveryPhoneFetchesReplays() {
+    setPhones(
+        SyntheticVenue.PHONES_PER_BLOCK,
+        SyntheticVenue.createSample(SUFFICIENT_SHARE, false, false, true),
+        SUFFICIENT_SHARE);
+    venue.runFor(SECOND_US);
+
+    assertThat(getZone().load().getAllocation(LIVE_ID).runLength())
+        .isEqualTo(Allocation.UNLIMITED_RUN);
+  }
+
+  @Test
+  void shouldGrantContentionOnlyFromSpareAirtime() {
+    assertThat(getZone().load().spare().contentionPercent()).isZero();
+
+    setDelivery(0.9);
+    venue.runFor(SECOND_US);
+    assertThat(getZone().load().spare().contentionPercent()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"130, 100, 90, 1", "130, 100, 50, 0", "200, 100, 20, -1"})
+  void shouldMoveToRateWhoseProbesDeliverMost(
+      int slower, int planned, int faster, int expectedSign) {
+    Rate previous = getZone().plan().rate();
+    venue.samples =
+        block ->
+            Collections.nCopies(
+                SyntheticVenue.PHONES_PER_BLOCK,
+                new BlockReport.Sample(planned, planned, slower, faster, false, false, false));
+    venue.runFor(SECOND_US / 5);
+
+    assertThat(Integer.signum(getZone().plan().rate().compareTo(previous))).isEqualTo(expectedSign);
+  }
+
+  private ZoneSchedule getZone() {
+    return venue.getSchedule().getZone(0);
+  }
+
+  private double getGoodputKbps(double share) {
+    return share * AirtimePlan.getChannelKbps(venue.radio, getZone().plan().rate());
+  }
+
+  private void setDelivery(double share) {
+    venue.samples = block -> SyntheticVenue.createSamples(share);
+  }
+
+  /** Lets {@code phoneCount} phones of each block report {@code sample}. */
+  private void setPhones(int phoneCount, BlockReport.Sample sample, double otherShare) {
+    List<BlockReport.Sample> samples = new ArrayList<>(SyntheticVenue.createSamples(otherShare));
+    Collections.fill(samples.subList(0, phoneCount), sample);
+    venue.samples = block -> samples;
+  }
+
+  /** Publishes 2 s of the top rendition with {@code byteCount} bytes each, twice. */
+  private void addSegments(int byteCount) {
+    TestOrigin origin = new TestNetwork().origin;
+    for (int count = 0; count < 2; count++) {
+      venue.rates.addManifest(
+          origin.captureSegment(LIVE_ID, byteCount, false).getManifest(), venue.directory);
+    }
+  }
+}

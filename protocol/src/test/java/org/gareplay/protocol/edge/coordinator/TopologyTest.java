@@ -1,0 +1,123 @@
+package org.gareplay.protocol.edge.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.gareplay.protocol.testing.TestMaps;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TopologyTest {
+  private static final List<Integer> FIRST_STAND = List.of(0, 1, 2, 3);
+  private static final List<Integer> SECOND_STAND = List.of(4, 5);
+  private static final List<Integer> ALL_BLOCKS = List.of(0, 1, 2, 3, 4, 5);
+  private static final BiPredicate<Integer, Integer> WITHIN_STAND =
+      (listener, sender) -> FIRST_STAND.contains(listener) == FIRST_STAND.contains(sender);
+
+  @ParameterizedTest
+  @CsvSource({"20, 1", "1000, 2"})
+  void shouldStartFromZonesOfMap(double offsetM, int expectedZoneCount) {
+    assertThat(createVenue(offsetM).listZones()).hasSize(expectedZoneCount);
+  }
+
+  @Test
+  void shouldSplitStandsThatDoNotHearEachOtherAndRateThemSeparately() {
+    SyntheticVenue venue = createVenue(20);
+    venue.hearing = WITHIN_STAND;
+    venue.samples = block -> SyntheticVenue.createSamples(FIRST_STAND.contains(block) ? 0.1 : 0.7);
+    venue.runFor(20 * SECOND_US);
+
+    assertThat(venue.listZones()).containsExactly(FIRST_STAND, SECOND_STAND);
+    assertThat(venue.getSchedule().zones())
+        .map(zone -> zone.plan().slotCount())
+        .containsExactly(4, 2);
+    assertThat(venue.getLiveKbps(0)).isLessThan(1600);
+    assertThat(venue.getLiveKbps(4)).isEqualTo(4000);
+  }
+
+  @Test
+  void shouldMergeStandsThatHearEachOtherAtOnce() {
+    SyntheticVenue venue = createVenue(80);
+    assertThat(venue.listZones()).containsExactly(FIRST_STAND, SECOND_STAND);
+    venue.hearing = (listener, sender) -> true;
+    venue.runFor(SECOND_US / 2);
+
+    assertThat(venue.listZones()).containsExactly(ALL_BLOCKS);
+    assertThat(venue.getSchedule().getZone(0).blocks())
+        .flatMap(ZoneSchedule.Block::slots)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void shouldKeepMeasuredZonesAcrossChangeOfCoordinator() {
+    SyntheticVenue venue = createVenue(20);
+    venue.hearing = WITHIN_STAND;
+    venue.runFor(10 * SECOND_US);
+    venue.replaceCoordinator();
+
+    for (int step = 0; step < 50; step++) {
+      venue.runFor(SECOND_US / 10);
+      assertThat(venue.listZones()).containsExactly(FIRST_STAND, SECOND_STAND);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10})
+  void shouldNotSplitZoneDuringRadioOutage(int outageSeconds) {
+    SyntheticVenue venue = createMeasuredVenue();
+    runOutage(venue, outageSeconds);
+
+    assertThat(venue.listZones()).containsExactly(ALL_BLOCKS);
+  }
+
+  @Test
+  void shouldKeepPlanAndControllerDuringRadioOutage() {
+    SyntheticVenue venue = createMeasuredVenue();
+    ZoneSchedule expected = venue.getSchedule().getZone(0);
+    runOutage(venue, 2);
+
+    assertThat(venue.getSchedule().getZone(0).plan()).isEqualTo(expected.plan());
+    assertThat(venue.getSchedule().getZone(0).controller()).isEqualTo(expected.controller());
+  }
+
+  @Test
+  void shouldGiveWholeRoundToOccupiedBlocks() {
+    SyntheticVenue venue = createVenue(20);
+    venue.headCounts = block -> block == 1 || block == 5 ? 5 : 0;
+    venue.runFor(5 * SECOND_US);
+
+    ZoneSchedule zone = venue.getSchedule().getZone(0);
+    assertThat(zone.blocks())
+        .filteredOn(ZoneSchedule.Block::occupied)
+        .map(zone::getSlotShare)
+        .containsExactly(0.5, 0.5);
+  }
+
+  private static SyntheticVenue createVenue(double offsetM) {
+    SyntheticVenue venue =
+        new SyntheticVenue(
+            TestMaps.joinStands(
+                TestMaps.createGrid(4, 2, 7), TestMaps.createGrid(2, 2, 7), offsetM));
+    venue.runFor(SECOND_US);
+    return venue;
+  }
+
+  private static SyntheticVenue createMeasuredVenue() {
+    SyntheticVenue venue = createVenue(20);
+    venue.hearing = (listener, sender) -> true;
+    venue.samples = block -> SyntheticVenue.createSamples(0.2);
+    venue.runFor(10 * SECOND_US);
+    return venue;
+  }
+
+  /** Heads go on transmitting, and no phone receives a frame, not even from its own block. */
+  private static void runOutage(SyntheticVenue venue, int seconds) {
+    venue.hearing = (listener, sender) -> false;
+    venue.samples = block -> SyntheticVenue.createSamples(0);
+    venue.runFor(seconds * SECOND_US);
+  }
+}

@@ -1,0 +1,112 @@
+package org.gareplay.protocol.phone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.radio.Deficit;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.SpareAirtime;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.UplinkMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A member of a cluster without heads completes short segments through the tower. */
+class TopUpTest {
+  private static final int SEGMENT_MS = 200;
+  private static final int GROUP_LENGTH = 5;
+  private static final int LOWEST_RENDITION = 5;
+
+  private final TestNetwork network = new TestNetwork();
+  private final TestPhone phone = network.addMember();
+
+  @BeforeEach
+  void publishLadder() {
+    network.origin.format =
+        new StreamFormat(
+            SEGMENT_MS, GROUP_LENGTH * SEGMENT_MS, List.of(4000, 2000, 1300, 1000, 800, 660));
+    network.origin.publishDirectory(false);
+    network.runFor(6 * SECOND_US);
+  }
+
+  @Test
+  void shouldAskForWholeBacklogAtOnce() {
+    Set<Long> requestTimesUs = new HashSet<>();
+    phone.uplinkFilter =
+        message -> {
+          if (message instanceof UplinkMessage.SymbolRequest) {
+            requestTimesUs.add(network.getNowUs());
+          }
+          return message;
+        };
+    startHead();
+    receiveGroup(3);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes()).hasSize(GROUP_LENGTH).containsOnly(Outcome.FULL);
+    assertThat(phone.listUplink(UplinkMessage.SymbolRequest.class))
+        .flatMap(UplinkMessage.SymbolRequest::deficits)
+        .map(Deficit::symbolCount)
+        .containsExactly(3, 3, 3, 3, 3);
+    assertThat(requestTimesUs).hasSize(1);
+  }
+
+  /** One phone's share of the tower carries the lowest rendition, but not the top one. */
+  @Test
+  void shouldPlayMovingVideoWithoutRadio() {
+    for (int count = 0; count < 10 * GROUP_LENGTH; count++) {
+      publishSegment();
+    }
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.listOutcomes())
+        .hasSize(10 * GROUP_LENGTH)
+        .contains(Outcome.REDUCED)
+        .isSubsetOf(Outcome.FULL, Outcome.REDUCED);
+  }
+
+  @Test
+  void shouldPlayLowestRenditionWhileRadioBringsOnlyManifestsAndReturnAtKeyFrame() {
+    startHead();
+    for (int count = 0; count < 2 * GROUP_LENGTH; count++) {
+      phone.receiveRecord(publishSegment().record());
+    }
+    receiveGroup(0);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.playouts)
+        .hasSize(3 * GROUP_LENGTH)
+        .allSatisfy(
+            playout -> {
+              boolean received = playout.segment() >= 2 * GROUP_LENGTH;
+              assertThat(playout.outcome()).isEqualTo(received ? Outcome.FULL : Outcome.REDUCED);
+              assertThat(playout.rendition()).isEqualTo(received ? 0 : LOWEST_RENDITION);
+            });
+  }
+
+  /** Lets the phone hear a head on a full channel, which answers no feedback. */
+  private void startHead() {
+    network.repeatTask(
+        20_000,
+        () -> phone.receiveFromHead(new FrameBody.Beacon(false, 0, 0, new SpareAirtime(0, 0))));
+  }
+
+  private TestSegment publishSegment() {
+    network.runFor(1000L * SEGMENT_MS);
+    return network.origin.publishSegment(network.origin.captureSegment(LIVE_ID, 100_000, false));
+  }
+
+  private void receiveGroup(int omittedCount) {
+    for (int count = 0; count < GROUP_LENGTH; count++) {
+      phone.receiveSegment(publishSegment(), omittedCount);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.gareplay.protocol.phone.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.gareplay.protocol.phone.clock.LocalTimer;
+import org.gareplay.protocol.radio.SpareAirtime;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ContentionBudgetTest {
+  private final LocalTimer timer = new LocalTimer();
+
+  @Test
+  void shouldCloseOnFullChannel() {
+    assertThat(createBudget(0, true, true).isClosed()).isTrue();
+    assertThat(countRequests(10, 0, true, true)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100})
+  void shouldNotGrowWithCrowd(int contentionPercent) {
+    assertThat(countRequests(200, contentionPercent, true, true))
+        .isPositive()
+        .isCloseTo(countRequests(5, contentionPercent, true, true), withinPercentage(5));
+  }
+
+  @Test
+  void shouldGrowWithGrantedAirtime() {
+    assertThat(countRequests(10, 80, true, true))
+        .isCloseTo(2 * countRequests(10, 40, true, true), withinPercentage(5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "false, false", "true, false"})
+  void shouldLetPhoneWithoutHeadOrEdgeAskOnFullChannel(boolean reached, boolean connected) {
+    assertThat(countRequests(10, 0, reached, connected))
+        .isBetween(20, countRequests(10, 100, true, true) - 1);
+  }
+
+  @Test
+  void shouldNotLetOneSenderSilenceOthers() {
+    ContentionBudget budget = createBudget(10, true, true);
+    for (int count = 0; count < 1000; count++) {
+      budget.onRequestOverheard(7);
+    }
+
+    assertThat(budget.hasRoom()).isTrue();
+  }
+
+  private ContentionBudget createBudget(int contentionPercent, boolean reached, boolean connected) {
+    ContentionBudget budget = new ContentionBudget(timer);
+    budget.setGranted(new SpareAirtime(contentionPercent, 0));
+    budget.setSources(reached, connected);
+    return budget;
+  }
+
+  /** Returns the requests within 5 s of phones that hear each other and ask whenever they may. */
+  private int countRequests(
+      int phoneCount, int contentionPercent, boolean reached, boolean connected) {
+    List<ContentionBudget> budgets =
+        Stream.generate(() -> createBudget(contentionPercent, reached, connected))
+            .limit(phoneCount)
+            .toList();
+    int requestCount = 0;
+    for (int step = 0; step < 5000; step++) {
+      timer.setNowUs(timer.getNowUs() + 1000);
+      int senderId = requestCount % phoneCount;
+      ContentionBudget sender = budgets.get(senderId);
+      if (sender.hasRoom()) {
+        requestCount++;
+        sender.countRequest();
+        budgets.stream()
+            .filter(other -> !other.equals(sender))
+            .forEach(other -> other.onRequestOverheard(senderId));
+      }
+    }
+    return requestCount;
+  }
+}
