@@ -23,7 +23,8 @@ public sealed interface DownlinkMessage {
     int typeCode = reader.readUint8();
     return switch (typeCode) {
       case TimeReply.TYPE_CODE -> TimeReply.readFrom(reader);
-      case TicketRejected.TYPE_CODE -> new TicketRejected(reader.readUint8(), reader.readBoolean());
+      case TicketRejected.TYPE_CODE ->
+          new TicketRejected(reader.readUint8(), reader.getRemaining() > 0 && reader.readBoolean());
       case KeyDelivery.TYPE_CODE -> new KeyDelivery(KeyGrant.Sealed.readFrom(reader));
       case Dismissal.TYPE_CODE -> new Dismissal();
       case HeadAssignment.TYPE_CODE -> HeadAssignment.readFrom(reader);
