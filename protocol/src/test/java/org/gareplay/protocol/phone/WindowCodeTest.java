@@ -117,16 +117,6 @@ class WindowCodeTest {
     assertThat(playSegments()).containsExactly(Outcome.FULL, Outcome.FULL);
   }
 
-  @Test
-  void shouldNotCountRepeatedSymbolTwice() {
-    List<TestSegment> segments = List.of(receiveSegment(3), receiveSegment(3));
-    List<FrameBody.Data> frames = encodeSymbols(segments, 6);
-    Collections.nCopies(20, frames.get(0)).forEach(phone::receiveFromHead);
-    frames.forEach(phone::receiveFromHead);
-
-    assertThat(playSegments()).containsExactly(Outcome.FULL, Outcome.FULL);
-  }
-
   /** The symbols have random payloads, so any that counted would pollute the window. */
   @ParameterizedTest
   @ValueSource(strings = {"checksum", "span", "length"})

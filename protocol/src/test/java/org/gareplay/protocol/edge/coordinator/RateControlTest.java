@@ -33,14 +33,14 @@ class RateControlTest {
 
   @BeforeEach
   void settleAtTopRendition() {
-    setDelivery(SUFFICIENT_SHARE);
+    venue.setDelivery(SUFFICIENT_SHARE);
     venue.runFor(SETTLED_US);
     assertThat(venue.getLiveKbps(0)).isEqualTo(TOP_KBPS);
   }
 
   @Test
   void shouldFallWithNextScheduleWhenCapacityHalves() {
-    setDelivery(SUFFICIENT_SHARE / 2);
+    venue.setDelivery(SUFFICIENT_SHARE / 2);
     venue.runFor(SECOND_US / 5);
 
     assertThat(venue.getLiveKbps(0)).isBetween(1600, (int) getGoodputKbps(SUFFICIENT_SHARE / 2));
@@ -48,9 +48,9 @@ class RateControlTest {
 
   @Test
   void shouldClimbWithinSecondsButNotOnOneReport() {
-    setDelivery(SUFFICIENT_SHARE / 2);
+    venue.setDelivery(SUFFICIENT_SHARE / 2);
     venue.runFor(SETTLED_US);
-    setDelivery(SUFFICIENT_SHARE);
+    venue.setDelivery(SUFFICIENT_SHARE);
 
     assertThat(venue.runFor(SECOND_US / 2)).doesNotContain(TOP_KBPS);
     assertThat(venue.runFor(9 * SECOND_US)).isSorted().endsWith(TOP_KBPS);
@@ -63,9 +63,9 @@ class RateControlTest {
         SyntheticVenue.createSample(SUFFICIENT_SHARE / 2, true, true, false),
         SUFFICIENT_SHARE / 2);
     venue.runFor(2 * SECOND_US);
-    setDelivery(SUFFICIENT_SHARE / 2);
+    venue.setDelivery(SUFFICIENT_SHARE / 2);
     venue.runFor(5 * SECOND_US);
-    setDelivery(SUFFICIENT_SHARE);
+    venue.setDelivery(SUFFICIENT_SHARE);
 
     assertThat(venue.runFor(10 * SECOND_US)).endsWith(TOP_KBPS);
   }
@@ -81,7 +81,7 @@ class RateControlTest {
 
     // Phones report on the previous load for another playout delay.
     assertThat(venue.runFor(2 * SECOND_US)).containsOnly(3200);
-    setDelivery(SUFFICIENT_SHARE);
+    venue.setDelivery(SUFFICIENT_SHARE);
     assertThat(venue.runFor(SETTLED_US)).isSorted().endsWith(TOP_KBPS);
   }
 
@@ -138,7 +138,7 @@ class RateControlTest {
     setPhones(
         10, SyntheticVenue.createSample(SUFFICIENT_SHARE, true, false, false), SUFFICIENT_SHARE);
     venue.runFor(SECOND_US);
-    setDelivery(SUFFICIENT_SHARE);
+    venue.setDelivery(SUFFICIENT_SHARE);
     ZoneSchedule previous = getZone();
     int expectedKbps = venue.getLiveKbps(0);
     venue.replaceCoordinator();
@@ -153,7 +153,7 @@ class RateControlTest {
   @Test
   void shouldFallWithinOneGroupOfPicturesDuringChangeOfCoordinator() {
     venue.replaceCoordinator();
-    setDelivery(SUFFICIENT_SHARE / 2);
+    venue.setDelivery(SUFFICIENT_SHARE / 2);
     venue.runFor(2 * SECOND_US);
 
     assertThat((double) venue.getLiveKbps(0)).isLessThan(getGoodputKbps(SUFFICIENT_SHARE / 2));
@@ -161,7 +161,7 @@ class RateControlTest {
 
   @Test
   void shouldPlanWithNominalBitratesInQuietScene() {
-    setDelivery(SUFFICIENT_SHARE / 2);
+    venue.setDelivery(SUFFICIENT_SHARE / 2);
     venue.runFor(SETTLED_US);
     int expectedKbps = venue.getLiveKbps(0);
     addSegments(12_000);
@@ -218,7 +218,7 @@ class RateControlTest {
   void shouldGrantContentionOnlyFromSpareAirtime() {
     assertThat(getZone().load().spare().contentionPercent()).isZero();
 
-    setDelivery(0.9);
+    venue.setDelivery(0.9);
     venue.runFor(SECOND_US);
     assertThat(getZone().load().spare().contentionPercent()).isPositive();
   }
@@ -244,10 +244,6 @@ class RateControlTest {
 
   private double getGoodputKbps(double share) {
     return share * AirtimePlan.getChannelKbps(venue.radio, getZone().plan().rate());
-  }
-
-  private void setDelivery(double share) {
-    venue.samples = block -> SyntheticVenue.createSamples(share);
   }
 
   /** Lets {@code phoneCount} phones of each block report {@code sample}. */

@@ -109,7 +109,7 @@ class TopologyTest {
   private static SyntheticVenue createMeasuredVenue() {
     SyntheticVenue venue = createVenue(20);
     venue.hearing = (listener, sender) -> true;
-    venue.samples = block -> SyntheticVenue.createSamples(0.2);
+    venue.setDelivery(0.2);
     venue.runFor(10 * SECOND_US);
     return venue;
   }
@@ -117,7 +117,7 @@ class TopologyTest {
   /** Heads go on transmitting, and no phone receives a frame, not even from its own block. */
   private static void runOutage(SyntheticVenue venue, int seconds) {
     venue.hearing = (listener, sender) -> false;
-    venue.samples = block -> SyntheticVenue.createSamples(0);
+    venue.setDelivery(0);
     venue.runFor(seconds * SECOND_US);
   }
 }
