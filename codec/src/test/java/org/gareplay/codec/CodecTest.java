@@ -48,7 +48,7 @@ class CodecTest {
   @Property(seed = "1")
   void densePayloadsMatchTheBytewiseDefinition(
       @ForAll("formats") SymbolFormat format,
-      @ForAll @IntRange(min = 256, max = 1 << 30) int firstSymbolId,
+      @ForAll @IntRange(min = SymbolFormat.MAX_SYMBOL_COUNT, max = 1 << 30) int firstSymbolId,
       @ForAll @IntRange(min = 1, max = 8) int batchSize) {
     byte[] content = createContent(format, new SplittableRandom(firstSymbolId));
     Encoder encoder = new Encoder(format, content);
@@ -144,7 +144,8 @@ class CodecTest {
 
   @Test
   void rejectsInvalidDimensions() {
-    assertThatIllegalArgumentException().isThrownBy(() -> new SymbolFormat(257, 8));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new SymbolFormat(SymbolFormat.MAX_SYMBOL_COUNT + 1, 8));
     assertThatIllegalArgumentException().isThrownBy(() -> new SymbolFormat(1, 12));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new Encoder(new SymbolFormat(1, 8), new byte[9]));

@@ -1,16 +1,16 @@
 package org.gareplay.protocol.phone;
 
-import org.gareplay.protocol.content.WindowSymbol;
-import org.gareplay.media.StreamFormat;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
 import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.content.WindowSymbol;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
@@ -62,25 +62,36 @@ class HeadRoleTest {
     assertThat(member.listBroadcasts(FrameBody.Data.class)).isEmpty();
   }
 
-@Test
-void shouldSpanEarlierSegmentsOnlyWithSymbolsOfDependentLayers() {
-TestNetwork venue = new TestNetwork();
-venue.origin.format = new StreamFormat(200, 2000, List.of(4000));
-venue.origin.publishDirectory(false);
-venue.radioLossShare = 0.2;
-venue.enrolViewers(10);
-Set<Long> keyLayerIds = new HashSet<>();
-for (int count = 0; count < 20; count++) {
-keyLayerIds.add(venue.origin.publishSegment(venue.origin.captureSegment(LIVE_ID, 40_000, false)).getGeneration(0).id());
-venue.runFor(200_000);
-}
+  @Test
+  void shouldSpanEarlierSegmentsOnlyWithSymbolsOfDependentLayers() {
+    TestNetwork venue = new TestNetwork();
+    venue.origin.format = new StreamFormat(200, 2000, List.of(4000));
+    venue.origin.publishDirectory(false);
+    venue.radioLossShare = 0.2;
+    venue.enrolViewers(10);
+    Set<Long> keyLayerIds = new HashSet<>();
+    for (int count = 0; count < 20; count++) {
+      keyLayerIds.add(
+          venue
+              .origin
+              .publishSegment(venue.origin.captureSegment(LIVE_ID, 40_000, false))
+              .getGeneration(0)
+              .id());
+      venue.runFor(200_000);
+    }
 
-// Each segment has two generations.
-assertThat(venue.listBroadcasts(FrameBody.Data.class)).filteredOn(data -> {
-WindowSymbol symbol = WindowSymbol.parseSymbol(data.bytes(), data.offset(), data.length(), 0);
-return symbol != null && symbol.span() > 2;
-}).isNotEmpty().map(FrameBody.Data::generationId).doesNotContainAnyElementsOf(keyLayerIds);
-}
+    // Each segment has two generations.
+    assertThat(venue.listBroadcasts(FrameBody.Data.class))
+        .filteredOn(
+            data -> {
+              WindowSymbol symbol =
+                  WindowSymbol.parseSymbol(data.bytes(), data.offset(), data.length(), 0);
+              return symbol != null && symbol.span() > 2;
+            })
+        .isNotEmpty()
+        .map(FrameBody.Data::generationId)
+        .doesNotContainAnyElementsOf(keyLayerIds);
+  }
 
   @Test
   void shouldNotRepairAgainForLateCopyOfFeedback() {

@@ -79,8 +79,10 @@ public final class SyntheticVenue implements EdgeHost {
     return Collections.nCopies(PHONES_PER_BLOCK, createSample(share, false, false, false));
   }
 
-/** Lets every phone receive {@code share} of the frames. */
-public void setDelivery(double share) { samples = block -> createSamples(share); }
+  /** Lets every phone receive {@code share} of the frames. */
+  public void setDelivery(double share) {
+    samples = block -> createSamples(share);
+  }
 
   public VenueSchedule getSchedule() {
     return coordinator.getSchedule();

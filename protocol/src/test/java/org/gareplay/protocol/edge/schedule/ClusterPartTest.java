@@ -36,7 +36,8 @@ class ClusterPartTest {
     "2, 2, 129",
     "40, 40, 100",
     "167, 13, 7",
-    "4096, 64, 7", "4096, 64, 1000"
+    "4096, 64, 7",
+    "4096, 64, 1000"
   })
   void shouldYieldValidTurnsForGrid(int blockCount, int columnCount, double spacingM) {
     checkSchedule(

@@ -22,52 +22,60 @@ import org.junit.jupiter.api.Test;
 
 /** One of ten clusters cuts its shares of short segments, with two generations each. */
 class ShareCutterTest {
-private static final int SEGMENT_MS = 200;
-private static final int PLAYOUT_DELAY_MS = 2000;
+  private static final int SEGMENT_MS = 200;
+  private static final int PLAYOUT_DELAY_MS = 2000;
 
-private final TestNetwork network = new TestNetwork();
-private final ContentCatalogue catalogue = new ContentCatalogue(network.edges.get(0), new RlncContentEngine());
+  private final TestNetwork network = new TestNetwork();
+  private final ContentCatalogue catalogue =
+      new ContentCatalogue(network.edges.get(0), new RlncContentEngine());
 
-@Test
-void shouldSpanEarlierSegmentsOnlyWithinPlayoutDelay() {
-assertThat(Collections.max(listSpans(false, 1))).isBetween(4, 2 * PLAYOUT_DELAY_MS / SEGMENT_MS - 1);
-}
+  @Test
+  void shouldSpanEarlierSegmentsOnlyWithinPlayoutDelay() {
+    assertThat(Collections.max(listSpans(false, 1)))
+        .isBetween(4, 2 * PLAYOUT_DELAY_MS / SEGMENT_MS - 1);
+  }
 
-@Test
-void shouldKeepKeyLayersSelfContained() {
-assertThat(listSpans(true, 1)).containsOnly(1);
-}
+  @Test
+  void shouldKeepKeyLayersSelfContained() {
+    assertThat(listSpans(true, 1)).containsOnly(1);
+  }
 
-@Test
-void shouldNotSpanSegmentThatWasNotRelayed() {
-assertThat(listSpans(false, 2)).containsOnly(1, 2);
-}
+  @Test
+  void shouldNotSpanSegmentThatWasNotRelayed() {
+    assertThat(listSpans(false, 2)).containsOnly(1, 2);
+  }
 
-/** Returns the span of each symbol of one layer, if every {@code interval}th segment is relayed. */
-private List<Integer> listSpans(boolean keyLayer, int interval) {
-SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(10, 5, 7));
-venue.setDelivery(0.3);
-venue.runFor(10 * SECOND_US);
-ZoneSchedule zone = venue.getSchedule().getZone(0);
-ClusterPart part = new ClusterPart(zone, zone.blocks().get(0), venue.radio);
-ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
-network.origin.format = new StreamFormat(SEGMENT_MS, SEGMENT_MS, List.of(4000));
-List<Integer> spans = new ArrayList<>();
-for (int number = 0; number < 20; number++) {
-network.runFor(1000L * SEGMENT_MS);
-TestSegment segment = network.origin.captureSegment(LIVE_ID, 40_000, false);
-for (int index = 0; index < 2 && number % interval == 0; index++) {
-GenerationInfo info = segment.getGeneration(index);
-ContentCatalogue.Entry entry = catalogue.addGeneration(network.getNowUs(), info, segment.record(), segment.contents().get(index));
-Share share = cutter.cutLiveShare(network.getNowUs(), entry, part, PLAYOUT_DELAY_MS, 0);
-if (info.keyLayer() == keyLayer) { share.symbols().forEach(symbol -> spans.add(getSpan(symbol.get()))); }
-}
-}
-return spans;
-}
+  /**
+   * Returns the span of each symbol of one layer, if every {@code interval}th segment is relayed.
+   */
+  private List<Integer> listSpans(boolean keyLayer, int interval) {
+    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(10, 5, 7));
+    venue.setDelivery(0.3);
+    venue.runFor(10 * SECOND_US);
+    ZoneSchedule zone = venue.getSchedule().getZone(0);
+    ClusterPart part = new ClusterPart(zone, zone.blocks().get(0), venue.radio);
+    ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
+    network.origin.format = new StreamFormat(SEGMENT_MS, SEGMENT_MS, List.of(4000));
+    List<Integer> spans = new ArrayList<>();
+    for (int number = 0; number < 20; number++) {
+      network.runFor(1000L * SEGMENT_MS);
+      TestSegment segment = network.origin.captureSegment(LIVE_ID, 40_000, false);
+      for (int index = 0; index < 2 && number % interval == 0; index++) {
+        GenerationInfo info = segment.getGeneration(index);
+        ContentCatalogue.Entry entry =
+            catalogue.addGeneration(
+                network.getNowUs(), info, segment.record(), segment.contents().get(index));
+        Share share = cutter.cutLiveShare(network.getNowUs(), entry, part, PLAYOUT_DELAY_MS, 0);
+        if (info.keyLayer() == keyLayer) {
+          share.symbols().forEach(symbol -> spans.add(getSpan(symbol.get())));
+        }
+      }
+    }
+    return spans;
+  }
 
-private static int getSpan(byte[] bytes) {
-WindowSymbol symbol = WindowSymbol.parseSymbol(bytes, 0, bytes.length, 0);
-return symbol == null ? 1 : symbol.span();
-}
+  private static int getSpan(byte[] bytes) {
+    WindowSymbol symbol = WindowSymbol.parseSymbol(bytes, 0, bytes.length, 0);
+    return symbol == null ? 1 : symbol.span();
+  }
 }
