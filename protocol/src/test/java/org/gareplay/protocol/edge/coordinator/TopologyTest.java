@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
-import java.util.function.BiPredicate;
 import org.gareplay.protocol.testing.TestMaps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,8 +14,6 @@ class TopologyTest {
   private static final List<Integer> FIRST_STAND = List.of(0, 1, 2, 3);
   private static final List<Integer> SECOND_STAND = List.of(4, 5);
   private static final List<Integer> ALL_BLOCKS = List.of(0, 1, 2, 3, 4, 5);
-  private static final BiPredicate<Integer, Integer> WITHIN_STAND =
-      (listener, sender) -> FIRST_STAND.contains(listener) == FIRST_STAND.contains(sender);
 
   @ParameterizedTest
   @CsvSource({"20, 1", "1000, 2"})
@@ -27,7 +24,7 @@ class TopologyTest {
   @Test
   void shouldSplitStandsThatDoNotHearEachOtherAndRateThemSeparately() {
     SyntheticVenue venue = createVenue(20);
-    venue.hearing = WITHIN_STAND;
+    venue.hearing = TopologyTest::isSameStand;
     venue.samples = block -> SyntheticVenue.createSamples(FIRST_STAND.contains(block) ? 0.1 : 0.7);
     venue.runFor(20 * SECOND_US);
 
@@ -55,7 +52,7 @@ class TopologyTest {
   @Test
   void shouldKeepMeasuredZonesAcrossChangeOfCoordinator() {
     SyntheticVenue venue = createVenue(20);
-    venue.hearing = WITHIN_STAND;
+    venue.hearing = TopologyTest::isSameStand;
     venue.runFor(10 * SECOND_US);
     venue.replaceCoordinator();
 
@@ -95,6 +92,10 @@ class TopologyTest {
         .filteredOn(ZoneSchedule.Block::occupied)
         .map(zone::getSlotShare)
         .containsExactly(0.5, 0.5);
+  }
+
+  private static boolean isSameStand(int listener, int sender) {
+    return FIRST_STAND.contains(listener) == FIRST_STAND.contains(sender);
   }
 
   private static SyntheticVenue createVenue(double offsetM) {
