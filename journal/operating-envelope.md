@@ -85,3 +85,6 @@ would be a hint.
 
 `EnvelopeTest` takes the six contiguous seeds with the fewest phones. At 81c4eb3's protocol, 296 leaves requests unserved, 296 and 297 do not
 recover (0.936 and 0.971), and 298 has 12 % idle airtime.
+
+With the first version of the sliding window, 294 (0.989) and 297 (0.926) do not recover, and 296 had not finished after 200 s on three threads of an
+overloaded machine. Seeds 294, 295 and 297 to 299 took 1.9 times as long as before, under a different load, so the estimate above is low for that protocol.
