@@ -43,3 +43,15 @@ So every frame uses MCS, and 80 MHz is refused. The same modulation is 8 % faste
 - The servers run outside the guest, which is slow; hence also the 0.3 Mbit/s stream.
 - `mac80211_hwsim` has no airtime, so the contract's lower bound on a frame's delay is off for it.
 - A bash arithmetic error abandons the current function without triggering `set -e`. One run therefore reached "passed" without its last check. The marker is now written by that function.
+
+## Showing that the video crossed the radio
+
+Two of the four phones decline head duty. Each run has 20 scored segments of 2 s, on a host with a load of 20 to 55 on 32 cores.
+
+| Check | Result |
+|---|---|
+| After 3 common segments, a member takes under a tenth of the video from the edges | 20 of 20 in full, but 11.7 %. The tenth was a guess, and any threshold is weaker than no tower. |
+| After 3 common segments, cut the members' tower link | 17 of 20, twice: the first three after the cut were key-only |
+| After 15 common segments, cut it | **20 of 20** |
+
+The cut looked like the cause, but `simulate` lost nothing in a similar scenario. In the second failed run the guest had no idle CPU for its first minute, and a capture showed the heads sending about a quarter of the video's bytes until after the cut. So the first common segments had come largely from the tower, and the warm-up was too short.

@@ -89,7 +89,8 @@ public abstract class RadioContractTest {
   @Test
   void receptionHasTheDeclaredSignalStrengthAndTheTimeAtWhichTheFrameEnded()
       throws InterruptedException {
-    long airtimeNs = 1000L * first.radio.getProfile().getAirtimeUs(Rate.MBPS_6, 1000);
+    RadioProfile profile = first.radio.getProfile();
+    long airtimeNs = 1000L * profile.getAirtimeUs(profile.limitRate(Rate.MBPS_6), 1000);
     long sentAtNs = System.nanoTime();
     first.sendFrame(createFrame(1000, 1));
     Reception reception = second.receptions.take();
