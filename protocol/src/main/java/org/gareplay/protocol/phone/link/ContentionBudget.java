@@ -68,11 +68,13 @@ public final class ContentionBudget {
   public void onRequestOverheard(int senderId) {
     if (senderId != lastSenderId) {
       countRequest();
+      lastSenderId = senderId;
     }
-    lastSenderId = senderId;
   }
 
+  /** Counts a request, which ends the run of the previous sender. */
   public void countRequest() {
+    lastSenderId = -1;
     usedCount = Math.min(2 * BURST_COUNT, getUsedCount() + 1);
     updatedAtUs = timer.getNowUs();
   }

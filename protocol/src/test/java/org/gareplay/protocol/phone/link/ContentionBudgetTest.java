@@ -30,6 +30,12 @@ class ContentionBudgetTest {
   }
 
   @Test
+  void shouldCountEveryRequestOfTwoAlternatingPhones() {
+    assertThat(countRequests(2, 40, true, true))
+        .isCloseTo(countRequests(5, 40, true, true), withinPercentage(5));
+  }
+
+  @Test
   void shouldGrowWithGrantedAirtime() {
     assertThat(countRequests(10, 80, true, true))
         .isCloseTo(2 * countRequests(10, 40, true, true), withinPercentage(5));
