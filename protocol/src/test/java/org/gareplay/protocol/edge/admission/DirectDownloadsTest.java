@@ -11,16 +11,20 @@ import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.lease.TestHeads;
 import org.gareplay.protocol.edge.session.Downlink;
+import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests wait for the only downloader slot that is open to them. */
 class DirectDownloadsTest {
@@ -77,6 +81,19 @@ class DirectDownloadsTest {
     assertThat(serveRequests(20_000, false)).containsExactly(0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 2", "1, 1"})
+  void shouldReplaceOnlyWaitingRequestForSameGeneration(int firstIndex, int expectedStripeCount) {
+    catalogue.addGeneration(nowUs, live.getGeneration(0), live.record(), live.contents().get(0));
+    Session session = TestHeads.createSession(0);
+    downloads.addRequest(nowUs, session, false, createRequest(live, firstIndex, 1));
+    downloads.addRequest(nowUs, session, false, createRequest(live, 1, 1));
+    serveRequests(10_000, false);
+
+    assertThat(phones.get(0).listDownlink(DownlinkMessage.Stripe.class))
+        .hasSize(expectedStripeCount);
+  }
+
   private TestSegment storeSegment(int streamId) {
     TestSegment segment = network.origin.captureSegment(streamId, 40_000, false);
     catalogue.addRecord(segment.record());
@@ -87,12 +104,14 @@ class DirectDownloadsTest {
 
   private void addRequest(int phoneId, TestSegment segment, int symbolCount) {
     downloads.addRequest(
-        nowUs,
-        TestHeads.createSession(phoneId),
-        false,
-        new UplinkMessage.SymbolRequest(
-            segment.getManifest().segment(),
-            List.of(new Deficit(segment.getGeneration(1).id(), symbolCount))));
+        nowUs, TestHeads.createSession(phoneId), false, createRequest(segment, 1, symbolCount));
+  }
+
+  private static UplinkMessage.SymbolRequest createRequest(
+      TestSegment segment, int generationIndex, int symbolCount) {
+    return new UplinkMessage.SymbolRequest(
+        segment.getManifest().segment(),
+        List.of(new Deficit(segment.getGeneration(generationIndex).id(), symbolCount)));
   }
 
   /** Opens one slot after {@code delayUs}, and returns the phones that have received symbols. */
