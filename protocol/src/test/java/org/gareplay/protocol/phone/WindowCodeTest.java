@@ -13,6 +13,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.content.WindowSymbol;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestNetwork;
@@ -138,6 +139,31 @@ class WindowCodeTest {
 
     assertThat(playSegments()).containsExactly(Outcome.FULL, Outcome.FULL);
     assertThat(phone.getCounter("generations_polluted")).isZero();
+  }
+
+  @Test
+  void shouldRejectFirstSymbolOfWindowWithWrongChecksum() {
+    FrameBody.Data frame = encodeSymbols(List.of(receiveSegment(3), receiveSegment(3)), 1).get(0);
+    frame.bytes()[CHECKSUM_OFFSET]++;
+    phone.receiveFromMember(frame);
+
+    assertThat(phone.getCounter("symbols_malformed")).isOne();
+  }
+
+  /** The phone holds 512 symbols whose windows it does not know yet. */
+  @Test
+  void shouldNotLetOverlongSpansDisplaceHeldSymbols() {
+    TestSegment first = captureSegment(40_000);
+    List<TestSegment> segments = List.of(first, receiveSegment(3));
+    encodeSymbols(segments, 6 + SURPLUS_COUNT).forEach(phone::receiveFromHead);
+    for (FrameBody.Data frame : encodeSymbols(segments, 600)) {
+      frame.bytes()[SPAN_OFFSET] = WindowSymbol.MAX_SPAN + 1;
+      phone.receiveFromMember(frame);
+    }
+    phone.receiveSegment(first, 3);
+
+    assertThat(playSegments()).containsExactly(Outcome.FULL, Outcome.FULL);
+    assertThat(phone.getCounter("symbols_malformed")).isEqualTo(600);
   }
 
   @ParameterizedTest

@@ -223,7 +223,10 @@ public final class SymbolReceiver {
       cache.activateGeneration(newest);
       newest.progressAtUs = timer.getNowUs();
     }
-    if (!windows.addSymbol(newest, symbol)) {
+    WindowDecoder.AddResult result = windows.addSymbol(newest, symbol);
+    if (result == WindowDecoder.AddResult.MALFORMED) {
+      counters.increment("symbols_malformed");
+    } else if (result == WindowDecoder.AddResult.RECORDS_MISSING) {
       FrameBody.Data data = frame.data;
       holdSymbol(
           new UnknownSymbol(

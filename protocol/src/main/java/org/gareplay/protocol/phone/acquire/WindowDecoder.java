@@ -52,6 +52,15 @@ final class WindowDecoder {
     }
   }
 
+  enum AddResult {
+    /** The symbol is held, or is of no use. */
+    CONSUMED,
+    RECORDS_MISSING,
+
+    /** Its span is too long, or its header does not match the window. It leaves no state. */
+    MALFORMED
+  }
+
   /** Receives each attempt; the contents of a successful one follow {@code generations}. */
   interface Listener {
     void onAttempt(List<GenerationState> generations, WindowSystem.Solution solution);
@@ -77,35 +86,38 @@ final class WindowDecoder {
     this.listener = listener;
   }
 
-  /** Adds a symbol, and returns false if the records of its window are still missing. */
-  boolean addSymbol(GenerationState newest, WindowSymbol symbol) {
+  AddResult addSymbol(GenerationState newest, WindowSymbol symbol) {
     if (symbol.span() <= newest.completeSpan) {
-      return true;
+      return AddResult.CONSUMED;
     }
-    Window window = findWindow(newest, symbol.span());
-    if (window == null) {
-      window = new Window(cache.listWindow(newest, symbol.span()));
-      if (window.generations.size() < symbol.span()) {
-        return false;
-      }
+    if (symbol.span() > WindowSymbol.MAX_SPAN) {
+      return AddResult.MALFORMED;
+    }
+    Window known = findWindow(newest, symbol.span());
+    Window window = known != null ? known : new Window(cache.listWindow(newest, symbol.span()));
+    if (window.generations.size() < symbol.span()) {
+      return AddResult.RECORDS_MISSING;
+    }
+    if (!symbol.matchesWindow(window.infos)) {
+      return AddResult.MALFORMED;
+    }
+    if (known == null) {
       if (!isUseful(window)) {
         newest.completeSpan =
             window.generations.stream().allMatch(generation -> generation.complete)
                 ? symbol.span()
                 : newest.completeSpan;
-        return true;
+        return AddResult.CONSUMED;
       }
       windows.add(window);
       windows.sort(LATEST_START_FIRST);
       pendingCount = 0;
     }
-    if (symbol.matchesWindow(window.infos)
-        && !isDuplicate(window, symbol)
-        && window.symbols.size() < SymbolFormat.MAX_SYMBOL_COUNT) {
+    if (!isDuplicate(window, symbol) && window.symbols.size() < SymbolFormat.MAX_SYMBOL_COUNT) {
       window.symbols.add(symbol);
       onSymbolAdded();
     }
-    return true;
+    return AddResult.CONSUMED;
   }
 
   private @Nullable Window findWindow(GenerationState newest, int span) {
