@@ -1,4 +1,4 @@
-package org.gareplay.protocol.edge.admission;
+package org.gareplay.protocol.edge.schedule;
 
 import java.util.List;
 import org.gareplay.protocol.edge.lease.Head;

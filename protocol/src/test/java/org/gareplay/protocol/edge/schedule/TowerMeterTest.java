@@ -1,4 +1,4 @@
-package org.gareplay.protocol.edge.admission;
+package org.gareplay.protocol.edge.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
