@@ -6,7 +6,7 @@ A 200 ms segment is about 70 symbols, which leave in some 80 ms. One burst of lo
 that, and the surplus of the next segment cannot repair it. Estimates for ideal codes without
 feedback favoured a window that slides across segments.
 
-**The block code stays.** The window is the better code on the air, but with feedback it shortens
+**The block code stayed** (until [the window code](window-code.md)). The window is the better code on the air, but with feedback it shortens
 the p99 wait by at most 12 ms more than one block per segment would, for five to twelve times the
 decoding CPU. The commit `e51d047`, "Add a sliding-window code and compare it with block coding",
 holds the code, its tests and the comparison.

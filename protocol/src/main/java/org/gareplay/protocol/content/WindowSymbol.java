@@ -28,8 +28,8 @@ public record WindowSymbol(
     int senderId) {
   public static final int SYMBOL_ID = -2;
 
-  /** Bounds the cost of a symbol: 1.4 s of a 4 Mbit/s stream. */
-  private static final int MAX_SOURCE_SYMBOL_COUNT = 512;
+  /** Bounds the cost of a symbol: 2.1 s of a 4 Mbit/s stream. */
+  private static final int MAX_SOURCE_SYMBOL_COUNT = 768;
 
   /** Both layers of the shortest segments, for as long. */
   public static final int MAX_SPAN = 28;

@@ -1,7 +1,6 @@
 package org.gareplay.protocol.content;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,7 +149,7 @@ public record WindowSystem(
             Math.min(symbolBytes, content.length - start));
       }
       if (!generation.matchesContent(content)) {
-        return Collections.emptyList();
+        return new ArrayList<>();
       }
       parts.add(pool.exchangeContent(generation, content));
       offset += generation.getSymbolCount() * stride;

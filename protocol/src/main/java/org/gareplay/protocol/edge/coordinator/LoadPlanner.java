@@ -28,9 +28,6 @@ final class LoadPlanner {
   /** Needed frames leave the rest of the airtime for a key frame's queue to drain. */
   private static final double MAX_NEEDED_SHARE = 0.9;
 
-  /** Optional frames per needed one while other frames contend for the rest of the airtime. */
-  private static final double OPTIONAL_SHARE = 0.6;
-
   /** A replay starts once its first segment has arrived, so it must arrive faster than it plays. */
   private static final double REPLAY_SPEED = 4;
 
@@ -88,7 +85,7 @@ final class LoadPlanner {
     double neededShare = redundancy * kbps / airtimeKbps;
     // A frame outside the turns also destroys frames whose senders do not hear it.
     double spareShare = Math.max(0, 1 - neededShare / (shared ? 1 : delivery.medianShare()));
-    int contentionPercent = 10 * (int) Math.round(10 * spareShare * spareShare);
+    int contentionPercent = 10 * (int) (10 * spareShare * spareShare);
     double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
     return new Load(
         live.allocations(),
@@ -99,7 +96,7 @@ final class LoadPlanner {
         shared || topKbps > EFFICIENCY * towerKbps
             ? Math.min(redundancy, OVERHEARD_SURPLUS / delivery.medianShare())
             : redundancy,
-        contentionPercent == 0 ? 1 : OPTIONAL_SHARE,
+        1 - contentionPercent / 200.0,
         new SpareAirtime(
             contentionPercent, roundDown(Math.min(airtimeKbps / redundancy, towerKbps) - kbps)));
   }

@@ -2,6 +2,7 @@ package org.gareplay.protocol.edge.lease;
 
 import java.util.List;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 
@@ -62,11 +63,17 @@ public final class Head {
         > heads.size();
   }
 
-  /** Returns how far the downlink lags beyond the shortest round trip of the link. */
+  /**
+   * Returns how far the downlink lags beyond the round trip of the link. A rise of the path delay
+   * shows in the uplink too, and a queue does not.
+   */
   public long getQueueDelayUs(long nowUs) {
+    long uplinkDelayUs = session.heardAtUs - candidate.getReportedAtUs();
     return nowUs
         - Math.max(appointedAtUs, session.confirmedAtUs)
-        - session.roundTrip.getMinimumUs();
+        - Math.max(
+            session.roundTrip.getMinimumUs(),
+            uplinkDelayUs < FailoverBudget.LIMIT_US ? 2 * uplinkDelayUs : 0);
   }
 
   void onHeartbeat(Heartbeat heartbeat) {

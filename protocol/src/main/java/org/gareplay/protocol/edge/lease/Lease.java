@@ -61,7 +61,7 @@ final class Lease {
   void setState(State next) {
     assert state.canBecome(next) : state + " to " + next;
     state = next;
-    assert (state == State.VACANT) == (holder == null) : state + " with holder " + holder;
+    assert (state == State.VACANT) == (holder == null) : state + " with holder " + getHolderId();
   }
 
   /** Returns the holder of a lease that is not vacant. */

@@ -114,7 +114,7 @@ final class Sector {
 
   /** Returns this edge's share of the sector's blocks, counting those that are empty as its own. */
   double getServedShare() {
-    return Math.max(1.0, Math.max(clusters.size(), preferredBlockCount)) / blockCount;
+    return (double) Math.max(1, Math.max(clusters.size(), preferredBlockCount)) / blockCount;
   }
 
   boolean isPreferredEdge(int block) {

@@ -303,7 +303,7 @@ public final class ClusterScheduler {
       boolean supplied =
           striper.isIdle(nowUs) && links.getMedian(link -> link.isLagging(nowUs) ? 1 : 0, 0) == 0;
       Share share =
-          supplied && !replays.isEmpty() && !isQueued(nowUs, current)
+          supplied && !replays.isEmpty() && !isQueued(current)
               ? pollReplayShare(nowUs, current)
               : null;
       share =
@@ -319,7 +319,7 @@ public final class ClusterScheduler {
   }
 
   /** Repair and lost turns take airtime that only the heads see. */
-  private boolean isQueued(long nowUs, ClusterPart current) {
+  private boolean isQueued(ClusterPart current) {
     double channelKbps = AirtimePlan.getChannelKbps(current.radio(), current.zone().plan().rate());
     double queueUs =
         links.getMedian(

@@ -77,10 +77,13 @@ final class Striper {
           senders.stream()
               .filter(link -> share.holders().test(link.head))
               .collect(Collectors.toList());
-      double lagUs =
-          Quantiles.getMedian(
-              holders.stream().mapToDouble(link -> link.head.getQueueDelayUs(nowUs)),
-              Double.POSITIVE_INFINITY);
+      boolean lagging =
+          2 * holders.stream().filter(link -> link.isLagging(nowUs)).count() > holders.size();
+      long lagUs =
+          (long)
+              Quantiles.getMedian(
+                  holders.stream().mapToDouble(link -> link.head.getQueueDelayUs(nowUs)),
+                  Times.FOREVER_US);
       long waitUs =
           share.isLiveKeyLayer()
               ? 0
@@ -95,8 +98,7 @@ final class Striper {
               : nowUs - share.createdAtUs() + Math.max(lagUs, waitUs) > MAX_DELAY_US;
       if (!expired
           && !share.symbols().isEmpty()
-          && (towerBusyUntilUs - nowUs >= MAX_BURST_US
-              || (lagUs > TowerMeter.CONGESTED_LAG_US && !share.isLiveKeyLayer()))) {
+          && (towerBusyUntilUs - nowUs >= MAX_BURST_US || (lagging && !share.isLiveKeyLayer()))) {
         return;
       }
       pending.remove(share);

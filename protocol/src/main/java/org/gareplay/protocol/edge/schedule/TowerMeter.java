@@ -8,8 +8,10 @@ import org.gareplay.protocol.edge.lease.Head;
  * the bottleneck, and the bytes that they confirm per second are its capacity.
  */
 public final class TowerMeter {
-  /** Exceeds any rise of the path delay that still leaves a top-up the time to arrive. */
-  public static final long CONGESTED_LAG_US = 1_000_000;
+  /**
+   * Exceeds the jitter of the slowest tower, and the transfer of a key frame on the slowest link.
+   */
+  private static final long CONGESTED_LAG_US = 600_000;
 
   /** Without a lag the estimate doubles in about this time; the lag shows an excess sooner. */
   private static final double DOUBLING_US = 4_000_000;
@@ -50,7 +52,7 @@ public final class TowerMeter {
       laggingSinceUs = nowUs;
       confirmedBytes = 0;
       mbps *= StrictMath.pow(2, Math.min(1, (nowUs - updatedAtUs) / DOUBLING_US));
-    } else if (congested && nowUs - laggingSinceUs > CONGESTED_LAG_US / 2 && confirmedBytes > 0) {
+    } else if (congested && nowUs - laggingSinceUs > CONGESTED_LAG_US && confirmedBytes > 0) {
       mbps = (double) Byte.SIZE * confirmedBytes / (nowUs - laggingSinceUs) / servedShare;
     }
     updatedAtUs = nowUs;

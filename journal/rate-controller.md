@@ -1,0 +1,73 @@
+# One rate controller on leading signals
+
+## Problem
+
+`81c4eb3` had a capacity filter, a load limit, fixed reserves and plan trials. Each reacted to misses, seconds late, and their
+margins multiplied. A quiet scene also made the channel look larger, because capacity was counted in segments that fitted.
+
+## Design
+
+One loop per zone. Its input is the goodput of the weakest phone that the tower need not top up, over the last second: delivery
+times the airtime. It does not depend on the load, so it is known before anything is missed. One margin corrects it: pressure
+(top-ups over the slots, or misses) sets the limit a rendition below the failed load, and the margin recovers in about 10 s.
+
+| Run, seed 1, full size | Limit, kbit/s | Load | Result |
+|---|---|---|---|
+| 20 MHz, 200 ms | 3,640 | 3,200 | 1 % of phones topped up; motion 0.9998 |
+| 20 MHz, 2 s, with interfering probes | 3,342 | 3,200 | 26 % asked, and 18 % missed one segment |
+
+A segment's size varies by about a tenth, so a higher rendition needs 10 % of room. It was 4 % before that run.
+
+Needed frames may take 80, 86 or 93 % of the airtime with the same motion (0.9996 to 0.9997, 12 phones per block), and a median wait of 345, 393 or 480 ms.
+
+Failures:
+
+- The first rendition was too high. The backlog never drained, and its pressure cut the margin to 0.53. A zone now starts low, ignores pressure while a plan settles, and trims needed frames behind a queue.
+- A change of the reuse distance that left the slots alone still reset the measurement.
+
+## Modulation
+
+Plan trials cost video. Heads now send a few frames one rate slower and one faster, and phones count them. Probes at a fixed position in the turn,
+or by countdown, fell on the first frame of a burst and were biased. They are now earned by credit.
+
+## Reuse distance
+
+The bowl model, weakest 1 % over 2 s, in Mbit/s by the number of simultaneous senders:
+
+| Channel | Senders: goodput |
+|---|---|
+| 20 MHz | 5: 3.81, 7: 3.47, 8: 3.22; one rate faster 2.98 |
+| 40 MHz | 5: 6.81, 7: 6.55, 9: 5.85 |
+| Exponent 2.5 | 3: 7.26, 7: 5.10 |
+| Exponent 3.5 | 7: 4.82, 12: 5.75 |
+| Exponent 4 | 7: 2.21, 20: 4.12, 40: 2.30 |
+| Match day | 7: 3.54, 9: 3.43, 12: 3.29 |
+
+Wrong guess: tune it by the median delivery and the slower probe's gain. Both look like weak signal during the start, and the distance shrank falsely.
+The distance at which heads stop hearing each other does not depend on the plan: 88, 50, 33 and 23 m at exponents of 2.5, 3, 3.5 and 4,
+42 m on match day, and 64 m at 20 MHz. Twice that is near each optimum above.
+
+A radio outage reads as a reach of zero, and cut the distance to a third at once. A report that hears nobody is now ignored.
+
+## Zones and slots
+
+Zones by map distance joined the three stands of `uneven-stands.json`, and gave the small ones a slot or two of 60; they froze. Zones are
+now the components of measured hearing. Within one, further slots go to the blocks that lower the sum of (airtime heard)^-4 most.
+Rounding the number of sweeps up put neighbours in one slot in stands of 4 and 2 blocks; such a block now gets a slot of its own.
+
+## The tower
+
+Edges are not told when a sector's capacity falls.
+
+| Meter | Result on `starved-tower.json` |
+|---|---|
+| The growth of the heads' median lag | Noise |
+| Bytes confirmed during one episode of lag | `key_share` 0.60 to 0.78: dependent layers still queued ahead of key layers |
+| The same, and dependent layers wait at the edge while heads lag | `key_share` 1 |
+
+The end of a stall divided one confirmation by the whole stall, and measured 0.3 of 100 Mbit/s. A silence now restarts the episode. With a threshold of
+300 ms, a mere rise of the tower's delay to 400 ms withheld all dependent layers; the threshold is a second.
+
+## The moonshot
+
+4 Mbit/s at 20 MHz was not reached. The weakest 5 % receive about 3.7 Mbit/s, and the tower can top up 7 % of the phones. Relays in the weak rings' turns were not built.
