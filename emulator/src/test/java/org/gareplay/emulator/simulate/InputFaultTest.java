@@ -8,16 +8,16 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.zip.CRC32;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.content.WindowSymbol;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneConfig;
@@ -51,20 +51,25 @@ class InputFaultTest extends SimulationFixture {
   @Test
   void dependentLayerWithoutKeyLayer_isSkipped() throws IOException {
     // Generation identifiers depend only on the seed, so a first run reveals them.
-    Set<Long> keyGenerationIds = new HashSet<>();
+    Map<Integer, List<GenerationInfo>> generationsBySegment = new TreeMap<>();
     runScenario(
         createSmallScenario(),
         new RecordFilter(
             record -> {
-              if (record.getBody() instanceof Manifest manifest
-                  && manifest.segment().number() == SEGMENT) {
-                manifest.generations().stream()
-                    .filter(GenerationInfo::keyLayer)
-                    .forEach(generation -> keyGenerationIds.add(generation.id()));
+              if (record.getBody() instanceof Manifest manifest) {
+                generationsBySegment.put(manifest.segment().number(), manifest.generations());
               }
               return true;
             }));
-    runScenario(createSmallScenario(), new RecordFilter(record -> true, keyGenerationIds));
+    List<GenerationInfo> generations =
+        generationsBySegment.values().stream().flatMap(List::stream).toList();
+    runScenario(
+        createSmallScenario(),
+        new RecordFilter(
+            record -> true,
+            data ->
+                listWindow(generations, data).stream()
+                    .noneMatch(info -> info.keyLayer() && info.segment().number() == SEGMENT)));
     assertOnlyOneSegmentIsSkipped();
   }
 
@@ -195,6 +200,15 @@ class InputFaultTest extends SimulationFixture {
     assertThat(wasStoredByRequest).containsOnly(false);
   }
 
+  /** Returns those of the consecutive {@code generations} that {@code data} combines. */
+  private static List<GenerationInfo> listWindow(
+      List<GenerationInfo> generations, FrameBody.Data data) {
+    WindowSymbol symbol = WindowSymbol.parseSymbol(data.bytes(), data.offset(), data.length(), 0);
+    int end =
+        generations.stream().map(GenerationInfo::id).toList().indexOf(data.generationId()) + 1;
+    return generations.subList(Math.max(0, end - (symbol == null ? 1 : symbol.span())), end);
+  }
+
   private void assertOnlyOneSegmentIsSkipped() throws IOException {
     Map<Integer, Outcome> outcomes = readOutcomes(VICTIM);
     for (int segment = 3; segment < 10; segment++) {
@@ -203,19 +217,19 @@ class InputFaultTest extends SimulationFixture {
     }
   }
 
-  /** Drops the victim's copies of records and generations, from the radio and from the tower. */
+  /** Drops the victim's copies of records and symbols, from the radio and from the tower. */
   private static final class RecordFilter extends InterceptingPlugin {
     private final Predicate<SignedRecord> acceptsRecord;
-    private final Set<Long> droppedGenerationIds;
+    private final Predicate<FrameBody.Data> acceptsSymbol;
     int droppedCount;
 
     RecordFilter(Predicate<SignedRecord> acceptsRecord) {
-      this(acceptsRecord, Set.of());
+      this(acceptsRecord, data -> true);
     }
 
-    RecordFilter(Predicate<SignedRecord> acceptsRecord, Set<Long> droppedGenerationIds) {
+    RecordFilter(Predicate<SignedRecord> acceptsRecord, Predicate<FrameBody.Data> acceptsSymbol) {
       this.acceptsRecord = acceptsRecord;
-      this.droppedGenerationIds = droppedGenerationIds;
+      this.acceptsSymbol = acceptsSymbol;
     }
 
     @Override
@@ -223,8 +237,7 @@ class InputFaultTest extends SimulationFixture {
       FrameBody body = Frame.parseFrame(frame).body();
       boolean isDropped =
           (body instanceof FrameBody.RecordCopy copy && !acceptsRecord.test(copy.record()))
-              || (body instanceof FrameBody.Data data
-                  && droppedGenerationIds.contains(data.generationId()));
+              || (body instanceof FrameBody.Data data && !acceptsSymbol.test(data));
       droppedCount += isDropped ? 1 : 0;
       return isDropped ? List.of() : List.of(frame);
     }
@@ -236,7 +249,11 @@ class InputFaultTest extends SimulationFixture {
           (message instanceof DownlinkMessage.RecordDelivery delivery
                   && !acceptsRecord.test(delivery.record()))
               || (message instanceof DownlinkMessage.Stripe stripe
-                  && droppedGenerationIds.contains(stripe.generationId()));
+                  && !stripe.symbols().stream()
+                      .map(
+                          symbol ->
+                              new FrameBody.Data(stripe.generationId(), symbol, 0, symbol.length))
+                      .allMatch(acceptsSymbol));
       droppedCount += isDropped ? 1 : 0;
       return !isDropped;
     }
