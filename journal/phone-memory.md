@@ -44,6 +44,9 @@ before, its exit only became a warning in a report that the demo never writes.
 The same demo after 400 s, at a load average of 31: 0.58 cores, 60 MB/s of garbage, and the five replays cost no
 viewer a segment. Everybody had a lower rendition for about 2 s.
 
+With the new controller (ca9f4ad, load average 43, one run), all 40 viewers stayed at full quality, and each replay's first
+part arrived after 0.68 to 0.84 s. Before it, four of the five had not started within their 2 s.
+
 With the default 100 phones, at a load average of 26 to 33, the live heap was 933 MB after 5.5 minutes and 939 MB after 11.
 The old limit's old generation was 741 MB. The five replays cost nobody a segment or a rendition.
 
