@@ -58,6 +58,18 @@ same relay, which forwarded one request in 50 ms. Phones of 1,000 that played se
 | Encrypted | 777, 899, 966, 981 | 790, 910, 964, 985 | 2,798, 2,710 |
 | Relays allow bursts of 20 | 986, 997, 998, 999 | 980, 995, 998, 1000 | 1,512, 1,560 |
 
+**Phones more than one hop from a tower link got no key at all.** I had tested one hop only: `shadowed-members` fell to a `full_share` of 0.5. A relay without a link
+now passes the request on and the answer back. `full_share` of 24 s of that scenario, seeds 1 to 3 (unencrypted, at an earlier commit: 1, 0.999, 1):
+
+| Forwarding | Result | Why it fell short |
+|---|---|---|
+| To the sender of one's own proof, 4 attempts 250 ms apart | 0.976, 0.836, 0.956 | Requesters backed off while they asked dead ends. |
+| Relays ranked by what they send; a better one ends the backoff | 0.984, 0.980, 0.964 | A route could stay on a weak link. |
+| Every other attempt to the latest sender of video | 0.993, 0.856, 0.990 | One hop lost two frames in three, probably to heads that its sender could not hear. |
+| 12 attempts 100 ms apart at 6 Mbit/s, slower once the next hop is heard | 1, 0.986, 0.999 | In seed 2, no phone behind the wall asks during the first 6 s. |
+
+`shadowed-dense` gives 0.996 to 0.999. The start takes 1,500 to 6,200 such frames where the time alone took 700 to 870.
+
 **Simulation speed.** CPU seconds for the first 8 s of the arena, which include 40,000 grants, at loads of 20 to 48: 1,056 and 1,086 before, 1,222 and 1,140 after.
 The match and key checks touched cold objects for each duplicate record and each timer. With those cached, side by side on one thread: 904 against 957,
 and 333 against 344 with 14,000 phones. In that last profile, keys and ciphers are 0.14 % of the samples; the difference lies in `findGeneration`, which did not change.

@@ -56,6 +56,13 @@ public sealed interface FrameBody {
                   in -> new ReplayRequest.Part(SegmentId.readFrom(in), in.readInt64())));
       case TimeRequest.TYPE_CODE ->
           new TimeRequest(reader.readInt32(), reader.readUint16(), reader.readInt64());
+      case ForwardedTimeRequest.TYPE_CODE ->
+          new ForwardedTimeRequest(
+              reader.readInt32(),
+              reader.readInt32(),
+              reader.readUint16(),
+              reader.readInt64(),
+              reader.readUint8());
       case TimeProof.TYPE_CODE -> TimeProof.readFrom(reader);
       case LeaseReport.TYPE_CODE ->
           new LeaseReport(
@@ -244,6 +251,27 @@ public sealed interface FrameBody {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt32(relayId).writeInt16(ticketBlock).writeInt64(nonce);
+    }
+  }
+
+  /** The {@link TimeRequest} of {@code phoneId}, from a relay that has no tower link itself. */
+  record ForwardedTimeRequest(int relayId, int phoneId, int ticketBlock, long nonce, int hopCount)
+      implements FrameBody {
+    static final int TYPE_CODE = 40;
+
+    @Override
+    public int getTypeCode() {
+      return TYPE_CODE;
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer
+          .writeInt32(relayId)
+          .writeInt32(phoneId)
+          .writeInt16(ticketBlock)
+          .writeInt64(nonce)
+          .writeInt8(hopCount);
     }
   }
 

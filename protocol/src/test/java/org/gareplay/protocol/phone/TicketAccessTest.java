@@ -91,6 +91,48 @@ class TicketAccessTest {
   }
 
   @Test
+  void shouldCarryKeysAlongAChainOfUncoveredPhones() {
+    TestPhone second = network.addMember();
+    TestPhone third = network.addMember();
+    second.towerConnected = false;
+    third.towerConnected = false;
+    second.receiveFilter =
+        frame -> frame.senderId() == uncovered.id || frame.senderId() == third.id;
+    third.receiveFilter = frame -> frame.senderId() == second.id;
+    network.phones.stream()
+        .filter(phone -> phone.towerConnected)
+        .forEach(
+            phone ->
+                phone.receiveFilter =
+                    frame -> frame.senderId() != second.id && frame.senderId() != third.id);
+    uncovered.receiveFilter = frame -> frame.senderId() != third.id;
+    // The test supplies records and video along the chain, so that only keys must find their way.
+    SignedRecord directory = origin.publishDirectory(false);
+    network.repeatTask(
+        SECOND_US / 2,
+        () -> {
+          for (SignedRecord record :
+              List.of(directory, origin.signRecord(origin.createTimeline()))) {
+            second.receiveFromPhone(uncovered, new FrameBody.RecordCopy(record));
+            third.receiveFromPhone(second, new FrameBody.RecordCopy(record));
+          }
+        });
+    network.streamSegments(3);
+    changeContentKey();
+    assertThat(second.listBroadcasts(FrameBody.ForwardedTimeRequest.class)).isNotEmpty();
+    clearRecordings();
+    TestSegment segment = origin.captureSegment();
+    third.receiveSegment(segment, 0);
+    network.runFor(2 * SECOND_US);
+
+    assertThat(third.playouts)
+        .filteredOn(playout -> playout.segment() == segment.getManifest().segment().number())
+        .map(TestPhone.Playout::outcome)
+        .containsExactly(Outcome.FULL);
+    assertThat(network.listBroadcasts(FrameBody.ForwardedTimeRequest.class)).isEmpty();
+  }
+
+  @Test
   void shouldStopRevokedHeadAtOnceAndNoOtherPhone() {
     TestPhone head = network.listHeads().get(0);
     origin.publishAccess(new Revocation(head.id, 1));

@@ -192,6 +192,11 @@ public final class TestPhone implements PhoneHost, RenditionListener {
     receiveBytes(new Frame(NEIGHBOUR_ID, 0, false, 15, (int) network.getNowUs(), body).toBytes());
   }
 
+  /** Receives {@code body} as if {@code neighbour} had sent it as a member. */
+  public void receiveFromPhone(TestPhone neighbour, FrameBody body) {
+    receiveBytes(new Frame(neighbour.id, 0, false, 15, (int) network.getNowUs(), body).toBytes());
+  }
+
   public void receiveRecord(SignedRecord record) {
     receiveFromHead(new FrameBody.RecordCopy(record));
   }

@@ -12,14 +12,14 @@ import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
-import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.Counters;
 
 /**
- * Gives a phone that reaches no edge one round trip to an edge through a neighbour. The edge
+ * Gives a phone that reaches no edge one round trip to an edge through its neighbours. The edge
  * authenticates its time and the phone's nonce with the phone's ticket, so other phones can
  * withhold the answer but cannot change or replay it. The answer also carries the content key.
  */
@@ -35,6 +35,28 @@ public final class TimeRelay {
   /** Phones that hear the same frame name the same relay, so it saves up a second of forwards. */
   private static final long MAX_BURST_US = 1_000_000;
 
+  /** A request that a neighbour has passed on is repeated, which recovers a lost answer. */
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** What a frame suggests about its sender's path to an edge, weakest first. */
+  private enum Evidence {
+    NONE,
+    /** Video and records flow away from the heads. */
+    CONTENT,
+    /** A head has a tower link, and the sender of a proof has just reached one. */
+    PATH;
+
+    static Evidence fromFrame(Frame frame) {
+      FrameBody body = frame.body();
+      if (frame.fromHead() || body instanceof FrameBody.TimeProof) {
+        return PATH;
+      }
+      return body instanceof FrameBody.Data || body instanceof FrameBody.RecordCopy
+          ? CONTENT
+          : NONE;
+    }
+  }
+
   private final PhoneConfig config;
   private final LocalTimer timer;
   private final ProtocolClock clock;
@@ -45,10 +67,21 @@ public final class TimeRelay {
   private final EdgeSelector edge;
   private final HeadActivity heads;
   private final ContentKeys keys;
+  private final ProofForwarder forwarder;
   private final ObjLongConsumer<KeyGrant.Sealed> grantListener;
 
   /** The neighbour to ask next, or -1 if none has been heard since the last request. */
   private int relayId = -1;
+
+  private Evidence relayEvidence = Evidence.NONE;
+  private Evidence askedEvidence = Evidence.NONE;
+
+  /** The neighbour that got the current nonce, and whether it was heard to pass it on. */
+  private int askedId = -1;
+
+  private boolean underWay;
+  private boolean shortened;
+  private int attemptCount;
 
   private long timeoutUs = FIRST_TIMEOUT_US;
   private long nonce;
@@ -78,22 +111,63 @@ public final class TimeRelay {
     this.edge = edge;
     this.heads = heads;
     this.keys = keys;
+    forwarder =
+        new ProofForwarder(
+            timer,
+            body ->
+                sender.sendFrame(
+                    body,
+                    false,
+                    sender.getProfile().limitRate(Rate.MBPS_6),
+                    sender.getProfile().maxPowerDbm()));
     this.grantListener = grantListener;
   }
 
   public void onFrame(Frame frame, long receivedAtUs) {
     if (frame.body() instanceof FrameBody.TimeRequest request) {
-      forwardRequest(frame.senderId(), request);
+      forwardRequest(
+          new FrameBody.ForwardedTimeRequest(
+              request.relayId(), frame.senderId(), request.ticketBlock(), request.nonce(), 0));
+    } else if (frame.body() instanceof FrameBody.ForwardedTimeRequest request) {
+      if (request.nonce() == nonce && frame.senderId() == askedId && !underWay) {
+        underWay = true;
+        requestDueUs = Math.min(requestDueUs, timer.getNowUs() + drawTimeoutUs(FIRST_TIMEOUT_US));
+      }
+      forwarder.onRequestOverheard(frame.senderId(), request.nonce());
+      forwardRequest(request);
     } else if (edge.isSearching()) {
       if (frame.body() instanceof FrameBody.TimeProof proof) {
         acceptProof(proof, receivedAtUs);
+        forwarder.onProof(frame.senderId(), proof);
       }
-      // Every head has a tower link; a member may have one.
-      if (frame.fromHead() || !heads.isAudible()) {
-        relayId = frame.senderId();
-        sendDueRequest();
-      }
+      considerRelay(frame);
     }
+  }
+
+  private void considerRelay(Frame frame) {
+    Evidence evidence = Evidence.fromFrame(frame);
+    if (evidence != Evidence.NONE && !(frame.body() instanceof FrameBody.TimeProof)) {
+      forwarder.onContentFrame(frame.senderId());
+    }
+    if (frame.fromHead() && askedEvidence == Evidence.PATH) {
+      // The link to a head may be weak, so the next attempt asks whoever is heard most.
+      evidence = Evidence.CONTENT;
+    }
+    if (evidence.compareTo(relayEvidence) >= 0
+        && (evidence != Evidence.NONE || !heads.isAudible())) {
+      relayId = frame.senderId();
+      relayEvidence = evidence;
+      if (evidence.compareTo(askedEvidence) > 0 && !underWay && !shortened) {
+        // The backoff was for a worse relay.
+        shortened = true;
+        requestDueUs = Math.min(requestDueUs, timer.getNowUs() + drawTimeoutUs(FIRST_TIMEOUT_US));
+      }
+      sendOwnRequest();
+    }
+  }
+
+  private long drawTimeoutUs(long minimumUs) {
+    return minimumUs + Times.drawDelayUs(random, minimumUs / 2);
   }
 
   private void acceptProof(FrameBody.TimeProof proof, long receivedAtUs) {
@@ -106,19 +180,25 @@ public final class TimeRelay {
       }
       clock.addRoundTrip(requestedAtUs, receivedAtUs, proof.edgeTimeUs());
       timeoutUs = keyDue && !keys.isGrantDue() ? FIRST_TIMEOUT_US : timeoutUs;
+      underWay = false;
+      askedEvidence = Evidence.NONE;
       timer.scheduleTimer(timer.getNowUs());
     }
   }
 
-  private void forwardRequest(int senderId, FrameBody.TimeRequest request) {
-    if (request.relayId() == sender.getPhoneId()
-        && timer.getNowUs() - forwardedAtUs >= MIN_FORWARD_INTERVAL_US
-        && edge.isConnected()
-        && duty.hasMobileData()) {
-      forwardedAtUs =
-          Math.max(forwardedAtUs + MIN_FORWARD_INTERVAL_US, timer.getNowUs() - MAX_BURST_US);
+  private void forwardRequest(FrameBody.ForwardedTimeRequest request) {
+    if (request.relayId() != sender.getPhoneId()
+        || timer.getNowUs() - forwardedAtUs < MIN_FORWARD_INTERVAL_US) {
+      return;
+    }
+    forwardedAtUs =
+        Math.max(forwardedAtUs + MIN_FORWARD_INTERVAL_US, timer.getNowUs() - MAX_BURST_US);
+    if (edge.isSearching()) {
+      forwarder.addRequest(request);
+    } else if (edge.isConnected() && duty.hasMobileData()) {
       edge.sendMessage(
-          new UplinkMessage.TimeProofRequest(senderId, request.ticketBlock(), request.nonce()));
+          new UplinkMessage.TimeProofRequest(
+              request.phoneId(), request.ticketBlock(), request.nonce()));
     }
   }
 
@@ -127,20 +207,40 @@ public final class TimeRelay {
   }
 
   public void sendDueRequest() {
-    if (relayId < 0
+    if (edge.isSearching()) {
+      forwarder.sendDueRequests();
+      sendOwnRequest();
+    }
+  }
+
+  private void sendOwnRequest() {
+    boolean repeated = underWay && attemptCount < MAX_ATTEMPT_COUNT;
+    if ((relayId < 0 && !repeated)
         || !(clock.needsRoundTrip() || keys.isGrantDue())
-        || !edge.isSearching()
         || !timer.pollDeadline(requestDueUs)) {
       return;
     }
-    Ticket ticket = config.ticket();
-    nonce = random.nextLong();
-    sendFrame(new FrameBody.TimeRequest(relayId, ticket.block(), nonce));
+    long backoffUs;
+    if (repeated) {
+      attemptCount++;
+      backoffUs = drawTimeoutUs(attemptCount < MAX_ATTEMPT_COUNT ? FIRST_TIMEOUT_US : timeoutUs);
+    } else {
+      askedId = relayId;
+      nonce = random.nextLong();
+      requestedAtUs = timer.getNowUs();
+      attemptCount = 1;
+      underWay = false;
+
+      relayId = -1;
+      askedEvidence = relayEvidence;
+      shortened = false;
+      relayEvidence = Evidence.NONE;
+      backoffUs = drawTimeoutUs(timeoutUs);
+      timeoutUs = Math.min(MAX_TIMEOUT_US, 5 * timeoutUs / 4);
+    }
+    sendFrame(new FrameBody.TimeRequest(askedId, config.ticket().block(), nonce));
     counters.increment("time_requests_sent");
-    relayId = -1;
-    requestedAtUs = timer.getNowUs();
-    requestDueUs = requestedAtUs + timeoutUs + Times.drawDelayUs(random, timeoutUs / 2);
-    timeoutUs = Math.min(MAX_TIMEOUT_US, 5 * timeoutUs / 4);
+    requestDueUs = timer.getNowUs() + backoffUs;
     timer.scheduleTimer(requestDueUs);
   }
 
