@@ -147,6 +147,10 @@ public final class SharedContent {
       Decoder vectors = new Decoder(format);
       system.forEachSymbol(
           false, (symbol, senderId) -> vectors.addSymbol(symbol, 0, symbol.length));
+      // At its capacity the decoder refuses symbols, where the production buffer evicts some.
+      if (vectors.getHeldCount() == vectors.getCapacity()) {
+        return super.solveSystem(system);
+      }
       int deficit = format.symbolCount() - vectors.computeRank();
       return new WindowSystem.Solution(
           deficit > 0
