@@ -225,7 +225,8 @@ final class Adversary {
     UplinkMessage.RadioReport radio =
         new UplinkMessage.RadioReport(
             claimsHead ? 50 : status.radio().reachDb(),
-            claimsLoss ? Placement.REMOTE : status.radio().placement());
+            claimsLoss ? Placement.REMOTE : status.radio().placement(),
+            status.radio().downlinkKbps());
     return new UplinkMessage.Status(
         status.sentAtUs(),
         status.requestedAtUs(),

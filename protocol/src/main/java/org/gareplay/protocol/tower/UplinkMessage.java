@@ -115,11 +115,12 @@ public sealed interface UplinkMessage {
   }
 
   /**
-   * What a phone has measured on the radio.
+   * What a phone has measured on its links.
    *
    * @param reachDb 30 times the logarithm of 1 plus the blocks that it hears, or 0 if unknown
+   * @param downlinkKbps the rate at which symbols have arrived from the edge, or 0 if unknown
    */
-  record RadioReport(double reachDb, Placement placement) {}
+  record RadioReport(double reachDb, Placement placement, int downlinkKbps) {}
 
   /**
    * A phone's statement that it acts as a head, from which a new edge continues without a gap.
@@ -194,7 +195,7 @@ public sealed interface UplinkMessage {
               reader.readInt64(),
               reader.readUint16());
       double reachDb = reader.readUint16() / 100.0;
-
+      int downlinkKbps = reader.readUint16();
       PlaybackReport playback = PlaybackReport.readFrom(reader);
       HeadClaim claim = HeadClaim.readFrom(reader);
       Placement placement = Placement.fromCode(reader.readUint8());
@@ -207,7 +208,7 @@ public sealed interface UplinkMessage {
           batteryPercent,
           headDutyAllowed,
           versions,
-          new RadioReport(reachDb, placement),
+          new RadioReport(reachDb, placement, downlinkKbps),
           playback,
           claim);
     }
@@ -231,7 +232,7 @@ public sealed interface UplinkMessage {
           .writeInt48(versions.timelineMs)
           .writeInt64(versions.matchId)
           .writeInt16(versions.keyEpoch);
-      writer.writeInt16((int) Math.round(100 * radio.reachDb));
+      writer.writeInt16((int) Math.round(100 * radio.reachDb)).writeInt16(radio.downlinkKbps);
 
       playback.writeTo(writer);
       return HeadClaim.writeTo(writer, claim).writeInt8(radio.placement.code).toByteArray();

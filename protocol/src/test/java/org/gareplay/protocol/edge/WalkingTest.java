@@ -3,6 +3,7 @@ package org.gareplay.protocol.edge;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Phones move between sites that are out of each other's radio range. */
 class WalkingTest {
   private static final int CONCOURSE = 2;
+  private static final int SEGMENT_BYTES = 400_000;
 
   private final TestNetwork network =
       new TestNetwork(
@@ -52,7 +54,7 @@ class WalkingTest {
   private void streamSegments(int count) {
     for (int index = 0; index < count; index++) {
       network.origin.publishSegment(
-          network.origin.captureSegment(TestOrigin.LIVE_ID, 400_000, false));
+          network.origin.captureSegment(TestOrigin.LIVE_ID, SEGMENT_BYTES, false));
       network.runFor(SEGMENT_US);
     }
   }
@@ -65,6 +67,33 @@ class WalkingTest {
 
   private List<TestPhone> listHomePhones(boolean head) {
     return homePhones.stream().filter(phone -> phone.getStatus().head() == head).toList();
+  }
+
+  /** Returns the {@code phones} that receive video from the tower during two more segments. */
+  private List<TestPhone> listSuppliers(List<TestPhone> phones) {
+    phones.forEach(TestPhone::clearTraffic);
+    assertFullQuality();
+    return phones.stream().filter(phone -> phone.getTowerVideoBytes() > 0).toList();
+  }
+
+  private static void reportDownlink(TestPhone phone, int kbps) {
+    phone.uplinkFilter =
+        message ->
+            message instanceof UplinkMessage.Status status
+                ? new UplinkMessage.Status(
+                    status.sentAtUs(),
+                    status.requestedAtUs(),
+                    status.ticket(),
+                    status.block(),
+                    status.streamId(),
+                    status.batteryPercent(),
+                    status.headDutyAllowed(),
+                    status.versions(),
+                    new UplinkMessage.RadioReport(
+                        status.radio().reachDb(), status.radio().placement(), kbps),
+                    status.playback(),
+                    status.claim())
+                : message;
   }
 
   @BeforeEach
@@ -93,8 +122,7 @@ class WalkingTest {
     List<TestPhone> walkers = listHomePhones(false).subList(0, 5);
     movePhones(walkers, CONCOURSE);
     streamSegments(5);
-    assertFullQuality();
-    assertThat(network.edges.get(0).getCounter("remote_suppliers")).isOne();
+    assertThat(listSuppliers(walkers)).hasSize(1);
 
     movePhones(walkers, 0);
     streamSegments(3);
@@ -104,6 +132,37 @@ class WalkingTest {
         .filteredOn(phone -> !phone.getStatus().head())
         .isNotEmpty()
         .allMatch(phone -> phone.getTowerVideoBytes() == 0);
+  }
+
+  @Test
+  void shouldReplaceHeadsThatLeaveWithRemoteGroup() {
+    List<TestPhone> walkers = new ArrayList<>(listHomePhones(true).subList(0, 1));
+    walkers.addAll(listHomePhones(false).subList(0, 3));
+    movePhones(walkers, CONCOURSE);
+    streamSegments(7);
+    assertThat(listHomePhones(true)).hasSize(5).doesNotContainAnyElementsOf(walkers);
+    assertThat(listSuppliers(walkers)).hasSize(1);
+  }
+
+  @Test
+  void shouldSupplyThroughFastestDownlink() {
+    List<TestPhone> walkers = listHomePhones(false).subList(0, 5);
+    walkers.forEach(phone -> reportDownlink(phone, phone == walkers.get(3) ? 8000 : 2000));
+    movePhones(walkers, CONCOURSE);
+    streamSegments(5);
+    assertThat(listSuppliers(walkers)).containsExactly(walkers.get(3));
+  }
+
+  @Test
+  void shouldStripeOverDownlinksThatAreSlowerThanTheStream() {
+    List<TestPhone> walkers = listHomePhones(false).subList(0, 5);
+    walkers.forEach(phone -> reportDownlink(phone, 2500));
+    movePhones(walkers, CONCOURSE);
+    streamSegments(5);
+    // Each downlink carries half of the nominal 4 Mbit/s, so no supplier decodes by itself.
+    assertThat(listSuppliers(walkers))
+        .hasSize(3)
+        .allMatch(phone -> phone.getTowerVideoBytes() < 0.6 * 2 * SEGMENT_BYTES);
   }
 
   @Test

@@ -10,11 +10,14 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MemberRelayTest {
@@ -54,6 +57,20 @@ class MemberRelayTest {
     assertThat(member.listBroadcasts(FrameBody.Data.class)).isEmpty();
     assertThat(member.listBroadcasts(FrameBody.Offer.class))
         .containsOnly(new FrameBody.Offer(List.of(segment.getGeneration(1).id())));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 7", "0, 0"})
+  void shouldBroadcastSupplierStripeOnlyOnSpareAirtime(int contentionPercent, int expectedCount) {
+    member.receiveSegment(segment, 0);
+    member.receiveFromHead(
+        new FrameBody.Beacon(true, 0, 0, new SpareAirtime(contentionPercent, 0)));
+    long generationId = segment.getGeneration(1).id();
+    member.receiveTowerMessage(
+        0, new DownlinkMessage.Stripe(generationId, 0, false, true, 7, List.of()).toBytes());
+    network.runFor(SECOND_US);
+
+    assertThat(member.listBroadcasts(FrameBody.Data.class)).hasSize(expectedCount);
   }
 
   @Test

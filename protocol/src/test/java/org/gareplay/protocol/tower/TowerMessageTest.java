@@ -33,7 +33,7 @@ class TowerMessageTest {
   private static final String STATUS_HEX =
       "02 03 0000000000000001 0000000000000002 00000003 0004 02 6162 0005 0000004d 50 01"
           + "06 0000000000000007 00000008 ffffffff 00000000000a 000000000000000b 000c"
-          + "1c52 0000004e 0003 090100 0001e240 ";
+          + "1c52 1964 0000004e 0003 090100 0001e240 ";
 
   static Stream<Arguments> listUplinkMessages() {
     return Stream.of(
@@ -215,7 +215,7 @@ class TowerMessageTest {
         80,
         true,
         new UplinkMessage.RecordVersions(6, 7, 8, -1, 10, 11, 12),
-        new UplinkMessage.RadioReport(72.5, Placement.EXPECTED),
+        new UplinkMessage.RadioReport(72.5, Placement.EXPECTED, 6500),
         new PlaybackReport(78, List.of(9, 1, 0), 123_456),
         claim);
   }

@@ -158,7 +158,7 @@ class EdgeServerTest {
             100,
             true,
             new UplinkMessage.RecordVersions(0, 0, 0, 0, 0, 0, 0),
-            new UplinkMessage.RadioReport(0, Placement.EXPECTED),
+            new UplinkMessage.RadioReport(0, Placement.EXPECTED, 0),
             PlaybackReport.NONE,
             null)
         .toBytes();

@@ -1,14 +1,19 @@
 package org.gareplay.protocol.edge.admission;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
@@ -20,126 +25,184 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.wire.Counters;
 
 /**
- * Serves a group of phones that has walked out of the range of every head and relay. One of them
- * receives the group's live streams whole, and the others obtain them from it as from any member.
+ * Serves a group of phones that has walked out of the range of every head and relay. Its live
+ * streams go whole to one of them, or in stripes to several if no downlink carries them. Suppliers
+ * broadcast what they receive, and repair as any member does.
  */
 public final class RemoteSupply {
-  /** A second supplier serves a second group, or covers a first one that fails silently. */
-  private static final int MAX_SUPPLIER_COUNT = 2;
+  /** A second copy serves a second group, or covers a supplier that fails silently. */
+  private static final int MAX_COPY_COUNT = 2;
 
-  /** A new supplier's effect shows in the requests after three of the longest segments. */
+  /** A new copy's effect shows in the requests after three of the longest segments. */
   private static final long SETTLING_US = 3000L * StreamFormat.MAX_SEGMENT_MS;
+
+  /** The share of a downlink that is filled; the rest drains the burst of a key frame. */
+  private static final double DOWNLINK_SHARE = 0.8;
+
+  /** Stripes add up to this many copies, because each supplier loses some of the others' frames. */
+  private static final double STRIPE_REDUNDANCY = 1.3;
 
   private final Downlink downlink;
   private final DownloaderBudget downloaders;
+  private final SplittableRandom random;
   private final Counters counters;
   private final List<Session> sessions;
-  private final List<Session> suppliers = new ArrayList<>();
   private final Set<Integer> streamIds = new HashSet<>();
+
+  /** The share of each generation that a supplier receives. */
+  private final Map<Session, Double> sharesBySupplier = new LinkedHashMap<>();
+
+  /** The phones that the copies before the latest did not serve. */
+  private final Set<Session> requesters = new LinkedHashSet<>();
 
   /** The live segments that remote phones asked the tower for, and when. */
   private final Map<SegmentId, Long> requestedAtUsBySegment = new HashMap<>();
 
-  private long appointedAtUs = Times.NEVER_US;
+  private long copyAddedAtUs = Times.NEVER_US;
+  private int copyCount;
   private int affordableCount;
+  private double streamKbps;
 
   public RemoteSupply(
-      Downlink downlink, DownloaderBudget downloaders, Counters counters, List<Session> sessions) {
-
+      Downlink downlink,
+      DownloaderBudget downloaders,
+      SplittableRandom random,
+      Counters counters,
+      List<Session> sessions) {
     this.downlink = downlink;
     this.downloaders = downloaders;
+    this.random = random;
     this.counters = counters;
     this.sessions = sessions;
   }
 
   public boolean isSupplier(Session session) {
-    return suppliers.contains(session);
+    return sharesBySupplier.containsKey(session);
+  }
+
+  /** Returns the tower bandwidth that the suppliers take. */
+  public double getSuppliedKbps() {
+    return streamKbps * sharesBySupplier.values().stream().mapToDouble(share -> share).sum();
   }
 
   private static boolean isEligible(Session session) {
     return session.isRemote() && session.status.headDutyAllowed() && !session.hasLowBattery();
   }
 
-  /** Appoints a member as a supplier if remote phones keep missing live segments. */
+  /** Adds a copy if remote phones keep missing live segments. */
   public void onLiveRequest(long nowUs, Session member, SegmentId segment) {
-    if (!member.isRemote()) {
+    if (!isEligible(member)) {
       return;
     }
     requestedAtUsBySegment.values().removeIf(atUs -> nowUs - atUs > SETTLING_US);
     requestedAtUsBySegment.put(segment, nowUs);
     if (requestedAtUsBySegment.size() > 1
-        && suppliers.size() < affordableCount
-        && nowUs - appointedAtUs > SETTLING_US
-        && isEligible(member)
-        && !isSupplier(member)
-        && downloaders.canAdmitWithMargin(member.phoneId)) {
-      suppliers.add(member);
-      appointedAtUs = nowUs;
-      downloaders.beginDownload(member.phoneId);
-      counters.increment("remote_suppliers");
+        && copyCount < affordableCount
+        && nowUs - copyAddedAtUs > SETTLING_US) {
+      copyCount++;
+      copyAddedAtUs = nowUs;
+      requesters.clear();
+    }
+    if (requesters.add(member)) {
+      assignShares(nowUs);
     }
   }
 
-  /** Dismisses the suppliers that are no longer needed, or that {@code spareMbps} cannot carry. */
+  /** Dismisses the suppliers that are no longer needed, or that {@code spareKbps} cannot carry. */
   public void reviewSuppliers(
       long nowUs,
-      double spareMbps,
+      double spareKbps,
       ToDoubleFunction<Session> streamMbps,
       Predicate<Session> isHead) {
     streamIds.clear();
     int remoteCount = 0;
-    double mbps = 0;
+    streamKbps = 0;
     for (Session session : sessions) {
       if (session.isRemote()) {
         remoteCount++;
         int streamId = session.status.streamId();
-        mbps += streamIds.add(streamId) ? streamMbps.applyAsDouble(session) : 0;
+        streamKbps += streamIds.add(streamId) ? 1000 * streamMbps.applyAsDouble(session) : 0;
       }
     }
     // One phone that reports a false placement must not obtain a copy from the tower.
     affordableCount =
-        remoteCount < 2 ? 0 : (int) Math.max(0, Math.min(MAX_SUPPLIER_COUNT, spareMbps / mbps));
-    for (Session supplier : new ArrayList<>(suppliers)) {
+        remoteCount < 2 ? 0 : (int) Math.max(0, Math.min(MAX_COPY_COUNT, spareKbps / streamKbps));
+    copyCount = Math.min(copyCount, affordableCount);
+    for (Session session : sessions) {
+      boolean silent = session.isStatusPending();
+      if (!isEligible(session)
+          || isHead.test(session)
+          || (silent && nowUs - session.statusRequestedAtUs > Session.CONGESTION_LAG_US)) {
+        removePhone(nowUs, session, isHead.test(session));
+      } else if (!silent && isSupplier(session)) {
+        downlink.requestStatus(nowUs, session);
+      }
+    }
+    assignShares(nowUs);
+  }
 
-      boolean silent = supplier.isStatusPending();
-      if (suppliers.size() > affordableCount
-          || !isEligible(supplier)
-          || isHead.test(supplier)
-          || (silent && nowUs - supplier.statusRequestedAtUs > Session.CONGESTION_LAG_US)) {
-        removeSupplier(nowUs, supplier, isHead.test(supplier));
-      } else if (!silent) {
-        downlink.requestStatus(nowUs, supplier);
+  /** Divides the copies among the fastest downlinks; among equals, suppliers keep their shares. */
+  private void assignShares(long nowUs) {
+    Set<Session> candidates = new LinkedHashSet<>(sharesBySupplier.keySet());
+    candidates.addAll(requesters);
+    List<Session> ranking = new ArrayList<>(candidates);
+    ranking.sort(Comparator.comparingDouble(this::getMaxShare).reversed());
+    double remainingShare = copyCount * STRIPE_REDUNDANCY;
+    for (Session session : ranking) {
+      double share = Math.min(remainingShare, getMaxShare(session));
+      if (share <= 0) {
+        endSupply(nowUs, session, false);
+      } else if (downloaders.canAdmitWithMargin(session.phoneId)) {
+        remainingShare -= share == 1 ? STRIPE_REDUNDANCY : share;
+        if (sharesBySupplier.put(session, share) == null) {
+          downloaders.beginDownload(session.phoneId);
+          counters.increment("remote_suppliers");
+        }
       }
     }
   }
 
+  private double getMaxShare(Session session) {
+    int kbps = session.status.radio().downlinkKbps();
+    // Its first stripes measure an unknown downlink, which is assumed to carry half.
+    return kbps == 0 ? 0.5 : Math.min(1, DOWNLINK_SHARE * kbps / streamKbps);
+  }
+
   /** Ends the supply of {@code session}, if any. As a {@code head} it keeps its downloader slot. */
-  public void removeSupplier(long nowUs, Session session, boolean head) {
-    if (suppliers.remove(session) && !head) {
+  public void removePhone(long nowUs, Session session, boolean head) {
+    requesters.remove(session);
+    endSupply(nowUs, session, head);
+  }
+
+  private void endSupply(long nowUs, Session session, boolean head) {
+    if (sharesBySupplier.remove(session) != null && !head) {
       downloaders.endDownload(nowUs, session.phoneId);
       downlink.requestStatus(nowUs, session);
     }
   }
 
-  /** Sends the source symbols of a live generation to each supplier. */
+  /** Sends each supplier its share of a live generation, in symbols that no other receives. */
   public void supplyGeneration(long nowUs, ContentCatalogue.Entry entry) {
-    if (suppliers.isEmpty() || !streamIds.contains(entry.info.segment().streamId())) {
+    if (!streamIds.contains(entry.info.segment().streamId())) {
       return;
     }
-    List<byte[]> symbols = new ArrayList<>();
-    for (int symbolId = 0; symbolId < entry.info.getSymbolCount(); symbolId++) {
-      symbols.add(entry.encodeSymbol(symbolId));
-    }
-    for (Session supplier : suppliers) {
-      downlink.sendRecord(supplier, entry.record, 0);
-      downlink.sendStripe(
-          supplier, new DownlinkMessage.Stripe(entry.info.id(), nowUs, false, 0, symbols));
-    }
+    sharesBySupplier.forEach(
+        (supplier, share) -> {
+          List<byte[]> symbols = new ArrayList<>();
+          while (symbols.size() < share * (entry.info.getSymbolCount() + 1)) {
+            symbols.add(entry.encodeSymbol(ContentEngine.drawCodedSymbolId(random)));
+          }
+          downlink.sendRecord(supplier, entry.record, 0);
+          downlink.sendStripe(
+              supplier,
+              new DownlinkMessage.Stripe(
+                  entry.info.id(), nowUs, false, true, symbols.size(), symbols));
+        });
   }
 
   public void supplyManifest(SignedRecord record, Manifest manifest) {
     if (streamIds.contains(manifest.segment().streamId())) {
-      suppliers.forEach(supplier -> downlink.sendRecord(supplier, record, 0));
+      sharesBySupplier.keySet().forEach(supplier -> downlink.sendRecord(supplier, record, 0));
     }
   }
 }

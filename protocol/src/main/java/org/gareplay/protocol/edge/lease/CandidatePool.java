@@ -117,7 +117,7 @@ final class CandidatePool {
       isClaimingFalsely(candidate),
       session.hasLowBattery(),
       session.isDisplaced(),
-      !head && session.isRemote(),
+      session.isRemote(),
       session.visitor,
       penaltyUs > 0
     };

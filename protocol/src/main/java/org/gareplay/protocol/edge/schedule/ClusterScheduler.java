@@ -93,7 +93,7 @@ public final class ClusterScheduler {
     cutter = new ShareCutter(random);
     striper = new Striper(downlink, counters, links);
     replays = new ReplayQueue(catalogue);
-    remoteSupply = new RemoteSupply(downlink, downloaders, counters, leases.getSessions());
+    remoteSupply = new RemoteSupply(downlink, downloaders, random, counters, leases.getSessions());
   }
 
   void setPart(long nowUs, ClusterPart update) {
@@ -155,7 +155,7 @@ public final class ClusterScheduler {
   }
 
   public void onSessionRemoved(long nowUs, Session session) {
-    remoteSupply.removeSupplier(nowUs, session, false);
+    remoteSupply.removePhone(nowUs, session, false);
     demandChanged = true;
   }
 
@@ -339,15 +339,21 @@ public final class ClusterScheduler {
     return cutter.cutReplayShare(nowUs, item.entry(), current, cached ? holders : null);
   }
 
-  /** Gives remote phones the part of the tower allowance that the heads' stripes leave. */
+  /**
+   * Returns what heads and suppliers leave of the cluster's tower allowance; it may be negative.
+   */
+  double getSpareKbps() {
+    return (part == null ? 0 : sector.getAllowanceKbps(part) - part.getSupplyKbps())
+        - remoteSupply.getSuppliedKbps();
+  }
+
+  /** Lets remote phones use the tower allowance that all clusters of this edge leave. */
   public void reviewRemoteSupply(long nowUs) {
-    if (part != null) {
-      remoteSupply.reviewSuppliers(
-          nowUs,
-          (sector.getAllowanceKbps(part) - part.getSupplyKbps()) / 1000,
-          this::getRelayedMbps,
-          leases::isHead);
-    }
+    remoteSupply.reviewSuppliers(
+        nowUs,
+        sector.getSpareKbps() + remoteSupply.getSuppliedKbps(),
+        this::getRelayedMbps,
+        leases::isHead);
   }
 
   private double getRelayedMbps(Session session) {

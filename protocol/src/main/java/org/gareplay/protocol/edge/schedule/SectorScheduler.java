@@ -96,6 +96,10 @@ public final class SectorScheduler implements RenditionSelector {
         / Math.max(share, copyCount);
   }
 
+  double getSpareKbps() {
+    return clustersByBlock.values().stream().mapToDouble(ClusterScheduler::getSpareKbps).sum();
+  }
+
   @Override
   public int getRendition(int block, int streamId, int number) {
     return choices.getChoice(block, new SegmentId(streamId, number)).rendition();

@@ -25,7 +25,7 @@ public final class HeadActivity {
   /** By {@link Urgency}, when heads were last heard sending video of it or of a lower one. */
   private final long[] sentAtUs = {Times.NEVER_US, Times.NEVER_US, Times.NEVER_US};
 
-  /** Smoothed frames from heads per source symbol. */
+  /** Smoothed proactive frames per source symbol. Repair would hide that the quotas are unheard. */
   private double coverage = 1;
 
   public HeadActivity(LocalTimer timer) {
@@ -64,7 +64,7 @@ public final class HeadActivity {
   /** Adds a live generation that heads have finished. A dependent one may have been shed. */
   public void recordCoverage(GenerationState generation) {
     if (generation.info.keyLayer() || generation.headFrameCount + generation.memberFrameCount > 0) {
-      double share = Math.min(1, (double) generation.headFrameCount / generation.symbolCount);
+      double share = Math.min(1, (double) generation.proactiveFrameCount / generation.symbolCount);
       coverage +=
           (share - coverage) * generation.symbolCount / (2 * GenerationInfo.MAX_SYMBOL_COUNT);
     }

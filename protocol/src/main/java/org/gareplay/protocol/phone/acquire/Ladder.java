@@ -141,6 +141,11 @@ public final class Ladder {
             && budget.getSpareShare() >= MIN_MEMBER_SHARE);
   }
 
+  /** Returns whether video that no neighbour has requested would leave the heads' turns intact. */
+  public boolean allowsMemberBroadcast() {
+    return !heads.isAudible() || budget.getSpareShare() >= MIN_MEMBER_SHARE;
+  }
+
   /**
    * Returns when to ask the edge so that an answer that takes {@code transferUs} arrives by {@code
    * deadlineUs}. The radio keeps all the time that it can have, unless it has {@code stalled}.

@@ -115,7 +115,7 @@ public final class SymbolReceiver {
     }
     measureDelay(generation, data.probe() != null);
     generation.heardAtUs = timer.getNowUs();
-    generation.countFrame(frame.fromHead());
+    generation.countFrame(frame.fromHead(), data.probe() != null);
     addSymbol(generation, data, frame.senderId(), timer.getNowUs());
     return generation;
   }
@@ -157,7 +157,9 @@ public final class SymbolReceiver {
       if (generation == null) {
         unknownSymbols.addLast(symbol);
       } else {
-        generation.headFrameCount += symbol.data.probe() == null ? 0 : 1;
+        if (symbol.data.probe() != null) {
+          generation.countFrame(true, true);
+        }
         addSymbol(generation, symbol.data, symbol.senderId, symbol.receivedAtUs);
       }
     }

@@ -47,6 +47,7 @@ public final class RadioSurvey {
   private final Map<Integer, Mean> lossDbByBlock = new HashMap<>();
   private long blockEpochStartUs = Times.NEVER_US;
   private long ownSampleDueUs = Times.NEVER_US;
+  private long heardAtUs = Times.NEVER_US;
   private int epochFrameCount;
   private long videoSinceUs = Times.FOREVER_US;
   private Placement placement = Placement.EXPECTED;
@@ -59,7 +60,7 @@ public final class RadioSurvey {
 
   /** Samples a control frame. Data frames would bias the sample: weak ones do not decode. */
   public void onControlFrame(Frame frame, float snrDb) {
-
+    heardAtUs = timer.getNowUs();
     epochFrameCount++;
     if (Float.isNaN(snrDb)) {
       // Any head that is heard may be near, which contradicts the map only for a distant block.
@@ -88,10 +89,10 @@ public final class RadioSurvey {
     }
   }
 
-  public UplinkMessage.RadioReport createReport() {
+  public UplinkMessage.RadioReport createReport(int downlinkKbps) {
     // Body loss is reciprocal, and each dB of it hides about 8 % of the blocks in range.
     double reachDb = isReachKnown() ? 30 * StrictMath.log10(1 + locality.getNearbyBlockCount()) : 0;
-    return new UplinkMessage.RadioReport(reachDb, placement);
+    return new UplinkMessage.RadioReport(reachDb, placement, downlinkKbps);
   }
 
   /** Returns whether the phone has heard video for long enough to count the blocks in range. */
@@ -114,7 +115,10 @@ public final class RadioSurvey {
     if (timer.getNowUs() - blockEpochStartUs < (sampled ? 1 : 2) * BLOCK_EPOCH_US) {
       return ownBlock;
     }
-    boolean remote = !covered && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
+    // A receiver that has just failed is not covered either, but it hears no neighbour.
+    boolean receiving =
+        placement == Placement.REMOTE || timer.getNowUs() - heardAtUs < BLOCK_EPOCH_US / 4;
+    boolean remote = !covered && receiving && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
     // A count, not a mean: forged weak frames must not outweigh the real heads.
     lossDbByBlock.values().removeIf(lossDb -> lossDb.count < MIN_BLOCK_SAMPLE_COUNT);
     boolean ownHeadsNearby = lossDbByBlock.remove(ownBlock) != null;

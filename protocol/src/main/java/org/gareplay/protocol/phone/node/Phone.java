@@ -186,7 +186,18 @@ public final class Phone implements PhoneNode {
             this::getDemand);
     reporter =
         new StatusReporter(
-            config, timer, random, locality, duty, edge, records, survey, heads, live, head);
+            config,
+            timer,
+            random,
+            locality,
+            duty,
+            edge,
+            records,
+            survey,
+            heads,
+            live,
+            head,
+            this::getDownlinkKbps);
     timeRelay =
         new TimeRelay(
             config, timer, clock, random, counters, sender, duty, edge, heads, keys, this::onGrant);
@@ -362,7 +373,9 @@ public final class Phone implements PhoneNode {
         stripe.symbols().forEach(symbol -> receiver.onTowerSymbol(generation, symbol));
         head.onStripe(stripe);
         headRelay.onStripe(generation, stripe);
-        if (stripe.quota() == 0 && !stripe.live()) {
+        if (stripe.optional() && !stripe.live() && !head.isActive()) {
+          relay.onStripe(generation, stripe);
+        } else if (stripe.quota() == 0 && !stripe.live()) {
           direct.onSymbols(generation);
         }
       }

@@ -24,6 +24,7 @@ import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.wire.Counters;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +135,16 @@ public final class MemberRelay {
       } else {
         offerService(feedback, snrDb);
       }
+    }
+  }
+
+  /** Broadcasts a stripe that the edge has sent for the phones around this supplier. */
+  public void onStripe(GenerationState generation, DownlinkMessage.Stripe stripe) {
+    if (ladder.allowsMemberBroadcast()) {
+      powerDbm = sender.getProfile().maxPowerDbm();
+      namedAtUs = timer.getNowUs();
+      waitingSinceUs = symbols.hasWork() ? waitingSinceUs : timer.getNowUs();
+      symbols.addStripe(generation, stripe);
     }
   }
 

@@ -273,7 +273,7 @@ final class SendQueue {
       } else {
         entry.repairCount++;
       }
-      entry.generation.countFrame(asHead);
+      entry.generation.countFrame(asHead, asHead && entry.isLiveQuota());
       RateStep mark = entry.isLiveQuota() ? probe : null;
       if (mark != null) {
         quotaListener.run();

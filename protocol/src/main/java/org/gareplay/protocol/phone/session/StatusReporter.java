@@ -1,6 +1,7 @@
 package org.gareplay.protocol.phone.session;
 
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.acquire.HeadActivity;
 import org.gareplay.protocol.phone.acquire.RecordStore;
@@ -38,6 +39,7 @@ public final class StatusReporter {
   private final HeadActivity heads;
   private final LivePlayout playout;
   private final HeadRole head;
+  private final IntSupplier downlinkKbps;
   private long dueUs = Times.FOREVER_US;
   private long sentAtUs = Times.FOREVER_US;
   private long intervalUs = FIRST_INTERVAL_US;
@@ -60,7 +62,9 @@ public final class StatusReporter {
       RadioSurvey survey,
       HeadActivity heads,
       LivePlayout playout,
-      HeadRole head) {
+      HeadRole head,
+      IntSupplier downlinkKbps) {
+    this.downlinkKbps = downlinkKbps;
     this.config = config;
     this.timer = timer;
     this.random = random;
@@ -117,7 +121,7 @@ public final class StatusReporter {
               duty.getBatteryPercent(),
               dutyAllowed,
               records.getVersions(reportedStreamId),
-              survey.createReport(),
+              survey.createReport(downlinkKbps.getAsInt()),
               playout.takePlaybackReport(),
               head.createClaim()));
 

@@ -39,6 +39,9 @@ public final class GenerationState {
 
   public int memberFrameCount;
 
+  /** The part of {@link #headFrameCount} that belongs to the heads' live quotas. */
+  public int proactiveFrameCount;
+
   /** The frames that this phone has recoded from a part of it. */
   public int recodedCount;
 
@@ -83,7 +86,8 @@ public final class GenerationState {
     return info.keyLayer() ? Urgency.LIVE_KEY : Urgency.LIVE_DEPENDENT;
   }
 
-  public void countFrame(boolean fromHead) {
+  public void countFrame(boolean fromHead, boolean proactive) {
+    proactiveFrameCount += proactive ? 1 : 0;
     if (fromHead) {
       headFrameCount++;
     } else {
