@@ -67,8 +67,10 @@ now passes the request on and the answer back. `full_share` of 24 s of that scen
 | Relays ranked by what they send; a better one ends the backoff | 0.984, 0.980, 0.964 | A route could stay on a weak link. |
 | Every other attempt to the latest sender of video | 0.993, 0.856, 0.990 | One hop lost two frames in three, probably to heads that its sender could not hear. |
 | 12 attempts 100 ms apart at 6 Mbit/s, slower once the next hop is heard | 1, 0.986, 0.999 | In seed 2, no phone behind the wall asks during the first 6 s. |
+| The same, but a phone that hears heads asks only them at first | 1, 0.947, 0.999 | Seed 2 again; it takes three more segments to converge. |
 
-`shadowed-dense` gives 0.996 to 0.999. The start takes 1,500 to 6,200 such frames where the time alone took 700 to 870.
+The last step repairs the cold start above: ranking had sent nearly all 500 phones to the few senders of proofs, and only 665 of 1,000 played segment 0 (now 981).
+`shadowed-dense` gives 0.997 to 1. The start takes 1,300 to 3,000 such frames where the time alone took 700 to 870.
 
 **Simulation speed.** CPU seconds for the first 8 s of the arena, which include 40,000 grants, at loads of 20 to 48: 1,056 and 1,086 before, 1,222 and 1,140 after.
 The match and key checks touched cold objects for each duplicate record and each timer. With those cached, side by side on one thread: 904 against 957,

@@ -26,6 +26,9 @@ import org.gareplay.protocol.wire.Counters;
 public final class TimeRelay {
   private static final long FIRST_TIMEOUT_US = RoundTripEstimator.INITIAL_TIMEOUT_US / 4;
 
+  /** A phone that hears heads asks only them at first, so that requests spread over all of them. */
+  private static final long MAX_HEAD_ONLY_TIMEOUT_US = 4 * FIRST_TIMEOUT_US;
+
   /** The wait for an answer grows up to this, the interval at which a member reports. */
   private static final long MAX_TIMEOUT_US = 10_000_000;
 
@@ -145,11 +148,16 @@ public final class TimeRelay {
   }
 
   private void considerRelay(Frame frame) {
+    if (!frame.fromHead() && heads.isAudible() && timeoutUs <= MAX_HEAD_ONLY_TIMEOUT_US) {
+      return;
+    }
     Evidence evidence = Evidence.fromFrame(frame);
     if (evidence != Evidence.NONE && !(frame.body() instanceof FrameBody.TimeProof)) {
       forwarder.onContentFrame(frame.senderId());
     }
-    if (frame.fromHead() && askedEvidence == Evidence.PATH) {
+    if (frame.fromHead()
+        && askedEvidence == Evidence.PATH
+        && timeoutUs > MAX_HEAD_ONLY_TIMEOUT_US) {
       // The link to a head may be weak, so the next attempt asks whoever is heard most.
       evidence = Evidence.CONTENT;
     }
