@@ -37,6 +37,9 @@ final class LoadPlanner {
   /** Where the median phone gets this share of the frames, nearly all senders hear each other. */
   private static final double SHARED_MEDIUM_SHARE = 0.55;
 
+  /** A low margin shows bursts that the mean delivery hides. They at most double the redundancy. */
+  private static final double MIN_PROTECTED_MARGIN = 0.25;
+
   private LoadPlanner() {}
 
   /**
@@ -81,7 +84,10 @@ final class LoadPlanner {
         Math.max(
             1,
             Math.min(
-                REDUNDANCY_FACTOR / delivery.weakShare(), MAX_NEEDED_SHARE * airtimeKbps / kbps));
+                REDUNDANCY_FACTOR
+                    / delivery.weakShare()
+                    / Math.sqrt(Math.max(MIN_PROTECTED_MARGIN, previous.controller().margin())),
+                MAX_NEEDED_SHARE * airtimeKbps / kbps));
     double neededShare = redundancy * kbps / airtimeKbps;
     // A frame outside the turns also destroys frames whose senders do not hear it.
     double spareShare = Math.max(0, 1 - neededShare / (shared ? 1 : delivery.medianShare()));

@@ -14,8 +14,12 @@ import java.util.function.ToIntFunction;
 final class Reception {
   private static final double REACHED_SHARE = 0.5;
 
+  /** A lower rendition helps the other phones too, but less surely. */
+  private static final double UNREACHED_WEIGHT = 0.5;
+
   private final List<BlockReport.Sample> samples = new ArrayList<>();
   private int phoneCount;
+  private int unreachedMissCount;
   private int topUpSlotCount;
 
   /** Collects the samples that were measured under the plan of {@code measuredFromUs}. */
@@ -26,6 +30,14 @@ final class Reception {
         report.samples().stream()
             .filter(sample -> getBestMean(sample) > limit * BlockReport.Sample.SCALE)
             .forEach(samples::add);
+        unreachedMissCount +=
+            (int)
+                report.samples().stream()
+                    .filter(
+                        sample ->
+                            sample.missed()
+                                && getBestMean(sample) <= limit * BlockReport.Sample.SCALE)
+                    .count();
         phoneCount += report.samples().size();
         topUpSlotCount += report.topUpSlotCount();
       }
@@ -84,5 +96,11 @@ final class Reception {
       rank -= counts[value];
     }
     return (double) Math.max(1, value) / BlockReport.Sample.SCALE;
+  }
+
+  /** Returns the share of the phones that have just missed a segment. */
+  double getMissedShare() {
+    return getShare(BlockReport.Sample::missed)
+        + UNREACHED_WEIGHT * Math.max(0, unreachedMissCount - 1) / Math.max(1, phoneCount);
   }
 }

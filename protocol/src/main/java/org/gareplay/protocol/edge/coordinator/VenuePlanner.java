@@ -30,11 +30,8 @@ final class VenuePlanner {
   /** Phones ask for top-ups at random times, so this share of the slots already causes refusals. */
   private static final double TOLERABLE_SLOT_SHARE = 1.3;
 
-  /**
-   * The share of the phones that may miss a segment within a second: half of what counts as not
-   * served.
-   */
-  private static final double TOLERABLE_MISSED_SHARE = 0.01;
+  /** The share of the phones that may miss a segment each second: half of the 1 % that fails. */
+  private static final double TOLERABLE_MISSED_SHARE = 0.005;
 
   private final VenueMap venue;
   private final RadioProfile radio;
@@ -96,21 +93,18 @@ final class VenuePlanner {
     AirtimePlan plan = zone.plan();
     if (reception.isMeasured()) {
       delivery = Delivery.measureDelivery(reception, reports);
-      // Until a plan has settled, phones still report on the previous one, or on the start.
-      double pressure =
-          nowUs - zone.measuredFromUs() < SETTLING_US
-              ? 0
-              : Math.max(
-                  reception.getShare(BlockReport.Sample::toppedUp)
-                      / Math.max(
-                          Delivery.WEAK_QUANTILE, TOLERABLE_SLOT_SHARE * reception.getTopUpShare()),
-                  reception.getShare(BlockReport.Sample::missed) / TOLERABLE_MISSED_SHARE);
+      double distress =
+          Math.max(
+              reception.getShare(BlockReport.Sample::toppedUp)
+                  / Math.max(
+                      Delivery.WEAK_QUANTILE, TOLERABLE_SLOT_SHARE * reception.getTopUpShare()),
+              reception.getMissedShare() / TOLERABLE_MISSED_SHARE);
       controller =
           controller.advance(
               nowUs,
               elapsedUs,
               delivery.recentShare() * LoadPlanner.getAirtimeKbps(plan, delivery, radio),
-              pressure,
+              distress,
               zone.load().kbps());
     }
 
