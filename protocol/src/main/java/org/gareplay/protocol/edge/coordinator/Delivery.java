@@ -33,11 +33,15 @@ public record Delivery(
   static Delivery measureDelivery(Reception reception, Collection<BlockReport> reports) {
     double quantile =
         Math.max(WEAK_QUANTILE, Math.min(MAX_TOP_UP_QUANTILE, reception.getTopUpShare()));
+    double medianShare = reception.getQuantile(BlockReport.Sample::mean, 0.5);
+    // The means span several seconds, so a fall that all phones share is applied to them at once.
+    double trend =
+        Math.min(1, reception.getQuantile(BlockReport.Sample::recent, 0.5) / medianShare);
     return new Delivery(
         reception.getQuantile(BlockReport.Sample::recent, quantile),
-        reception.getQuantile(BlockReport.Sample::mean, WEAK_QUANTILE),
-        reception.getQuantile(BlockReport.Sample::mean, 0.25),
-        reception.getQuantile(BlockReport.Sample::mean, 0.5),
+        trend * reception.getQuantile(BlockReport.Sample::mean, WEAK_QUANTILE),
+        trend * reception.getQuantile(BlockReport.Sample::mean, 0.25),
+        medianShare,
         reports.stream().mapToInt(BlockReport::usablePercent).average().orElse(100) / 100);
   }
 

@@ -98,9 +98,15 @@ final class Reception {
     return (double) Math.max(1, value) / BlockReport.Sample.SCALE;
   }
 
-  /** Returns the share of the phones that have just missed a segment. */
+  /**
+   * Returns the share of the phones that have just missed a segment, less a false report and, in a
+   * crowd, one faulty phone.
+   */
   double getMissedShare() {
-    return getShare(BlockReport.Sample::missed)
-        + UNREACHED_WEIGHT * Math.max(0, unreachedMissCount - 1) / Math.max(1, phoneCount);
+    double missCount =
+        samples.stream().filter(BlockReport.Sample::missed).count()
+            + UNREACHED_WEIGHT * unreachedMissCount;
+    return Math.max(0, missCount - (phoneCount > 20 ? 2 : phoneCount > 2 ? 1 : 0))
+        / Math.max(1, phoneCount);
   }
 }

@@ -77,12 +77,20 @@ class RateControlTest {
         10,
         SyntheticVenue.createSample(SUFFICIENT_SHARE, toppedUp, missed, false),
         SUFFICIENT_SHARE);
-    venue.runFor(SECOND_US / 5);
+    assertThat(venue.runFor(SECOND_US)).as("the misses of one fault").containsOnly(TOP_KBPS);
+    venue.runFor(SECOND_US);
 
     // Phones report on the previous load for another playout delay.
     assertThat(venue.runFor(2 * SECOND_US)).containsOnly(3200);
     venue.setDelivery(SUFFICIENT_SHARE);
     assertThat(venue.runFor(SETTLED_US)).isSorted().endsWith(TOP_KBPS);
+  }
+
+  @Test
+  void shouldReachLowestRenditionUnderLastingMissesOnRoomyChannel() {
+    setPhones(10, SyntheticVenue.createSample(0.9, false, true, false), 0.9);
+
+    assertThat(venue.runFor(SETTLED_US)).endsWith(Collections.min(SyntheticVenue.LADDER_KBPS));
   }
 
   @Test
@@ -137,7 +145,7 @@ class RateControlTest {
   void shouldContinueFromScheduleOfPreviousCoordinator() {
     setPhones(
         10, SyntheticVenue.createSample(SUFFICIENT_SHARE, true, false, false), SUFFICIENT_SHARE);
-    venue.runFor(SECOND_US);
+    venue.runFor(2 * SECOND_US);
     venue.setDelivery(SUFFICIENT_SHARE);
     ZoneSchedule previous = getZone();
     int expectedKbps = venue.getLiveKbps(0);
