@@ -304,7 +304,7 @@ public sealed interface FrameBody {
 
   /** Asks all heads in range for saved segments. */
   record ReplayRequest(List<Part> parts) implements FrameBody {
-    /** A phone repeats its request at this interval; an edge's queue survives one lost renewal. */
+    /** A phone repeats its request at this interval, for as long as it needs the segments. */
     public static final long RENEWAL_INTERVAL_US = 1_200_000;
 
     public static final int MAX_PART_COUNT = 40;

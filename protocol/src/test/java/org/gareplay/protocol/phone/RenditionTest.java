@@ -178,6 +178,42 @@ class RenditionTest {
   }
 
   @Test
+  void shouldSelectRenditionThatHeadsAreSending() {
+    List<TestSegment> segments = origin.uploadSegments(1);
+    phone.receiveRecord(origin.publishClip("goal", segments));
+    TestSegment pushed = origin.getRendition(segments.get(0), 1);
+    phone.receiveRecord(pushed.record());
+    phone.receiveFromHead(pushed.encodeSymbols(1, 0).get(0));
+    phone.requestClip("goal");
+    network.runFor(SECOND_US);
+
+    assertThat(phone.listBroadcasts(FrameBody.ReplayRequest.class))
+        .flatMap(FrameBody.ReplayRequest::parts)
+        .map(part -> part.segment().rendition())
+        .containsOnly(1);
+  }
+
+  /** The first group of pictures is cached at 2,000 kbit/s. */
+  @ParameterizedTest
+  @CsvSource({"5000, 1", "1600, 1", "1400, 2"})
+  void shouldKeepRenditionOfClipUnlessAdvertisedBitrateFallsFar(
+      int replayKbps, int expectedRendition) {
+    List<TestSegment> segments = origin.uploadSegments(6);
+    phone.receiveRecord(origin.publishClip("goal", segments));
+    segments
+        .subList(0, 3)
+        .forEach(segment -> phone.receiveSegment(origin.getRendition(segment, 1), 0));
+    phone.receiveFromHead(new FrameBody.Beacon(true, 0, 0, new SpareAirtime(100, replayKbps)));
+    phone.requestClip("goal");
+    network.runFor(SECOND_US);
+
+    assertThat(phone.listBroadcasts(FrameBody.ReplayRequest.class))
+        .flatMap(FrameBody.ReplayRequest::parts)
+        .map(part -> part.segment().rendition())
+        .containsOnly(expectedRendition);
+  }
+
+  @Test
   void shouldFallBackToLowestRenditionOfClipThatArrivesLate() {
     network.edges.get(0).setCapacity(TestNetwork.RADIO, 1, 25);
     phone.receiveRecord(origin.publishClip("goal", origin.uploadSegments(60)));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.testing.TestNetwork;
@@ -318,6 +319,45 @@ class ReplayTest {
     network.streamSegments(8);
 
     assertThat(member.fetchedSegments).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, false"})
+  void shouldAskEdgeEarlyForClipButNotForRecovery(boolean forClip, boolean expectedRequest) {
+    member.running = false;
+    origin.publishClip("goal", network.streamSegments(1));
+    network.runFor(3 * SECOND_US);
+    member.running = true;
+    member.restartNode();
+    member.setDutyLimits(TestPhone.NO_HEAD_DUTY);
+    member.receiveFilter = frame -> !(frame.body() instanceof FrameBody.Data);
+    network.runFor(2 * SECOND_US);
+    member.clearTraffic();
+
+    if (forClip) {
+      member.requestClip("goal");
+    } else {
+      member.requestSegments(0, 0);
+    }
+    network.runFor(2 * SECOND_US);
+
+    assertThat(member.listBroadcasts(FrameBody.ReplayRequest.class)).isNotEmpty();
+    assertThat(!member.listUplink(UplinkMessage.SymbolRequest.class).isEmpty())
+        .isEqualTo(expectedRequest);
+  }
+
+  @Test
+  void shouldFetchClipFromEdgeWithoutRadioRequestOnFullChannel() {
+    origin.publishClip("goal", origin.uploadSegments(3));
+    network.runFor(SECOND_US);
+    member.receiveFilter = frame -> !(frame.body() instanceof FrameBody.Beacon);
+    member.receiveFromHead(new FrameBody.Beacon(true, 0, 0, new SpareAirtime(0, 1000)));
+
+    member.requestClip("goal");
+    network.runFor(2 * SECOND_US);
+
+    assertThat(member.fetchedClipIndexes).containsExactly(0, 1, 2);
+    assertThat(member.listBroadcasts(FrameBody.ReplayRequest.class)).isEmpty();
   }
 
   @Test

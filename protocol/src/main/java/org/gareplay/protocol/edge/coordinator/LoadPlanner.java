@@ -29,7 +29,7 @@ final class LoadPlanner {
   private static final double MAX_NEEDED_SHARE = 0.9;
 
   /** A replay starts once its first segment has arrived, so it must arrive faster than it plays. */
-  private static final double REPLAY_SPEED = 4;
+  private static final double REPLAY_SPEED = 2;
 
   /** Heads decode from what they overhear once it has this much surplus. */
   private static final double OVERHEARD_SURPLUS = 1.15;
@@ -93,6 +93,10 @@ final class LoadPlanner {
     double spareShare = Math.max(0, 1 - neededShare / (shared ? 1 : delivery.medianShare()));
     int contentionPercent = 10 * (int) (10 * spareShare * spareShare);
     double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
+    // A full channel carries only the pushed clip. Where phones may ask, two clips share the air.
+    double replayKbps =
+        (Math.min(airtimeKbps / redundancy, towerKbps) - kbps)
+            / (REPLAY_SPEED * (contentionPercent == 0 ? 1 : 2));
     return new Load(
         live.allocations(),
         live.kbps(),
@@ -103,8 +107,7 @@ final class LoadPlanner {
             ? Math.min(redundancy, OVERHEARD_SURPLUS / delivery.medianShare())
             : redundancy,
         1 - contentionPercent / 200.0,
-        new SpareAirtime(
-            contentionPercent, roundDown(Math.min(airtimeKbps / redundancy, towerKbps) - kbps)));
+        new SpareAirtime(contentionPercent, roundDown(replayKbps)));
   }
 
   /** Returns the bitrate of frames that the heads can transmit in all slots together. */
@@ -116,8 +119,8 @@ final class LoadPlanner {
    * Returns a replay bitrate in steps of a quarter octave, because every change is sent to every
    * head.
    */
-  private static int roundDown(double spareKbps) {
-    int kbps = (int) Math.max(4, Math.min(0xffff, spareKbps / REPLAY_SPEED));
+  private static int roundDown(double replayKbps) {
+    int kbps = (int) Math.max(4, Math.min(0xffff, replayKbps));
     return kbps - kbps % (Integer.highestOneBit(kbps) / 4);
   }
 }

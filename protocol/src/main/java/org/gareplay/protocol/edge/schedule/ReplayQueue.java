@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -40,8 +41,9 @@ final class ReplayQueue {
   /** A request is dropped if the origin does not supply its segment within this time. */
   private static final long LOAD_TIMEOUT_US = 1_000_000;
 
-  /** Phones repeat what they still need, so a cluster that has fallen behind can skip the rest. */
-  private static final long REQUEST_LIFETIME_US = 3_000_000;
+  /** Phones renew what they still need, so a cancelled clip stops within this time. */
+  private static final long REQUEST_LIFETIME_US =
+      3 * FrameBody.ReplayRequest.RENEWAL_INTERVAL_US / 2;
 
   /** A new clip yields to those that are playing until they are this far ahead. */
   private static final long START_DELAY_US = 4_000_000;

@@ -51,6 +51,12 @@ final class ShareCutter {
   /** Optional frames that found no free turn lapse, so that they do not follow stale video. */
   private static final double OPTIONAL_CARRY_SHARE = 0.7;
 
+  /**
+   * A replay fills turns that were idle while the delivery was measured, and so adds interference.
+   * Without feedback, its frames rise by this factor times the share of those turns.
+   */
+  private static final double IDLE_GAIN = 0.75;
+
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 
   /** The newest generations of a stream, and the optional frames that may still follow them. */
@@ -200,16 +206,16 @@ final class ShareCutter {
       ClusterPart part,
       @Nullable Predicate<Head> holders) {
     int symbolCount = entry.info.getSymbolCount();
-    double marginCount = holders == null ? getMarginCount(symbolCount) : 0;
+    Load load = part.zone().load();
+    double neededCount = symbolCount + (holders == null ? getMarginCount(symbolCount) : 0);
+    if (load.spare().contentionPercent() == 0) {
+      double idleShare = Math.max(0, 1 - (1 + load.optionalShare()) * load.airtimeDemand());
+      neededCount *= 1 + IDLE_GAIN * idleShare;
+    }
     List<Supplier<byte[]>> symbols =
         holders == null ? listSourceSymbols(entry, part) : new ArrayList<>();
     int frameCount =
-        Math.max(
-            symbols.size(),
-            roundCount(
-                part.zone().load().redundancy()
-                    * (symbolCount + marginCount)
-                    * part.getSlotShare()));
+        Math.max(symbols.size(), roundCount(load.redundancy() * neededCount * part.getSlotShare()));
     while (holders == null && symbols.size() < Math.min(frameCount, symbolCount)) {
       symbols.add(codeSymbol(Collections.singletonList(entry)));
     }

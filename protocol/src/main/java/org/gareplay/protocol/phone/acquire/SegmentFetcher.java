@@ -90,10 +90,24 @@ public final class SegmentFetcher {
     return !segments.isEmpty() && segments.get(0).equals(segment) && (late || !heads.isCovering());
   }
 
-  /** Returns whether this phone or a neighbour is asking for {@code segment}. */
-  public boolean isRequested(SegmentId segment) {
-    OverheardRequest request = overheard.get(segment);
-    return request != null && timer.getNowUs() - request.heardAtUs < 4 * RENEWAL_US;
+  /** Returns whether this phone or a neighbour asks for {@code id}, or heads are sending it. */
+  public boolean isRequested(SegmentId id) {
+    OverheardRequest request = overheard.get(id);
+    SegmentState segment = cache.findSegment(id);
+    return (request != null && timer.getNowUs() - request.heardAtUs < 4 * RENEWAL_US)
+        || (segment != null && isOnAir(segment));
+  }
+
+  private boolean isOnAir(SegmentState segment) {
+    // Live video interrupts a replay, so an early silence is only a pause.
+    long silenceUs = segment.isMostlyHeld() ? ladder.getMaxWaitUs() / 2 : RENEWAL_US;
+    return segment.generations.stream()
+        .anyMatch(generation -> timer.getNowUs() - generation.heardAtUs < silenceUs);
+  }
+
+  /** Returns whether live video leaves no airtime for requests and feedback. */
+  public boolean isChannelFull() {
+    return ladder.getBudget().isClosed();
   }
 
   /** Returns whether the segments arrive more slowly than they play. */
@@ -128,12 +142,16 @@ public final class SegmentFetcher {
     }
   }
 
-  /** Works on {@code neededSegments}, most urgent first, until the next call. */
-  public void fetchSegments(List<SegmentId> neededSegments) {
+  /**
+   * Works on {@code neededSegments}, most urgent first, until the next call.
+   *
+   * @param forClip whether a viewer waits for them; recovery has no deadline, and spares the tower
+   */
+  public void fetchSegments(List<SegmentId> neededSegments, boolean forClip) {
     updateSchedule();
     startedAtUs = segments.isEmpty() ? timer.getNowUs() : startedAtUs;
     segments = neededSegments;
-    boolean closed = ladder.getBudget().isClosed();
+    boolean closed = isChannelFull();
     List<FrameBody.ReplayRequest.Part> parts = new ArrayList<>();
     for (SegmentId id : segments) {
       SegmentState segment = cache.findSegment(id);
@@ -171,8 +189,8 @@ public final class SegmentFetcher {
               ? Times.FOREVER_US
               : timer.getNowUs() + locality.getSymbolGapUs() / copies.size();
     }
-    // Heads get one step to begin; then the edge fills what they pass over or keep waiting.
-    if (closed || timer.getNowUs() - startedAtUs > ladder.getMaxWaitUs() / 2) {
+    // Heads get one step to begin a clip; then the edge fills what they pass over or keep waiting.
+    if (closed || late || (forClip && timer.getNowUs() - startedAtUs > ladder.getMaxWaitUs() / 2)) {
       direct.needSavedSegments(listUnservedSegments().iterator());
     }
   }
@@ -185,11 +203,7 @@ public final class SegmentFetcher {
     for (SegmentId id : segments) {
       SegmentState segment = cache.findSegment(id);
       if (segment != null) {
-        if (!late
-            && segment.generations.stream()
-                .anyMatch(
-                    generation ->
-                        timer.getNowUs() - generation.heardAtUs < ladder.getMaxWaitUs() / 2)) {
+        if (!late && isOnAir(segment)) {
           break;
         }
         unserved.add(segment);

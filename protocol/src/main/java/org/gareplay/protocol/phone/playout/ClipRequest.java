@@ -2,9 +2,9 @@ package org.gareplay.protocol.phone.playout;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.acquire.SegmentFetcher;
 import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.record.ClipEntry;
@@ -15,30 +15,27 @@ import org.jspecify.annotations.Nullable;
 /** One request for a clip: selects a rendition per group of pictures, and delivers in order. */
 final class ClipRequest {
   private final SegmentCache cache;
-  private final Predicate<SegmentId> isRequested;
+  private final SegmentFetcher fetcher;
   private int deliveredCount;
   private int deliveredRendition;
 
-  /** {@code isRequested} says whether this phone or a neighbour has just asked for a segment. */
-  ClipRequest(SegmentCache cache, Predicate<SegmentId> isRequested) {
+  ClipRequest(SegmentCache cache, SegmentFetcher fetcher) {
     this.cache = cache;
-    this.isRequested = isRequested;
+    this.fetcher = fetcher;
   }
 
-  /**
-   * Delivers what is ready, and returns the remaining segments in their selected renditions. A
-   * {@code replayKbps} of 0 selects the lowest one of what is not cached.
-   */
-  List<SegmentId> deliverSegments(
-      long nowUs, ClipEntry clip, int replayKbps, PhoneListener listener) {
-    List<SegmentId> ids = listRemaining(clip, replayKbps);
+  /** Delivers what is ready, and returns the remaining segments in their selected renditions. */
+  List<SegmentId> deliverSegments(long nowUs, ClipEntry clip, PhoneListener listener) {
+    List<SegmentId> ids = listRemaining(clip, fetcher.getReplayKbps());
     List<@Nullable SegmentState> segments = new ArrayList<>();
     for (SegmentId id : ids) {
       SegmentState segment = cache.findSegment(id);
       segments.add(segment == null || segment.getManifest() == null ? null : segment);
     }
     int firstIndex = deliveredCount;
-    if (firstIndex == 0 && !ClipStartRule.canStart(nowUs, segments, clip.format().segmentMs())) {
+    if (firstIndex == 0
+        && !ClipStartRule.canStart(
+            nowUs, segments, clip.format().segmentMs(), fetcher.isChannelFull())) {
       return ids;
     }
     for (SegmentState segment : segments) {
@@ -52,6 +49,7 @@ final class ClipRequest {
     return ids.subList(deliveredCount - firstIndex, ids.size());
   }
 
+  /** A {@code replayKbps} of 0 selects the lowest rendition of what is not cached. */
   private List<SegmentId> listRemaining(ClipEntry clip, int replayKbps) {
     List<SegmentId> ids = new ArrayList<>();
     int rendition = deliveredRendition;
@@ -59,7 +57,17 @@ final class ClipRequest {
       SegmentId id = clip.getSegment(index);
       Manifest manifest = cache.findManifestFor(id);
       if (manifest == null ? index % clip.format().getSegmentsPerGop() == 0 : manifest.keyFrame()) {
-        rendition = selectRendition(id, clip.format(), replayKbps);
+        // Edges push one rendition of a whole clip, so a change of replayKbps must rarely leave it.
+        boolean kept =
+            index > 0
+                && clip.format().renditionKbps().get(rendition)
+                    <= ClipStartRule.SAFETY_FACTOR * replayKbps;
+        rendition =
+            selectRendition(
+                id,
+                clip.format(),
+                replayKbps,
+                kept ? rendition : findFittingRendition(clip.format(), replayKbps));
       }
       ids.add(id.withRendition(rendition));
     }
@@ -67,18 +75,25 @@ final class ClipRequest {
   }
 
   /** Phones in range must agree, or the symbols that each asks for are useless to the others. */
-  private int selectRendition(SegmentId id, StreamFormat format, int replayKbps) {
+  private int selectRendition(SegmentId id, StreamFormat format, int replayKbps, int fallback) {
     SegmentState cached = cache.findBestRendition(id);
     if (cached != null && cached.isMostlyHeld()) {
       return cached.id.rendition();
     }
-    int fitting = format.getRenditionCount() - 1;
-    for (int rendition = fitting; rendition >= 0; rendition--) {
-      if (replayKbps > 0 && isRequested.test(id.withRendition(rendition))) {
+    for (int rendition = format.getRenditionCount() - 1; rendition >= 0; rendition--) {
+      if (replayKbps > 0 && fetcher.isRequested(id.withRendition(rendition))) {
         return rendition;
       }
-      fitting = format.renditionKbps().get(rendition) <= replayKbps ? rendition : fitting;
     }
-    return fitting;
+    return fallback;
+  }
+
+  private static int findFittingRendition(StreamFormat format, int replayKbps) {
+    int rendition = 0;
+    while (rendition < format.getRenditionCount() - 1
+        && format.renditionKbps().get(rendition) > replayKbps) {
+      rendition++;
+    }
+    return rendition;
   }
 }

@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** Predicts whether a clip can play without a stall. See journal/replay-start.md. */
 final class ClipStartRule {
   /** Each segment must arrive in time even if the rate falls by this factor. */
-  private static final double SAFETY_FACTOR = 1.35;
+  static final double SAFETY_FACTOR = 1.35;
 
   /** The time for the repair rounds that complete a segment. */
   private static final long REPAIR_ALLOWANCE_US = 700_000;
+
+  /** Without feedback, a phone waits for silence, for a downloader slot and for the edge. */
+  private static final long TOP_UP_ALLOWANCE_US = 1_100_000;
 
   /** The share of a segment that those rounds supply. */
   private static final double REPAIRED_SHARE = 0.03;
@@ -23,13 +26,16 @@ final class ClipStartRule {
    * Returns whether playback may start.
    *
    * @param segments the clip's segments in order; null where the manifest is unknown
+   * @param channelFull whether only the edge completes what the heads' frames leave missing
    */
-  static boolean canStart(long nowUs, List<@Nullable SegmentState> segments, int segmentMs) {
+  static boolean canStart(
+      long nowUs, List<@Nullable SegmentState> segments, int segmentMs, boolean channelFull) {
     SegmentState first = segments.get(0);
     if (first == null || !first.isComplete(false)) {
       return false;
     }
-    double symbolsPerUs = estimateSymbolsPerUs(nowUs, segments) / SAFETY_FACTOR;
+    long allowanceUs = channelFull ? TOP_UP_ALLOWANCE_US : REPAIR_ALLOWANCE_US;
+    double symbolsPerUs = estimateSymbolsPerUs(nowUs, segments, allowanceUs) / SAFETY_FACTOR;
     double meanSymbolCount =
         segments.stream()
             .filter(Objects::nonNull)
@@ -40,7 +46,7 @@ final class ClipStartRule {
     for (int index = 1; index < segments.size(); index++) {
       SegmentState segment = segments.get(index);
       missingCount += segment == null ? meanSymbolCount : segment.getDeficit();
-      long availableUs = Math.max(0, 1000L * segmentMs * index - REPAIR_ALLOWANCE_US);
+      long availableUs = Math.max(0, 1000L * segmentMs * index - allowanceUs);
       if (missingCount > symbolsPerUs * availableUs) {
         return false;
       }
@@ -49,10 +55,11 @@ final class ClipStartRule {
   }
 
   /** Includes what the phone overheard before its request, and excludes the request's latency. */
-  private static double estimateSymbolsPerUs(long nowUs, List<@Nullable SegmentState> segments) {
+  private static double estimateSymbolsPerUs(
+      long nowUs, List<@Nullable SegmentState> segments, long minSampleUs) {
     long symbolCount = 0;
     // Live video interrupts replays, so a shorter sample would overestimate the rate.
-    long sampleUs = REPAIR_ALLOWANCE_US;
+    long sampleUs = minSampleUs;
     for (SegmentState segment : segments) {
       if (segment == null) {
         continue;

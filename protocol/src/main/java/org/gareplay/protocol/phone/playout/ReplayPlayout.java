@@ -68,7 +68,7 @@ public final class ReplayPlayout {
 
   public void requestClip(String name) {
     cancelClip(name);
-    clipRequests.put(name, new ClipRequest(cache, fetcher::isRequested));
+    clipRequests.put(name, new ClipRequest(cache, fetcher));
   }
 
   public void cancelClip(String name) {
@@ -119,7 +119,7 @@ public final class ReplayPlayout {
       // Members and the edge serve only the front of the list, so clips and recovery alternate.
       Collections.rotate(fetches, -clipFetchCount);
     }
-    fetcher.fetchSegments(new ArrayList<>(fetches));
+    fetcher.fetchSegments(new ArrayList<>(fetches), clipFetchCount > 0);
     pollDueUs =
         clipRequests.isEmpty() && missedSegments.isEmpty()
             ? Times.FOREVER_US
@@ -137,8 +137,7 @@ public final class ReplayPlayout {
     if (clip.withdrawn() || records.getDirectory().isStopped(clip.streamId())) {
       return true;
     }
-    List<SegmentId> remaining =
-        request.deliverSegments(timer.getNowUs(), clip, fetcher.getReplayKbps(), listener);
+    List<SegmentId> remaining = request.deliverSegments(timer.getNowUs(), clip, listener);
     remaining.forEach(id -> needSegment(id, clip.format()));
     return remaining.isEmpty();
   }

@@ -43,7 +43,7 @@ class ReplayQueueTest {
 
     List<TestSegment> expected = new ArrayList<>(upload);
     expected.add(expectedIndex, cut);
-    assertSentSegments(2 * SECOND_US, expected);
+    assertSentSegments(3 * SECOND_US / 2, expected);
   }
 
   @Test
@@ -51,9 +51,9 @@ class ReplayQueueTest {
     pushUpload();
     requestSegment(0, upload.get(0), ALL_GENERATIONS);
     requestSegment(0, upload.get(1), ALL_GENERATIONS);
-    requestSegment(2 * SECOND_US, upload.get(1), ALL_GENERATIONS);
+    requestSegment(SECOND_US, upload.get(1), ALL_GENERATIONS);
 
-    assertSentSegments(4 * SECOND_US, upload.subList(1, 6));
+    assertSentSegments(2 * SECOND_US, upload.subList(1, 6));
   }
 
   private TestSegment storeSegment(int streamId) {

@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 
@@ -8,17 +9,22 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.content.WindowSymbol;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.edge.coordinator.Load;
 import org.gareplay.protocol.edge.coordinator.SyntheticVenue;
 import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
+import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.testing.TestMaps;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestSegment;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One of ten clusters cuts its shares of short segments, with two generations each. */
 class ShareCutterTest {
@@ -43,6 +49,50 @@ class ShareCutterTest {
   @Test
   void shouldNotSpanSegmentThatWasNotRelayed() {
     assertThat(listSpans(false, 2)).containsOnly(1, 2);
+  }
+
+  /** The generation has about 100 symbols, and so a margin of 22. */
+  @ParameterizedTest
+  @CsvSource({"50, 0.2, 1.22", "0, 0.6, 1.22", "0, 0.2, 1.77"})
+  void shouldAddReplayFramesForIdleTurnsOnlyWithoutFeedback(
+      int contentionPercent, double airtimeDemand, double expectedFactor) {
+    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(10, 5, 7));
+    venue.runFor(SECOND_US);
+    ZoneSchedule planned = venue.getSchedule().getZone(0);
+    double redundancy = 4;
+    ZoneSchedule zone =
+        new ZoneSchedule(
+            planned.plan(),
+            planned.measuredFromUs(),
+            planned.probeInterval(),
+            planned.blocks(),
+            planned.delivery(),
+            planned.controller(),
+            new Load(
+                planned.load().allocations(),
+                4000,
+                airtimeDemand,
+                0.1,
+                redundancy,
+                redundancy,
+                1,
+                new SpareAirtime(contentionPercent, 1000)));
+    ClusterPart part = new ClusterPart(zone, zone.blocks().get(0), venue.radio);
+    TestSegment segment = network.origin.captureSegment(LIVE_ID, 180_000, false);
+    GenerationInfo info = segment.getGeneration(1);
+    ContentCatalogue.Entry entry =
+        catalogue.addGeneration(0, info, segment.record(), segment.contents().get(1));
+    ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
+
+    double frameCount =
+        Stream.generate(() -> cutter.cutReplayShare(0, entry, part, null))
+            .limit(100)
+            .mapToInt(share -> share.symbols().size() + share.recodedCount())
+            .average()
+            .orElseThrow();
+
+    assertThat(frameCount / (redundancy * info.getSymbolCount() * part.getSlotShare()))
+        .isCloseTo(expectedFactor, within(0.05));
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestOrigin.UPLOAD_ID;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.gareplay.protocol.content.RlncContentEngine;
@@ -40,7 +41,7 @@ class ClipStartRuleTest {
       segments.set(index, createSegment(elapsedMs, 0));
     }
 
-    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000)).isEqualTo(expected);
+    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, false)).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -49,7 +50,15 @@ class ClipStartRuleTest {
     List<SegmentState> segments =
         List.of(createSegment(60_000, 0), createSegment(60_000, omittedCount));
 
-    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000)).isEqualTo(expected);
+    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, false)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false"})
+  void shouldAllowMoreTimeForTopUpThanForFeedback(boolean channelFull, boolean expected) {
+    List<SegmentState> segments = Arrays.asList(createSegment(900, 0), null);
+
+    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, channelFull)).isEqualTo(expected);
   }
 
   /** Creates a segment of about 120 symbols whose first symbol arrived {@code elapsedMs} ago. */
