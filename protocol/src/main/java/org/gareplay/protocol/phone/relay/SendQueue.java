@@ -202,7 +202,7 @@ final class SendQueue {
         if (entry.quota > 0) {
           best = best == null || entry.precedes(best) ? entry : best;
         } else {
-          bestRepair = bestRepair == null || entry.precedes(bestRepair) ? entry : bestRepair;
+          bestRepair = bestRepair == null || precedesRepair(entry, bestRepair) ? entry : bestRepair;
         }
       }
     }
@@ -213,6 +213,16 @@ final class SendQueue {
                     || (!best.isLiveQuota() && frameSequence % 2 == 0)))
         ? bestRepair
         : best;
+  }
+
+  /** Live repair goes by deadline: on a full channel, equal shares would complete no segment. */
+  private boolean precedesRepair(SendEntry entry, SendEntry older) {
+    long deadlineUs = entry.generation.segment.getLiveUntilUs();
+    long olderDeadlineUs = older.generation.segment.getLiveUntilUs();
+    return deadlineUs != olderDeadlineUs
+            && Math.min(deadlineUs, olderDeadlineUs) >= timer.getNowUs()
+        ? deadlineUs < olderDeadlineUs
+        : entry.precedes(older);
   }
 
   /**

@@ -25,6 +25,11 @@ public final class SegmentState {
     this.id = id;
   }
 
+  /** Returns the local time of the deadline, which is unlimited until the manifest arrives. */
+  public long getLiveUntilUs() {
+    return liveUntilUs;
+  }
+
   public @Nullable Manifest getManifest() {
     return manifestRecord == null ? null : (Manifest) manifestRecord.getBody();
   }

@@ -77,6 +77,20 @@ class SendOrderTest {
     assertThat(sent.subList(0, 100)).containsOnly(live);
   }
 
+  @Test
+  void shouldFinishRepairOfEarlierDeadlineFirst() {
+    TestSegment earlier = network.origin.captureSegment();
+    network.runFor(SECOND_US / 2);
+    TestSegment later = network.origin.captureSegment();
+    requestRepair(later);
+    requestRepair(earlier);
+    List<Long> sent = sendFrames();
+
+    assertThat(sent.lastIndexOf(earlier.getGeneration(1).id()))
+        .isPositive()
+        .isLessThan(sent.indexOf(later.getGeneration(1).id()));
+  }
+
   private long addQuota(TestSegment segment, int generationIndex, int quota) {
     return addStripe(segment, generationIndex, false, quota);
   }
