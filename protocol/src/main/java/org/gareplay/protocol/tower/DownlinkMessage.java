@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.gareplay.protocol.access.KeyGrant;
+import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
@@ -23,8 +24,7 @@ public sealed interface DownlinkMessage {
     int typeCode = reader.readUint8();
     return switch (typeCode) {
       case TimeReply.TYPE_CODE -> TimeReply.readFrom(reader);
-      case TicketRejected.TYPE_CODE ->
-          new TicketRejected(reader.readUint8(), reader.getRemaining() > 0 && reader.readBoolean());
+      case TicketRejected.TYPE_CODE -> TicketRejected.readFrom(reader);
       case KeyDelivery.TYPE_CODE -> new KeyDelivery(KeyGrant.Sealed.readFrom(reader));
       case Dismissal.TYPE_CODE -> new Dismissal();
       case HeadAssignment.TYPE_CODE -> HeadAssignment.readFrom(reader);
@@ -83,6 +83,12 @@ public sealed interface DownlinkMessage {
 
     public TicketRejected(int version) {
       this(version, false);
+    }
+
+    /** Any phone must read any edge's version, so only its own version has further fields. */
+    static TicketRejected readFrom(WireReader reader) {
+      int version = reader.readUint8();
+      return new TicketRejected(version, version == Frame.VERSION && reader.readBoolean());
     }
 
     @Override

@@ -59,7 +59,7 @@ class EnrolmentTest {
         (link, bytes) ->
             List.of(
                 link == TestNetwork.Link.DOWNLINK
-                    ? new byte[] {bytes[0], (byte) (bytes[1] + 1), bytes[2]}
+                    ? new byte[] {bytes[0], (byte) (bytes[1] - 1)}
                     : bytes);
     network.runFor(SECOND_US);
 

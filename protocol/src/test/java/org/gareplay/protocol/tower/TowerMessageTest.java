@@ -85,7 +85,7 @@ class TowerMessageTest {
         arguments(
             new DownlinkMessage.TimeReply(1, 2, FeedState.STALE),
             "01 0000000000000001 0000000000000002 02"),
-        arguments(new DownlinkMessage.TicketRejected(2, true), "02 02 01"),
+        arguments(new DownlinkMessage.TicketRejected(3, true), "02 03 01"),
         arguments(new DownlinkMessage.KeyDelivery(GRANT), "28" + GRANT.ciphertextHex()),
         arguments(new DownlinkMessage.Dismissal(), "03"),
         arguments(new DownlinkMessage.ProbeRequest(), "1f"),
