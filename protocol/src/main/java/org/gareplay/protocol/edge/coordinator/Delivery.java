@@ -21,6 +21,9 @@ public record Delivery(
   /** Top-ups cost tower bytes even while there are slots for more phones than this. */
   private static final double MAX_TOP_UP_QUANTILE = 0.05;
 
+  /** On a steady channel, the median phone's mean exceeds its last second by less than this. */
+  private static final double TREND_TOLERANCE = 1.1;
+
   /** The tail that optional frames, neighbours and the tower serve at any load. */
   static final double WEAK_QUANTILE = 0.02;
 
@@ -37,8 +40,10 @@ public record Delivery(
     // The means span several seconds, so a fall that all phones share is applied to them at once.
     double trend =
         Math.min(1, reception.getQuantile(BlockReport.Sample::recent, 0.5) / medianShare);
+    // During a steep fall, the last second overstates the next, and a backlog has yet to drain.
     return new Delivery(
-        reception.getQuantile(BlockReport.Sample::recent, quantile),
+        Math.min(1, TREND_TOLERANCE * trend)
+            * reception.getQuantile(BlockReport.Sample::recent, quantile),
         trend * reception.getQuantile(BlockReport.Sample::mean, WEAK_QUANTILE),
         trend * reception.getQuantile(BlockReport.Sample::mean, 0.25),
         medianShare,
