@@ -415,7 +415,8 @@ public final class Phone implements PhoneNode {
     receiver.updateDeficits();
     budget.setSources(heads.isAudible(), !edge.isSearching());
     head.onTimer();
-    int block = survey.selectBlock(heads.isCovering());
+    // A cluster's only head hears no other, wherever it is.
+    int block = survey.selectBlock(heads.isCovering() || head.isOnlyHead());
     if (block != locality.getBlock()) {
       locality.setBlock(block);
       head.onDismissed();

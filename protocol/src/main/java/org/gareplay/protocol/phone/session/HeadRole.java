@@ -83,6 +83,10 @@ public final class HeadRole {
     recoder = new ShareRecoder(timer, sender, cache, receiver, relay);
   }
 
+  public boolean isOnlyHead() {
+    return isActive() && assignment != null && assignment.headIds().size() == 1;
+  }
+
   public boolean isActive() {
     return duty.isTransmitting();
   }
