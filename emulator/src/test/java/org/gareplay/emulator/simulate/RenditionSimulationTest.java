@@ -35,8 +35,12 @@ class RenditionSimulationTest extends SimulationFixture {
 
   /** Returns the rendition of each segment that any phone has played whole; all agree on it. */
   private Map<Integer, Integer> readRenditions() throws IOException {
+    return readRenditions(List.of());
+  }
+
+  private Map<Integer, Integer> readRenditions(List<Integer> excludedPhones) throws IOException {
     return readEvents(HistoryEvent.Played.class).stream()
-        .filter(played -> played.outcome().isWhole())
+        .filter(played -> played.outcome().isWhole() && !excludedPhones.contains(played.phone()))
         .collect(
             Collectors.toMap(
                 HistoryEvent.Played::segment,
@@ -91,7 +95,11 @@ class RenditionSimulationTest extends SimulationFixture {
                 + "{'at_s':0,'action':'set','target':{'clusters':[3],'count':1},'values':{'phones.loss':0.8}}]");
 
     assertAtLeast(report, "full_share", 0.97);
-    assertThat(readRenditions().entrySet())
+    // The unreached phone asks the edge for the lowest rendition, and must keep its motion.
+    assertAtLeast(report, "motion_share", 0.99);
+    List<Integer> unreachedPhones = readEvents(HistoryEvent.Fault.class).get(1).phones();
+    assertThat(unreachedPhones).hasSize(1);
+    assertThat(readRenditions(unreachedPhones).entrySet())
         .filteredOn(entry -> entry.getKey() >= 3)
         .map(Map.Entry::getValue)
         .containsOnly(0);
