@@ -91,6 +91,8 @@ final class LeaseWatcher {
   }
 
   void setPosition(int position) {
+    // A head that is dismissed while it receives nothing must not take over in the same silence.
+    takenOverAtUs = this.position >= 0 ? timer.getNowUs() : takenOverAtUs;
     this.position = position;
   }
 
