@@ -33,5 +33,6 @@ class CoverageTest {
     }
 
     assertThat(heads.isCovering()).isEqualTo(proactive);
+    assertThat(heads.isReaching()).isEqualTo(proactive);
   }
 }

@@ -74,6 +74,20 @@ class MemberRelayTest {
   }
 
   @Test
+  void shouldDropSupplierStripeThatOtherMembersHaveCovered() {
+    member.receiveSegment(segment, 0);
+    for (int copy = 0; copy < 2; copy++) {
+      segment.encodeSymbols(1, 0).forEach(member::receiveFromMember);
+    }
+    long generationId = segment.getGeneration(1).id();
+    member.receiveTowerMessage(
+        0, new DownlinkMessage.Stripe(generationId, 0, false, true, 7, List.of()).toBytes());
+    network.runFor(SECOND_US);
+
+    assertThat(member.listBroadcasts(FrameBody.Data.class)).isEmpty();
+  }
+
+  @Test
   void shouldNotRelayUnverifiedGeneration() {
     member.receiveSegment(segment, 1);
 

@@ -80,6 +80,11 @@ public final class RemoteSupply {
     return sharesBySupplier.containsKey(session);
   }
 
+  /** Returns whether there is a remote group, and the tower can carry a copy for it. */
+  public boolean isAffordable() {
+    return affordableCount > 0;
+  }
+
   /** Returns the tower bandwidth that the suppliers take. */
   public double getSuppliedKbps() {
     return streamKbps * sharesBySupplier.values().stream().mapToDouble(share -> share).sum();
@@ -96,7 +101,14 @@ public final class RemoteSupply {
     }
     requestedAtUsBySegment.values().removeIf(atUs -> nowUs - atUs > SETTLING_US);
     requestedAtUsBySegment.put(segment, nowUs);
+    // A passing loss must not add a second copy, so that takes requests in three segment periods.
+    long periodCount =
+        requestedAtUsBySegment.values().stream()
+            .map(atUs -> atUs / 1000 / StreamFormat.MAX_SEGMENT_MS)
+            .distinct()
+            .count();
     if (requestedAtUsBySegment.size() > 1
+        && periodCount > 2 * copyCount
         && copyCount < affordableCount
         && nowUs - copyAddedAtUs > SETTLING_US) {
       copyCount++;

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param usablePercent the share of the heads' turns that control frames and other senders leave
  * @param towerKbps the bandwidth at which the edge can supply its heads
  * @param topUpSlotCount the block's share of the downloader slots that heads leave
+ * @param remoteGroup whether it has remote phones, and the tower and the air have room to supply
+ *     them
  */
 public record BlockReport(
     int block,
@@ -26,6 +28,7 @@ public record BlockReport(
     int usablePercent,
     int towerKbps,
     int topUpSlotCount,
+    boolean remoteGroup,
     List<Sample> samples) {
   private static final int MAX_PHONE_COUNT = 0xffff;
 
@@ -82,6 +85,7 @@ public record BlockReport(
         reader.readUint8(),
         reader.readInt32(),
         reader.readUint16(),
+        reader.readBoolean(),
         reader.readList(MAX_PHONE_COUNT, Sample::readFrom));
   }
 
@@ -99,6 +103,7 @@ public record BlockReport(
         .writeInt8(report.usablePercent)
         .writeInt32(report.towerKbps)
         .writeInt16(report.topUpSlotCount)
+        .writeBoolean(report.remoteGroup)
         .writeList(report.samples, Sample::writeTo);
   }
 }

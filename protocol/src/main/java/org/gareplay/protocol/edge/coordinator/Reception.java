@@ -5,11 +5,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 
 /**
  * The samples of the phones that a zone's heads reach. A phone that gets less than half of what the
  * best-placed of its own block get is served by neighbours and the tower instead; no block is left
- * out.
+ * out. Where suppliers can serve a remote group, the best-placed of the zone are the reference,
+ * because most of a block may have walked away from it.
  */
 final class Reception {
   private static final double REACHED_SHARE = 0.5;
@@ -24,23 +26,33 @@ final class Reception {
 
   /** Collects the samples that were measured under the plan of {@code measuredFromUs}. */
   Reception(Collection<BlockReport> reports, long measuredFromUs) {
-    for (BlockReport report : reports) {
-      if (report.measuredFromUs() == measuredFromUs) {
-        double limit = REACHED_SHARE * getQuantile(report.samples(), Reception::getBestMean, 0.75);
-        report.samples().stream()
-            .filter(sample -> getBestMean(sample) > limit * BlockReport.Sample.SCALE)
-            .forEach(samples::add);
-        unreachedMissCount +=
-            (int)
-                report.samples().stream()
-                    .filter(
-                        sample ->
-                            sample.missed()
-                                && getBestMean(sample) <= limit * BlockReport.Sample.SCALE)
-                    .count();
-        phoneCount += report.samples().size();
-        topUpSlotCount += report.topUpSlotCount();
-      }
+    List<BlockReport> current =
+        reports.stream()
+            .filter(report -> report.measuredFromUs() == measuredFromUs)
+            .collect(Collectors.toList());
+    double zoneShare =
+        getQuantile(
+            current.stream()
+                .flatMap(report -> report.samples().stream())
+                .collect(Collectors.toList()),
+            Reception::getBestMean,
+            0.75);
+    for (BlockReport report : current) {
+      double blockShare = getQuantile(report.samples(), Reception::getBestMean, 0.75);
+      double limit = REACHED_SHARE * (report.remoteGroup() ? zoneShare : blockShare);
+      report.samples().stream()
+          .filter(sample -> getBestMean(sample) > limit * BlockReport.Sample.SCALE)
+          .forEach(samples::add);
+      unreachedMissCount +=
+          (int)
+              report.samples().stream()
+                  .filter(
+                      sample ->
+                          sample.missed()
+                              && getBestMean(sample) <= limit * BlockReport.Sample.SCALE)
+                  .count();
+      phoneCount += report.samples().size();
+      topUpSlotCount += report.topUpSlotCount();
     }
   }
 

@@ -138,6 +138,7 @@ public final class ClusterScheduler {
         (int) (100 * links.getMedian(HeadLink::getUsableShare, 1)),
         (int) Math.min(sector.getAllowanceKbps(current), links.getDownlinkKbps()),
         topUpSlotCount,
+        remoteSupply.isAffordable() && current.zone().load().spare().contentionPercent() > 0,
         ledger.listSamples(nowUs, sentCounts));
   }
 

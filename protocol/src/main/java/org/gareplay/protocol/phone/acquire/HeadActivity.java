@@ -79,6 +79,11 @@ public final class HeadActivity {
     return isAudible() && coverage > MIN_COVERAGE;
   }
 
+  /** Returns whether this phone is near enough to heads that its frames would disturb theirs. */
+  public boolean isReaching() {
+    return isAudible() && coverage > MIN_COVERAGE / 2;
+  }
+
   /** Returns when the phone last heard a head, or video from a member. */
   long getSourceHeardAtUs() {
     return Math.max(startedAtUs, Math.max(heardAtUs, relayedAtUs));

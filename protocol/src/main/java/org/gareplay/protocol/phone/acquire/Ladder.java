@@ -143,7 +143,7 @@ public final class Ladder {
 
   /** Returns whether video that no neighbour has requested would leave the heads' turns intact. */
   public boolean allowsMemberBroadcast() {
-    return !heads.isAudible() || budget.getSpareShare() >= MIN_MEMBER_SHARE;
+    return !heads.isReaching() || budget.getSpareShare() >= MIN_MEMBER_SHARE;
   }
 
   /**

@@ -13,7 +13,7 @@ public final class ContentionBudget {
    */
   private static final double MAX_REQUEST_RATE = 300;
 
-  /** A phone that hears no head disturbs none, and always has this share of that rate. */
+  /** A phone that heads do not reach disturbs none, and always has this share of that rate. */
   private static final double UNREACHED_SHARE = 0.4;
 
   /** A phone that no edge can top up has this share on any channel. */
@@ -41,7 +41,7 @@ public final class ContentionBudget {
     return granted;
   }
 
-  /** Sets whether this phone hears a head, and whether it reaches an edge. */
+  /** Sets whether heads reach this phone, and whether it reaches an edge. */
   public void setSources(boolean reached, boolean connected) {
     minShare = !reached ? UNREACHED_SHARE : connected ? 0 : UNCONNECTED_SHARE;
   }

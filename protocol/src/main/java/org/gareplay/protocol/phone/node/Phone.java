@@ -413,7 +413,7 @@ public final class Phone implements PhoneNode {
     timer.setNowUs(nowUs);
     timer.resetTimer(nowUs + MAX_TIMER_INTERVAL_US);
     receiver.updateDeficits();
-    budget.setSources(heads.isAudible(), !edge.isSearching());
+    budget.setSources(heads.isReaching(), !edge.isSearching());
     head.onTimer();
     // A cluster's only head hears no other, wherever it is.
     int block = survey.selectBlock(heads.isCovering() || head.isOnlyHead());

@@ -40,6 +40,9 @@ final class SendQueue {
   /** Repair and optional frames wait for two of the longest cycles; then they are out of date. */
   private static final long SPARE_LIFETIME_US = 700_000;
 
+  /** Suppliers drop their stripes of a generation once members have sent this many copies of it. */
+  private static final double MAX_MEMBER_COPY_COUNT = 1.5;
+
   private static final int MAX_ENTRY_COUNT = 128;
 
   /** A head recodes an incomplete generation while it holds this many symbols per recoded one. */
@@ -180,6 +183,9 @@ final class SendQueue {
             entry.expiresAtUs <= timer.getNowUs()
                 || (entry.isLiveQuota()
                     && (entry.quota == 0
+                        || (!asHead
+                            && entry.generation.memberFrameCount
+                                > MAX_MEMBER_COPY_COUNT * entry.generation.symbolCount)
                         || entry.generation.getUrgency(timer.getNowUs()) == Urgency.REPLAY)));
     if (entries.isEmpty()) {
       recoder.releaseContents();

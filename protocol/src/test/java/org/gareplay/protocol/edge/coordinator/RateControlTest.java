@@ -128,6 +128,15 @@ class RateControlTest {
   }
 
   @Test
+  void shouldLeaveBlockThatWalkedAwayToItsSuppliers() {
+    venue.remoteGroups = block -> block == 7;
+    venue.samples = block -> SyntheticVenue.createSamples(block == 7 ? 0.15 : 0.8);
+
+    assertThat(venue.runFor(SETTLED_US)).containsOnly(TOP_KBPS);
+    assertThat(getZone().load().redundancy()).isLessThan(2);
+  }
+
+  @Test
   void shouldLeaveShadowedPhonesOfEachBlockToNeighboursAndTower() {
     setPhones(8, SyntheticVenue.createSample(0.05, false, false, false), SUFFICIENT_SHARE);
 

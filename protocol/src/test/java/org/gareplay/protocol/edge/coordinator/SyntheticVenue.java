@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.gareplay.media.StreamFormat;
@@ -48,6 +49,7 @@ public final class SyntheticVenue implements EdgeHost {
   /** Whether the first block receives the frames of the second; null while that is unmeasured. */
   BiPredicate<Integer, Integer> hearing;
 
+  IntPredicate remoteGroups = block -> false;
   int towerKbps = 100_000;
 
   private final VenueMap venue;
@@ -145,6 +147,7 @@ public final class SyntheticVenue implements EdgeHost {
                     100,
                     towerKbps,
                     3,
+                    remoteGroups.test(block),
                     samples.apply(block)))
         .toList();
   }
