@@ -115,3 +115,50 @@ and after on three seeds. At 7 Mbit/s a replay arrives slower than it plays, and
 
 Not built: pushing the first segment of every upload at publication, which spends airtime on clips that nobody wants,
 and giving central clusters longer turns, for which I estimated 11 % more receptions in the corners.
+
+## Over the window code and the contention budget
+
+Everything above predates `ca9f4ad`. Since then a full channel grants no requests or feedback. An edge pushes an upload once three
+phones ask for its manifest, and the edge tops up each phone's gaps. Arena runs are truncated, at 20 to 35 s of wall time per
+simulated second. Late requesters play from their caches, so truncation raises the start p95 and the stall share.
+
+**The rendition.** The coordinator advertises the spare bitrate over a speed factor.
+
+| Factor | arena-replay (2.1 Mbit/s spare) | old-replays (8 to 12 Mbit/s spare) |
+|---|---|---|
+| 2 | 0.8 Mbit/s | 4 Mbit/s; starts after 3.4-5 s |
+| 4 | Advertises 512 kbit/s, so 0.4 | 1.6 Mbit/s; 625-637 ms |
+| 1.75, and phones count the generations' margins | Not run | Mostly 4 Mbit/s; 1.1-4.4 s |
+| 2 on a full channel, otherwise 4, **kept** | 0.8 | 1.6 |
+
+I guessed that the margins of short generations made the top rendition slow. They are 40 % against 26 %, which is too small a
+difference. The three clips overlap, and each assumed the whole spare bitrate. The advertised bitrate moved between 768 and 1,280
+during one arena push, so a clip now keeps its rendition within the start rule's safety factor, and follows what heads are sending.
+Not built: a low start that climbs, because on a full channel it leaves the pushed rendition.
+
+**Who asks the edge on a roomy channel.**
+
+| After 250 ms without the heads' frames | rejoin: tower copies | old-replays: start p95, ms | Plays that stall |
+|---|---|---|---|
+| Everybody (`ca9f4ad`) | 2.77 | 625-637 | 0 of 6 |
+| Nobody until late | 1.09-1.12 | 1,802-1,899 | 0 of 6 |
+| The same, without the generations' margin | | 721-1,019 | 2 of 9 |
+| Clips but not recovery, without the margin | | 519-1,682 | 0 of 12 |
+| Clips but not recovery, **kept** | 1.10-1.39 | 552-707 | 0 of 21 |
+
+Direct downloads put 30 recovering phones out of step, so heads sent each segment several times, which made all of them late: 106 MB
+of direct downloads against 1. Without the margin goal-rush started sooner (603 against 716 ms; 1,388 against 1,626 with 200 ms live
+segments), but short segments then need repair rounds.
+
+**A pause is not the end.** Live video interrupts a replay for over 250 ms, and phones then took downloader slots for whole segments.
+A segment that is less than half held now counts as on the air for 1.2 s. With 25 phones per cluster and the 1.1 s allowance below,
+the start p95 was 2,089 ms and 4.2 % stalled. Forbidding late phones' radio requests instead gave 3,250 ms and 4.0 %, and
+neither change, with 0.7 s, 5,044 ms and 8 %. That small bowl is far harsher than the real one, presumably for its two slots per cluster.
+
+**The allowance.** A top-up waits for silence, a slot and the edge, so on a full channel the start rule allows 1.1 s, not 0.7.
+arena-replay's stalls fell from 0.036 to 0.001.
+
+**Tried for deletion.** Without the heads' reported queue, a 40 s clip still played without a stall, but collisions rose from 3 to
+7 %. Without it, the request's copies and the priority of gaps, goal-rush started after 804 ms, not 716. One seed does not outweigh the
+tables above, so all three stay. `ClipPopularity` is now the only way onto a full channel. Requests expire after 1.8 s, not 3, so that a
+cancelled clip does not delay the next.
