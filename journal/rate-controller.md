@@ -49,6 +49,24 @@ The distance at which heads stop hearing each other does not depend on the plan:
 
 A radio outage reads as a reach of zero, and cut the distance to a third at once. A report that hears nobody is now ignored.
 
+## A capacity that halves
+
+`RenditionSimulationTest` raises the loss to 60 % for 11 s and allows 40 phones to miss 40 outcomes. Each row is the mean of six fault times from 13.1 to 14.9 s.
+
+| Change | Misses |
+|---|---|
+| None: repair alternates among all generations | 39 |
+| The margin does not rise under pressure | 35 |
+| Repair by deadline | 33 |
+| The goodput times the median's last second over its mean, with a tolerance of 1.1 | 30 |
+| Both of the last two | 14 |
+| Repair by deadline, averaged pressure, and the trend applied to the redundancy | 29 |
+| The same, and the trend applied to the goodput (1.1) | 24 |
+
+Equal shares of repair left two segments incomplete for half of the phones each. The tolerance of 1.1 was too small: a forger's 50 frames a second
+make the median's last second vary by 28 %, and the rendition fell in 2 of 4 seeds. At 1.3 it falls in 1 of 4, as without the rule. The misses are then
+as without the rule too, but the rendition falls to half the bitrate, not to three quarters of it.
+
 ## Zones and slots
 
 Zones by map distance joined the three stands of `uneven-stands.json`, and gave the small ones a slot or two of 60; they froze. Zones are

@@ -21,8 +21,8 @@ public record Delivery(
   /** Top-ups cost tower bytes even while there are slots for more phones than this. */
   private static final double MAX_TOP_UP_QUANTILE = 0.05;
 
-  /** On a steady channel, the median phone's mean exceeds its last second by less than this. */
-  private static final double TREND_TOLERANCE = 1.1;
+  /** Under interference, the median phone's mean exceeds its last second by up to this factor. */
+  private static final double TREND_TOLERANCE = 1.3;
 
   /** The tail that optional frames, neighbours and the tower serve at any load. */
   static final double WEAK_QUANTILE = 0.02;

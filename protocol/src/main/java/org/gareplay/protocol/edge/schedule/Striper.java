@@ -83,7 +83,7 @@ final class Striper {
           (long)
               Quantiles.getMedian(
                   holders.stream().mapToDouble(link -> link.head.getQueueDelayUs(nowUs)),
-                  Times.FOREVER_US);
+                  (double) Times.FOREVER_US);
       long waitUs =
           share.isLiveKeyLayer()
               ? 0

@@ -225,8 +225,8 @@ final class SendQueue {
   private boolean precedesRepair(SendEntry entry, SendEntry older) {
     long deadlineUs = entry.generation.segment.getLiveUntilUs();
     long olderDeadlineUs = older.generation.segment.getLiveUntilUs();
-    return deadlineUs != olderDeadlineUs
-            && Math.min(deadlineUs, olderDeadlineUs) >= timer.getNowUs()
+    return (deadlineUs != olderDeadlineUs
+            && Math.min(deadlineUs, olderDeadlineUs) >= timer.getNowUs())
         ? deadlineUs < olderDeadlineUs
         : entry.precedes(older);
   }
