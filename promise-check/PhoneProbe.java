@@ -9,6 +9,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.gareplay.client.ClientBuilder;
@@ -121,7 +122,15 @@ final class PhoneProbe implements RenditionListener {
 
   @Override
   public void onCatalogueChanged(ClipEntry clip) {
-    printEvent("catalogue", "\"clip\":\"%s\",\"withdrawn\":%b", clip.name(), clip.withdrawn());
+    printEvent(
+        "catalogue",
+        "\"clip\":\"%s\",\"withdrawn\":%b,\"title\":\"%s\",\"rank\":\"%s\",\"in_ms\":%d,\"out_ms\":%d",
+        clip.name(),
+        clip.withdrawn(),
+        clip.title(),
+        clip.rank().name().toLowerCase(Locale.ROOT),
+        clip.inMs(),
+        clip.outMs());
   }
 
   @Override
@@ -131,10 +140,8 @@ final class PhoneProbe implements RenditionListener {
 
   /** Drops 20 % of the received frames, and reports the video that the phone sends as a head. */
   private static final class LossyRadio implements Radio {
-    /** The second byte of a frame: the head flag and a type of video data. */
-    private static final byte HEAD_REPAIR_VIDEO = (byte) 0x81;
-
-    private static final byte HEAD_PROACTIVE_VIDEO = (byte) 0x86;
+    /** The values of a frame's second byte that have the head flag and a type of video data. */
+    private static final Set<Integer> HEAD_VIDEO_TYPES = Set.of(0x81, 0xc0, 0xc1, 0xc2);
 
     private final Radio radio;
     private long reportedAtMs;
@@ -162,7 +169,7 @@ final class PhoneProbe implements RenditionListener {
         return;
       }
       radio.sendFrame(frame, rate, powerDbm);
-      if (frame[1] != HEAD_REPAIR_VIDEO && frame[1] != HEAD_PROACTIVE_VIDEO) {
+      if (!HEAD_VIDEO_TYPES.contains(frame[1] & 0xff)) {
         return;
       }
       headByteCount += frame.length;

@@ -3,7 +3,7 @@ import process from "node:process";
 import {
   checkMutations,
   findEvent,
-  groupItems,
+  formatCounts,
   hasMotion,
   printViolations,
   readJsonLines,
@@ -65,10 +65,6 @@ const SHORT_SEGMENT_MUTATION = [
   "reference",
   (events) => removeEvents(events, (event) => hasMotion(event) && event.segment % 7 === 0),
 ];
-
-function formatCounts(items, getKey) {
-  return [...groupItems(items, getKey)].map(([key, group]) => `${group.length} ${key}`).join(", ");
-}
 
 const events = readJsonLines(process.argv[2]).sort((left, right) => left.t_ms - right.t_ms);
 const operations = selectEvents(

@@ -85,6 +85,10 @@ export function indexSegments(events, type) {
   );
 }
 
+export function formatCounts(items, getKey) {
+  return [...groupItems(items, getKey)].map(([key, group]) => `${group.length} ${key}`).join(", ");
+}
+
 /** Prints the count and the first three messages of each rule in `violations`, a list of [rule, message]. */
 export function printViolations(violations) {
   for (const [rule, group] of groupItems(violations, ([name]) => name)) {

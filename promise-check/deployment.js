@@ -10,9 +10,9 @@ import { readJson } from "./common.js";
 
 export const SEGMENT_MS = Number(process.env.SEGMENT_MS);
 const PHONE_COUNT = 16;
-const RADIO_URI = "multicast://239.255.77.1:7300?interface=lo";
+export const RADIO_URI = "multicast://239.255.77.1:7300?interface=lo";
 const productHome = process.env.PRODUCT_HOME;
-const gareplay = `${productHome}/bin/gareplay`;
+export const gareplay = `${productHome}/bin/gareplay`;
 
 export const events = [];
 const eventsByType = new Map();
@@ -61,11 +61,11 @@ class NodeProcess {
   }
 
   /** `disk` is "same", "empty" or "old", which is the copy that backUpDisk made. */
-  startProcess(disk = "same") {
+  startProcess(disk = "same", options = []) {
     if (disk !== "same") rmSync(this.name, { recursive: true, force: true });
     if (disk === "old") cpSync(`${this.name}.backup`, this.name, { recursive: true });
     recordEvent("started", { node: this.name, disk });
-    const [program, ...programArguments] = this.command;
+    const [program, ...programArguments] = [...this.command, ...options];
     const stdio = ["pipe", "pipe", this.logDescriptor];
     this.child = spawn(program, programArguments, { env: this.environment, stdio });
     this.state = "running";
@@ -81,10 +81,10 @@ class NodeProcess {
     });
   }
 
-  async killProcess() {
-    recordEvent("fault", { node: this.name, signal: "SIGKILL" });
+  async killProcess(signal = "SIGKILL") {
+    recordEvent("fault", { node: this.name, signal });
     this.state = "stopped";
-    this.child.kill("SIGKILL");
+    this.child.kill(signal);
     await this.closed;
   }
 
@@ -137,22 +137,16 @@ export const cameraPublisher = new NodeProcess(
   [...publishCommand, CAMERA_URL, ..."--stream camera --width 320 --height 180 --mbps 0.3".split(" ")],
   7,
 );
+
+export function createPhoneCommand(name, ticket, profileFile = "venue.properties") {
+  return [
+    ..."java -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData -Xmx256m".split(" "),
+    ...["-cp", `classes:${productHome}/lib/*`, "PhoneProbe", profileFile, ticket, RADIO_URI, name],
+  ];
+}
+
 export const phones = tickets.map(
-  (ticket, id) =>
-    new NodeProcess(`phone-${id}`, [
-      "java",
-      "-XX:+UseSerialGC",
-      "-XX:TieredStopAtLevel=1",
-      "-XX:-UsePerfData",
-      "-Xmx256m",
-      "-cp",
-      `classes:${productHome}/lib/*`,
-      "PhoneProbe",
-      "venue.properties",
-      ticket,
-      RADIO_URI,
-      `phone-${id}`,
-    ]),
+  (ticket, id) => new NodeProcess(`phone-${id}`, createPhoneCommand(`phone-${id}`, ticket)),
 );
 
 /** The host of the phones and of the HTTP clients. */
@@ -177,13 +171,13 @@ export function readStatus() {
   return new Promise((resolve) => execFile(gareplay, ["status"], (_, stdout, stderr) => resolve(stdout + stderr)));
 }
 
-/** Sends a GET, or a POST if `body` is given. The status is 0 if there was no response. */
-export async function callApi(origin, path, body) {
+/** By default, sends a GET, or a POST if `body` is given. The status is 0 if there was no response. */
+export async function callApi(origin, path, body, { method = body ? "POST" : "GET", token = adminToken } = {}) {
   try {
     const { host, http_port: port } = venue.origins[origins.indexOf(origin)];
     const response = await fetch(`https://${host}:${port}/api/v1/${path}`, {
-      method: body ? "POST" : "GET",
-      headers: { Authorization: `Bearer ${adminToken}` },
+      method,
+      headers: { Authorization: `Bearer ${token}` },
       body: JSON.stringify(body),
       signal: AbortSignal.timeout(12_000),
     });

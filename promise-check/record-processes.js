@@ -21,53 +21,8 @@ import {
   SEGMENT_MS,
 } from "./deployment.js";
 import { listPendingRequests } from "./process-rules.js";
-import {
-  auditReplica,
-  cutClip,
-  listSavedNumbers,
-  pickRandom,
-  readReplica,
-  requestClip,
-  requestMissedSegments,
-} from "./workload.js";
-
-async function waitUntil(description, getResult) {
-  for (const endMs = Date.now() + 60_000; Date.now() < endMs; await sleep(100)) {
-    const result = await getResult();
-    if (result) return result;
-  }
-  throw new Error(`timeout of 60 s while waiting for ${description}`);
-}
-
-/** Repeats `runStep` until the returned function is called, which waits for the last step. */
-function startLoop(intervalMs, runStep) {
-  let running = true;
-  const loop = (async () => {
-    for (; running; await sleep(intervalMs)) await runStep();
-  })();
-  return () => {
-    running = false;
-    return loop;
-  };
-}
-
-/** Waits for three healthy replicas and a new saved segment. Returns the replicas, leader first. */
-async function waitForOrigin() {
-  const savedCount = listSavedNumbers().length;
-  await waitUntil("a new saved segment", () => listSavedNumbers().length > savedCount);
-  return waitUntil("one leader and two followers", async () => {
-    const roles = await Promise.all(
-      origins.map(async (origin) => (await callApi(origin, "status")).json.replica?.role),
-    );
-    const leader = origins[roles.indexOf("LEADER")];
-    return (
-      [...roles].sort().join() === "FOLLOWER,FOLLOWER,LEADER" && [
-        leader,
-        ...origins.filter((origin) => origin !== leader),
-      ]
-    );
-  });
-}
+import { startLoop, waitForOrigin, waitUntil } from "./waiting.js";
+import { auditReplica, cutClip, pickRandom, readReplica, requestClip, requestMissedSegments } from "./workload.js";
 
 /** Sleeps until shortly before the next acknowledgement is due, so that a fault interrupts a commit. */
 function waitForCommit() {

@@ -84,7 +84,7 @@ export async function readReplica(origin) {
   await readSegment(origin, pickRandom(listSavedNumbers()), randomInt(RENDITION_COUNT), false);
 }
 
-async function writeClip(event, origin, path, body, fields) {
+export async function writeClip(event, origin, path, body, fields) {
   const sentMs = Date.now();
   const { status } = await callApi(origin, path, body);
   const readBack = status === 200 ? await callApi(origin, `clips/${fields.clip}`) : undefined;
@@ -169,12 +169,11 @@ export async function auditReplica(origin) {
   };
   const [segments] = await Promise.all([...Array(RENDITION_COUNT).keys()].map(downloadRendition));
   for (const { clip, first, last } of getEvents("cut")) {
-    const {
-      status,
-      json: { state },
-    } = await callApi(origin, `clips/${clip}`);
+    const { status, json } = await callApi(origin, `clips/${clip}`);
+    const { state, title, rank, in_ms, out_ms } = json;
     const preview = state === "published" ? await callApi(origin, `clips/${clip}/preview`) : undefined;
     const intact = preview && isPreviewIntact(preview.bytes, listClipSegments(segments, first, last));
-    recordEvent("audited", { node: origin.name, clip, status, state, intact, preview_status: preview?.status });
+    const fields = { state, title, rank, in_ms, out_ms, intact, preview_status: preview?.status };
+    recordEvent("audited", { node: origin.name, clip, status, ...fields });
   }
 }
