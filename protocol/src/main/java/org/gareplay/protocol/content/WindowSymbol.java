@@ -62,20 +62,19 @@ public record WindowSymbol(
     if (window.size() == 1) {
       return encoders.get(0).encodeSymbol(deriveSymbolId(seed, window.get(0)));
     }
-    byte[] symbol =
-        ByteBuffer.allocate(HEADER_BYTES + computePayloadBytes(window))
-            .putInt(SYMBOL_ID)
-            .put((byte) window.size())
-            .putShort(computeChecksum(window))
-            .putInt(seed)
-            .array();
+    int payloadBytes = computePayloadBytes(window);
+    byte[] sum = new byte[SymbolFormat.ID_BYTES + payloadBytes];
     for (int index = 0; index < window.size(); index++) {
-      addPayload(
-          encoders.get(index).encodeSymbol(deriveSymbolId(seed, window.get(index))),
-          symbol,
-          HEADER_BYTES);
+      byte[] term = encoders.get(index).encodeSymbol(deriveSymbolId(seed, window.get(index)));
+      addPayload(term, sum, term.length);
     }
-    return symbol;
+    return ByteBuffer.allocate(HEADER_BYTES + payloadBytes)
+        .putInt(SYMBOL_ID)
+        .put((byte) window.size())
+        .putShort(computeChecksum(window))
+        .putInt(seed)
+        .put(sum, SymbolFormat.ID_BYTES, payloadBytes)
+        .array();
   }
 
   /** Returns whether a symbol may span the consecutive generations of {@code window}. */
@@ -112,12 +111,13 @@ public record WindowSymbol(
   }
 
   /**
-   * Adds the payload of the dense symbol {@code term} to as many bytes as follow {@code offset}.
+   * Adds the payload of the dense symbol in the first {@code termBytes} of {@code term} to that of
+   * {@code sum}. Both use the same index, because HotSpot 17 does not vectorise the loop otherwise.
    */
-  static void addPayload(byte[] term, byte[] sum, int offset) {
-    int length = Math.min(term.length - SymbolFormat.ID_BYTES, sum.length - offset);
-    for (int index = 0; index < length; index++) {
-      sum[offset + index] ^= term[SymbolFormat.ID_BYTES + index];
+  static void addPayload(byte[] term, byte[] sum, int termBytes) {
+    int end = Math.min(termBytes, sum.length);
+    for (int index = SymbolFormat.ID_BYTES; index < end; index++) {
+      sum[index] ^= term[index];
     }
   }
 

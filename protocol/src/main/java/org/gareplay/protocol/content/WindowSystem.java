@@ -1,6 +1,7 @@
 package org.gareplay.protocol.content;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,47 +84,70 @@ public record WindowSystem(
     return row;
   }
 
-  /** Subtracts the known generations from the symbols of {@code window}, in one batch each. */
+  /** Returns the symbols of {@code window} as rows of the block. */
   private byte[][] reduceSymbols(
       Window window,
       SymbolFormat block,
       Map<GenerationInfo, Integer> columns,
       boolean withPayloads) {
-    int payloadOffset = block.getPayloadOffset(SymbolFormat.RECODED_SYMBOL_ID);
     byte[][] rows = new byte[window.symbols.size()][];
-    byte[][] terms = new byte[rows.length][SymbolFormat.ID_BYTES];
-    for (int row = 0; row < rows.length; row++) {
-      WindowSymbol symbol = window.symbols.get(row);
-      rows[row] = createSymbol(block, SymbolFormat.RECODED_SYMBOL_ID);
-      if (withPayloads) {
-        System.arraycopy(
-            symbol.bytes(),
-            symbol.payloadOffset(),
-            rows[row],
-            payloadOffset,
-            Math.min(block.symbolBytes(), symbol.payloadBytes()));
+    byte[] term = new byte[SymbolFormat.ID_BYTES];
+    Arrays.setAll(rows, row -> createSymbol(block, SymbolFormat.RECODED_SYMBOL_ID));
+    for (GenerationInfo generation : window.generations) {
+      Integer column = columns.get(generation);
+      if (column != null) {
+        SymbolFormat format = RlncContentEngine.createFormat(generation);
+        for (int row = 0; row < rows.length; row++) {
+          writeTermId(window.symbols.get(row), generation, term);
+          format.copyVector(term, rows[row], SymbolFormat.ID_BYTES + column);
+        }
       }
     }
-    for (GenerationInfo generation : window.generations) {
-      SymbolFormat format = RlncContentEngine.createFormat(generation);
-      Integer column = columns.get(generation);
-      boolean subtracted = column == null && withPayloads;
+    if (withPayloads) {
+      int payloadOffset = block.getPayloadOffset(SymbolFormat.RECODED_SYMBOL_ID);
+      byte[][] sums = subtractKnownGenerations(window, block.symbolBytes());
       for (int row = 0; row < rows.length; row++) {
-        terms[row] = subtracted ? new byte[format.getEncodedLength(0)] : terms[row];
-        SymbolFormat.writeSymbolId(
-            WindowSymbol.deriveSymbolId(window.symbols.get(row).seed(), generation), terms[row]);
-        if (column != null) {
-          format.copyVector(terms[row], rows[row], SymbolFormat.ID_BYTES + column);
-        }
-      }
-      if (subtracted) {
-        new Encoder(format, contents.apply(generation)).writePayloads(terms);
-        for (int row = 0; row < rows.length; row++) {
-          WindowSymbol.addPayload(terms[row], rows[row], payloadOffset);
-        }
+        System.arraycopy(
+            sums[row], SymbolFormat.ID_BYTES, rows[row], payloadOffset, block.symbolBytes());
       }
     }
     return rows;
+  }
+
+  /**
+   * Returns the first {@code payloadBytes} of each symbol of {@code window} without the complete
+   * generations' terms, laid out as dense symbols. Each generation is encoded in one batch.
+   */
+  private byte[][] subtractKnownGenerations(Window window, int payloadBytes) {
+    byte[][] sums = new byte[window.symbols.size()][SymbolFormat.ID_BYTES + payloadBytes];
+    byte[][] terms = new byte[sums.length][];
+    for (int row = 0; row < sums.length; row++) {
+      WindowSymbol symbol = window.symbols.get(row);
+      terms[row] = new byte[SymbolFormat.ID_BYTES + symbol.payloadBytes()];
+      System.arraycopy(
+          symbol.bytes(),
+          symbol.payloadOffset(),
+          sums[row],
+          SymbolFormat.ID_BYTES,
+          Math.min(payloadBytes, symbol.payloadBytes()));
+    }
+    for (GenerationInfo generation : window.generations) {
+      if (!buffers.containsKey(generation)) {
+        SymbolFormat format = RlncContentEngine.createFormat(generation);
+        for (int row = 0; row < sums.length; row++) {
+          writeTermId(window.symbols.get(row), generation, terms[row]);
+        }
+        new Encoder(format, contents.apply(generation)).writePayloads(terms);
+        for (int row = 0; row < sums.length; row++) {
+          WindowSymbol.addPayload(terms[row], sums[row], format.getEncodedLength(0));
+        }
+      }
+    }
+    return sums;
+  }
+
+  private static void writeTermId(WindowSymbol symbol, GenerationInfo generation, byte[] term) {
+    SymbolFormat.writeSymbolId(WindowSymbol.deriveSymbolId(symbol.seed(), generation), term);
   }
 
   private static byte[] createSymbol(SymbolFormat block, int symbolId) {
