@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * on disk; several keep theirs on the heap, where they share the bytes that each has verified.
  */
 final class PhoneService implements NodeService {
-  private static final int PHONES_PER_MEMBER_THREAD = 34;
+  private static final int PHONES_PER_MEMBER_THREAD = 32;
   private static final int PHONES_PER_SENDER_LOOP = 60;
   private static final long CLOCK_SAMPLE_RESOLUTION_US = 10;
 
