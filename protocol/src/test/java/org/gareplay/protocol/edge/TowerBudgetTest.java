@@ -109,10 +109,12 @@ class TowerBudgetTest {
   @Test
   void shouldServeOnlyHeadsWhileNoOptionalSlotIsFree() {
     network.radioLossShare = 0;
-    edge.setCapacity(TestNetwork.RADIO, 100, 2);
+    // Of 2.25 usable slots the head holds one, and a second would reach into the reserved sixth.
+    edge.setCapacity(TestNetwork.RADIO, 100, 3);
     TestPhone member = network.addMember();
     network.enrolViewers(6);
     TestSegment segment = network.streamSegments(3).get(2);
+    assertThat(network.listHeads()).hasSize(1);
     TestPhone head = network.listHeads().get(0);
     network.phones.forEach(TestPhone::clearTraffic);
 

@@ -148,6 +148,19 @@ class TimeRelayTest {
   }
 
   @Test
+  void shouldPlayEncryptedVideoAtShortPlayoutDelayWithoutTowerLink() {
+    network.origin.playoutDelayMs = 400;
+    network.origin.publishDirectory(false);
+    TestPhone phone = network.addMember();
+    phone.towerConnected = false;
+    network.enrolViewers(5);
+    network.runFor(2 * SECOND_US);
+    network.streamSegments(3);
+
+    assertThat(phone.listOutcomes()).containsExactly(Outcome.FULL, Outcome.FULL, Outcome.FULL);
+  }
+
+  @Test
   void shouldSetClockThroughHeadOnSlowTower() {
     network.enrolViewers(5).forEach(head -> head.downlinkDelayUs = 400_000);
     network.runFor(10 * SECOND_US);
