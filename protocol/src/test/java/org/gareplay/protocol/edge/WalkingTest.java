@@ -13,18 +13,20 @@ import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Phones move between sites that are out of each other's radio range. */
 class WalkingTest {
   private static final int CONCOURSE = 2;
-  private static final int SEGMENT_BYTES = 400_000;
+  private static final int SEGMENT_BYTES = 5 * UplinkMessage.SymbolRequest.MAX_LAYER_BYTES / 4;
 
   private final TestNetwork network =
       new TestNetwork(
@@ -142,6 +144,25 @@ class WalkingTest {
     streamSegments(7);
     assertThat(listHomePhones(true)).hasSize(5).doesNotContainAnyElementsOf(walkers);
     assertThat(listSuppliers(walkers)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1", "6, 2"})
+  void shouldAddSecondCopyOnlyForSecondGroup(int phoneCount, int expectedSupplierCount) {
+    List<TestPhone> secondGroup = addViewers(0, phoneCount);
+    movePhones(listHomePhones(false).subList(0, 3), CONCOURSE);
+    streamSegments(5);
+    movePhones(secondGroup, CONCOURSE + 1);
+    streamSegments(7);
+    network.phones.forEach(TestPhone::clearTraffic);
+    streamSegments(1);
+
+    assertThat(network.phones)
+        .filteredOn(
+            phone ->
+                phone.listDownlink(DownlinkMessage.Stripe.class).stream()
+                    .anyMatch(stripe -> stripe.optional() && !stripe.live()))
+        .hasSize(expectedSupplierCount);
   }
 
   @Test

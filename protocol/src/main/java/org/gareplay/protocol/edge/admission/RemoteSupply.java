@@ -33,6 +33,9 @@ public final class RemoteSupply {
   /** A second copy serves a second group, or covers a supplier that fails silently. */
   private static final int MAX_COPY_COUNT = 2;
 
+  /** Direct downloads serve this many phones for less than a second copy would cost. */
+  private static final int MAX_SCATTERED_COUNT = 4;
+
   /** A new copy's effect shows in the requests after three of the longest segments. */
   private static final long SETTLING_US = 3000L * StreamFormat.MAX_SEGMENT_MS;
 
@@ -52,8 +55,8 @@ public final class RemoteSupply {
   /** The share of each generation that a supplier receives. */
   private final Map<Session, Double> sharesBySupplier = new LinkedHashMap<>();
 
-  /** The phones that the copies before the latest did not serve. */
-  private final Set<Session> requesters = new LinkedHashSet<>();
+  /** The candidates: phones that the copies before the latest did not serve. */
+  private final Map<Session, Long> requestedAtUsByPhone = new LinkedHashMap<>();
 
   /** The live segments that remote phones asked the tower for, and when. */
   private final Map<SegmentId, Long> requestedAtUsBySegment = new HashMap<>();
@@ -101,21 +104,21 @@ public final class RemoteSupply {
     }
     requestedAtUsBySegment.values().removeIf(atUs -> nowUs - atUs > SETTLING_US);
     requestedAtUsBySegment.put(segment, nowUs);
-    // A passing loss must not add a second copy, so that takes requests in three segment periods.
-    long periodCount =
-        requestedAtUsBySegment.values().stream()
-            .map(atUs -> atUs / 1000 / StreamFormat.MAX_SEGMENT_MS)
-            .distinct()
+    boolean newRequester = requestedAtUsByPhone.put(member, nowUs) == null;
+    // Scattered phones keep asking whatever is supplied, so a second copy takes a group.
+    long requesterCount =
+        requestedAtUsByPhone.values().stream()
+            .filter(atUs -> nowUs - atUs < SETTLING_US / 3)
             .count();
     if (requestedAtUsBySegment.size() > 1
-        && periodCount > 2 * copyCount
+        && requesterCount > copyCount * MAX_SCATTERED_COUNT
         && copyCount < affordableCount
         && nowUs - copyAddedAtUs > SETTLING_US) {
       copyCount++;
       copyAddedAtUs = nowUs;
-      requesters.clear();
+      requestedAtUsByPhone.values().removeIf(atUs -> nowUs - atUs >= SETTLING_US / 3);
     }
-    if (requesters.add(member)) {
+    if (newRequester || copyAddedAtUs == nowUs) {
       assignShares(nowUs);
     }
   }
@@ -156,7 +159,7 @@ public final class RemoteSupply {
   /** Divides the copies among the fastest downlinks; among equals, suppliers keep their shares. */
   private void assignShares(long nowUs) {
     Set<Session> candidates = new LinkedHashSet<>(sharesBySupplier.keySet());
-    candidates.addAll(requesters);
+    candidates.addAll(requestedAtUsByPhone.keySet());
     List<Session> ranking = new ArrayList<>(candidates);
     ranking.sort(Comparator.comparingDouble(this::getMaxShare).reversed());
     double remainingShare = copyCount * STRIPE_REDUNDANCY;
@@ -182,7 +185,7 @@ public final class RemoteSupply {
 
   /** Ends the supply of {@code session}, if any. As a {@code head} it keeps its downloader slot. */
   public void removePhone(long nowUs, Session session, boolean head) {
-    requesters.remove(session);
+    requestedAtUsByPhone.remove(session);
     endSupply(nowUs, session, head);
   }
 
