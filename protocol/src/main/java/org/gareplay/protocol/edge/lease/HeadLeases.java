@@ -217,7 +217,8 @@ public final class HeadLeases {
     Lease lease = table.leases.get(Math.min(claim.position(), table.leases.size() - 1));
     counters.add("head_takeovers", claim.deputy() ? 1 : 0);
     boolean adopted = !claim.deputy() && claim.stripedAtUs() > 0;
-    if (adopted && lease.getState() != State.VACANT && !lease.getHolder().adopted) {
+    boolean current = adopted && nowUs - claim.stripedAtUs() < 2 * LIMIT_US;
+    if (current && lease.getState() != State.VACANT && !lease.getHolder().adopted) {
       table.reportLoss(nowUs, lease);
       table.handOverLease(nowUs, lease, candidate, true);
     } else if (lease.getState() == State.VACANT) {

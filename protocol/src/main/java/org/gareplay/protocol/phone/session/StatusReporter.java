@@ -137,6 +137,9 @@ public final class StatusReporter {
       // Only the answer can tell this phone that a feed has started, and it must do so in time.
       return Math.max(400_000, 600L * records.getDirectory().playoutDelayMs());
     }
-    return MAX_INTERVAL_US;
+    // Behind a queue, a head would learn too late that its edge has restarted and forgotten it.
+    return head.isActive() && edge.getRoundTrip().getSmoothedUs() > FailoverBudget.LIMIT_US
+        ? FailoverBudget.LIMIT_US
+        : MAX_INTERVAL_US;
   }
 }
