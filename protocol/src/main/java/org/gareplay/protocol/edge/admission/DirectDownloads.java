@@ -167,11 +167,11 @@ public final class DirectDownloads {
             : downloaders.countAwaitedSlots(recoveryTimesUs.keySet());
     boolean overdue =
         session.isStatusPending()
-            && nowUs - session.statusRequestedAtUs > session.roundTrip.getTimeoutUs();
+            && nowUs - session.getStatusRequestedAtUs() > session.roundTrip.getTimeoutUs();
     return supplied
         || (!overdue
             && downloaders.canAdmitOptional(session.phoneId, awaitedCount)
-            && (!session.visitor
+            && (!session.isVisitor()
                 || visitorAllowance.tryTake(
                     nowUs,
                     1,

@@ -94,7 +94,7 @@ public final class RemoteSupply {
   }
 
   private static boolean isEligible(Session session) {
-    return session.isRemote() && session.status.headDutyAllowed() && !session.hasLowBattery();
+    return session.isRemote() && session.getStatus().headDutyAllowed() && !session.hasLowBattery();
   }
 
   /** Adds a copy if remote phones keep missing live segments. */
@@ -135,7 +135,7 @@ public final class RemoteSupply {
     for (Session session : sessions) {
       if (session.isRemote()) {
         remoteCount++;
-        int streamId = session.status.streamId();
+        int streamId = session.getStatus().streamId();
         streamKbps += streamIds.add(streamId) ? 1000 * streamMbps.applyAsDouble(session) : 0;
       }
     }
@@ -147,7 +147,7 @@ public final class RemoteSupply {
       boolean silent = session.isStatusPending();
       if (!isEligible(session)
           || isHead.test(session)
-          || (silent && nowUs - session.statusRequestedAtUs > Session.CONGESTION_LAG_US)) {
+          || (silent && nowUs - session.getStatusRequestedAtUs() > Session.CONGESTION_LAG_US)) {
         removePhone(nowUs, session, isHead.test(session));
       } else if (!silent && isSupplier(session)) {
         downlink.requestStatus(nowUs, session);
@@ -178,7 +178,7 @@ public final class RemoteSupply {
   }
 
   private double getMaxShare(Session session) {
-    int kbps = session.status.radio().downlinkKbps();
+    int kbps = session.getStatus().radio().downlinkKbps();
     // Its first stripes measure an unknown downlink, which is assumed to carry half.
     return kbps == 0 ? 0.5 : Math.min(1, DOWNLINK_SHARE * kbps / streamKbps);
   }

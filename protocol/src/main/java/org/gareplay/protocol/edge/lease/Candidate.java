@@ -59,7 +59,7 @@ final class Candidate {
 
   /** Returns whether the phone's messages may predate its latest dismissal. */
   boolean isDismissalPending() {
-    return session.confirmedAtUs < dismissedAtUs;
+    return session.getConfirmedAtUs() < dismissedAtUs;
   }
 
   void onHeartbeat(long nowUs, Heartbeat heartbeat) {
@@ -100,6 +100,13 @@ final class Candidate {
   /** Returns whether the newest heartbeat, if any, shows a working receiver. */
   boolean isReceiving() {
     return reportedAtUs - receivingAtUs < FailoverBudget.OVERDUE_US;
+  }
+
+  /** Returns whether its radio receives, and an assignment would not wait in a tower queue. */
+  boolean isReady() {
+    long lagUs = session.getHeardAtUs() - Math.max(dutySinceUs, session.getConfirmedAtUs());
+    return isReceiving()
+        && lagUs - session.roundTrip.getMinimumUs() < LeaseMonitor.MAX_QUEUE_DELAY_US;
   }
 
   /** Adds a reach relative to the cluster's. The mean starts from a sample of 0. */

@@ -75,11 +75,11 @@ final class CandidatePool {
 
   /** Compares a phone's reach with the latest reports, because all vary with the channel's load. */
   void onStatus(Session session) {
-    double reachDb = session.status.radio().reachDb();
+    double reachDb = session.getStatus().radio().reachDb();
     if (reachDb > 0) {
       if (meanReachDb == 0) {
         meanReachDb = reachDb;
-        reachKnownAtUs = session.heardAtUs;
+        reachKnownAtUs = session.getHeardAtUs();
       }
       double sampleDb = Math.max(-MAX_REACH_DB, Math.min(MAX_REACH_DB, reachDb - meanReachDb));
       getCandidate(session).addReach(sampleDb);
@@ -113,16 +113,16 @@ final class CandidatePool {
     long penaltyUs = head ? 0 : Math.max(0, TERM_US - (nowUs - session.dutyRecord.getFailedAtUs()));
     // Each drawback outweighs all later ones together.
     boolean[] drawbacks = {
-      !session.status.headDutyAllowed(),
+      !session.getStatus().headDutyAllowed(),
       isClaimingFalsely(candidate),
       session.hasLowBattery(),
       session.isDisplaced(),
       session.isRemote(),
-      session.visitor,
+      session.isVisitor(),
       penaltyUs > 0
     };
     // A quarter of a battery costs the hysteresis, and each further halving doubles that.
-    int batteryPercent = session.status.batteryPercent();
+    int batteryPercent = session.getStatus().batteryPercent();
     int tier = 0;
     for (boolean drawback : drawbacks) {
       tier = 2 * tier + (drawback ? 1 : 0);
@@ -136,7 +136,7 @@ final class CandidatePool {
   private static boolean isClaimingFalsely(Candidate candidate) {
     return !candidate.getDuty().isTransmitting()
         && !candidate.isDismissalPending()
-        && candidate.session.status.claim() != null;
+        && candidate.session.getStatus().claim() != null;
   }
 
   /** Returns an advantage in units of the hysteresis, which is halved for a head chosen blindly. */
@@ -150,16 +150,17 @@ final class CandidatePool {
   @Nullable Candidate findStandby(long nowUs, Predicate<Candidate> condition) {
     return standbys.stream()
         .filter(standby -> standby.getDuty() == Duty.STANDBY && isWilling(standby))
-        .filter(standby -> nowUs - standby.session.heardAtUs < 2 * Heartbeat.STANDBY_INTERVAL_US)
+        .filter(
+            standby -> nowUs - standby.session.getHeardAtUs() < 2 * Heartbeat.STANDBY_INTERVAL_US)
         .filter(condition)
         .min(
-            Comparator.comparing((Candidate standby) -> !standby.isReceiving())
+            Comparator.comparing((Candidate standby) -> !standby.isReady())
                 .thenComparingDouble(standby -> getCostDb(nowUs, standby)))
         .orElse(null);
   }
 
   private static boolean isWilling(Candidate candidate) {
-    return candidate.session.status.headDutyAllowed();
+    return candidate.session.getStatus().headDutyAllowed();
   }
 
   private Stream<Candidate> streamAvailableMembers() {
@@ -180,7 +181,7 @@ final class CandidatePool {
   void updateStandbys(long nowUs, boolean keepSurplus) {
     for (Candidate standby : new ArrayList<>(standbys)) {
       Session session = standby.session;
-      long sinceUs = Math.max(standby.getDutySinceUs(), session.heardAtUs);
+      long sinceUs = Math.max(standby.getDutySinceUs(), session.getHeardAtUs());
       long timeoutUs = LIMIT_US + Heartbeat.STANDBY_INTERVAL_US + session.roundTrip.getTimeoutUs();
       if (standby.getReportedAtUs() - Math.max(standby.getDutySinceUs(), standby.getReceivingAtUs())
           > 2 * LIMIT_US) {

@@ -50,7 +50,7 @@ public final class Head {
     session = candidate.session;
     appointedAtUs = nowUs;
     transmittedUpToUs = nowUs;
-    countedSymbolCount = session.relayedSymbolCount;
+    countedSymbolCount = session.getRelayedSymbolCount();
   }
 
   public static boolean isAnySupplied(List<Head> heads) {
@@ -68,9 +68,9 @@ public final class Head {
    * shows in the uplink too, and a queue does not.
    */
   public long getQueueDelayUs(long nowUs) {
-    long uplinkDelayUs = session.heardAtUs - candidate.getReportedAtUs();
+    long uplinkDelayUs = session.getHeardAtUs() - candidate.getReportedAtUs();
     return nowUs
-        - Math.max(appointedAtUs, session.confirmedAtUs)
+        - Math.max(appointedAtUs, session.getConfirmedAtUs())
         - Math.max(
             session.roundTrip.getMinimumUs(),
             uplinkDelayUs < FailoverBudget.LIMIT_US ? 2 * uplinkDelayUs : 0);
@@ -80,7 +80,8 @@ public final class Head {
     accusedPhoneId = heartbeat.polluterId();
     if (candidate.getWitnessedAtUs() >= claimedAtUs) {
       transmittedUpToUs = Math.max(transmittedUpToUs, claimedUpToUs);
-      claimedUpToUs = Math.min(owedSinceUs, session.confirmedAtUs - 1000L * heartbeat.backlogMs());
+      claimedUpToUs =
+          Math.min(owedSinceUs, session.getConfirmedAtUs() - 1000L * heartbeat.backlogMs());
       claimedAtUs = candidate.getReportedAtUs();
     }
   }
@@ -92,8 +93,8 @@ public final class Head {
 
   /** Adds the symbols sent since the last call to the debt, and subtracts the heard frames. */
   void updateDebt(long nowUs, double heardFrameCount, int maxOwedSymbolCount) {
-    owedFrameCount += MIN_DELIVERED_SHARE * (session.relayedSymbolCount - countedSymbolCount);
-    countedSymbolCount = session.relayedSymbolCount;
+    owedFrameCount += MIN_DELIVERED_SHARE * (session.getRelayedSymbolCount() - countedSymbolCount);
+    countedSymbolCount = session.getRelayedSymbolCount();
     paidAtUs = owedFrameCount > 0 && owedFrameCount <= heardFrameCount ? nowUs : paidAtUs;
     owedFrameCount =
         Math.max(

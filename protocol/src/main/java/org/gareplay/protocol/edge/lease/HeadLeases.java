@@ -138,12 +138,12 @@ public final class HeadLeases {
 
   /** Handles a status, and returns the claim of a head that this edge adopts from another one. */
   public @Nullable HeadClaim onStatus(long nowUs, Session session) {
-    HeadClaim claim = session.status.claim();
+    HeadClaim claim = session.getStatus().claim();
     boolean member = !isHead(session);
     onMessage(nowUs, session);
     pool.onStatus(session);
     if (claim == null) {
-      session.assignment = null; // The phone may have restarted, and gets it again.
+      session.forgetAssignment(); // The phone may have restarted, and gets it again.
     } else if (!claim.deputy()) {
       onClaim(nowUs, pool.getCandidate(session), claim);
     }
@@ -153,14 +153,13 @@ public final class HeadLeases {
   public void onHeartbeat(long nowUs, Session session, Heartbeat heartbeat) {
     Candidate candidate = pool.getCandidate(session);
     onMessage(nowUs, session);
-    session.heardAtUs = nowUs;
     candidate.onHeartbeat(nowUs, heartbeat);
     Duty duty = candidate.getDuty();
-    boolean informed = session.confirmedAtUs > candidate.getDutySinceUs();
+    boolean informed = session.getConfirmedAtUs() > candidate.getDutySinceUs();
     if (heartbeat.claim() != null) {
       onClaim(nowUs, candidate, heartbeat.claim());
     } else if (duty == Duty.HEAD && informed) {
-      session.assignment = null; // It has missed its appointment.
+      session.forgetAssignment(); // It has missed its appointment.
     } else if (duty == Duty.MEMBER && informed && isReady(nowUs)) {
       pool.dismissPhone(nowUs, candidate);
     }
@@ -177,7 +176,8 @@ public final class HeadLeases {
 
   private void onMessage(long nowUs, Session session) {
     long heardAtUs = monitor.getHeardAtUs();
-    long reachableAtUs = session.confirmedAtUs > heardAtUs ? session.confirmedAtUs : nowUs;
+    long reachableAtUs =
+        session.getConfirmedAtUs() > heardAtUs ? session.getConfirmedAtUs() : nowUs;
     if (!table.leases.isEmpty() && reachableAtUs - heardAtUs > LIMIT_US / 2) {
       // The edge was paused or cut off, and another one may have served the cluster meanwhile.
       arrivedAtUs = nowUs;
@@ -193,14 +193,14 @@ public final class HeadLeases {
     Duty duty = candidate.getDuty();
     if (held != null) {
       held.confirmHolder(nowUs);
-      if (claim.deputy() && candidate.session.confirmedAtUs > candidate.getDutySinceUs()) {
-        candidate.session.assignment = null; // It has missed its appointment.
+      if (claim.deputy() && candidate.session.getConfirmedAtUs() > candidate.getDutySinceUs()) {
+        candidate.session.forgetAssignment(); // It has missed its appointment.
       }
     } else if (!duty.isTransmitting() && !candidate.isDismissalPending()) {
       boolean arriving =
           nowUs - arrivedAtUs < HANDOVER_US
               && (duty == Duty.STANDBY || candidate.getDutySinceUs() < arrivedAtUs)
-              && candidate.session.status.headDutyAllowed();
+              && candidate.session.getStatus().headDutyAllowed();
       while (arriving && table.leases.size() < claim.headCount()) {
         table.addLease(nowUs - OVERDUE_US); // The standbys know better when it was served.
       }

@@ -135,11 +135,12 @@ final class HeadSelector {
         pool.findStandby(
             nowUs,
             standby ->
-                standby.session.heardAtUs > lostAtUs && pool.getTier(nowUs, standby) <= maxTier);
+                standby.session.getHeardAtUs() > lostAtUs
+                    && pool.getTier(nowUs, standby) <= maxTier);
     if (successor == null) {
       successor =
           lease.substitutes.stream()
-              .filter(substitute -> substitute.session.heardAtUs > lostAtUs)
+              .filter(substitute -> substitute.session.getHeardAtUs() > lostAtUs)
               .findFirst()
               .orElse(null);
     }
@@ -205,13 +206,14 @@ final class HeadSelector {
     lease.released.removeIf(
         phone -> !phone.isDismissalPending() || nowUs - phone.getDutySinceUs() > TRIAL_US);
     for (Candidate phone : lease.released) {
-      long silentUs = Math.min(readUpToUs, monitor.getHeardAtUs()) - phone.session.heardAtUs;
+      long silentUs = Math.min(readUpToUs, monitor.getHeardAtUs()) - phone.session.getHeardAtUs();
       Candidate successor =
           pool.findStandby(
               nowUs,
               standby ->
                   !lease.released.contains(standby)
-                      && standby.session.heardAtUs > phone.session.heardAtUs + SILENCE_US / 2);
+                      && standby.session.getHeardAtUs()
+                          > phone.session.getHeardAtUs() + SILENCE_US / 2);
       if (silentUs > SILENCE_US && successor != null && lease.getState() == State.ACTIVE) {
         lease.released.remove(phone);
         counters.increment("head_failures_substitute");
@@ -232,7 +234,7 @@ final class HeadSelector {
       return isUrgent(nowUs, lease);
     }
     Head head = lease.getHolder();
-    long lostAtUs = head.session.heardAtUs + 2 * Heartbeat.INTERVAL_US;
+    long lostAtUs = head.session.getHeardAtUs() + 2 * Heartbeat.INTERVAL_US;
     long servedAtUs = lease.getRenewal().getServedAtUs();
     long roundTripUs = head.session.roundTrip.getTimeoutUs();
     long unservedUs = nowUs - Math.max(monitor.getResetAtUs(), servedAtUs);
@@ -243,7 +245,8 @@ final class HeadSelector {
     return (radioFault || nowUs - monitor.getHeardAtUs() > SILENCE_US)
         && nowUs - servedAtUs < TRIAL_US
         && (lease.getState() != State.SILENT
-            || pool.findStandby(nowUs, standby -> standby.session.heardAtUs > lostAtUs) == null);
+            || pool.findStandby(nowUs, standby -> standby.session.getHeardAtUs() > lostAtUs)
+                == null);
   }
 
   private boolean canAddHead(Session session) {
@@ -273,7 +276,7 @@ final class HeadSelector {
     }
     Head head = lease.getHolder();
     pool.requestProbe(nowUs, head.candidate);
-    boolean declining = !head.session.status.headDutyAllowed();
+    boolean declining = !head.session.getStatus().headDutyAllowed();
     boolean surplus = table.heads.size() > targetCount;
     Candidate successor =
         surplus
@@ -289,10 +292,11 @@ final class HeadSelector {
   /** Returns whether a lease can change hands without hiding a fault or losing a backlog. */
   private boolean isSettled(long nowUs, Lease lease) {
     Head head = lease.getHolder();
-    return !head.session.status.headDutyAllowed()
+    return !head.session.getStatus().headDutyAllowed()
         || (lease.substitutes.isEmpty()
+            && !monitor.isUnheard(head.candidate)
             && nowUs - head.appointedAtUs > TRIAL_US
-            && nowUs - head.session.heardAtUs < 2 * Heartbeat.INTERVAL_US
+            && nowUs - head.session.getHeardAtUs() < 2 * Heartbeat.INTERVAL_US
             && head.getQueueDelayUs(nowUs) < LeaseMonitor.MAX_QUEUE_DELAY_US);
   }
 
@@ -306,6 +310,6 @@ final class HeadSelector {
             ? downloaders.canAdmitWithMargin(phoneId)
             : downloaders.canAdmitOptional(phoneId)
                 && standby.getReceivingAtUs() > standby.getDutySinceUs()
-                && standby.isReceiving());
+                && standby.isReady());
   }
 }

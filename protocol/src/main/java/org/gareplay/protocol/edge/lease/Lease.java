@@ -90,7 +90,7 @@ final class Lease {
   /** Vacates the lease, and returns its former holder. */
   Head vacate() {
     Head head = getHolder();
-    predecessorHeardAtUs = head.session.heardAtUs;
+    predecessorHeardAtUs = head.session.getHeardAtUs();
     holder = null;
     setState(State.VACANT);
     return head;

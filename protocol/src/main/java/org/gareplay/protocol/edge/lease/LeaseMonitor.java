@@ -109,7 +109,7 @@ final class LeaseMonitor {
     long answerUs = roundTrip.hasSample() ? roundTrip.getSmoothedUs() : roundTrip.getTimeoutUs();
     long startedAtUs = Math.max(resetAtUs, candidate.getDutySinceUs() + answerUs);
     return Math.max(Math.min(nowUs, heardAtUs), nowUs - LIMIT_US)
-        - Math.max(startedAtUs, candidate.session.heardAtUs);
+        - Math.max(startedAtUs, candidate.session.getHeardAtUs());
   }
 
   /** Returns for how long most peers, or {@link #WITNESS_COUNT} of them, have not heard a phone. */
@@ -117,7 +117,8 @@ final class LeaseMonitor {
     long[] reportedAtUs =
         pool.streamPhonesOnDuty()
             .filter(
-                peer -> peer != candidate && heardAtUs - peer.session.heardAtUs < OVERDUE_US / 2)
+                peer ->
+                    peer != candidate && heardAtUs - peer.session.getHeardAtUs() < OVERDUE_US / 2)
             .mapToLong(Candidate::getReportedAtUs)
             .toArray();
     Arrays.sort(reportedAtUs);
@@ -168,7 +169,7 @@ final class LeaseMonitor {
         // A new head has no queue yet, and would make all others look slow on a congested tower.
         long lagUs =
             nowUs - peer.appointedAtUs > 2 * LIMIT_US
-                ? nowUs - peer.session.confirmedAtUs
+                ? nowUs - peer.session.getConfirmedAtUs()
                 : LIMIT_US;
         peerLagUs = Math.max(peerLagUs, Math.max(lagUs, peer.session.roundTrip.getTimeoutUs()));
         hasDeliveringPeer |= !inDebt && peer.getPaidAtUs() >= head.getOwedSinceUs();
@@ -179,14 +180,14 @@ final class LeaseMonitor {
     Session session = head.session;
     // The scheduler gives less to slow links, so only one far behind all others is worth a slot.
     long lagUs =
-        session.heardAtUs
-            - Math.max(resetAtUs, Math.max(head.activeSinceUs, session.confirmedAtUs));
+        session.getHeardAtUs()
+            - Math.max(resetAtUs, Math.max(head.activeSinceUs, session.getConfirmedAtUs()));
     boolean slow = peerLagUs >= 0 && lagUs > Math.max(MAX_QUEUE_DELAY_US, 4 * peerLagUs);
     // Stripes that no head sends have probably arrived too late.
     long owedSinceUs = Math.max(resetAtUs, head.getOwedSinceUs());
     boolean withholding =
         (debtorCount == 1 || hasDeliveringPeer)
-            && session.confirmedAtUs - owedSinceUs > getDebtTimeoutUs()
+            && session.getConfirmedAtUs() - owedSinceUs > getDebtTimeoutUs()
             && head.candidate.getWitnessedAtUs() - owedSinceUs > getDebtTimeoutUs();
     if (slow || withholding) {
       return Fault.NOT_DELIVERING;

@@ -148,7 +148,7 @@ final class LeaseTable {
       return downloaders.canAdmit(lease.getHolderId());
     }
     // A visitor may load another sector, and a dead appointee would waste a scarce slot.
-    return !lease.getHolder().session.visitor
+    return !lease.getHolder().session.isVisitor()
         && (lease.getState() == State.ACTIVE
             ? downloaders.canAdmitWithMargin(lease.getHolderId())
             : downloaders.canAdmitOptional(lease.getHolderId()));

@@ -32,7 +32,7 @@ public final class Cluster {
   }
 
   void onStatus(long nowUs, Session session) {
-    Iterator<Integer> counts = session.status.playback().outcomeCounts().iterator();
+    Iterator<Integer> counts = session.getStatus().playback().outcomeCounts().iterator();
     for (Outcome outcome : Outcome.values()) {
       outcomeCounts.merge(outcome, counts.hasNext() ? counts.next() : 0L, Long::sum);
     }

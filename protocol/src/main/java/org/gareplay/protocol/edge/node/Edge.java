@@ -124,10 +124,8 @@ public final class Edge implements EdgeNode {
     } else if (message instanceof UplinkMessage.Ping ping) {
       sendTimeReply(nowUs, connectionId, ping.sentAtUs());
       if (session != null) {
-        // A member whose link has returned can fill a vacancy a round trip before its status.
-        session.heardAtUs =
-            ping.selected() && session.assignment == null ? nowUs : session.heardAtUs;
-        recordContact(nowUs, session, session.confirmedAtUs - 1);
+        session.onPing(nowUs, ping);
+        recordContact(nowUs, session, session.getConfirmedAtUs() - 1);
       }
     } else if (message instanceof UplinkMessage.Status status) {
       onStatus(nowUs, connectionId, session, status);
@@ -151,7 +149,7 @@ public final class Edge implements EdgeNode {
   /** Updates the phone's downloader slot, and repeats a request that an outage may have lost. */
   private void recordContact(long nowUs, Session session, long confirmedAtUs) {
     if (downloaders.recordContact(nowUs, session.phoneId, Math.min(nowUs, confirmedAtUs))
-        && nowUs - session.statusRequestedAtUs > session.roundTrip.getTimeoutUs()) {
+        && nowUs - session.getStatusRequestedAtUs() > session.roundTrip.getTimeoutUs()) {
       downlink.requestStatus(nowUs, session);
     }
   }
@@ -165,8 +163,8 @@ public final class Edge implements EdgeNode {
       long nowUs, int connectionId, @Nullable Session existing, UplinkMessage.Status status) {
     Session session = existing;
     if (session == null
-        || !session.status.ticket().equals(status.ticket())
-        || session.status.block() != status.block()) {
+        || !session.getStatus().ticket().equals(status.ticket())
+        || session.getStatus().block() != status.block()) {
       if (!keys.canCheckTicket(status.ticket()) || !admitTicket(connectionId, status)) {
         return;
       }
@@ -175,16 +173,12 @@ public final class Edge implements EdgeNode {
       }
       session = sector.addSession(nowUs, connectionId, status);
       sector.getCluster(session).scheduler.invalidateDemand();
-    } else if (session.status.streamId() != status.streamId()) {
+    } else if (session.getStatus().streamId() != status.streamId()) {
       sector.getCluster(session).scheduler.invalidateDemand();
     }
     ledger.addReport(session.viewer, status.playback());
-    if (status.requestedAtUs() == session.statusRequestedAtUs) {
-      session.recordConfirmation(nowUs, status.requestedAtUs(), 0);
-    }
+    session.onStatus(nowUs, status);
     recordContact(nowUs, session, status.requestedAtUs());
-    session.status = status;
-    session.heardAtUs = nowUs;
     sendTimeReply(nowUs, connectionId, status.sentAtUs());
     DownlinkMessage.KeyDelivery key =
         keys.createDelivery(
@@ -223,7 +217,8 @@ public final class Edge implements EdgeNode {
   public void onAccessUpdate(long nowUs, AccessUpdate update) {
     IntPredicate isAffected = keys.applyUpdate(update);
     for (Session session : sector.listSessions()) {
-      if (isAffected.test(session.phoneId) && !admitTicket(session.connectionId, session.status)) {
+      if (isAffected.test(session.phoneId)
+          && !admitTicket(session.connectionId, session.getStatus())) {
         sector.removeSession(nowUs, session, false);
       }
     }
@@ -233,7 +228,7 @@ public final class Edge implements EdgeNode {
     Cluster cluster = sector.getCluster(session);
     if (message instanceof UplinkMessage.Heartbeat heartbeat) {
       sendTimeReply(nowUs, session.connectionId, heartbeat.sentAtUs());
-      session.recordConfirmation(nowUs, heartbeat.receivedUpToUs(), 1000L * heartbeat.holdMs());
+      session.onHeartbeat(nowUs, heartbeat);
       // Video that was queued in the same microsecond as the time reply may follow it.
       recordContact(nowUs, session, heartbeat.receivedUpToUs() - 1);
       cluster.leases.onHeartbeat(nowUs, session, heartbeat);

@@ -95,7 +95,7 @@ final class Sector {
   }
 
   Cluster getCluster(Session session) {
-    return Objects.requireNonNull(clusters.get(session.status.block()));
+    return Objects.requireNonNull(clusters.get(session.getStatus().block()));
   }
 
   List<Session> listSessions() {
@@ -131,8 +131,8 @@ final class Sector {
     if (previous != null && sessionsByConnectionId.get(previous.connectionId) == previous) {
       removeSession(nowUs, previous, previous.connectionId == connectionId);
     }
-    Session session = new Session(connectionId, status, previous);
-    session.visitor = !containsBlock(status.ticket().block());
+    Session session =
+        new Session(connectionId, status, !containsBlock(status.ticket().block()), previous);
     sessionsByConnectionId.put(connectionId, session);
     sessionsByPhoneId.put(session.phoneId, session);
     clusters
@@ -158,8 +158,8 @@ final class Sector {
     sessionsByConnectionId.remove(session.connectionId);
 
     if (cluster.leases.getSessions().isEmpty()) {
-      clusters.remove(session.status.block());
-      scheduler.removeCluster(session.status.block());
+      clusters.remove(session.getStatus().block());
+      scheduler.removeCluster(session.getStatus().block());
     }
   }
 
@@ -169,7 +169,7 @@ final class Sector {
     boolean wholeCluster =
         leases.isHead(session)
             && leave.choice() >= 0
-            && (stale || (leave.choice() == 0 && !isPreferredEdge(session.status.block())));
+            && (stale || (leave.choice() == 0 && !isPreferredEdge(session.getStatus().block())));
     for (Session leaving :
         wholeCluster ? new ArrayList<>(leases.getSessions()) : Collections.singletonList(session)) {
       if (leaving != session) {
@@ -237,13 +237,13 @@ final class Sector {
   /** Expires silent sessions, and reviews the demand. */
   void reviewSessions(long nowUs) {
     for (Session session : listSessions()) {
-      if (nowUs - session.heardAtUs > SESSION_TIMEOUT_US) {
+      if (nowUs - session.getHeardAtUs() > SESSION_TIMEOUT_US) {
         removeSession(nowUs, session, false);
       }
     }
     sessionsByPhoneId
         .values()
-        .removeIf(session -> nowUs - session.heardAtUs > 2 * SESSION_TIMEOUT_US);
+        .removeIf(session -> nowUs - session.getHeardAtUs() > 2 * SESSION_TIMEOUT_US);
     for (Cluster cluster : clusters.values()) {
       cluster.scheduler.invalidateDemand();
       cluster.scheduler.reviewRemoteSupply(nowUs);

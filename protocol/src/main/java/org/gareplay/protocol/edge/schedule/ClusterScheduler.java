@@ -358,14 +358,14 @@ public final class ClusterScheduler {
   }
 
   private double getRelayedMbps(Session session) {
-    int streamId = session.status.streamId();
+    int streamId = session.getStatus().streamId();
     return sector.getMbps(
         streamId, sector.getRendition(block, streamId, catalogue.getLatestNumber(streamId)));
   }
 
   /** Notes a direct request. One for live video that the heads sent whole shows poor coverage. */
   public void onSymbolRequest(long nowUs, Session session, SegmentId segment) {
-    if (segment.streamId() == session.status.streamId()
+    if (segment.streamId() == session.getStatus().streamId()
         && catalogue.isLive(nowUs, segment)
         && sector.getChoices().getChoice(block, segment).whole()) {
       ledger.addTopUp(nowUs, session.phoneId);
@@ -384,7 +384,7 @@ public final class ClusterScheduler {
   /** Returns the summed rate, in Mbit/s, of the stream that each phone watches. */
   public double getUnicastMbps() {
     return leases.getSessions().stream()
-        .mapToDouble(session -> sector.getMbps(session.status.streamId(), 0))
+        .mapToDouble(session -> sector.getMbps(session.getStatus().streamId(), 0))
         .sum();
   }
 }

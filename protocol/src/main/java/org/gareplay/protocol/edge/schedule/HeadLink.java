@@ -65,7 +65,7 @@ final class HeadLink {
 
   /** Follows the head's assignment, and returns whether it has turns. */
   boolean updateTurns() {
-    DownlinkMessage.HeadAssignment current = head.session.assignment;
+    DownlinkMessage.HeadAssignment current = head.session.getAssignment();
     if (!Objects.equals(current, assignment)) {
       assignment = current;
       turns =

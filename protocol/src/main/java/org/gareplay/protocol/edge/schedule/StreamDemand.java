@@ -27,7 +27,7 @@ final class StreamDemand {
   void updateDemand(long nowUs, Directory directory, List<Session> sessions) {
     watchedMask = nowUs < claimExpiresAtUs ? claimedMask : 0;
     for (Session session : sessions) {
-      int rank = directory.getRank(session.status.streamId());
+      int rank = directory.getRank(session.getStatus().streamId());
       watchedMask |= rank < 0 ? 0 : 1 << rank;
     }
   }

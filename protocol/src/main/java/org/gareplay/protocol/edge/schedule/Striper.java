@@ -210,7 +210,7 @@ final class Striper {
     long byteCount = 0;
     for (Iterator<SentShare> iterator = unconfirmed.iterator(); iterator.hasNext(); ) {
       SentShare sent = iterator.next();
-      if (sent.sentAtUs < sent.head.session.confirmedAtUs) {
+      if (sent.sentAtUs < sent.head.session.getConfirmedAtUs()) {
         byteCount += sent.share.getSuppliedBytes();
         iterator.remove();
       }

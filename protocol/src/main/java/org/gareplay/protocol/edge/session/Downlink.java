@@ -28,15 +28,15 @@ public final class Downlink {
 
   /** Asks for proof of life; the phone is no candidate for any duty until it answers. */
   public void requestStatus(long nowUs, Session session) {
-    session.statusRequestedAtUs = nowUs;
+    session.onStatusRequested(nowUs);
     sendMessage(session.connectionId, new DownlinkMessage.StatusRequest(nowUs));
   }
 
   /** Sends a phone on duty its assignment unless it has that one, and returns whether it did. */
   public boolean sendAssignment(Session session, DownlinkMessage.HeadAssignment assignment) {
-    boolean changed = !assignment.equals(session.assignment);
+    boolean changed = !assignment.equals(session.getAssignment());
     if (changed) {
-      session.assignment = assignment;
+      session.setAssignment(assignment);
       sendMessage(session.connectionId, assignment);
     }
     return changed;
@@ -44,7 +44,7 @@ public final class Downlink {
 
   /** Makes the phone a member. Its answer confirms the end of its download. */
   public void sendDismissal(long nowUs, Session session) {
-    session.assignment = null;
+    session.forgetAssignment();
     sendMessage(session.connectionId, new DownlinkMessage.Dismissal());
     requestStatus(nowUs, session);
   }
@@ -61,7 +61,7 @@ public final class Downlink {
     int partSize = queueUs > FailoverBudget.OVERDUE_US / 2 ? 1 : SYMBOLS_PER_MESSAGE;
     int start = 0;
     int quota = stripe.quota();
-    session.relayedSymbolCount += Math.min(quota, symbols.size());
+    session.countRelayedSymbols(Math.min(quota, symbols.size()));
     do {
       int end = Math.min(symbols.size(), start + partSize);
       int partQuota = end == symbols.size() ? quota : Math.min(quota, end - start);

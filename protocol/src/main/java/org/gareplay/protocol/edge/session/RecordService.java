@@ -85,7 +85,7 @@ public final class RecordService {
       return;
     }
     long deadlineMs = Math.max(nowUs / 1000, knownAtMs + getPlayoutDelayMs());
-    listLiveManifests(session.status, -1, deadlineMs)
+    listLiveManifests(session.getStatus(), -1, deadlineMs)
         .forEach(record -> downlink.sendRecord(session, record, 0));
     SignedRecord timeline = catalogue.findRecord(RecordKey.forTimelineAfter(knownAtMs));
     if (timeline != null) {
@@ -112,7 +112,8 @@ public final class RecordService {
   private @Nullable SignedRecord findRecord(Session session, RecordKey key) {
     if (key.kind() == RecordKey.Kind.LATEST_MANIFEST) {
       int streamId = (int) key.value();
-      return findRelayed(session.status.block(), streamId, catalogue.getLatestNumber(streamId));
+      return findRelayed(
+          session.getStatus().block(), streamId, catalogue.getLatestNumber(streamId));
     }
     return catalogue.findRecord(
         key.namesSegment() ? RecordKey.forManifest(resolveSegment(session, key)) : key);
@@ -134,7 +135,7 @@ public final class RecordService {
     Manifest covering = catalogue.findManifestFor(requested);
     int number = covering == null ? requested.number() : covering.segment().number();
     if (key.kind() == RecordKey.Kind.RELAYED_MANIFEST) {
-      return getRelayed(session.status.block(), requested.streamId(), number);
+      return getRelayed(session.getStatus().block(), requested.streamId(), number);
     }
     return covering == null || number == requested.number() ? requested : covering.segment();
   }
@@ -165,7 +166,7 @@ public final class RecordService {
    */
   public void announceDirectory(long nowUs, SignedRecord directory, List<Session> sessions) {
     for (Session session : sessions) {
-      if (session.status.streamId() == 0) {
+      if (session.getStatus().streamId() == 0) {
         downlink.sendRecord(session, directory, 0);
         subscriptions.put(session.phoneId, new Subscription(session, nowUs + SUBSCRIPTION_US));
       }
@@ -182,7 +183,7 @@ public final class RecordService {
     }
     subscriptions.values().removeIf(subscription -> subscription.endUs <= nowUs);
     for (Subscription subscription : subscriptions.values()) {
-      UplinkMessage.Status status = subscription.session.status;
+      UplinkMessage.Status status = subscription.session.getStatus();
       if (record.getBody() instanceof Manifest manifest
           ? manifest.segment().streamId() == status.streamId() && isRelayed(status.block(), record)
           : record.getBody() instanceof Timeline) {

@@ -17,29 +17,10 @@ public final class Session {
   public final int connectionId;
   public final int phoneId;
   public final PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
-  public UplinkMessage.Status status;
-
-  /** When the newest status, heartbeat or member's ping arrived. */
-  public long heardAtUs;
-
-  public long statusRequestedAtUs = Times.NEVER_US;
+  public final DutyRecord dutyRecord;
 
   /** The round trip to the phone, with the time that messages wait in its downlink queue. */
   public final RoundTripEstimator roundTrip = new RoundTripEstimator();
-
-  /** The edge time up to which the phone has received all messages. */
-  public long confirmedAtUs;
-
-  /** What a head or a standby was last sent; null for a member. */
-  public DownlinkMessage.@Nullable HeadAssignment assignment;
-
-  public final DutyRecord dutyRecord;
-
-  /** Tower symbols that the phone was sent for relaying. */
-  public long relayedSymbolCount;
-
-  /** Whether the ticket is for another sector, to which the phone may still be attached. */
-  public boolean visitor;
 
   /** Keeps one phone from using up the direct-download budget of the others. */
   public final TokenBucket downloadAllowance;
@@ -50,8 +31,18 @@ public final class Session {
   /** Limits the content bytes for which this phone receives checksums. */
   public final TokenBucket checksumAllowance;
 
+  private final boolean visitor;
+  private UplinkMessage.Status status;
+  private long heardAtUs;
+  private long statusRequestedAtUs = Times.NEVER_US;
+  private long confirmedAtUs;
+  private DownlinkMessage.@Nullable HeadAssignment assignment;
+  private long relayedSymbolCount;
+
   /** Creates a session that continues the limits and the record of the phone's previous one. */
-  public Session(int connectionId, UplinkMessage.Status status, @Nullable Session previous) {
+  public Session(
+      int connectionId, UplinkMessage.Status status, boolean visitor, @Nullable Session previous) {
+    this.visitor = visitor;
     dutyRecord = previous == null ? new DutyRecord() : previous.dutyRecord;
     downloadAllowance = previous == null ? new TokenBucket() : previous.downloadAllowance;
     messageAllowance = previous == null ? new TokenBucket() : previous.messageAllowance;
@@ -61,17 +52,81 @@ public final class Session {
     phoneId = status.ticket().phoneId();
   }
 
-  /**
-   * Notes that the phone received the message of {@code edgeTimeUs}, and answered {@code holdUs}
-   * later. Returns whether that is news.
-   */
-  public boolean recordConfirmation(long nowUs, long edgeTimeUs, long holdUs) {
-    boolean advanced = edgeTimeUs > confirmedAtUs && edgeTimeUs <= nowUs;
-    if (advanced) {
+  public void onStatus(long nowUs, UplinkMessage.Status update) {
+    // The request that a first status repeats is another edge's, and gives no round trip.
+    if (update.requestedAtUs() == statusRequestedAtUs) {
+      recordConfirmation(nowUs, statusRequestedAtUs, 0);
+    }
+    status = update;
+    heardAtUs = nowUs;
+  }
+
+  public void onHeartbeat(long nowUs, UplinkMessage.Heartbeat heartbeat) {
+    recordConfirmation(nowUs, heartbeat.receivedUpToUs(), 1000L * heartbeat.holdMs());
+    heardAtUs = nowUs;
+  }
+
+  /** A member whose link has returned can fill a vacancy a round trip before its status. */
+  public void onPing(long nowUs, UplinkMessage.Ping ping) {
+    heardAtUs = ping.selected() && assignment == null ? nowUs : heardAtUs;
+  }
+
+  /** Notes that the phone received the message of {@code edgeTimeUs}, and held it for a time. */
+  private void recordConfirmation(long nowUs, long edgeTimeUs, long holdUs) {
+    if (edgeTimeUs > confirmedAtUs && edgeTimeUs <= nowUs) {
       confirmedAtUs = edgeTimeUs;
       roundTrip.addSample(nowUs - edgeTimeUs - holdUs);
     }
-    return advanced;
+  }
+
+  public UplinkMessage.Status getStatus() {
+    return status;
+  }
+
+  /** Returns when the newest status, heartbeat or member's ping arrived. */
+  public long getHeardAtUs() {
+    return heardAtUs;
+  }
+
+  /** Returns the edge time up to which the phone has received all messages. */
+  public long getConfirmedAtUs() {
+    return confirmedAtUs;
+  }
+
+  /** Returns what a phone on duty was last sent, or null. */
+  public DownlinkMessage.@Nullable HeadAssignment getAssignment() {
+    return assignment;
+  }
+
+  void setAssignment(DownlinkMessage.HeadAssignment assignment) {
+    this.assignment = assignment;
+  }
+
+  /** Notes that the phone has no assignment. If it is on duty, it is sent one again. */
+  public void forgetAssignment() {
+    assignment = null;
+  }
+
+  /** Returns the tower symbols that the phone was sent for relaying. */
+  public long getRelayedSymbolCount() {
+    return relayedSymbolCount;
+  }
+
+  void countRelayedSymbols(int symbolCount) {
+    relayedSymbolCount += symbolCount;
+  }
+
+  /** Returns whether the ticket is for another sector, to which the phone may still be attached. */
+  public boolean isVisitor() {
+    return visitor;
+  }
+
+  void onStatusRequested(long nowUs) {
+    statusRequestedAtUs = nowUs;
+  }
+
+  public long getStatusRequestedAtUs() {
+    return statusRequestedAtUs;
   }
 
   /** Returns whether the phone has not answered the latest request for proof of life. */

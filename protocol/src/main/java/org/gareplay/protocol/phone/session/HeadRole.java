@@ -56,6 +56,9 @@ public final class HeadRole {
   private long replyAtUs;
   private boolean probeRequested;
 
+  /** When a new head that still has no stripe starts with recoded video, out of turn. */
+  private long burstDueUs = Times.FOREVER_US;
+
   /** The edge time of the newest tower symbols of this term, or 0. */
   private long stripedAtUs;
 
@@ -126,10 +129,7 @@ public final class HeadRole {
     if (starting) {
       stripedAtUs = 0;
       recoder.setRunning(false);
-      recoder.setRunning(urgent);
-    }
-    if (starting && urgent) {
-      relay.startBurst();
+      burstDueUs = timer.getNowUs() + (urgent ? 0 : SILENCE_US / 2);
     }
   }
 
@@ -171,6 +171,7 @@ public final class HeadRole {
   public void onStripe(DownlinkMessage.Stripe stripe) {
     if (stripe.live() && stripe.quota() > 0) {
       recoder.setRunning(false);
+      burstDueUs = burstDueUs > timer.getNowUs() ? Times.FOREVER_US : burstDueUs;
       stripedAtUs = stripe.symbols().isEmpty() ? stripedAtUs : stripe.edgeTimeUs();
     }
   }
@@ -252,7 +253,11 @@ public final class HeadRole {
     timer.scheduleTimer(heartbeatDueUs);
     HeadAssignment current = relay.getAssignment();
     if (isActive() && current != null) {
-      if (nowUs - edge.getHeardAtUs() > SILENCE_US) {
+      if (nowUs >= burstDueUs) {
+        burstDueUs = Times.FOREVER_US;
+        relay.startBurst();
+        recoder.setRunning(true);
+      } else if (nowUs - edge.getHeardAtUs() > SILENCE_US) {
         recoder.setRunning(true);
       }
       recoder.queueFrames(current);

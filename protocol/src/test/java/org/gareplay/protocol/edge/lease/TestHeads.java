@@ -13,7 +13,7 @@ public final class TestHeads {
   public static Session createSession(int phoneId) {
     TestNetwork network = new TestNetwork();
     TestPhone phone = network.enrolMembers(phoneId + 1).get(phoneId);
-    return new Session(phoneId, phone.listUplink(UplinkMessage.Status.class).get(0), null);
+    return new Session(phoneId, phone.listUplink(UplinkMessage.Status.class).get(0), false, null);
   }
 
   /** Returns a head that was appointed at time 0, and whose shortest round trip is 50 ms. */

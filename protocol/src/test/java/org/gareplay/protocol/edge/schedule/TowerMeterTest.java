@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.lease.TestHeads;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,10 +89,12 @@ class TowerMeterTest {
       nowUs += TICK_US;
       for (int index = 0; index < HEAD_COUNT; index++) {
         Session session = heads.get(index).session;
-        session.confirmedAtUs =
-            Math.max(
-                session.confirmedAtUs,
-                nowUs - (index < laggingCount ? 1_200_000 : session.roundTrip.getMinimumUs()));
+        int holdMs = index < laggingCount ? 1150 : 0;
+        long confirmedAtUs = nowUs - 1000L * holdMs - session.roundTrip.getMinimumUs();
+        session.onHeartbeat(
+            nowUs,
+            new Heartbeat(
+                nowUs, nowUs, confirmedAtUs, holdMs, 0, -1, 0, List.of(), List.of(), null));
       }
       meter.addSample(nowUs, (long) (confirmedMbps * TICK_US / Byte.SIZE), heads, servedShare);
     }
