@@ -102,10 +102,11 @@ final class Candidate {
     return reportedAtUs - receivingAtUs < FailoverBudget.OVERDUE_US;
   }
 
-  /** Returns whether its radio receives, and an assignment would not wait in a tower queue. */
+  /** Returns whether its radio receives, and an assignment would reach it at once. */
   boolean isReady() {
     long lagUs = session.getHeardAtUs() - Math.max(dutySinceUs, session.getConfirmedAtUs());
     return isReceiving()
+        && !isDismissalPending()
         && lagUs - session.roundTrip.getMinimumUs() < LeaseMonitor.MAX_QUEUE_DELAY_US;
   }
 

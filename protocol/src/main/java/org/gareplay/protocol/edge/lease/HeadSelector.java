@@ -295,7 +295,7 @@ final class HeadSelector {
     return !head.session.getStatus().headDutyAllowed()
         || (lease.substitutes.isEmpty()
             && !monitor.isUnheard(head.candidate)
-            && nowUs - head.appointedAtUs > TRIAL_US
+            && nowUs - head.activeSinceUs > TRIAL_US
             && nowUs - head.session.getHeardAtUs() < 2 * Heartbeat.INTERVAL_US
             && head.getQueueDelayUs(nowUs) < LeaseMonitor.MAX_QUEUE_DELAY_US);
   }
@@ -305,7 +305,8 @@ final class HeadSelector {
     // The phones that a displaced head left behind take all optional slots with direct downloads.
     // Without video, a successor would have nothing to prove its radio with.
     double advantage = pool.getAdvantage(nowUs, standby, head.candidate);
-    return advantage > (nowUs - head.getPaidAtUs() < LIMIT_US ? 1 : 3)
+    boolean busy = nowUs - head.getPaidAtUs() < OVERDUE_US;
+    return advantage > (busy ? 1 : 4)
         && (head.session.isDisplaced()
             ? downloaders.canAdmitWithMargin(phoneId)
             : downloaders.canAdmitOptional(phoneId)
