@@ -48,7 +48,6 @@ final class CandidatePool {
   private final Downlink downlink;
   private final TokenBucket probes = new TokenBucket();
   private double meanReachDb;
-  private long reachKnownAtUs = Times.NEVER_US;
   private long probedAtUs = Times.NEVER_US;
 
   CandidatePool(Downlink downlink) {
@@ -77,10 +76,7 @@ final class CandidatePool {
   void onStatus(Session session) {
     double reachDb = session.getStatus().radio().reachDb();
     if (reachDb > 0) {
-      if (meanReachDb == 0) {
-        meanReachDb = reachDb;
-        reachKnownAtUs = session.getHeardAtUs();
-      }
+      meanReachDb = meanReachDb == 0 ? reachDb : meanReachDb;
       double sampleDb = Math.max(-MAX_REACH_DB, Math.min(MAX_REACH_DB, reachDb - meanReachDb));
       getCandidate(session).addReach(sampleDb);
       meanReachDb += sampleDb / Candidate.REACH_SAMPLE_COUNT;
@@ -139,11 +135,9 @@ final class CandidatePool {
         && candidate.session.getStatus().claim() != null;
   }
 
-  /** Returns an advantage in units of the hysteresis, which is halved for a head chosen blindly. */
+  /** Returns an advantage in units of the hysteresis. */
   double getAdvantage(long nowUs, Candidate candidate, Candidate head) {
-    double hysteresisDb =
-        head.getDutySinceUs() < reachKnownAtUs ? HYSTERESIS_DB / 2 : HYSTERESIS_DB;
-    return (getCostDb(nowUs, head) - getCostDb(nowUs, candidate)) / hysteresisDb;
+    return (getCostDb(nowUs, head) - getCostDb(nowUs, candidate)) / HYSTERESIS_DB;
   }
 
   /** Returns the best standby that still reports and meets {@code condition}. */

@@ -306,7 +306,7 @@ final class HeadSelector {
     // Without video, a successor would have nothing to prove its radio with.
     double advantage = pool.getAdvantage(nowUs, standby, head.candidate);
     boolean busy = nowUs - head.getPaidAtUs() < OVERDUE_US;
-    return advantage > (busy ? 1 : 4)
+    return advantage > (busy ? 1 : 3)
         && (head.session.isDisplaced()
             ? downloaders.canAdmitWithMargin(phoneId)
             : downloaders.canAdmitOptional(phoneId)

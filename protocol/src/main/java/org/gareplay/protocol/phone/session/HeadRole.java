@@ -56,6 +56,9 @@ public final class HeadRole {
   private long replyAtUs;
   private boolean probeRequested;
 
+  /** The video frames heard from a successor. A lone one does not show that it has a share. */
+  private int successorFrameCount;
+
   /** When a new head that still has no stripe starts with recoded video, out of turn. */
   private long burstDueUs = Times.FOREVER_US;
 
@@ -128,6 +131,7 @@ public final class HeadRole {
         duty == Duty.HEAD ? 0 : MAX_TURN_SHIFT_US - random.nextInt(MAX_TURN_SHIFT_US - 10));
     if (starting) {
       stripedAtUs = 0;
+      successorFrameCount = 0;
       recoder.setRunning(false);
       burstDueUs = timer.getNowUs() + (urgent ? 0 : SILENCE_US / 2);
     }
@@ -199,7 +203,7 @@ public final class HeadRole {
       peers.onHeadFrame(frame, receivedAtUs, pathLossDb);
       if (duty == Duty.RETIRING
           && senderPosition == position
-          && frame.body() instanceof FrameBody.Data) {
+          && frame.body() instanceof FrameBody.Data && ++successorFrameCount > 1) {
         setDuty(Duty.STANDBY, -1, false);
         timer.scheduleTimer(heartbeatDueUs);
       } else if (probeRequested && assignment != null && senderPosition >= 0 && pathLossDb > 0) {
