@@ -305,7 +305,7 @@ final class HeadSelector {
     // The phones that a displaced head left behind take all optional slots with direct downloads.
     // Without video, a successor would have nothing to prove its radio with.
     double advantage = pool.getAdvantage(nowUs, standby, head.candidate);
-    boolean busy = nowUs - head.getPaidAtUs() < OVERDUE_US;
+    boolean busy = table.heads.stream().anyMatch(any -> nowUs - any.getPaidAtUs() < OVERDUE_US);
     return advantage > (busy ? 1 : 3)
         && (head.session.isDisplaced()
             ? downloaders.canAdmitWithMargin(phoneId)

@@ -203,7 +203,8 @@ public final class HeadRole {
       peers.onHeadFrame(frame, receivedAtUs, pathLossDb);
       if (duty == Duty.RETIRING
           && senderPosition == position
-          && frame.body() instanceof FrameBody.Data && ++successorFrameCount > 1) {
+          && frame.body() instanceof FrameBody.Data
+          && ++successorFrameCount > 1) {
         setDuty(Duty.STANDBY, -1, false);
         timer.scheduleTimer(heartbeatDueUs);
       } else if (probeRequested && assignment != null && senderPosition >= 0 && pathLossDb > 0) {
