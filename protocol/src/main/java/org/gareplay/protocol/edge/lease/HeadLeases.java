@@ -197,8 +197,14 @@ public final class HeadLeases {
         candidate.session.forgetAssignment(); // It has missed its appointment.
       }
     } else if (!duty.isTransmitting() && !candidate.isDismissalPending()) {
+      // A head that has not received its redirect yet must not split the cluster by enrolling
+      // again.
+      long servedUntilUs = candidate.session.dutyRecord.getServedUntilUs();
+      boolean stale =
+          claim.stripedAtUs() <= servedUntilUs && servedUntilUs > arrivedAtUs - HANDOVER_US;
       boolean arriving =
-          nowUs - arrivedAtUs < HANDOVER_US
+          !stale
+              && nowUs - arrivedAtUs < HANDOVER_US
               && (duty == Duty.STANDBY || candidate.getDutySinceUs() < arrivedAtUs)
               && candidate.session.getStatus().headDutyAllowed();
       while (arriving && table.leases.size() < claim.headCount()) {

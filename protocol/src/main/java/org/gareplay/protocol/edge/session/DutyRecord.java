@@ -5,6 +5,7 @@ import org.gareplay.protocol.time.Times;
 /** A phone's past as a head. It outlives a session, so that enrolling again resets nothing. */
 public final class DutyRecord {
   private long failedAtUs = Times.NEVER_US;
+  private long servedUntilUs = Times.NEVER_US;
   private long dutyUs;
   private long changedAtUs;
   private boolean serving;
@@ -18,7 +19,13 @@ public final class DutyRecord {
   public void setServing(long nowUs, boolean serving) {
     dutyUs = getDutyUs(nowUs);
     changedAtUs = nowUs;
+    servedUntilUs = this.serving ? nowUs : servedUntilUs;
     this.serving = serving;
+  }
+
+  /** Returns when the phone's last term at this edge ended. */
+  public long getServedUntilUs() {
+    return servedUntilUs;
   }
 
   /** Returns when the phone last failed as a head or a standby. */

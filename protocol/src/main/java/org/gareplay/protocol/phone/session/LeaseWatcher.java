@@ -51,6 +51,7 @@ final class LeaseWatcher {
   private boolean hasStandbys;
   private long receivedAtUs = Times.NEVER_US;
   private long headHeardAtUs = Times.NEVER_US;
+  private long resignedAtUs = Times.NEVER_US;
   private long takenOverAtUs = Times.NEVER_US;
   private long coveredAtUs = Times.NEVER_US;
   private long sentAtUs = Times.NEVER_US;
@@ -91,8 +92,7 @@ final class LeaseWatcher {
   }
 
   void setPosition(int position) {
-    // A head that is dismissed while it receives nothing must not take over in the same silence.
-    takenOverAtUs = this.position >= 0 ? timer.getNowUs() : takenOverAtUs;
+    resignedAtUs = this.position >= 0 && position < 0 ? timer.getNowUs() : resignedAtUs;
     this.position = position;
   }
 
@@ -250,11 +250,14 @@ final class LeaseWatcher {
   /** Queries the overdue leases, and returns the position that this standby takes over, or -1. */
   int pollTakeover() {
     long nowUs = timer.getNowUs();
-    // A standby that may be impaired itself acts in the second round, and once per silence.
+    // A standby that may be impaired itself acts in the second round, and once per silence. Its
+    // term as a head counts as that attempt, unless it ranks first.
     boolean receiving = getSilenceUs() < SILENCE_US;
     int count = HeadAssignment.MAX_STANDBY_COUNT;
     boolean listed = rank < count;
-    if (!receiving && (!listed || receivedAtUs <= takenOverAtUs)) {
+    boolean tried =
+        receivedAtUs <= Math.max(takenOverAtUs, rank > 0 ? resignedAtUs : takenOverAtUs);
+    if (!receiving && (!listed || tried)) {
       return -1;
     }
     long delayUs =
