@@ -162,3 +162,17 @@ arena-replay's stalls fell from 0.036 to 0.001.
 7 %. Without it, the request's copies and the priority of gaps, goal-rush started after 804 ms, not 716. One seed does not outweigh the
 tables above, so all three stay. `ClipPopularity` is now the only way onto a full channel. Requests expire after 1.8 s, not 3, so that a
 cancelled clip does not delay the next.
+
+**A replay interferes with itself.** At 80 MHz live video leaves a third of the turns idle. A 4 Mbit/s clip fills them, and the needed
+redundancy rises from 4.65 to 6 within five seconds, so the first segments arrive short and the later ones slowly. The table is for
+arena-goal-rush's upload alone, on one seed. It makes a third of that scenario's plays; the rest are a cached cut.
+
+| Further frames per share of idle turns | Safety factor | Stall share | Start p95, ms | Complete at the truncated end |
+|---|---|---|---|---|
+| None (`ca9f4ad`, with the cut; 0.039 overall) | 1.6, and 1 s | 0.10 | | |
+| 0.75 | 1.35 | 0.096 | 4,160 | 0.976 |
+| None | 1.8 | 0.082 | 2,889 | 0.957 |
+| 0.75, **kept** | 1.8 on a full channel | 0.013 | 3,643 | 1 |
+
+The last two rows also have the later controller, which follows a fall of the delivery at once. The factor of 1.8 leaves
+arena-replay's start at 836 ms.

@@ -11,6 +11,9 @@ final class ClipStartRule {
   /** Each segment must arrive in time even if the rate falls by this factor. */
   static final double SAFETY_FACTOR = 1.35;
 
+  /** On a full channel a replay's own interference lowers the delivery, and so its rate. */
+  private static final double FULL_CHANNEL_SAFETY_FACTOR = 1.8;
+
   /** The time for the repair rounds that complete a segment. */
   private static final long REPAIR_ALLOWANCE_US = 700_000;
 
@@ -35,7 +38,9 @@ final class ClipStartRule {
       return false;
     }
     long allowanceUs = channelFull ? TOP_UP_ALLOWANCE_US : REPAIR_ALLOWANCE_US;
-    double symbolsPerUs = estimateSymbolsPerUs(nowUs, segments, allowanceUs) / SAFETY_FACTOR;
+    double symbolsPerUs =
+        estimateSymbolsPerUs(nowUs, segments, allowanceUs)
+            / (channelFull ? FULL_CHANNEL_SAFETY_FACTOR : SAFETY_FACTOR);
     double meanSymbolCount =
         segments.stream()
             .filter(Objects::nonNull)

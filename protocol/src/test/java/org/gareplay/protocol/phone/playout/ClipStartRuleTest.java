@@ -61,6 +61,16 @@ class ClipStartRuleTest {
     assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, channelFull)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2000, true", "2800, false"})
+  void shouldRequireHigherRateOnFullChannel(int elapsedMs, boolean expected) {
+    List<SegmentState> segments = new ArrayList<>(Collections.nCopies(20, null));
+    segments.set(0, createSegment(elapsedMs, 0));
+    segments.set(1, createSegment(elapsedMs, 0));
+
+    assertThat(ClipStartRule.canStart(NOW_US, segments, 2000, true)).isEqualTo(expected);
+  }
+
   /** Creates a segment of about 120 symbols whose first symbol arrived {@code elapsedMs} ago. */
   private SegmentState createSegment(int elapsedMs, int omittedCount) {
     TestSegment source = origin.captureSegment(UPLOAD_ID, 160_000, false);
