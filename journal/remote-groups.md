@@ -45,7 +45,10 @@ placement, role and coverage beside its misses showed four other causes, each hi
 | 200 ms | 0.9966 to 0.9994; seed 3 **0.9923** | 0.992 to 0.998; seed 3 **0.974** | 3.74 to 4.03 | 0.78 to 0.95; seed 6 **1.03** |
 | 2 s | 0.9967 to 0.9997 | 0.988 to 0.999 | 3.9 to 4.04 | 0.69 to 0.85 |
 
-Seeds 1 to 4 were also used to choose among the options.
+Seeds 1 to 4 were also used to choose among the options. In seed 3 the budget closed for a moment, which cleared the block's
+flag, and its samples then held the redundancy at 8 until the split. The flag now lasts as long as the group. With that, and with
+unrelated changes on main, 200 ms segments gave 0.9994, 0.9985 and 0.9968 in seeds 1 to 3. Seed 6 fell to **0.9929** at **1.01**
+copies, untraced. The unseen seed 8, with real payloads and before that change, gave 0.9975 (worst cluster 0.995) at 0.91 copies.
 
 ## Failures on the way
 
@@ -59,3 +62,5 @@ Seeds 1 to 4 were also used to choose among the options.
   budget is closed. In the traced run, 13 of 22 misses were dependent layers in one block of 15 phones, which is smaller than the 2 %
   tail that the redundancy leaves to top-ups. Granting every phone 5 % of the request rate did not help (0.969 against 0.984).
 - A copy lasts until fewer than two phones of the cluster are remote, also if another cluster's supplier serves the same group.
+- `shadowed-dense.json` with 200 ms segments, seed 4, breaks the playout promise once: one phone gives its first outcome
+  after 8.4 s, probably because its time proof arrives late.

@@ -70,6 +70,7 @@ public final class ClusterScheduler {
   private long startedAtUs = Times.FOREVER_US;
 
   private boolean demandChanged;
+  private boolean remoteGroup;
   private int topUpSlotCount;
 
   /** Null while a starting edge has no schedule. */
@@ -129,6 +130,10 @@ public final class ClusterScheduler {
   BlockReport takeReport(long nowUs, Map<Integer, Double> sentCounts) {
     ClusterPart current = Objects.requireNonNull(part);
     ledger.expireReports(nowUs);
+    // If a passing lack of airtime ended this, the group's samples would keep the channel full.
+    remoteGroup =
+        remoteSupply.isAffordable()
+            && (remoteGroup || current.zone().load().spare().contentionPercent() > 0);
     return new BlockReport(
         block,
         current.zone().measuredFromUs(),
@@ -138,7 +143,7 @@ public final class ClusterScheduler {
         (int) (100 * links.getMedian(HeadLink::getUsableShare, 1)),
         (int) Math.min(sector.getAllowanceKbps(current), links.getDownlinkKbps()),
         topUpSlotCount,
-        remoteSupply.isAffordable() && current.zone().load().spare().contentionPercent() > 0,
+        remoteGroup,
         ledger.listSamples(nowUs, sentCounts));
   }
 
