@@ -7,7 +7,7 @@ would go unnoticed. It also starts phones with an instant tower connection and c
 restart. `promise-check/` records and judges with separate code.
 
 ```sh
-promise-check/run                        # processes, simulate and emulate; exit code 1 after a violation
+promise-check/run                        # processes, match, simulate and emulate; exit code 1 after a violation
 promise-check/run slice                  # the deterministic part that scripts/test runs
 SEED=77 promise-check/run old-disks:short  # one scenario in one format
 ```
@@ -31,6 +31,10 @@ SEED=77 promise-check/run old-disks:short  # one scenario in one format
 | Robustness | A replica with an old or empty disk catches up before it answers. | `stale-read` |
 | Robustness | A fault costs only time: no process exits, and playback returns. `publish` continues within 5 s of a network camera's return. | `failure`, `steady-state`, `reconnect` |
 | HTTP API | An acknowledged change is durable, and visible on the replica that answered. A withdrawal is final. | `lost-clip`, `read-own-write`, `withdrawn-play`, `catalogue` |
+| Encryption | The radio carries no plaintext. | `plaintext` |
+| Tickets | A revoked ticket stops at once with a tower link and within 60 s without, and stays revoked. Only its seat gets a new token. A match ticket ends with its match. | `revocation`, `ticket`, `next-match` |
+| Editing | Acknowledged in and out points, titles and pins reach every replica and phone. | `lost-edit`, `lost-clip` |
+| Lost replica, backup | Two replicas resume unaided, but not from stale disks alone. A restore has all acknowledged data. | `incomplete`, `stale-read`, `lost-segment` |
 | Results | `report.json` follows its definitions. | `report` |
 
 ## Method
@@ -53,12 +57,22 @@ made with segments of 2,000 and of 200 ms, and has about 85 faults:
 
 At the end, every rendition of every segment, and every clip, is downloaded from every replica.
 
+**A match** (`promise-check/run match`) uses the same deployment with match tickets, and two phones without a tower link. Clients
+cut, rename and pin replays throughout. In order:
+
+1. Three tickets are revoked. The leader that acknowledged it loses its disk, and both edges restart.
+2. One replica is lost. The other two restart together, once with an old disk. The lost one returns beside a disk from before
+   its exclusion, 9 s before the only current one. Then all three are killed, and two resume with `--disk-is-current`.
+3. One replica is backed up, all three directories are deleted, and the backup is restored.
+4. Everything is downloaded. Samples of about 40,000 source symbols from the radio are searched in the segments' plaintext.
+5. `match new` starts the next match, in which only one phone gets a ticket.
+
 **Scenarios.** Forty-one scenarios run in `simulate`, each in three formats: `basic` as written, `ladder` with lower
 renditions, and `short` with those and 200 ms segments. Two also run in `emulate`. The checker derives deadlines, a
 cut's segments and lost heads itself, and ignores `deadline_ms`, `head_lost` and `failover_clock`. It compares each
 `head_started` with the radio trace, and recomputes twelve figures of the report.
 
-**The checkers can fail.** Each run corrupts two real histories in 23 ways and the process record in 33, and
+**The checkers can fail.** Each run corrupts two real histories in 23 ways and the process record in 33 and the match's in 10, and
 fails unless the intended rule reports each one. Each scenario with a `stall` or `steady-state` rule adds one mutation.
 
 ## Findings
