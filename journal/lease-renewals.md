@@ -28,8 +28,10 @@ Crashes stay fast (median 237 ms on `head-churn.json`, before 212), because sile
 | First version | 1,936 | 446 | 709 ms |
 | One late query per stall | 215 | 275 | one never replaced |
 | With the new data path (`ca9f4ad`) | 366 | 194 | 688 ms |
+| Fewer handovers, retiring after two frames (26 s) | 320 | 122 | 711 ms |
 
-`arena-20mhz.json`, which has no stalls, fell to 4 reports in that second.
+`arena-20mhz.json`, which has no stalls, fell to 4 reports in that second, and to 40 with the new data path's cycle of
+450 ms. It has 33 false takeovers in 18 s, all of them handovers. Match day misses its target of 100 in 44 s.
 
 ## What went wrong
 
@@ -50,7 +52,8 @@ Crashes stay fast (median 237 ms on `head-churn.json`, before 212), because sile
 ## The envelope
 
 The target of 5 in 1,000 is **not met**. Of 40 seeds, 8 missed with the first version and 5 of 40 others with the second.
-With the new data path, 9 of 143 seeds cut to 28 s missed, and 32 of 258 whole ones. The traced kinds:
+With the new data path, 9 of 143 seeds cut to 28 s missed, and 32 of 258 whole ones. After the changes
+below, none of the first 40 seeds to finish missed; those are the quicker ones of 80. The traced kinds:
 
 | Kind | Seeds | State |
 |---|---|---|
@@ -61,5 +64,8 @@ With the new data path, 9 of 143 seeds cut to 28 s missed, and 32 of 258 whole o
 | A short cut ends, and one of the heads has too little to send | 310034 | Open |
 
 `congested-edge-crash.json` still misses. A head with seconds of queued video keeps hearing its crashed edge, so it acts as a
-head that no edge knows. It now repeats its status every second, which did not remove the miss.
+head that no edge knows. It now repeats its status every second, and an edge no longer adopts a head that it has just redirected.
+Seed 9203 then still took 2.5 s once, because an appointee that was named after 0.3 s did not send a share; seed 2 took 846 ms.
 The collapses with walking heads did not recur in seeds 20573 and 30397 with the new data path; their cause was not removed.
+
+The code grew, from 2,525 lines to 3,161 with 36 named constants, where the aim was 2,000 and 30.

@@ -26,10 +26,11 @@ Mean gain of the heads over the crowd in dB, against the emulator's true values,
 | Standbys probe by themselves | not logged | | | 3,495 | 11,000 in 30 s |
 | Fewer probes, stricter handovers | 2.4 | 3.0 | 3.2 | 407 | 3,950 |
 | The edge requests each probe; threshold halved for the first heads | 1.9 | 2.7 | 3.2 | 320 | 2,540 |
+| One threshold of 2.5 dB | 1.6 | 2.7 | 3.2 | 337 | not logged |
 
 Thousands of probes per second cost 15 to 18 % of everybody's delivery, more than strong heads gain. So a cluster gets at
 most one per second, and convergence takes longer than the intended 6 to 10 s. The halved threshold was then dropped: among the equal
-phones of `arena-20mhz.json` it handed over most leases for nothing.
+phones of `arena-20mhz.json` it handed over most leases for nothing. That bowl still has 1,351 handovers in 18 s.
 
 ## Wrong guesses
 
