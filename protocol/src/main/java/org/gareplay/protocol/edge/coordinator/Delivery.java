@@ -40,10 +40,13 @@ public record Delivery(
     // The means span several seconds, so a fall that all phones share is applied to them at once.
     double trend =
         Math.min(1, reception.getQuantile(BlockReport.Sample::recent, 0.5) / medianShare);
+    // A rise counts only once the mean shows it.
     // During a steep fall, the last second overstates the next, and a backlog has yet to drain.
     return new Delivery(
         Math.min(1, TREND_TOLERANCE * trend)
-            * reception.getQuantile(BlockReport.Sample::recent, quantile),
+            * Math.min(
+                reception.getQuantile(BlockReport.Sample::recent, quantile),
+                reception.getQuantile(BlockReport.Sample::mean, quantile)),
         trend * reception.getQuantile(BlockReport.Sample::mean, WEAK_QUANTILE),
         trend * reception.getQuantile(BlockReport.Sample::mean, 0.25),
         medianShare,

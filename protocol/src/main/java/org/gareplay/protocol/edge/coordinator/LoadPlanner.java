@@ -61,7 +61,7 @@ final class LoadPlanner {
     double radioKbps =
         previous.controller().kbps() > 0
             ? previous.controller().kbps()
-            : EFFICIENCY * delivery.recentShare() * airtimeKbps;
+            : EFFICIENCY * previous.controller().margin() * delivery.recentShare() * airtimeKbps;
     double liveKbps =
         (1 - Math.min(MAX_REPLAY_SHARE, REPLAY_WEIGHT * audienceShare))
             * Math.min(radioKbps, EFFICIENCY * towerKbps);
@@ -79,14 +79,18 @@ final class LoadPlanner {
     }
     double kbps = Math.max(1, live.kbps());
     boolean shared = delivery.medianShare() > SHARED_MEDIUM_SHARE;
+    // While layers are shed, more redundancy would only delay the key layers.
+    double margin =
+        live.allocations().stream()
+                .anyMatch(allocation -> allocation.runLength() < Allocation.UNLIMITED_RUN)
+            ? 1
+            : Math.max(MIN_PROTECTED_MARGIN, previous.controller().margin());
     // Frames beyond the airtime would only queue, and delay the following segments.
     double redundancy =
         Math.max(
             1,
             Math.min(
-                REDUNDANCY_FACTOR
-                    / delivery.weakShare()
-                    / Math.sqrt(Math.max(MIN_PROTECTED_MARGIN, previous.controller().margin())),
+                REDUNDANCY_FACTOR / delivery.weakShare() / Math.sqrt(margin),
                 MAX_NEEDED_SHARE * airtimeKbps / kbps));
     double neededShare = redundancy * kbps / airtimeKbps;
     // A frame outside the turns also destroys frames whose senders do not hear it.

@@ -19,10 +19,10 @@ final class PlanTuner {
    * The best reuse distance over the distance at which heads stop hearing, for path-loss exponents
    * of 3 to 4.
    */
-  private static final double REACH_FACTOR = 2;
+  private static final double REACH_FACTOR = 1.75;
 
   /** The weakest phones receive nearly as much within this factor of the best distance. */
-  private static final double DISTANCE_TOLERANCE = 1.3;
+  private static final double DISTANCE_TOLERANCE = 1.5;
 
   private PlanTuner() {}
 
@@ -47,6 +47,8 @@ final class PlanTuner {
               rate,
               reception,
               probe == RateStep.SLOWER ? BlockReport.Sample::slower : BlockReport.Sample::faster);
+      // The quantile of few phones is noisy, and a rate that is too fast costs video.
+      kbps /= probe == RateStep.FASTER ? 1 + 0.5 / Math.sqrt(reception.getPhoneCount()) : 1;
       if (kbps > bestKbps) {
         best = rate;
         bestKbps = kbps;

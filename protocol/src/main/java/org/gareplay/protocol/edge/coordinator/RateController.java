@@ -42,7 +42,7 @@ public record RateController(
       long nowUs, long elapsedUs, double goodputKbps, double distress, double loadKbps) {
     if (kbps == 0) {
       // Phones still report on the time before the measurement, which is no load's fault.
-      return new RateController(goodputKbps, 1, 0, Float.MAX_VALUE, nowUs);
+      return new RateController(margin * goodputKbps, margin, 0, Float.MAX_VALUE, nowUs);
     }
     boolean newPeak = loadKbps >= peakKbps || nowUs - peakAtUs > REPORT_LAG_US;
     double failedKbps = newPeak ? loadKbps : peakKbps;
@@ -61,6 +61,11 @@ public record RateController(
         nextPressure > 1 ? 0 : nextPressure,
         failedKbps,
         newPeak ? nowUs : peakAtUs);
+  }
+
+  /** Returns the state for a new plan. The margin stays, because it describes the phones. */
+  RateController forgetGoodput() {
+    return new RateController(0, margin, 0, 0, 0);
   }
 
   static RateController readFrom(WireReader reader) {

@@ -69,6 +69,12 @@ public final class RenditionRates {
     return measuredKbps > NOMINAL_TOLERANCE * nominalKbps ? measuredKbps : nominalKbps;
   }
 
+  /** Returns whether the scene is so quiet that the stream takes under a quarter of its bitrate. */
+  boolean isQuiet(Directory.Entry stream) {
+    double measuredKbps = findMeter(stream, 0).kbps;
+    return measuredKbps > 0 && 4 * measuredKbps < stream.format().renditionKbps().get(0);
+  }
+
   double getKeyKbps(Directory.Entry stream, int rendition) {
     return findMeter(stream, rendition).keyKbps;
   }

@@ -91,14 +91,20 @@ final class VenuePlanner {
     Delivery delivery = zone.delivery();
     RateController controller = zone.controller();
     AirtimePlan plan = zone.plan();
-    if (reception.isMeasured()) {
+    double distress =
+        Math.max(
+            reception.getShare(BlockReport.Sample::toppedUp)
+                / Math.max(
+                    Delivery.WEAK_QUANTILE, TOLERABLE_SLOT_SHARE * reception.getTopUpShare()),
+            reception.getMissedShare() / TOLERABLE_MISSED_SHARE);
+    // Under spatial reuse, a quiet scene hides the interference that a busy one will meet.
+    boolean misleading =
+        controller.kbps() > 0
+            && distress <= 1
+            && hasSpatialReuse(plan, zone.blocks())
+            && listWatchedStreams(zone.blocks(), directory).stream().allMatch(rates::isQuiet);
+    if (reception.isMeasured() && !misleading) {
       delivery = Delivery.measureDelivery(reception, reports);
-      double distress =
-          Math.max(
-              reception.getShare(BlockReport.Sample::toppedUp)
-                  / Math.max(
-                      Delivery.WEAK_QUANTILE, TOLERABLE_SLOT_SHARE * reception.getTopUpShare()),
-              reception.getMissedShare() / TOLERABLE_MISSED_SHARE);
       controller =
           controller.advance(
               nowUs,
@@ -129,11 +135,9 @@ final class VenuePlanner {
             || plan.rate() != zone.plan().rate()
             || Math.abs(plan.slotCount() - zone.plan().slotCount()) > plan.slotCount() / 4;
     long measuredFromUs = changed ? nowUs + PLAN_CHANGE_US : zone.measuredFromUs();
-    controller = replanned ? RateController.UNMEASURED : controller;
+    controller = replanned ? controller.forgetGoodput() : controller;
     if (controller.kbps() == 0) {
-      delivery =
-          Delivery.assumeDelivery(
-              plan.slotCount() < blocks.stream().filter(ZoneSchedule.Block::occupied).count());
+      delivery = Delivery.assumeDelivery(hasSpatialReuse(plan, blocks));
     }
     int probeInterval =
         nowUs - measuredFromUs < SETTLING_US
@@ -153,6 +157,10 @@ final class VenuePlanner {
             reception.getShare(BlockReport.Sample::fetching));
     return new ZoneSchedule(
         plan, measuredFromUs, probeInterval, blocks, delivery, controller, load);
+  }
+
+  private static boolean hasSpatialReuse(AirtimePlan plan, List<ZoneSchedule.Block> blocks) {
+    return plan.slotCount() < blocks.stream().filter(ZoneSchedule.Block::occupied).count();
   }
 
   private ZoneSchedule createFirstSchedule(long nowUs) {

@@ -65,15 +65,13 @@ public final class Head {
 
   /**
    * Returns how far the downlink lags beyond the round trip of the link. A rise of the path delay
-   * shows in the uplink too, and a queue does not.
+   * shows in the uplink too, but no path is slower than the failover limit.
    */
   public long getQueueDelayUs(long nowUs) {
-    long uplinkDelayUs = session.getHeardAtUs() - candidate.getReportedAtUs();
-    return nowUs
-        - Math.max(appointedAtUs, session.getConfirmedAtUs())
-        - Math.max(
-            session.roundTrip.getMinimumUs(),
-            uplinkDelayUs < FailoverBudget.LIMIT_US ? 2 * uplinkDelayUs : 0);
+    long lagUs = nowUs - Math.max(appointedAtUs, session.getConfirmedAtUs());
+    long pathUs =
+        lagUs < FailoverBudget.LIMIT_US ? 2 * (session.getHeardAtUs() - candidate.getReportedAtUs()) : 0;
+    return lagUs - Math.max(session.roundTrip.getMinimumUs(), Math.min(lagUs, pathUs));
   }
 
   void onHeartbeat(Heartbeat heartbeat) {

@@ -247,7 +247,11 @@ public final class Edge implements EdgeNode {
       records.serveRequest(nowUs, session, request.key());
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
       cluster.scheduler.onSymbolRequest(nowUs, session, request.segment());
-      directDownloads.addRequest(nowUs, session, cluster.scheduler.isSupplied(session), request);
+      directDownloads.addRequest(
+          nowUs,
+          session,
+          cluster.scheduler.isSupplied(session),
+          cluster.scheduler.removeShedLayers(nowUs, request));
     } else if (message instanceof UplinkMessage.TimeProofRequest request) {
       downlink.sendMessage(
           session.connectionId,

@@ -1,5 +1,6 @@
 package org.gareplay.protocol.edge.schedule;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.lease.HeadLeases;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -378,6 +380,27 @@ public final class ClusterScheduler {
         remoteSupply.onLiveRequest(nowUs, session, segment);
       }
     }
+  }
+
+  /**
+   * Every phone lacks a shed layer, so their requests would take the slots that key layers need.
+   */
+  public UplinkMessage.SymbolRequest removeShedLayers(
+      long nowUs, UplinkMessage.SymbolRequest request) {
+    SegmentId segment = request.segment();
+    if (!catalogue.isLive(nowUs, segment)
+        || !isChosen(segment)
+        || sector.getChoices().getChoice(block, segment).whole()) {
+      return request;
+    }
+    List<Deficit> deficits = new ArrayList<>(request.deficits());
+    deficits.removeIf(
+        deficit -> {
+          ContentCatalogue.Entry entry =
+              catalogue.loadGeneration(nowUs, segment, deficit.generationId());
+          return entry == null || !entry.info.keyLayer();
+        });
+    return new UplinkMessage.SymbolRequest(segment, deficits);
   }
 
   /** Returns whether the phone downloads video for others, and so holds a downloader slot. */

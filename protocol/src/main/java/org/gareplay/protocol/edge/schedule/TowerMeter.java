@@ -23,7 +23,7 @@ public final class TowerMeter {
   private long laggingSinceUs;
 
   private long confirmedBytes;
-  private long confirmedAtUs;
+  private long confirmingSinceUs;
   private boolean congested;
 
   /** Returns the capacity of the sector: the measured one, if that is below the declared one. */
@@ -43,16 +43,14 @@ public final class TowerMeter {
    */
   public void addSample(long nowUs, long byteCount, List<Head> heads, double servedShare) {
     congested = Head.areMostLagging(nowUs, heads, CONGESTED_LAG_US);
-    // Heads that confirm nothing are cut off or stalled, which says nothing about the capacity.
-    boolean stalled = nowUs - confirmedAtUs > CONGESTED_LAG_US;
-    confirmedAtUs = byteCount > 0 ? nowUs : confirmedAtUs;
-    confirmedBytes = stalled ? 0 : confirmedBytes + byteCount;
-    laggingSinceUs = stalled ? nowUs : laggingSinceUs;
+    confirmingSinceUs = confirmedBytes == 0 ? nowUs : confirmingSinceUs;
+    confirmedBytes += byteCount;
     if (!Head.areMostLagging(nowUs, heads, CONGESTED_LAG_US / 2)) {
       laggingSinceUs = nowUs;
       confirmedBytes = 0;
       mbps *= StrictMath.pow(2, Math.min(1, (nowUs - updatedAtUs) / DOUBLING_US));
-    } else if (congested && nowUs - laggingSinceUs > CONGESTED_LAG_US && confirmedBytes > 0) {
+    } else if (congested && nowUs - confirmingSinceUs > CONGESTED_LAG_US / 2) {
+      // A stall confirms nothing until it ends, and its lag then vanishes at once.
       mbps = (double) Byte.SIZE * confirmedBytes / (nowUs - laggingSinceUs) / servedShare;
     }
     updatedAtUs = nowUs;
