@@ -1,5 +1,7 @@
 package org.gareplay.protocol.edge.coordinator;
 
+import java.util.List;
+
 /**
  * What a zone relays of one live stream.
  *
@@ -11,5 +13,9 @@ public record Allocation(int streamId, int rendition, int runLength) {
   /** Returns whether the group of pictures with this index is sent with its dependent layers. */
   public boolean isWhole(long groupIndex) {
     return runLength == UNLIMITED_RUN || groupIndex % (runLength + 1) != 0;
+  }
+
+  static boolean isAnyShed(List<Allocation> allocations) {
+    return allocations.stream().anyMatch(allocation -> allocation.runLength < UNLIMITED_RUN);
   }
 }

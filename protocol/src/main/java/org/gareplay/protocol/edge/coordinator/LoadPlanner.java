@@ -81,8 +81,7 @@ final class LoadPlanner {
     boolean shared = delivery.medianShare() > SHARED_MEDIUM_SHARE;
     // While layers are shed, more redundancy would only delay the key layers.
     double margin =
-        live.allocations().stream()
-                .anyMatch(allocation -> allocation.runLength() < Allocation.UNLIMITED_RUN)
+        Allocation.isAnyShed(live.allocations())
             ? 1
             : Math.max(MIN_PROTECTED_MARGIN, previous.controller().margin());
     // Frames beyond the airtime would only queue, and delay the following segments.

@@ -11,10 +11,11 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param margin the share of the measured goodput that has proved usable
  * @param pressure the recent mean of the phones' distress; the load has failed at 1
  * @param peakKbps the highest load that phones may still be reporting on, seen at {@code peakAtUs}
+ * @param failedAtUs when a load last failed
  */
 public record RateController(
-    double kbps, double margin, double pressure, double peakKbps, long peakAtUs) {
-  static final RateController UNMEASURED = new RateController(0, 1, 0, 0, 0);
+    double kbps, double margin, double pressure, double peakKbps, long peakAtUs, long failedAtUs) {
+  static final RateController UNMEASURED = new RateController(0, 1, 0, 0, 0, 0);
 
   /** The time constant of the pressure, and of the limit while it rises. It falls at once. */
   private static final double SMOOTHING_US = 2_000_000;
@@ -25,8 +26,8 @@ public record RateController(
   /** A load under pressure is lowered to this share of itself, which selects the next rendition. */
   private static final double STEP_FACTOR = 0.88;
 
-  /** The margin grows by a factor of e in this time, so a failed load is retried in 20 s. */
-  private static final double RECOVERY_US = 90_000_000;
+  /** The margin grows ever faster after a failure: by a rendition in 20 s, and tenfold in 64 s. */
+  private static final double RECOVERY_US = 30_000_000;
 
   /** From the start of a group of pictures to the report of its last outcome. */
   private static final long REPORT_LAG_US = 5_000_000;
@@ -42,7 +43,8 @@ public record RateController(
       long nowUs, long elapsedUs, double goodputKbps, double distress, double loadKbps) {
     if (kbps == 0) {
       // Phones still report on the time before the measurement, which is no load's fault.
-      return new RateController(margin * goodputKbps, margin, 0, Float.MAX_VALUE, nowUs);
+      return new RateController(
+          margin * goodputKbps, margin, 0, Float.MAX_VALUE, nowUs, failedAtUs);
     }
     boolean newPeak = loadKbps >= peakKbps || nowUs - peakAtUs > REPORT_LAG_US;
     double failedKbps = newPeak ? loadKbps : peakKbps;
@@ -53,19 +55,21 @@ public record RateController(
     double nextMargin =
         failed
             ? Math.min(margin, STEP_FACTOR * failedKbps / goodputKbps)
-            : Math.min(1, margin * (1 + elapsedUs / RECOVERY_US));
+            : Math.min(
+                1, margin * (1 + elapsedUs / RECOVERY_US * (nowUs - failedAtUs) / RECOVERY_US));
     double targetKbps = nextMargin * goodputKbps;
     return new RateController(
         Math.min(targetKbps, kbps + gain * (targetKbps - kbps)),
         nextMargin,
         nextPressure > 1 ? 0 : nextPressure,
         failedKbps,
-        newPeak ? nowUs : peakAtUs);
+        newPeak ? nowUs : peakAtUs,
+        failed ? nowUs : failedAtUs);
   }
 
   /** Returns the state for a new plan. The margin stays, because it describes the phones. */
   RateController forgetGoodput() {
-    return new RateController(0, margin, 0, 0, 0);
+    return new RateController(0, margin, 0, 0, 0, failedAtUs);
   }
 
   static RateController readFrom(WireReader reader) {
@@ -74,6 +78,7 @@ public record RateController(
         reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
+        reader.readInt64(),
         reader.readInt64());
   }
 
@@ -83,6 +88,7 @@ public record RateController(
         .writeFloat32(margin)
         .writeFloat32(pressure)
         .writeFloat32(peakKbps)
-        .writeInt64(peakAtUs);
+        .writeInt64(peakAtUs)
+        .writeInt64(failedAtUs);
   }
 }

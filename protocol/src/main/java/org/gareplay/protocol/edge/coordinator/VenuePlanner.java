@@ -97,6 +97,12 @@ final class VenuePlanner {
                 / Math.max(
                     Delivery.WEAK_QUANTILE, TOLERABLE_SLOT_SHARE * reception.getTopUpShare()),
             reception.getMissedShare() / TOLERABLE_MISSED_SHARE);
+    // Misses that shedding or the tower explains say nothing about the radio.
+    distress =
+        Allocation.isAnyShed(zone.load().allocations())
+                || getTowerKbps(zone, reports) < zone.load().kbps()
+            ? 0
+            : distress;
     // Under spatial reuse, a quiet scene hides the interference that a busy one will meet.
     boolean misleading =
         controller.kbps() > 0
