@@ -3,6 +3,7 @@ package org.gareplay.protocol.airtime;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
+import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -31,8 +32,8 @@ public record AirtimePlan(int slotCount, Rate rate, int reuseDistanceM) {
   /** A lone cluster's turn lasts over ten times the clock error. */
   private static final int MIN_ROUND_US = 4000;
 
-  /** The symbol size of a generation that the origin closes at its target size. */
-  public static final int TYPICAL_SYMBOL_BYTES = 1272;
+  /** Turns are sized for the largest symbol, because an overrun collides with the next slot. */
+  public static final int SYMBOL_BYTES = GenerationInfo.CODED_BYTES_PER_FRAME;
 
   /** Returns the plan that holds until the channel has been measured, for a single slot. */
   public static AirtimePlan assumePlan(RadioProfile radio) {
@@ -40,7 +41,7 @@ public record AirtimePlan(int slotCount, Rate rate, int reuseDistanceM) {
         1, radio.limitRate(BASE_RATE), (int) (REUSE_RANGE_FACTOR * PlanningModel.getRangeM(radio)));
   }
 
-  /** Returns the length of a turn, which holds at least one typical transmission. */
+  /** Returns the length of a turn, which holds at least one transmission. */
   public int getTurnUs(RadioProfile radio) {
     double transmissionCount =
         Math.max(
@@ -49,7 +50,7 @@ public record AirtimePlan(int slotCount, Rate rate, int reuseDistanceM) {
                 MAX_TURN_TRANSMISSION_COUNT, Math.floor(ROUND_TRANSMISSION_COUNT / slotCount)));
     return Math.max(
         MIN_ROUND_US / slotCount,
-        (int) (transmissionCount * getTransmissionUs(radio, rate, TYPICAL_SYMBOL_BYTES)));
+        (int) (transmissionCount * getTransmissionUs(radio, rate, SYMBOL_BYTES)));
   }
 
   /**
@@ -58,8 +59,8 @@ public record AirtimePlan(int slotCount, Rate rate, int reuseDistanceM) {
   public static double getChannelKbps(RadioProfile radio, Rate rate) {
     return 8e3
         * radio.getAggregation()
-        * TYPICAL_SYMBOL_BYTES
-        / getTransmissionUs(radio, rate, TYPICAL_SYMBOL_BYTES);
+        * SYMBOL_BYTES
+        / getTransmissionUs(radio, rate, SYMBOL_BYTES);
   }
 
   /** Returns the channel time of a full aggregate of symbols. */

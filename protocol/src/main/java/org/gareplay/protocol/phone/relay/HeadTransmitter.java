@@ -67,7 +67,7 @@ final class HeadTransmitter {
   void transmitFrames(ClusterSchedule schedule, boolean active) {
     int intervalUs =
         AirtimePlan.getTransmissionUs(
-            sender.getProfile(), schedule.rate(), AirtimePlan.TYPICAL_SYMBOL_BYTES);
+            sender.getProfile(), schedule.rate(), AirtimePlan.SYMBOL_BYTES);
     if (firstFramePending && symbols.hasWork()) {
       firstFramePending = false;
       for (int sentUs = 0;

@@ -102,7 +102,7 @@ class ClusterPartTest {
     assertThat(schedule.getTurnUs())
         .isGreaterThanOrEqualTo(
             AirtimePlan.getTransmissionUs(
-                part.radio(), schedule.rate(), AirtimePlan.TYPICAL_SYMBOL_BYTES));
+                part.radio(), schedule.rate(), AirtimePlan.SYMBOL_BYTES));
     for (int headCount = 1;
         headCount <= DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
         headCount++) {
