@@ -70,7 +70,9 @@ public final class Head {
   public long getQueueDelayUs(long nowUs) {
     long lagUs = nowUs - Math.max(appointedAtUs, session.getConfirmedAtUs());
     long pathUs =
-        lagUs < FailoverBudget.LIMIT_US ? 2 * (session.getHeardAtUs() - candidate.getReportedAtUs()) : 0;
+        lagUs < FailoverBudget.LIMIT_US
+            ? 2 * (session.getHeardAtUs() - candidate.getReportedAtUs())
+            : 0;
     return lagUs - Math.max(session.roundTrip.getMinimumUs(), Math.min(lagUs, pathUs));
   }
 

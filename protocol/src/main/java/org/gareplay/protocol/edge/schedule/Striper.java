@@ -98,7 +98,8 @@ final class Striper {
               : nowUs - share.createdAtUs() + Math.max(lagUs, waitUs) > MAX_DELAY_US;
       if (!expired
           && !share.symbols().isEmpty()
-          && (towerBusyUntilUs - nowUs >= MAX_BURST_US || (lagging && !share.isLiveKeyLayer()))) {
+          && !share.isLiveKeyLayer()
+          && (towerBusyUntilUs - nowUs >= MAX_BURST_US || lagging)) {
         return;
       }
       pending.remove(share);
