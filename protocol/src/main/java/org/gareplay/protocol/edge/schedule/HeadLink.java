@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.radio.Turn;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
@@ -143,6 +144,11 @@ final class HeadLink {
    */
   boolean hasFreeTurn(long nowUs, long horizonUs) {
     return getStartUs(nowUs, turns.get(0).lengthUs() / 2, 0) < nowUs + getJitterUs() + horizonUs;
+  }
+
+  /** Returns whether the head needs symbols to show that it still delivers, as in a quiet scene. */
+  boolean isIdle(long nowUs) {
+    return nowUs - turnsFreeAtUs > FailoverBudget.LIMIT_US;
   }
 
   /** Returns whether more bytes would only queue in the tower, ahead of the next key layer. */

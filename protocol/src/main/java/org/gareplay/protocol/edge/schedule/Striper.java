@@ -98,8 +98,7 @@ final class Striper {
               : nowUs - share.createdAtUs() + Math.max(lagUs, waitUs) > MAX_DELAY_US;
       if (!expired
           && !share.symbols().isEmpty()
-          && !share.isLiveKeyLayer()
-          && (towerBusyUntilUs - nowUs >= MAX_BURST_US || lagging)) {
+          && (towerBusyUntilUs - nowUs >= MAX_BURST_US || (lagging && !share.isLiveKeyLayer()))) {
         return;
       }
       pending.remove(share);
@@ -137,7 +136,10 @@ final class Striper {
           Collections.min(
               kilobits > 0 ? receivers : holders,
               Comparator.comparingLong(
-                  other -> other.getStartUs(nowUs, airtimeUs, getTransferUs(other, kilobits))));
+                  other ->
+                      kilobits > 0 && other.isIdle(nowUs)
+                          ? nowUs
+                          : other.getStartUs(nowUs, airtimeUs, getTransferUs(other, kilobits))));
       link.bookTransmission(nowUs, end - start, airtimeUs, getTransferUs(link, kilobits));
       quotas.merge(link, end - start, Integer::sum);
       symbols

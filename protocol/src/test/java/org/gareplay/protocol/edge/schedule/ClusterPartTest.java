@@ -101,8 +101,7 @@ class ClusterPartTest {
     assertThat(schedule.rate()).isLessThanOrEqualTo(part.radio().maxRate());
     assertThat(schedule.getTurnUs())
         .isGreaterThanOrEqualTo(
-            AirtimePlan.getTransmissionUs(
-                part.radio(), schedule.rate(), AirtimePlan.SYMBOL_BYTES));
+            AirtimePlan.getTransmissionUs(part.radio(), schedule.rate(), AirtimePlan.SYMBOL_BYTES));
     for (int headCount = 1;
         headCount <= DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
         headCount++) {
