@@ -244,10 +244,7 @@ public final class Edge implements EdgeNode {
                     served.scheduler.pushClip(
                         nowUs, popular, request.key().getSegment().rendition()));
       }
-      // A crowd that asks for what its lagging heads owe would keep the sector congested.
-      if (!tower.isCongested() || cluster.leases.isHead(session)) {
-        records.serveRequest(nowUs, session, request.key());
-      }
+      records.serveRequest(nowUs, session, request.key());
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
       cluster.scheduler.onSymbolRequest(nowUs, session, request.segment());
       directDownloads.addRequest(
