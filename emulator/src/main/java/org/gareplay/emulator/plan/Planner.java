@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Simulates a match day in a ground at each channel width. As far as the time limit allows, it then
- * confirms a sampled answer with every seat, and searches for the tower capacity.
+ * confirms a sampled answer with most or all seats, and searches for the tower capacity.
  */
 public final class Planner {
   /** The warm-up of 10 s and the last 4 s are not scored. */
@@ -74,7 +74,7 @@ public final class Planner {
     }
     writeVenueFile(options.widthsMhz().get(0));
     List<WidthResult> results = simulateWidths();
-    if (options.sampleSize() == null && ground.countSeats() <= Limits.MAX_PHONE_COUNT) {
+    if (budget.getConfirmationSampleSize() > budget.getSampleSize()) {
       confirmSelection(results);
     }
     WidthResult selected = WidthResult.selectResult(results, options.targetMbps());
@@ -112,12 +112,15 @@ public final class Planner {
                     (options.threadCount() + runs.indexOf(run)) / runs.size())));
   }
 
-  /** Replaces the selected width's result with that of every seat, which may select another. */
+  /**
+   * Replaces the selected width's result with that of a larger sample, which may select another.
+   */
   private void confirmSelection(List<WidthResult> results) throws IOException {
     while (true) {
       WidthResult selected = WidthResult.selectResult(results, options.targetMbps());
       Run run =
-          new Run(selected.run().widthMhz(), options.sectorMbps(), budget.getFullSampleSize());
+          new Run(
+              selected.run().widthMhz(), options.sectorMbps(), budget.getConfirmationSampleSize());
       if (run.equals(selected.run()) || !budget.canAfford(run)) {
         return;
       }

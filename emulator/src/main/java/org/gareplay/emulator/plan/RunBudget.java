@@ -1,5 +1,6 @@
 package org.gareplay.emulator.plan;
 
+import org.gareplay.emulator.scenario.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunBudget {
   /** What 8 cores simulate in a minute; see journal/venue-planner.md. */
-  private static final long PHONE_SECONDS_PER_MINUTE = 140_000;
+  private static final long PHONE_SECONDS_PER_MINUTE = 100_000;
 
   /** A block's heads and its share of an edge cost as much as this many members. */
   private static final int BLOCK_PHONE_COUNT = 6;
@@ -23,6 +24,7 @@ final class RunBudget {
   private final int maxRunCount;
   private final int durationS;
   private final int sampleSize;
+  private final int confirmationSampleSize;
   private final long limit;
   private final long plannedCost;
   private long spentCost;
@@ -37,11 +39,11 @@ final class RunBudget {
     maxRunCount = runCount + options.widthsMhz().size();
     durationS = chooseDurationS(options.durationS());
     Integer requestedSize = options.sampleSize();
-    long confirmationCost = 0;
-    if (requestedSize == null && runCount * getCost(fullSampleSize) > limit) {
-      long minCost = options.widthsMhz().size() * getCost(MIN_SAMPLE_SIZE);
-      confirmationCost = minCost + getCost(fullSampleSize) <= limit ? getCost(fullSampleSize) : 0;
-    }
+    confirmationSampleSize =
+        requestedSize == null && runCount * getCost(fullSampleSize) > limit
+            ? chooseConfirmationSampleSize(options.widthsMhz().size())
+            : 0;
+    long confirmationCost = confirmationSampleSize == 0 ? 0 : getCost(confirmationSampleSize);
     int size = Math.min(fullSampleSize, requestedSize == null ? fullSampleSize : requestedSize);
     while (requestedSize == null
         && size > MIN_SAMPLE_SIZE
@@ -61,9 +63,9 @@ final class RunBudget {
     return sampleSize;
   }
 
-  /** Returns the sample size that includes every seat. */
-  int getFullSampleSize() {
-    return fullSampleSize;
+  /** Returns the phones per block with which the selected width is repeated, or 0 if it is not. */
+  int getConfirmationSampleSize() {
+    return confirmationSampleSize;
   }
 
   long getCost(int runSampleSize) {
@@ -95,6 +97,17 @@ final class RunBudget {
     return requestedS != null
         ? requestedS
         : (int) Math.max(Planner.MIN_DURATION_S, Math.min(MAX_DEFAULT_DURATION_S, affordableS));
+  }
+
+  /** Returns the largest sample that fits after the widths, or 0 if it is under half the seats. */
+  private int chooseConfirmationSampleSize(int widthCount) {
+    long remainingCost = limit - widthCount * getCost(MIN_SAMPLE_SIZE);
+    for (int size = fullSampleSize; 2 * size >= fullSampleSize; size--) {
+      if (getCost(size) <= remainingCost && ground.countPhones(size) <= Limits.MAX_PHONE_COUNT) {
+        return size;
+      }
+    }
+    return 0;
   }
 
   private long countPhones(int runSampleSize) {

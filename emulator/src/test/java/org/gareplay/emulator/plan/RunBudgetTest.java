@@ -31,9 +31,22 @@ class RunBudgetTest {
   }
 
   @Test
+  void arena_confirmsWithTheLargestAffordableSample() {
+    RunBudget budget = createBudget(400, 10);
+    for (int count = 0; count < 3; count++) {
+      budget.chargeRun(new Run(20, 100, budget.getSampleSize()));
+    }
+    int sampleSize = budget.getConfirmationSampleSize();
+    assertThat(sampleSize).isBetween(50, 99);
+    assertThat(budget.canAfford(new Run(20, 100, sampleSize))).isTrue();
+    assertThat(budget.canAfford(new Run(20, 100, sampleSize + 1))).isFalse();
+  }
+
+  @Test
   void largestGround_namesTheTimeLimitThatIncludesEverySeat() {
     RunBudget budget = createBudget(1000, 10);
     assertThat(budget.canAfford(FULL_RUN)).isFalse();
+    assertThat(budget.getConfirmationSampleSize()).isZero();
     assertThat(createBudget(1000, budget.getFullTimeLimitMin()).getSampleSize()).isEqualTo(100);
   }
 
