@@ -111,7 +111,7 @@ public final class RemoteSupply {
             .filter(atUs -> nowUs - atUs < SETTLING_US / 3)
             .count();
     if (requestedAtUsBySegment.size() > 1
-        && requesterCount > copyCount * MAX_SCATTERED_COUNT
+        && requesterCount > (long) copyCount * MAX_SCATTERED_COUNT
         && copyCount < affordableCount
         && nowUs - copyAddedAtUs > SETTLING_US) {
       copyCount++;
