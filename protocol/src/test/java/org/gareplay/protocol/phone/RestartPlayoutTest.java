@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
@@ -109,6 +110,26 @@ class RestartPlayoutTest {
     publishSegments(6);
 
     assertThat(phone.playouts).hasSizeGreaterThanOrEqualTo(2).allMatch(this::isOnTime);
+  }
+
+  @Test
+  void shouldGiveOutcomesForBacklogAfterRestartWithoutCacheDuringOriginOutage() {
+    startStream(200);
+    origin.running = false;
+    int firstWatched = Collections.max(deadlinesUs.keySet()) + 2;
+    phone.towerConnected = false;
+    phone.receiveFilter = frame -> false;
+    phone.restartNode();
+    phone.playouts.clear();
+    phone.subscribeStream("live");
+    network.runFor(4 * SECOND_US);
+    phone.towerConnected = true;
+    network.runFor(2 * SECOND_US);
+
+    // The origin can still publish each of these numbers, with a deadline in the future.
+    assertThat(phone.playouts)
+        .map(TestPhone.Playout::segment)
+        .containsSequence(IntStream.range(firstWatched, firstWatched + 15).boxed().toList());
   }
 
   private void startStream(int segmentMs) {

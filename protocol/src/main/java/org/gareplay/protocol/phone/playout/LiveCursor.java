@@ -99,19 +99,44 @@ final class LiveCursor {
   /**
    * Reports every outcome that is decided, and sets a timer for the next one.
    *
-   * @param informedAtUs when the phone learned the time; what had expired by then gets no outcome
+   * @param informedAtUs when the phone learned the time; what had been published and had expired by
+   *     then gets no outcome
    */
   void advance(long informedAtUs, Consumer<PlayedSegment> listener) {
     nextNumber = started ? nextNumber : findFirstNumber();
-    for (PlayedSegment played = decideOutcome(); played != null; played = decideOutcome()) {
+    while (!isAwaitingRecords(informedAtUs)) {
+      PlayedSegment played = decideOutcome();
+      if (played == null) {
+        break;
+      }
       referenceRendition = played.outcome().isWhole() ? played.rendition() : NO_RENDITION;
       nextNumber = played.number() + 1;
       started = true;
-      if (getDeadlineUs(played.number()) + MAX_LATENESS_US >= informedAtUs) {
+      if (!isExpiredAt(played.number(), informedAtUs)
+          || played.number() > schedule.getLatestNumber()) {
         listener.accept(played);
       }
     }
     schedule.discardBefore(nextNumber);
+  }
+
+  private boolean isExpiredAt(int number, long localUs) {
+    return getDeadlineUs(number) + MAX_LATENESS_US < localUs;
+  }
+
+  /**
+   * Returns whether the next number looks expired only by its schedule. It may be in a backlog with
+   * a later deadline, so it waits for newer records until the first unexpired number is due.
+   */
+  private boolean isAwaitingRecords(long informedAtUs) {
+    if (!clock.isCurrent() || !schedule.hasGrid() || nextNumber <= schedule.getLatestNumber()) {
+      return false;
+    }
+    int unexpiredNumber = nextNumber;
+    while (isExpiredAt(unexpiredNumber, informedAtUs)) {
+      unexpiredNumber++;
+    }
+    return unexpiredNumber > nextNumber && !timer.pollDeadline(getDeadlineUs(unexpiredNumber));
   }
 
   /** Returns the first key-frame segment that the phone has watched or mostly holds, or may. */
