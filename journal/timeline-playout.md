@@ -134,3 +134,34 @@ watch no listed stream, with 2 s of timelines. Their next status would have fetc
 
 **Left open.** The schedule still moves earlier if a source runs faster than real time, or restarts within one segment. A phone that hears
 nothing of it skips late by that much. The origin could prevent that only by holding every later segment, which adds the error to the delay for good.
+
+## Cold starts without a tower link
+
+**A backlog looked expired.** In `uncovered-switching-400` with 200 ms segments, wiped phones restart during a 7 s origin outage.
+They learned the time 1.4 s later, and dropped the numbers whose scheduled deadlines had passed. The origin then published those
+numbers with new deadlines, which left five without an outcome. With 2 s segments no number fitted into that interval.
+
+| Rule for a number whose scheduled deadline passed before the phone knew the time | Result |
+|---|---|
+| Drop it | No outcome for a backlog |
+| Skip it unless a record proves that its real deadline has passed | No violation in that run, but a first record proves nothing, so every cold start would report late skips |
+| Drop it if a record shows it as published. Otherwise wait for newer records until the next number is due, then skip it | No violation; chosen |
+
+One case remains: a phone that first learns the time within one playout delay after a backlog was published, and holds none of its manifests, still drops it.
+
+**The directory came late, not the time.** In `shadowed-dense` (seed 4, 200 ms segments) two phones gave their first outcome at 7.8 and 8.0 s.
+I suspected the multi-hop time proof, but a trace showed their proofs at 1.5 and 3.8 s. They had asked for the directory only once or twice in 4 s,
+because requests wait for the contention budget, and asked only heads, because coverage counts as full until it is measured.
+A phone without a tower link now asks for its first directory outside the budget, and asks members after one stall.
+
+| Seed | Latest first outcome before | After |
+|---|---|---|
+| 1 | 4.2 s | 3.2 s |
+| 2 | 5.7 s | 5.2 s |
+| 3 | 3.1 s | 3.1 s |
+| 4 | 8.0 s | 3.9 s |
+
+The content key can still be slow there: one phone needed nine time requests and 7.9 s, because the heads that it heard did not receive the first eight.
+
+**Campaign seed 1129 is outside the promise's conditions.** Every edge is cut from the origin from the start until 8.55 s, so no phone has a record.
+Segments 30 and 31 are due before that, which makes 72 missing outcomes for 36 phones.

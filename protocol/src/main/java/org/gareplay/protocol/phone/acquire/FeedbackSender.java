@@ -130,6 +130,10 @@ public final class FeedbackSender {
       relayId = ladder.needsMembers(need) ? FrameBody.Feedback.ANY_MEMBER : relayId;
       stallCount = Math.max(stallCount, Ladder.countStalls(need, 1));
     }
+    if (keys.containsKey(RecordRequests.FIRST_DIRECTORY) && stallCount > 0) {
+      // The heads' coverage is not measured yet, and this phone may be too weak for them.
+      relayId = FrameBody.Feedback.ANY_MEMBER;
+    }
     if (due != null) {
       relayId = getRelayId(due);
       stallCount = Ladder.countStalls(due.need, due.getDeficit());

@@ -17,6 +17,12 @@ public final class RecordRequests {
   /** Each route has its own limit, so that forged frames cannot displace requests for manifests. */
   private static final int MAX_REQUESTS_PER_ROUTE = 2 * FrameBody.Feedback.MAX_ENTRY_COUNT;
 
+  /**
+   * The request of a phone that has no directory. Version 0 keeps it apart from the slow, periodic
+   * one for any version.
+   */
+  static final RecordKey FIRST_DIRECTORY = new RecordKey(RecordKey.Kind.DIRECTORY, 0);
+
   /** The steps of the ladder that a request takes. */
   enum Route {
     /** For what only an unauthenticated frame suggests, which must not load the tower. */
@@ -117,13 +123,22 @@ public final class RecordRequests {
             edge.sendMessage(new UplinkMessage.RecordRequest(key));
           }
           if (timer.pollDeadline(
-                  ladder.scheduleRadioRequest(
-                      request.need, ladder.admitRequest(request.readyAtUs), 1))
+                  ladder.scheduleRadioRequest(request.need, getRadioStepUs(key, request), 1))
               && due.size() < FrameBody.Feedback.MAX_ENTRY_COUNT) {
             due.put(key, request.need);
           }
         });
     return due;
+  }
+
+  /**
+   * Without a tower link and a directory, a phone reports no outcome at all, so its request does
+   * not wait while the neighbours' repair uses up the budget.
+   */
+  private long getRadioStepUs(RecordKey key, Request request) {
+    return key.equals(FIRST_DIRECTORY) && edge.isSearching()
+        ? request.readyAtUs
+        : ladder.admitRequest(request.readyAtUs);
   }
 
   /** The symbols that a record describes must follow it, so it is due two steps early. */

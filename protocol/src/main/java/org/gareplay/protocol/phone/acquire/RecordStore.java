@@ -238,9 +238,7 @@ public final class RecordStore {
       selectMatch(record, fromEdge);
     }
     if (directoryVersion < 0 && !fromEdge) {
-      // Version 0 keeps this request apart from the slow, periodic one for any version.
-      requests.requestRecord(
-          new RecordKey(RecordKey.Kind.DIRECTORY, 0), RecordRequests.Route.RADIO_ONLY);
+      requests.requestRecord(RecordRequests.FIRST_DIRECTORY, RecordRequests.Route.RADIO_ONLY);
     }
     if (!(isForeign(record) || isNew(record, fromEdge)) || !verifyRecord(record, fromEdge)) {
       return false;
