@@ -137,8 +137,10 @@ class ScarceCandidateTest {
     heads.get(0).transmitFilter = frame -> null;
     members.forEach(phone -> phone.transmitFilter = frame -> null);
     network.streamSegments(3);
-    assertThat(edge.getCounter("head_takeovers")).isPositive();
+    long takeoverCount = edge.getCounter("head_takeovers");
+    assertThat(takeoverCount).isPositive();
     network.streamSegments(3);
+    assertThat(edge.getCounter("head_takeovers")).isEqualTo(takeoverCount);
     assertThat(edge.listFailedHeadIds()).isEmpty();
   }
 }

@@ -36,6 +36,9 @@ final class LeaseWatcher {
   /** A phone sends this many reports in a row, and then one per two seconds, whatever happens. */
   private static final int MAX_REPORT_COUNT = 12;
 
+  /** A takeover that did not renew its lease is repeated about twice per minute. */
+  private static final long RETRY_BACKOFF_US = 32 * LIMIT_US;
+
   private final LocalTimer timer;
   private final SplittableRandom random;
   private final FrameSender sender;
@@ -53,6 +56,7 @@ final class LeaseWatcher {
   private long headHeardAtUs = Times.NEVER_US;
   private long resignedAtUs = Times.NEVER_US;
   private long takenOverAtUs = Times.NEVER_US;
+  private int takenOverHolderId = HeadAssignment.VACANT;
   private long coveredAtUs = Times.NEVER_US;
   private long sentAtUs = Times.NEVER_US;
   private long queryHeardAtUs = Times.NEVER_US;
@@ -270,8 +274,9 @@ final class LeaseWatcher {
     for (int index = 0; index < leases.size(); index++) {
       LeaseView lease = leases.get(index);
       long servedAtUs = getServedAtUs(index);
+      boolean watched = lease.isKnown() && !isBackingOff(lease);
       long sinceUs =
-          lease.updateQuery(nowUs, lease.isKnown() && timer.pollDeadline(servedAtUs + OVERDUE_US));
+          lease.updateQuery(nowUs, watched && timer.pollDeadline(servedAtUs + OVERDUE_US));
       if (sinceUs <= nowUs) {
         overdue.add(index);
         long queriedAtUs = Math.max(sentAtUs, queryHeardAtUs);
@@ -285,6 +290,7 @@ final class LeaseWatcher {
       // Ranks choose different leases, in case they miss each other's announcements.
       position = overdue.get(rank % overdue.size());
       takenOverAtUs = nowUs;
+      takenOverHolderId = leases.get(position).getHolderId();
       repeatCount = 2;
       sendReport();
       return position;
@@ -293,6 +299,14 @@ final class LeaseWatcher {
       sendReport();
     }
     return -1;
+  }
+
+  /** Returns whether this phone has recently covered {@code lease}, and no peer has heard it. */
+  private boolean isBackingOff(LeaseView lease) {
+    return takenOverHolderId != HeadAssignment.VACANT
+        && lease.getHolderId() == takenOverHolderId
+        && lease.getServedAtUs(false) < takenOverAtUs
+        && timer.getNowUs() - takenOverAtUs < RETRY_BACKOFF_US;
   }
 
   /** Returns the head that last served at the own position. */
