@@ -134,6 +134,9 @@ public final class HeadRole {
       successorFrameCount = 0;
       recoder.setRunning(false);
       burstDueUs = timer.getNowUs() + (urgent ? 0 : SILENCE_US / 2);
+      if (urgent) {
+        recoder.beginStartup();
+      }
     }
   }
 

@@ -13,14 +13,22 @@ import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
+import org.gareplay.protocol.time.FailoverBudget;
+import org.gareplay.protocol.time.Times;
 
-/** Fills the turns of a head that gets no stripes with recoded recent video. */
+/** Fills the turns of a head that gets no or too few stripes with recoded recent video. */
 final class ShareRecoder {
   /** The rest of each turn is left for repair, and keeps the queue empty for the first stripe. */
   private static final double TURN_SHARE = 0.75;
 
   /** Video can be of use for a segment's duration plus the playout delay. */
   private static final long MAX_AGE_US = 4_000_000;
+
+  /** A congested tower delivers a few stripes, which must not end a replacement's recoding. */
+  private static final long STARTUP_US = 3 * FailoverBudget.LIMIT_US / 2;
+
+  /** The fraction of the recoding rate that a replacement keeps up during {@link #STARTUP_US}. */
+  private static final double MIN_STARTUP_SHARE = 0.5;
 
   private final LocalTimer timer;
   private final FrameSender sender;
@@ -30,6 +38,8 @@ final class ShareRecoder {
   private final Map<GenerationState, Integer> frameCounts = new HashMap<>();
   private boolean running;
   private double creditFrameCount;
+  private long startupAtUs = Times.NEVER_US;
+  private long startupFrameCount;
 
   ShareRecoder(
       LocalTimer timer,
@@ -49,12 +59,21 @@ final class ShareRecoder {
     this.running = running;
   }
 
+  /** Starts the period in which the replacement of a lost head supplements too few stripes. */
+  void beginStartup() {
+    startupAtUs = timer.getNowUs();
+    startupFrameCount = sender.getHeadFrameCount();
+  }
+
+  private boolean isBelowStartupRate(double framesPerUs) {
+    long elapsedUs = timer.getNowUs() - startupAtUs;
+    return elapsedUs < STARTUP_US
+        && sender.getHeadFrameCount() - startupFrameCount
+            < MIN_STARTUP_SHARE * framesPerUs * elapsedUs;
+  }
+
   /** Queues the frames of one heartbeat interval, from the newest generations first. */
   void queueFrames(DownlinkMessage.HeadAssignment assignment) {
-    if (!running) {
-      frameCounts.clear();
-      return;
-    }
     long nowUs = timer.getNowUs();
     RadioProfile radio = sender.getProfile();
     ClusterSchedule schedule = assignment.schedule();
@@ -66,6 +85,10 @@ final class ShareRecoder {
             * schedule.slots().size()
             / schedule.slotCount()
             / headCount;
+    if (!running && !isBelowStartupRate(framesPerUs)) {
+      frameCounts.clear();
+      return;
+    }
     double turnFrameCount = framesPerUs * Math.max(Heartbeat.INTERVAL_US, schedule.getCycleUs());
     creditFrameCount =
         Math.min(
