@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
@@ -52,6 +53,30 @@ class ScarceCandidateTest {
     network.streamSegments(2);
     assertThat(listTransmittingReplacements()).anyMatch(phone -> phone.getTowerVideoBytes() > 0);
     network.assertAllSegmentsFull(4);
+  }
+
+  @Test
+  void shouldKeepRecodingWhileReplacementGetsFewStripes() {
+    startStream(6);
+    network.startLiveSegment();
+    network.interceptor =
+        (link, message) ->
+            link == TestNetwork.Link.DOWNLINK
+                    && DownlinkMessage.parseMessage(message) instanceof DownlinkMessage.Stripe full
+                ? List.of(
+                    new DownlinkMessage.Stripe(
+                            full.generationId(), full.edgeTimeUs(), true, 1, List.of())
+                        .toBytes())
+                : List.of(message);
+    TestPhone replacement = members.get(0);
+    heads.get(0).running = false;
+    network.runUntil(() -> replacement.getStatus().head(), SECOND_US);
+    network.runFor(SECOND_US / 2);
+    replacement.clearTraffic();
+    network.runFor(SECOND_US / 2);
+    assertThat(replacement.listBroadcasts(FrameBody.Data.class))
+        .filteredOn(frame -> frame.probe() == null)
+        .hasSizeGreaterThan(25);
   }
 
   @Test

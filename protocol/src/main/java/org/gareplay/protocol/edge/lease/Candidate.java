@@ -27,6 +27,7 @@ final class Candidate {
   private Duty duty = Duty.MEMBER;
   private long dutySinceUs = Times.NEVER_US;
   private long dismissedAtUs = Times.NEVER_US;
+  private long stoppedAtUs = Times.NEVER_US;
   private long reportedAtUs = Times.NEVER_US;
   private long receivingAtUs = Times.NEVER_US;
   private long witnessedAtUs = Times.NEVER_US;
@@ -51,6 +52,7 @@ final class Candidate {
 
   void setDuty(long nowUs, Duty next) {
     assert duty.canBecome(next) : "phone " + session.phoneId + ": " + duty + " to " + next;
+    stoppedAtUs = duty.isTransmitting() && !next.isTransmitting() ? nowUs : stoppedAtUs;
     duty = next;
     dutySinceUs = nowUs;
     dismissedAtUs = next == Duty.MEMBER ? nowUs : dismissedAtUs;
@@ -60,6 +62,11 @@ final class Candidate {
   /** Returns whether the phone's messages may predate its latest dismissal. */
   boolean isDismissalPending() {
     return session.getConfirmedAtUs() < dismissedAtUs;
+  }
+
+  /** Returns whether it may still transmit its last term's queue, and so would add no sender. */
+  boolean isDraining(long nowUs) {
+    return nowUs - stoppedAtUs < 2 * FailoverBudget.LIMIT_US;
   }
 
   void onHeartbeat(long nowUs, Heartbeat heartbeat) {

@@ -149,6 +149,7 @@ final class CandidatePool {
         .filter(condition)
         .min(
             Comparator.comparing((Candidate standby) -> !standby.isReady())
+                .thenComparing(standby -> standby.isDraining(nowUs))
                 .thenComparingDouble(standby -> getCostDb(nowUs, standby)))
         .orElse(null);
   }
