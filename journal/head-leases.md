@@ -112,3 +112,18 @@ The rule that only a single debtor is replaced let three withholding heads stay 
 provided that one supplied head delivers.
 
 The code is longer than what it replaces, 2,800 lines against 1,900, with 28 named constants against 60.
+
+## Failures found by the promise check
+
+| Scenario | Cause | Change |
+|---|---|---|
+| `slow-link-head-loss` with a ladder, 1,153 ms | A deputy was paused with all five heads. The edge answered a lost deputy by replacing its lease's holder, and first waited a round trip for that holder to report. | The edge appoints an additional deputy for 2 s at once, by listing a standby both as a head and as a standby. 838 ms. |
+| `spent-tower-budget` with a ladder, never replaced | That replacement dismissed a healthy head 0.2 s into its term. It was appointed again 0.5 s later, so its two terms counted as one start. | No healthy head is dismissed for a lost deputy, and a phone that transmitted in the last 2 s is appointed last. |
+| `congested-edge-crash`, first fault, up to 10 s | The new head started after 0.3 s, but its first stripe stopped the recoder, and the congested tower then supplied 15 frames per second where peers sent 75. | For 1.5 s a replacement recodes up to half the recoding rate, whatever stripes arrive. At most 419 ms. |
+| Two standbys without a transmitter | Each took over a mute head's lease every 2 s, forever. | A takeover that did not renew its lease is repeated after 32 s. If that standby's radio recovers earlier and no other works, the failover is late. |
+
+The first two passed again after unrelated commits had moved the random sequence, so they were traced at `f3a138c2`.
+
+**Still open:** the last fault of `congested-edge-crash`, 8 s after both edges restarted. A cluster can still be split between
+the edges, and appointments and dismissals wait 1.5 to 3 s in the downlink. Standbys that are already deputies in the
+phones' view add no sender, and the others do not take over a lease that a deputy renews.

@@ -114,6 +114,10 @@ class HeadSelectionTest {
         .forEach(phone -> phone.running = false);
 
     network.runUntil(() -> !earlier.containsAll(network.listHeads()), SECOND_US);
+    network.runFor(SECOND_US / 2);
+    assertThat(network.listHeads()).containsAll(initialHeads).hasSize(HEAD_COUNT + 1);
+    network.runFor(3 * SECOND_US);
+    assertThat(network.listHeads()).containsExactlyInAnyOrderElementsOf(initialHeads);
   }
 
   @Test

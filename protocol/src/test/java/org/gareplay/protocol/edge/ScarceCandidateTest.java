@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import java.util.List;
-import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
@@ -56,27 +55,25 @@ class ScarceCandidateTest {
   }
 
   @Test
-  void shouldKeepRecodingWhileReplacementGetsFewStripes() {
+  void shouldSupplementFewStripesOnlyDuringStartupOfReplacement() {
     startStream(6);
     network.startLiveSegment();
-    network.interceptor =
-        (link, message) ->
-            link == TestNetwork.Link.DOWNLINK
-                    && DownlinkMessage.parseMessage(message) instanceof DownlinkMessage.Stripe full
-                ? List.of(
-                    new DownlinkMessage.Stripe(
-                            full.generationId(), full.edgeTimeUs(), true, 1, List.of())
-                        .toBytes())
-                : List.of(message);
     TestPhone replacement = members.get(0);
-    heads.get(0).running = false;
+    heads.forEach(phone -> phone.running = false);
     network.runUntil(() -> replacement.getStatus().head(), SECOND_US);
     network.runFor(SECOND_US / 2);
-    replacement.clearTraffic();
-    network.runFor(SECOND_US / 2);
-    assertThat(replacement.listBroadcasts(FrameBody.Data.class))
-        .filteredOn(frame -> frame.probe() == null)
-        .hasSizeGreaterThan(25);
+    assertThat(countRecodedFramesOfNextSegment(replacement)).isPositive();
+    assertThat(countRecodedFramesOfNextSegment(replacement)).isZero();
+  }
+
+  /** Streams a segment, and counts the video frames of {@code head} beyond its stripes. */
+  private long countRecodedFramesOfNextSegment(TestPhone head) {
+    head.clearTraffic();
+    network.streamSegments(1);
+    assertThat(head.getTowerVideoBytes()).isPositive();
+    return head.listBroadcasts(FrameBody.Data.class).stream()
+        .filter(frame -> frame.probe() == null)
+        .count();
   }
 
   @Test

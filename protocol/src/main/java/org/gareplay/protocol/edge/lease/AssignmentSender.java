@@ -4,6 +4,7 @@ import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
 import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.time.Times;
@@ -49,7 +50,9 @@ final class AssignmentSender {
     sentAtUs = due ? nowUs : sentAtUs;
     HeadAssignment assignment = new HeadAssignment(schedule, headIds, standbyIds);
     for (Candidate standby : pool.standbys) {
-      if (downlink.sendAssignment(standby.session, assignment) || due) {
+      HeadAssignment update =
+          standby.isAppointedDeputy() ? createDeputyAssignment(assignment, standby) : assignment;
+      if (downlink.sendAssignment(standby.session, update) || due) {
         downlink.sendMessage(standby.session.connectionId, new LeaseRenewals(renewals));
       }
     }
@@ -58,6 +61,18 @@ final class AssignmentSender {
         downlink.sendAssignment(lease.getHolder().session, assignment);
       }
     }
+  }
+
+  /** Lists {@code deputy} both at its lease's position and as a standby, which appoints it. */
+  private HeadAssignment createDeputyAssignment(HeadAssignment assignment, Candidate deputy) {
+    List<Integer> headIds = new ArrayList<>(assignment.headIds());
+    for (int position = 0; position < leases.size(); position++) {
+      if (leases.get(position).substitutes.contains(deputy)) {
+        headIds.set(position, deputy.session.phoneId);
+      }
+    }
+    return new HeadAssignment(
+        assignment.schedule(), headIds, Collections.singletonList(deputy.session.phoneId));
   }
 
   /** Returns whether there is news without which a standby would be wrong at {@code timeUs}. */

@@ -32,6 +32,7 @@ final class Candidate {
   private long receivingAtUs = Times.NEVER_US;
   private long witnessedAtUs = Times.NEVER_US;
   private boolean claiming;
+  private boolean appointedDeputy;
   private double reachDb;
   private int reachCount;
   private long comparedAtUs;
@@ -54,9 +55,20 @@ final class Candidate {
     assert duty.canBecome(next) : "phone " + session.phoneId + ": " + duty + " to " + next;
     stoppedAtUs = duty.isTransmitting() && !next.isTransmitting() ? nowUs : stoppedAtUs;
     duty = next;
+    appointedDeputy = false;
     dutySinceUs = nowUs;
     dismissedAtUs = next == Duty.MEMBER ? nowUs : dismissedAtUs;
     session.dutyRecord.setServing(nowUs, next == Duty.HEAD);
+  }
+
+  void markAppointedDeputy() {
+    assert duty == Duty.DEPUTY : duty;
+    appointedDeputy = true;
+  }
+
+  /** Returns whether it is a deputy by the edge's appointment, not by its own takeover. */
+  boolean isAppointedDeputy() {
+    return appointedDeputy;
   }
 
   /** Returns whether the phone's messages may predate its latest dismissal. */

@@ -110,6 +110,7 @@ final class HeadSelector {
     for (Candidate deputy : lease.substitutes) {
       if (monitor.getOverdueUs(nowUs, deputy) < 0
           && deputy.isReceiving()
+          && !deputy.isAppointedDeputy()
           && (!monitor.isUnheard(holder)
               || holder.getWitnessedAtUs() + monitor.getFrameGapUs() < deputy.getDutySinceUs())) {
         return deputy;
@@ -163,7 +164,8 @@ final class HeadSelector {
       table.releaseSubstitute(nowUs, substitute);
       lease.released.add(substitute);
       return;
-    } else if (lease.getState() != State.ACTIVE) {
+    } else if (lease.getState() != State.ACTIVE
+        || (substitute.isAppointedDeputy() && nowUs - substitute.getDutySinceUs() <= TRIAL_US)) {
       return;
     }
     Candidate holder = lease.getHolder().candidate;
@@ -199,7 +201,7 @@ final class HeadSelector {
   }
 
   /**
-   * Starts a new head for a substitute that does not confirm its dismissal. It may have been lost
+   * Appoints a deputy for a substitute that does not confirm its dismissal. It may have been lost
    * while it transmitted, and the failover promise covers every such phone.
    */
   private void replaceLostSubstitutes(long nowUs, long readUpToUs, Lease lease) {
@@ -214,11 +216,10 @@ final class HeadSelector {
                   !lease.released.contains(standby)
                       && standby.session.getHeardAtUs()
                           > phone.session.getHeardAtUs() + SILENCE_US / 2);
-      if (silentUs > SILENCE_US && successor != null && lease.getState() == State.ACTIVE) {
+      if (silentUs > SILENCE_US && successor != null) {
         lease.released.remove(phone);
         counters.increment("head_failures_substitute");
-        table.revokeLease(nowUs, lease, true);
-        table.grantLease(nowUs, lease, successor, false);
+        table.appointDeputy(nowUs, lease, successor);
         return;
       }
     }

@@ -73,6 +73,14 @@ final class LeaseTable {
     host.onHeadAppointed(phoneId);
   }
 
+  /** Has {@code standby} transmit beside the holder of {@code lease}. */
+  void appointDeputy(long nowUs, Lease lease, Candidate standby) {
+    pool.setDuty(nowUs, standby, Duty.DEPUTY);
+    standby.markAppointedDeputy();
+    lease.substitutes.add(standby);
+    host.onHeadAppointed(standby.session.phoneId);
+  }
+
   /** Passes a lease on. The former holder transmits until {@code successor} does. */
   void handOverLease(long nowUs, Lease lease, Candidate successor, boolean adopted) {
     Candidate predecessor = vacateLease(nowUs, lease).candidate;

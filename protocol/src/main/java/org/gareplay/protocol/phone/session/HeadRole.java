@@ -151,7 +151,11 @@ public final class HeadRole {
             && update.standbyIds().contains(assignment.headIds().get(assignedPosition));
     assignment = update;
     watcher.onAssignment(update);
-    if (assignedPosition >= 0) {
+    if (assignedPosition >= 0
+        && update.standbyIds().contains(sender.getPhoneId())
+        && (duty == Duty.STANDBY || duty == Duty.DEPUTY)) {
+      setDuty(Duty.DEPUTY, assignedPosition, true);
+    } else if (assignedPosition >= 0) {
       setDuty(Duty.HEAD, assignedPosition, !planned);
     } else if (isActive() && lastPosition >= 0) {
       // Only a dismissal ends a takeover, because an assignment may predate it.

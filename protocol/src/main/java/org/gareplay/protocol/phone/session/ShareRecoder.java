@@ -10,11 +10,11 @@ import org.gareplay.protocol.phone.relay.HeadRelay;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.radio.RadioProfile;
+import org.gareplay.protocol.time.FailoverBudget;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.ClusterSchedule;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
-import org.gareplay.protocol.time.FailoverBudget;
-import org.gareplay.protocol.time.Times;
 
 /** Fills the turns of a head that gets no or too few stripes with recoded recent video. */
 final class ShareRecoder {
