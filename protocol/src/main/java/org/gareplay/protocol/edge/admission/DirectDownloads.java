@@ -211,7 +211,7 @@ public final class DirectDownloads {
     }
     if (bytes > 0
         && ((!keyLayer && bytes > maxBytes)
-            || !takeAllowances(nowUs, session, bytes, live, keyLayer))) {
+            || !takeAllowances(nowUs, session, supplied, bytes, live, keyLayer))) {
       return -1;
     }
     counts.forEach(
@@ -228,10 +228,13 @@ public final class DirectDownloads {
 
   /** One phone gets at most half of a budget; its allowance counts seconds at that rate. */
   private boolean takeAllowances(
-      long nowUs, Session session, int bytes, boolean live, boolean keyLayer) {
+      long nowUs, Session session, boolean supplied, int bytes, boolean live, boolean keyLayer) {
     double burstSeconds =
         BURST_SECONDS * (!live ? PRIORITY_SHARE * PRIORITY_SHARE : keyLayer ? 1 : PRIORITY_SHARE);
-    double phoneSeconds = 2 * bytes / (live ? LIVE_BYTES_PER_SECOND : totalBytesPerSecond);
+    // Saved video must leave room for stripes on a slow downlink, or it looks like congestion.
+    double savedBytesPerSecond =
+        supplied ? Math.min(totalBytesPerSecond, LIVE_BYTES_PER_SECOND / 2) : totalBytesPerSecond;
+    double phoneSeconds = 2 * bytes / (live ? LIVE_BYTES_PER_SECOND : savedBytesPerSecond);
     if (!session.downloadAllowance.isBelow(nowUs, 1, burstSeconds)
         || !totalAllowance.isBelow(nowUs, totalBytesPerSecond, burstSeconds * totalBytesPerSecond)
         || (live

@@ -95,6 +95,11 @@ final class LoadPlanner {
     // A frame outside the turns also destroys frames whose senders do not hear it.
     double spareShare = Math.max(0, 1 - neededShare / (shared ? 1 : delivery.medianShare()));
     int contentionPercent = 10 * (int) (10 * spareShare * spareShare);
+    // Shedding fills any channel, and key layers are then worth repair at the others' cost.
+    contentionPercent =
+        shared && Allocation.isAnyShed(live.allocations())
+            ? Math.max(10, contentionPercent)
+            : contentionPercent;
     double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
     // A full channel carries only the pushed clip. Where phones may ask, two clips share the air.
     double replayKbps =
