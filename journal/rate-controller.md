@@ -89,3 +89,31 @@ The end of a stall divided one confirmation by the whole stall, and measured 0.3
 ## The moonshot
 
 4 Mbit/s at 20 MHz was not reached. The weakest 5 % receive about 3.7 Mbit/s, and the tower can top up 7 % of the phones. Relays in the weak rings' turns were not built.
+
+## The margin on the envelope
+
+The first campaign on this controller recovered on 176 of 258 seeds. Most failures played well above the lowest rendition: on bursty channels the
+usable share of the goodput is 0.1 to 0.4, the margin had a floor of 0.45, and it retried the failed load every 10 s. On 48 seeds, 38 of which had failed:
+
+| Variant: no floor, clipped and averaged pressure | Recover | Mean Mbit/s |
+|---|---|---|
+| Redundancy divided by the margin's root, recovery by a factor of e in 90 s | 35 | 1.55 |
+| Redundancy unchanged; divided by the whole margin | 27; 32 | 1.55; 1.51 |
+| Recovery in 40 s | 30 | 1.58 |
+| Tolerating 0.5 instead of 1 % of misses | 34 | 1.49 |
+| No repair by members | 32 | 1.49 |
+| Margin kept across plans, no rise in quiet scenes, tower limit by the lower quartile of the blocks (47 seeds) | 35 | 1.36 |
+| The same by the median block | 35 | 1.42 |
+
+The quartile was dropped. Without a floor, a starved tower drove the margin to 0.03, from which it needed minutes. Misses that shedding or the tower
+explains are now ignored, and the margin grows ever faster after a failure.
+
+At the basic rate, two lucky seconds lifted the limit to the next rendition, and a fifth of the phones missed a segment. A rise now needs the mean as well.
+
+At an exponent of 4, reuse at 54, 47 and 41 m gave a `full_share` of 0.91, 0.986 and 1. The factor on the reach is therefore 1.75, not 2.
+
+## Open: a tower that falls without notice
+
+`key_share` on `starved-tower.json` was 1 in two builds, and is 0.7 to 0.96 in most. A generation goes to the one or two heads whose turns come first,
+so most heads do not lag until 2.5 s of the sector's capacity are queued. Timelines then arrive late, every phone subscribes at its edge, and that traffic keeps the sector full.
+No help: refusing those requests (phones skipped key layers that they held), key layers without pacing or margin, no resending of lost stripes, a slower rise of the estimate, or a smaller share for stripes.

@@ -48,3 +48,24 @@ Control frames that were outside the budget, measured in the full bowl:
 A download holds a slot for a second whatever its size. A phone therefore asks for the deficits of all its segments at once, and
 the edge keeps a short waiting list and serves the smallest first. A request that had waited past its deadline
 counted as recovery and took the reserved slot, so recovery got 0 of 20 segments; only its first arrival counts now.
+
+## Turn length and probes at 20 MHz
+
+Shortening the turn to the symbols of 2 s segments was a wrong fix. Larger symbols overran it and collided with the next slot. Full size, seed 1, 20 to 24 s:
+
+| Turn sized for | Probes per cluster | Segments | `played_mbps` | Motion, worst cluster |
+|---|---|---|---|---|
+| 1,272 B | 16 | 200 ms | 2.44; 2.87 when forced up | 1; 0.987, 0.93 |
+| 1,272 B | 1 | 200 ms | 3.21 | 0.996, 0.93 |
+| 1,500 B | 4 | 200 ms | 3.28 | 1, 0.995 |
+| 1,420 B | 4 | 2 s | 3.28 | 0.9994, 0.98 |
+| 1,440 B | 16 | 200 ms; 2 s | 3.28; 2.74 | 0.9996, 0.98; 0.998, 0.95 |
+| **1,440 B** | **8** | 200 ms; 2 s | 3.28; 2.74 | 1, 0.997 |
+
+On match day, 8 probes give the same motion as 16, and 4 lose half a percent.
+
+## One cluster at its limit
+
+`81c4eb3` carried 13 Mbit/s in one cluster, because feedback asks for exactly what is missing. With the budget closed, 12 Mbit/s gives 0.92, or 0.96 to 0.98 with windows
+of 768 instead of 512 symbols. A budget of 30 % gives 0.95, and 0.23 to 0.56 with less redundancy: members then relay, and a quarter of the frames collide. While layers are shed the budget stays open, which
+restored `key_share` on `radio-overload.json` from 0.98 to 1.
