@@ -240,3 +240,48 @@ Wrong guess: I blamed that second on the medium generating ClientHello keys on i
 the pool first hung the start (run 4: Netty does not flush a handshake that has already begun), then left the
 rise as it was (run 5), and was dropped. The remaining suspect, not profiled, is the edge itself: a cold JVM
 accepts up to 1,000 TLS connections on the I/O threads that carry its first stripes. A real venue would have that too.
+
+## The window protocol on eight machines
+
+The scenario and targets are those of the previous section. The replicas and edges shared a machine, there were six
+phone hosts, the round trip was 2 to 3 ms and `--delay-us` 5000.
+
+| Run | Commit, seed | Full | Violations | Failover, ms | `kept_up` | Worst late share | Phone cores | p99 wait, ms: real, simulated |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 1ca3146, 21 | 1 | 0 | 360 | **false** | 0.064 | 12.1 | 606, 651: -7 % |
+| 2 | 1ca3146, 22 | 1 | 0 | 339 | **false** | 0.078 | 11.7 | 677, 606: +12 % |
+| 3 | f2766c6, 21 | 1 | 0 | 341 | true | 0.013 | 9.4 | 658, 571: +15 % |
+
+**Late receptions.** The phones needed 12 cores instead of 7. In a profile of 250 simulated phones with real bytes, 26 % of the samples were in
+`WindowSymbol.addPayload`, which adds a known generation's term to a window symbol. Its two arrays had different offsets, so HotSpot 17
+did not vectorise it. With one index it takes 0.8 %. The same commit gives a host of 167 phones six member threads
+instead of five; I did not separate the two changes. Re-encoding the known generations still takes 23 %.
+
+**Where the p99 comes from.** It lies in three episodes, each under 2 s long. The table gives the p99 of the worst 2 s of segments, in ms.
+
+| | Real, runs 1 to 3 | Simulated |
+|---|---|---|
+| Edge crash at 25.3 s | 797, 901, 843 | 737, 728 |
+| Edge restart at 35.3 s | 655, 786, 815, at 38-40 s | 718, 654, at 34-38 s |
+| Leader crash at 42.5 s | 652, 728, 727 | 655, 722 |
+| Median of the whole run | 138, 145, 130 | 94, 93 |
+
+The simulated column is that of runs 1 and 2. The median's 36 to 51 ms are a constant: publication takes 30 instead of 13 ms over the real
+network, and the rest is presumably the medium's delay and hops, which tower messages and frames each cross. That is 6 to 8 % of the p99.
+
+The rise after the edge's restart now appears in `simulate` too, 2 to 3 s earlier, as there is no JVM to start. So the protocol's return to the
+edge causes it, and cold TLS handshakes are not needed to explain it. **The gap shrank mostly because the simulated p99 rose,** from 467-514 to 571-651 ms;
+the real one is where it was. The driver's timing was not changed.
+
+### Power cuts
+
+Three replicas and a client had a machine each. The client ran `publish --built-in` (4, 1.6 and 0.4 Mbit/s, 200 ms) and cut two clips a second on random
+replicas. At the end it downloaded every rendition from every replica. Only the top rendition's hash comes from the publisher; the others
+are compared with the replica's manifest, and clips by their JSON. The client never lost power. For a cut of several replicas, their processes
+were stopped by SIGSTOP at one instant, and the machines then lost power in turn.
+
+| Commit | Cuts | Acknowledged segments | Clips | Downloads | Missing or different |
+|---|---|---|---|---|---|
+| f2766c6, a rehearsal | All three, of which two returned; one of those again | 500 | 89 | 4,500 | 0 |
+
+The two that returned waited for the third and printed the command with `--disk-is-current`. With it on one of them, they served again within 10 s.

@@ -1,7 +1,7 @@
 # The venue planner
 
 An operator has seat coordinates and asks what each stand gets. The targets: 100,000 seats in 10 minutes on 8 cores, and a
-sampled answer within 10 % of the full simulation. **The second is not met.** All runs: one seed, 32 cores at a load of 45 to 85.
+sampled answer within 10 % of the full simulation. [The last section](#timed-on-8-cores-with-the-window-protocol) has the result. Earlier runs: one seed, 32 cores at a load of 45 to 85.
 
 ## Decisions
 
@@ -59,10 +59,47 @@ Four stands of 900 seats in all, with the protocol of 81c4eb3, 3 threads, load a
 The small east stand had 52 % and 61 % in motion at 20 and 40 MHz. At 80 MHz it needed 100 Mbit/s, and 70 failed, although the peak traffic was 74.
 
 10,000 seats, all simulated, at 40 MHz for 20 s: 920 s of CPU time at a load of 37, or 230 phone-seconds per second. The sample of 100,000 seats
-reached 28 % of one width in 100 s on 3 threads, about 300. The default plans of the arena and of 100,000 seats have not been timed.
+reached 28 % of one width in 100 s on 3 threads, about 300.
 
 ### Seat lists
 
 A list of words such as "Total" would miss "Summe" and misspelt tiers. The rule is geometric instead: a name none of whose seats has a neighbour is refused
 by its row, unless such seats are the majority. Of 71 variants of a seat file, none is now misread; of 45 variants of a scenario, none either.
 A total without names whose height equals another tier's would still pass, as one seat.
+
+## Timed on 8 cores, with the window protocol
+
+Each run had an idle virtual machine with 8 vCPUs; they differed in speed by about a quarter. The grounds are two rings of 50,000 seats,
+and the arena, one ring of 40,000.
+
+| Commit | Plan | Wall s |
+|---|---|---|
+| 1ca3146, G1 | 100,000 seats | Stopped at 24 %, heading for about 1,030 |
+| 1ca3146, G1 | Arena, every seat, three widths | Stopped at 52 %, heading for about 2,140 |
+| 1ca3146, parallel collector | 100,000 seats | **747**: 604 for the widths, 133 for one tower run |
+| 4827d53, 100,000 phone-seconds a minute | 100,000 seats | 594 |
+| The same, `--threads 12` | 100,000 seats | 577 |
+| The same | Arena | 648 |
+
+- **The launcher ran `plan` as a real-time process,** with G1 and 10 ms pauses. It now has the options of `simulate`.
+- **The budget fell from 140,000 to 100,000 phone-seconds a minute.** The margin is 1 %, and cannot grow by a smaller constant: three widths with 10 phones
+  per block for 20 s are the floor. A slower machine misses 600 s.
+- **Failed: the widths in sequence,** since 80 MHz ends 200 s after 20 MHz and cores idle. With 8 threads, 20 MHz took 133 s, and 80 MHz (at f2766c6) was
+  heading for 370 s: about 700 s in all.
+- **Failed: JVM options.** A larger initial heap and young generation halved the collector's 12 to 25 %. But on the arena's sample, four variants with and without
+  huge pages took 164 to 207 s on four machines, and two machines that each ran three variants for 40 s disagreed on the order.
+
+With the smaller budget, the arena's run with every seat no longer fitted, which would have left only the sample of 10. The selected width is
+now repeated with the largest sample that fits, if that is at least half of the seats.
+
+| Arena at 4827d53, mean Mbit/s | 20 MHz | 40 MHz | 80 MHz, selected |
+|---|---|---|---|
+| Default plan (phones per block) | **1.31** (10) | **1.90** (10) | 3.28 (71) |
+| Every seat, one width per machine | 0.82 | 1.64 | 3.28 |
+| Wall s with every seat | 439 | 677 | 484 |
+
+The answer, 80 MHz and 3.28 Mbit/s, is that of the full simulation. **The rejected widths are 60 and 16 % too high,** and the tower's peak at 80 MHz
+is 78 against 85 Mbit/s. At 1ca3146 the sample of 10 gave 0.69, 1.64 and 3.55 Mbit/s, so 20 s of it say little about a congested channel.
+
+The runs broke promises: 2 violations with every seat of the arena at 20 MHz, whose kind I did not read, and 1, 15 and 7 late failovers in the sample of
+100,000 seats. That ground gets 0.53, 1.22 and 3.14 Mbit/s, with 0.985, 0.90 and 0.88 of the segments in motion, so no width meets the target. I traced neither.
