@@ -22,7 +22,7 @@ public record Delivery(
   private static final double MAX_TOP_UP_QUANTILE = 0.05;
 
   /** Under interference, the median phone's mean exceeds its last second by up to this factor. */
-  private static final double TREND_TOLERANCE = 1.3;
+  private static final double TREND_TOLERANCE = 1.15;
 
   /** The tail that optional frames, neighbours and the tower serve at any load. */
   static final double WEAK_QUANTILE = 0.02;

@@ -12,8 +12,15 @@ final class DownlinkMeter {
   /** A shorter burst shows the jitter of the link, and not its rate. */
   private static final int MIN_BURST_BYTES = 12_000;
 
+  /**
+   * A rate measured under congestion selects video too small to measure it again. Without a sample
+   * for this long, the estimate therefore starts to double as often.
+   */
+  private static final long DOUBLING_US = 3_000_000;
+
   private final Deque<Integer> samplesKbps = new ArrayDeque<>();
   private int kbps;
+  private long sampledAtUs;
   private long burstEdgeTimeUs;
   private long startedAtUs;
   private long endedAtUs;
@@ -26,6 +33,10 @@ final class DownlinkMeter {
       return;
     }
     if (burstBytes >= MIN_BURST_BYTES) {
+      if (nowUs - sampledAtUs > 2 * DOUBLING_US) {
+        samplesKbps.clear();
+      }
+      sampledAtUs = nowUs;
       samplesKbps.addLast(
           (int) Math.min(0xffff, 8000L * burstBytes / Math.max(1, endedAtUs - startedAtUs)));
       if (samplesKbps.size() > SAMPLE_COUNT) {
@@ -40,6 +51,7 @@ final class DownlinkMeter {
 
   /** Returns the rate, or 0 if it is unknown. */
   int getKbps() {
-    return kbps;
+    double doublingCount = Math.max(0, (double) (startedAtUs - sampledAtUs) / DOUBLING_US - 1);
+    return (int) Math.min(0xffff, kbps * StrictMath.pow(2, Math.min(Short.SIZE, doublingCount)));
   }
 }
