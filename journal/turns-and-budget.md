@@ -62,7 +62,7 @@ Shortening the turn to the symbols of 2 s segments was a wrong fix. Larger symbo
 | 1,440 B | 16 | 200 ms; 2 s | 3.28; 2.74 | 0.9996, 0.98; 0.998, 0.95 |
 | **1,440 B** | **8** | 200 ms; 2 s | 3.28; 2.74 | 1, 0.997 |
 
-On match day, 8 probes give the same motion as 16, and 4 lose half a percent.
+On match day, 8 probes give the same motion as 16, and 4 lose half a percent. With 8, `StrongHeadTest` did not find all five strong phones, so the count is 10.
 
 ## One cluster at its limit
 

@@ -23,15 +23,12 @@ class EnvelopeTest {
    */
   @ParameterizedTest
   @ValueSource(longs = {294, 295, 296, 297, 298, 299})
-  void seedIsSafe(long seed) throws IOException {
+  void seedHolds(long seed) throws IOException {
     ScenarioRunner runner = (scenario, output) -> Simulation.runSimulation(scenario, output, 1);
     SeedResult result =
         new Campaign(runner, directory, ScenarioGenerator.Options.WHOLE_ENVELOPE, false)
             .runSeed(seed);
 
-    assertThat(result.failures())
-        .as(result.formatLine())
-        .doesNotContainKeys(
-            Failure.EXCEPTION, Failure.INTEGRITY, Failure.PLAYOUT, Failure.COLLAPSE);
+    assertThat(result.failures().keySet()).as(result.formatLine()).isSubsetOf(Failure.UNRECOVERED);
   }
 }

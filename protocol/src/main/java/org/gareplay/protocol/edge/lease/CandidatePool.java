@@ -33,7 +33,7 @@ final class CandidatePool {
   private static final double MAX_REACH_DB = 4;
 
   /** A cluster probes at most once per second: this often at first, and then per two terms. */
-  private static final int PROBE_COUNT = 8;
+  private static final int PROBE_COUNT = 10;
 
   /** The cost of the smallest drawback, which no strength or past duty outweighs. */
   private static final double DRAWBACK_DB = 1000;
