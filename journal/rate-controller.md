@@ -117,3 +117,7 @@ At an exponent of 4, reuse at 54, 47 and 41 m gave a `full_share` of 0.91, 0.986
 `key_share` on `starved-tower.json` was 1 in two builds, and is 0.7 to 0.96 in most. A generation goes to the one or two heads whose turns come first,
 so most heads do not lag until 2.5 s of the sector's capacity are queued. Timelines then arrive late, every phone subscribes at its edge, and that traffic keeps the sector full.
 No help: refusing those requests (phones skipped key layers that they held), key layers without pacing or margin, no resending of lost stripes, a slower rise of the estimate, or a smaller share for stripes.
+
+Two estimates also stayed low after the tower had returned, and kept `congested-edge-crash:short` without moving video for 20 s and more. A head's downlink rate needs bursts
+that a low rendition lacks, so it now grows with its age. The sector's estimate fell to almost nothing while other traffic crowded the stripes out, and stripes paced that slowly
+all expired. It now has a floor of 1.5 Mbit/s, and video moves again within about 4 s.

@@ -16,6 +16,12 @@ public final class TowerMeter {
   /** Without a lag the estimate doubles in about this time; the lag shows an excess sooner. */
   private static final double DOUBLING_US = 4_000_000;
 
+  /**
+   * Control traffic can crowd the stripes out entirely. Paced below this, they would never measure
+   * again.
+   */
+  private static final double MIN_MBPS = 1.5;
+
   private double mbps = Double.POSITIVE_INFINITY;
   private long updatedAtUs;
 
@@ -51,7 +57,10 @@ public final class TowerMeter {
       mbps *= StrictMath.pow(2, Math.min(1, (nowUs - updatedAtUs) / DOUBLING_US));
     } else if (congested && nowUs - confirmingSinceUs > CONGESTED_LAG_US / 2) {
       // A stall confirms nothing until it ends, and its lag then vanishes at once.
-      mbps = (double) Byte.SIZE * confirmedBytes / (nowUs - laggingSinceUs) / servedShare;
+      mbps =
+          Math.max(
+              MIN_MBPS,
+              (double) Byte.SIZE * confirmedBytes / (nowUs - laggingSinceUs) / servedShare);
     }
     updatedAtUs = nowUs;
   }

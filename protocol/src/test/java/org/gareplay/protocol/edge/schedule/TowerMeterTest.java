@@ -53,6 +53,13 @@ class TowerMeterTest {
   }
 
   @Test
+  void shouldKeepRoomForLowestRenditionWhenOtherTrafficCrowdsOutStripes() {
+    runFor(10 * SECOND_US, HEAD_COUNT, 0.01);
+
+    assertThat(meter.getMbps(DECLARED_MBPS)).isBetween(1.0, 2.0);
+  }
+
+  @Test
   void shouldReturnGraduallyToDeclaredCapacity() {
     runFor(3 * SECOND_US, HEAD_COUNT, 25);
     runFor(SECOND_US / 2, 0, 2);
