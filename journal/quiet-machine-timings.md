@@ -143,3 +143,41 @@ Two of the five new receive-path runs were about four times slower in most round
 - goal-rush.json with `--phones-per-process 250` met every target in one run. The machine and the process size
   both differ from the failing runs, so which of them matters is not known.
   [goal-rush-in-real-time.md](goal-rush-in-real-time.md) has the profile and the fix.
+
+## 41130e10 against 81c4eb3
+
+Three runs of each commit, alternately. A run had to fit in 155 s. It ran `benchmarks/run edge tls` alone and
+unshortened, and then three benchmarks together: `ScreenDelayBenchmark` with raw video on 14 vCPUs, the same with RTMP
+(new commit only) on 14, and `benchmarks/run receive-path streams.0.segment_ms=200` on four. The screen delay had its
+20 s of warm-up, but was measured for 20 s instead of 60. The timeouts were 66 s for it and 60 s for the receive path.
+
+**The new edge cannot carry the load.** The origin sends on a fixed schedule that needs 2.02 Gbit/s of stripes. The
+edge delivers about 60 % of that, so its backlog grows by 3 to 5 s per interval. "Input" is the delay before the edge begins
+to stripe a generation, and it is nearly all of the delay. The cause was not profiled. Every interval had
+2,000 heads, no removal and no disconnection. Each cell lists the three intervals.
+
+| Commit | Run | Steal, s | Gbit/s | p99, ms | Input p99, ms | Cores | First warm-up p99, ms |
+|---|---|---|---|---|---|---|---|
+| `81c4eb3` | 1 | 106 | 2.02 | **65.4, 42.9, 44.2** | 15, 11, 8 | 2.9-3.3 | 1,081 |
+| `81c4eb3` | 2 | 0 | 2.02 | **38.9, 35.2, 36.7** | 15, 9, 11 | 2.6-2.8 | 203 |
+| `81c4eb3` | 3 | 1 | 2.02 | **40.7, 46.8, 38.8** | 11, 12, 8 | 2.8-3.1 | 401 |
+| `41130e10` | 1 | 74 | **1.12, 0.88, 1.10** | **26,591, 32,260, 36,831** | 26,526, 32,178, 36,700 | 3.5 | 5,055 |
+| `41130e10` | 2 | 5 | **1.22, 1.26, 1.22** | **23,953, 27,804, 31,900** | 23,888, 27,755, 31,785 | 3.4 | 5,911 |
+| `41130e10` | 3 | 9 | **1.29, 1.18, 0.98** | **25,903, 30,097, 35,324** | 25,821, 30,048, 35,226 | 3.5 | 7,107 |
+
+No screen measurement had a stall. "Timeout" means that no result was printed in time, so the slowest runs are the
+missing ones. The RTMP emulation of run 1 had started; why it did not finish is not known.
+
+| Commit | Run | Raw video p50 / p99, ms | RTMP p50 / p99, ms | Receive path, % of a core (rounds) | Cold JVM, % | Allocation, MB/s | Live heap, MB |
+|---|---|---|---|---|---|---|---|
+| Target | | 800 / 1,000 | 800 | 1 | 1 | | 32 |
+| `81c4eb3` | 1 | **979** / 996 | | 0.49 (0.40-0.53) | **1.46** | 4.3 | 11.7 |
+| `81c4eb3` | 2 | 626 / 660 | | 0.40 (0.37-0.45) | **1.20** | 4.3 | 12.3 |
+| `81c4eb3` | 3 | 715 / 731 | | 0.48 (0.42-0.53) | **1.59** | 4.3 | 12.2 |
+| `41130e10` | 1 | 762 / 763 | Timeout | Timeout | | | |
+| `41130e10` | 2 | 653 / 655 | 636 / 638 | 0.67 (0.64-0.69) | **2.55** | 7.6 | Timeout |
+| `41130e10` | 3 | 708 / 709 | 727 / 728 | Timeout | | | |
+
+The new commit shared the machine with the RTMP emulation and the old one did not, which may inflate its CPU share but not its
+allocation. These figures replace two rows of the manual: an earlier 593, 637 and 826 ms with 200 ms segments, and
+3,056-3,082 ms (worst p99 3,090) at `6b7445c` with 2 s segments and a playout delay of 600 ms. The loaded machine's seven RTMP runs had a middle run of 804 ms.
