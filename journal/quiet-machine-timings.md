@@ -153,7 +153,7 @@ unshortened, and then three benchmarks together: `ScreenDelayBenchmark` with raw
 
 **The new edge cannot carry the load.** The origin sends on a fixed schedule that needs 2.02 Gbit/s of stripes. The
 edge delivers about 60 % of that, so its backlog grows by 3 to 5 s per interval. "Input" is the delay before the edge begins
-to stripe a generation, and it is nearly all of the delay. The cause was not profiled. Every interval had
+to stripe a generation, and it is nearly all of the delay. The cause was not profiled. Every recorded interval had
 2,000 heads, no removal and no disconnection. Each cell lists the three intervals.
 
 | Commit | Run | Steal, s | Gbit/s | p99, ms | Input p99, ms | Cores | First warm-up p99, ms |
