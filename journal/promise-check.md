@@ -518,6 +518,67 @@ The 123 simulations ran again, unchanged: 122 pass, and `congested-edge-crash:sh
 all five failovers took at most 780 ms. It had 14 missing and 27 late outcomes, 440 skips before publication, 1,136 reduced
 segments without a fault, and match time up to 103 ms behind. None of these was traced, so the load is only a suspect.
 
+## Encryption, backups and the new data path
+
+No limit, workload or seed of the existing parts changed. The probe follows the new frame types, and the `match` part is new.
+Each real-time part had a machine of 8 cores to itself, but its 22 JVMs and ffmpeg overload that: the peak load was 2.6 to 2.9 per core in the
+first run and 3.8 to 4.3 in the last. Outcomes that are 100 to 200 ms late therefore prove little.
+
+**No run showed a wrong byte, a lost acknowledged segment, clip or edit, a stale read, plaintext on the radio, or video for a revoked ticket
+beyond its limit. The check as a whole fails.**
+
+| Part | f3a138c2 | 0a8e0d12, the round's last change to the protocol |
+|---|---|---|
+| `simulate` | 115 of 123 passed. Findings 32 to 37. | **121 of 123** passed. Findings 32 and 34. |
+| Processes, 2,000 ms | 81 faults; failover at most 794 ms. 2 `premature-skip`. | 92 faults; failover at most 830 ms. **15 `premature-skip`, 6 `late-outcome`, 5 `match-time`.** |
+| Processes, 200 ms | 77 faults; failover at most 800 ms. 100 `missing-outcome`. | 82 faults; failover at most 848 ms. **354 `premature-skip`, 97 `missing-outcome`, 5 `late-outcome`.** |
+| Whole outcomes in those two that were `reduced` | 3 % and 3 % | **68 % and 69 %** (finding 39) |
+| `match` | 21 faults. 17 `match-time`. A revoked phone without a tower link played for 33 s more. | 21 faults. **98 `steady-state`, 7 `match-time`, 1 `late-outcome`.** |
+| `emulate` | `small-clips:short` failed, two passed, and the result of the fourth was not read. | 3 of 4 passed. **Finding 28.** |
+
+The 82 `short` and `ladder` simulations also ran at 5bbc20b0; 79 passed, with findings 32, 33 and 38.
+
+| | Promise | Defect | Found by | Status |
+|---|---|---|---|---|
+| 28 | Origin | An upload of 30 s with a ladder is never published, and live publication lags by up to 1.3 s. Once the leader's process then stopped answering for 9 s, and the history has a segment played 0.5 s before its `published` event, with the right hash. That leader's report was probably lost. | `emulate` of `small-clips:short` | **Open**; not caused by other jobs |
+| 32 | Failover | With the tower at 6 % of its declared capacity, 8 failovers take up to 6.8 s; 81c4eb3 had two, of up to 2.25 s. `motion_share` is 0.52, and the top rendition has not returned 30 s after the capacity. | `congested-edge-crash:short` | **Open**; the other two formats fail over in time |
+| 33 | Playout | A phone without a tower link that restarted empty during an origin pause had no outcome for some segments. | `uncovered-switching-400:short` | Fixed; `RestartPlayoutTest` |
+| 34 | Failover | One phone skips one segment of 200 ms during a failover of 0.8 s. | `spent-tower-budget:short`, then `low-battery:short` | **Open** |
+| 35 | Walking | 43 outcomes were key-only in the last 16 s. | `walking-heads:short` | Passes; not traced |
+| 36 | Failover | A replacement that crashed after 0.2 s was never replaced. | `spent-tower-budget:ladder` | Fixed |
+| 37 | Failover | A paused head was replaced after 1,154 ms. | `slow-link-head-loss:ladder` | Fixed |
+| 38 | Measurement | Six heads were lost during a handover, five started within 410 ms, and `check` reported the sixth. | `cluster-rejoin:short` | Passes, but the clock is unchanged |
+| 39 | Robustness | On a roomy channel, origin outages lower the rendition to the fourth of six. It was still the third 24 s after the last fault. The controller may count the outage's skips as misses. | `match`, processes | **Open**; new since f3a138c2 |
+| 40 | Match time | It ran 100 to 110 ms ahead after leader changes at a cold start, and as far behind in another run. A new leader keeps the error of its round trips. | `match`, processes | **Open**; the limit is 100 ms |
+| 41 | Timeline | Phones skip segments before their publication. In the one case read, two that had just restarted did so 420 ms before the others, in an origin outage. | Processes | **Open**; the last run's cases were not traced |
+| 42 | Playout | At the start of the match, some phones give no outcome for the first segments. In the first run, capture had begun 2 s before the edges started. | Processes, 200 ms | Within a condition of docs/promises.md; the rule is unchanged |
+
+The first attempts at the process part were discarded, because by mistake two recorders shared each machine at a load of 11 per core. Two mutations of the `match` part
+went undetected once each, because they chose a cut that had not been acknowledged; after that fix, all ten were detected in the last record.
+
+### Review of the failover clock
+
+It follows each new rule of the interface, and `FailoverClockTest` has a case for each. The checker's 1 s and 30 s, the test of
+`canServe` (so heads without a receiver) and the arithmetic of `ShareTrial` are unchanged since 81c4eb3. It is looser in two
+cases, and no design could meet either: more losses than candidates, and a process that has not yet reached an edge.
+
+It is still too strict in one. A crash during a planned handover loses six heads, the edge wants five, and the sixth clock never ends (finding 38).
+
+### Review of replaced tests, from 81c4eb3 to 0a8e0d12
+
+| Test | Verdict |
+|---|---|
+| `EnvelopeTest` | **Weaker.** For a time it accepted failover and durability failures, which was undone. It requires recovery of no seed; 81c4eb3 did of three. |
+| `ScarceCandidateTest` | Had stopped bounding the cycle through mute standbys, which hid a real one: a takeover per second, for ever. Both are fixed. |
+| `TowerBudgetTest`, `TimeRelayTest` | Had lost the reserved slots, and the encrypted case of a 400 ms playout delay. Both were restored. |
+| `HeadSelectionTest`, `EdgeFailoverTest`, `StandbyTakeoverTest` | The edge may remove a silent head up to 1 s later, because a stall no longer ends a lease. A replacement must still transmit within 1 s. The only working radio is again a member's. |
+| `ReplayTest`, `SendOrderTest` | A replay no longer has a guaranteed generation, or alternates with live video. Instead the clip must arrive within 10 s, and live video must go first. |
+| `SlotPlanTest` | `SlotPlannerTest` and `ClusterPartTest` replace it, and the latter restores valid turns for any map. |
+| `RenditionSimulationTest` | One phone with 80 % loss may play a lower rendition. The test gained a limit on motion. |
+| `InputFaultTest`, `StreamDemandTest`, `TowerMeterTest`, `DeliveryLedgerTest`, `CoordinatorTest`, the origin's tests | As strict. |
+
+For the pages' and the commands' tests, only the deleted lines were read.
+
 ## Not checked
 
 - With real processes, the reference hash is the one that `publish` prints. The camera's own bytes are
@@ -526,6 +587,7 @@ segments without a fault, and match time up to 103 ms behind. None of these was 
 - SIGKILL keeps unsynced writes. Power loss occurs only in the scenarios.
 - Histories and `tower_collapses` still come from the harness. Tower, airtime and battery figures cannot
   be recomputed from a history.
+- Scenarios have no revocations or backups, and the `match` part has only 2,000 ms segments.
 - Fans' live feeds, the fan page, and more than 270 phones. Fans' cuts and uploads were checked once, at 15f7e9d.
 - Real-time rules need an idle host. At a load of 4 to 5 per core, 41 of about 1,300 outcomes were 103 to
   350 ms late. The check prints the peak load and still fails on such a run.

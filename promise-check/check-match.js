@@ -125,8 +125,10 @@ function addLatePlay(events, fields, delayMs) {
   events.push({ event: "played", node: phone, outcome: "full", t_ms: t_ms + delayMs });
 }
 
-function findAudit(events) {
-  return findEvent(events, { event: "audited", clip: findEvent(events, { event: "cut", status: 200 }).clip });
+/** Returns the first match's last event of `type` about the last acknowledged cut. */
+function findClipEvent(events, type) {
+  const { clip } = findEvent(events, { event: "cut", status: 200 });
+  return findEvent(selectEntitledEvents(splitMatches(events)[0]), { event: type, clip });
 }
 
 const MUTATIONS = [
@@ -135,8 +137,8 @@ const MUTATIONS = [
   ["ticket", (events) => (events.find(({ event }) => event === "ticket_checked").status = 200)],
   ["ticket", (events) => (selectEvents(events, "issued")[1].tokens = selectEvents(events, "issued")[0].tokens)],
   ["plaintext", (events) => (findEvent(events, { event: "plaintext_searched" }).match_count = 1)],
-  ["lost-edit", (events) => (findAudit(events).title = "")],
-  ["lost-edit", (events) => findEvent(splitMatches(events)[0], { event: "catalogue", node: "phone-5" }).in_ms++],
+  ["lost-edit", (events) => (findClipEvent(events, "audited").title = "")],
+  ["lost-edit", (events) => findClipEvent(events, "catalogue").in_ms++],
   ["lost-segment", (events) => (findEvent(events, { final: true }).status = 404)],
   ["next-match", (events) => (findEvent(events, { event: "ticket_checked" }).status = 200)],
   ["next-match", (events) => removeEvents(events, ({ event }) => event === "played")],
