@@ -77,7 +77,7 @@ and the arena, one ring of 40,000.
 | 1ca3146, G1 | 100,000 seats | Stopped at 24 %, heading for about 1,030 |
 | 1ca3146, G1 | Arena, every seat, three widths | Stopped at 52 %, heading for about 2,140 |
 | 1ca3146, parallel collector | 100,000 seats | **747**: 604 for the widths, 133 for one tower run |
-| 4827d53, 100,000 phone-seconds a minute | 100,000 seats | 594 |
+| ae75a58 and the new budget (6e5370b) | 100,000 seats | 594 |
 | The same, `--threads 12` | 100,000 seats | 577 |
 | The same | Arena | 648 |
 
@@ -92,7 +92,7 @@ and the arena, one ring of 40,000.
 With the smaller budget, the arena's run with every seat no longer fitted, which would have left only the sample of 10. The selected width is
 now repeated with the largest sample that fits, if that is at least half of the seats.
 
-| Arena at 4827d53, mean Mbit/s | 20 MHz | 40 MHz | 80 MHz, selected |
+| Arena, same commit, mean Mbit/s | 20 MHz | 40 MHz | 80 MHz, selected |
 |---|---|---|---|
 | Default plan (phones per block) | **1.31** (10) | **1.90** (10) | 3.28 (71) |
 | Every seat, one width per machine | 0.82 | 1.64 | 3.28 |
@@ -101,5 +101,5 @@ now repeated with the largest sample that fits, if that is at least half of the 
 The answer, 80 MHz and 3.28 Mbit/s, is that of the full simulation. **The rejected widths are 60 and 16 % too high,** and the tower's peak at 80 MHz
 is 78 against 85 Mbit/s. At 1ca3146 the sample of 10 gave 0.69, 1.64 and 3.55 Mbit/s, so 20 s of it say little about a congested channel.
 
-The runs broke promises: 2 violations with every seat of the arena at 20 MHz, whose kind I did not read, and 1, 15 and 7 late failovers in the sample of
+The runs broke promises: 2 failovers of up to 1,040 ms with every seat of the arena at 20 MHz, and 1, 15 and 7 late failovers in the sample of
 100,000 seats. That ground gets 0.53, 1.22 and 3.14 Mbit/s, with 0.985, 0.90 and 0.88 of the segments in motion, so no width meets the target. I traced neither.
