@@ -251,6 +251,8 @@ phone hosts, the round trip was 2 to 3 ms and `--delay-us` 5000.
 | 1 | 1ca3146, 21 | 1 | 0 | 360 | **false** | 0.064 | 12.1 | 606, 651: -7 % |
 | 2 | 1ca3146, 22 | 1 | 0 | 339 | **false** | 0.078 | 11.7 | 677, 606: +12 % |
 | 3 | f2766c6, 21 | 1 | 0 | 341 | true | 0.013 | 9.4 | 658, 571: +15 % |
+| 4 | 0a8e0d1, 21 | 1 | 0 | 324 | true | 0.012 | 10.5 | 865, 505: **+71 %** |
+| 5 | 0a8e0d1, 22 | 1 | **3** | 288 | true | 0.014 | 10.8 | 775, 542: **+43 %** |
 
 **Late receptions.** The phones needed 12 cores instead of 7. In a profile of 250 simulated phones with real bytes, 26 % of the samples were in
 `WindowSymbol.addPayload`, which adds a known generation's term to a window symbol. Its two arrays had different offsets, so HotSpot 17
@@ -269,9 +271,18 @@ instead of five; I did not separate the two changes. Re-encoding the known gener
 The simulated column is that of runs 1 and 2. The median's 36 to 51 ms are a constant: publication takes 30 instead of 13 ms over the real
 network, and the rest is presumably the medium's delay and hops, which tower messages and frames each cross. That is 6 to 8 % of the p99.
 
-The rise after the edge's restart now appears in `simulate` too, 2 to 3 s earlier, as there is no JVM to start. So the protocol's return to the
-edge causes it, and cold TLS handshakes are not needed to explain it. **The gap shrank mostly because the simulated p99 rose,** from 467-514 to 571-651 ms;
-the real one is where it was. The driver's timing was not changed.
+A rise after the edge's restart now appears in `simulate` too, 2 to 3 s earlier, as there is no JVM to start. In runs 1 to 3, **the gap shrank mostly
+because the simulated p99 rose,** from 467-514 to 571-651 ms. The driver's timing was not changed.
+
+**Runs 4 and 5 miss the target, at the edge's restart.** I had concluded from runs 1 to 3 that the protocol alone explains that rise; it does not.
+At 0a8e0d1 its p99 is 513 and 593 ms in `simulate`, but 1,166 and 989 ms in real time, where it lasts 2 to 4 s. The real histories have 30 and 29 head starts
+between 40 and 42 s, about 5 s after the restart, and the runs have 22 and 11 false takeovers (runs 1 to 3: 3 to 6). The simulations have none in those seconds, at most 4 in
+any second from 34 s on until then, and no false takeover. The crashes of the edge and the leader differ by 70 and 80 ms, and by -40 and 170 ms. The suspect is still the restarted edge, whose cold JVM
+accepts the TLS connections while it takes back its heads. I did not profile it, or bisect the commits since f2766c6.
+
+**The violations of run 5 are a race in the real-time driver, which is not fixed.** Three of the ten heads that crash at 15,100 ms played segment 74 at 15,104 to 15,107 ms.
+The history dates a crash to the medium's time, which is 5 ms behind, and the command must then reach the host. The checker forgets a phone's last segment at its crash,
+so it saw a segment without its predecessor. A remedy is to date the crash at the host, or to discard outputs between the two times. Neither was tried, and the run was not repeated.
 
 ### Power cuts
 
@@ -283,5 +294,15 @@ were stopped by SIGSTOP at one instant, and the machines then lost power in turn
 | Commit | Cuts | Acknowledged segments | Clips | Downloads | Missing or different |
 |---|---|---|---|---|---|
 | f2766c6, a rehearsal | All three, of which two returned; one of those again | 500 | 89 | 4,500 | 0 |
+| 0a8e0d1 | Nine, listed below | 1,500 | 397 | 13,500 | 0 |
 
-The two that returned waited for the third and printed the command with `--disk-is-current`. With it on one of them, they served again within 10 s.
+In the rehearsal, the two that returned waited for the third and printed the command with `--disk-is-current`. With it on one of them, they served again within 10 s.
+The cuts at 0a8e0d1 were:
+
+1. The leader, a follower and the next leader, each restarted after 3 s.
+2. A follower, which stayed off; then the leader; then both remaining replicas at once. The two served again without any flag.
+3. All three within a second, without SIGSTOP. My script restarted only two, which waited until I started the third.
+4. All three at once, and all returned.
+5. All three within a second, without SIGSTOP, and two returned. They waited, and `--disk-is-current` on one resumed them. The third joined later.
+
+All 1,500 captured segments were acknowledged, and no number with two hashes.

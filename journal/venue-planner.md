@@ -79,11 +79,12 @@ and the arena, one ring of 40,000.
 | 1ca3146, parallel collector | 100,000 seats | **747**: 604 for the widths, 133 for one tower run |
 | ae75a58 and the new budget (6e5370b) | 100,000 seats | 594 |
 | The same, `--threads 12` | 100,000 seats | 577 |
-| The same | Arena | 648 |
+| The same, 8 threads | Arena | 648 |
+| 0a8e0d1 | 100,000 seats | **632** |
 
 - **The launcher ran `plan` as a real-time process,** with G1 and 10 ms pauses. It now has the options of `simulate`.
-- **The budget fell from 140,000 to 100,000 phone-seconds a minute.** The margin is 1 %, and cannot grow by a smaller constant: three widths with 10 phones
-  per block for 20 s are the floor. A slower machine misses 600 s.
+- **The budget fell from 140,000 to 100,000 phone-seconds a minute.** The result lies on either side of 600 s, and a smaller constant cannot lower it: three widths with 10 phones
+  per block for 20 s are the floor.
 - **Failed: the widths in sequence,** since 80 MHz ends 200 s after 20 MHz and cores idle. With 8 threads, 20 MHz took 133 s, and 80 MHz (at f2766c6) was
   heading for 370 s: about 700 s in all.
 - **Failed: JVM options.** A larger initial heap and young generation halved the collector's 12 to 25 %. But on the arena's sample, four variants with and without
@@ -103,3 +104,4 @@ is 78 against 85 Mbit/s. At 1ca3146 the sample of 10 gave 0.69, 1.64 and 3.55 Mb
 
 The runs broke promises: 2 failovers of up to 1,040 ms with every seat of the arena at 20 MHz, and 1, 15 and 7 late failovers in the sample of
 100,000 seats. That ground gets 0.53, 1.22 and 3.14 Mbit/s, with 0.985, 0.90 and 0.88 of the segments in motion, so no width meets the target. I traced neither.
+At 0a8e0d1 it has 4, 2 and 1 late failovers, 0.51, 1.03 and 3.32 Mbit/s, and 0.96, 0.97 and 0.94 in motion. The arena was not repeated there.
