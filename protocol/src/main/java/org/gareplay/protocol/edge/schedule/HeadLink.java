@@ -60,6 +60,14 @@ final class HeadLink {
     return hearing;
   }
 
+  double getKbps(double typicalKbps) {
+    return report.downlinkKbps() > 0 ? report.downlinkKbps() : typicalKbps;
+  }
+
+  long getTransferUs(double kilobits, double typicalKbps) {
+    return (long) Math.ceil(1e6 * kilobits / getKbps(typicalKbps));
+  }
+
   double getUsableShare() {
     return Math.max(MIN_USABLE_SHARE, Math.min(1, report.usablePercent() / 100.0));
   }

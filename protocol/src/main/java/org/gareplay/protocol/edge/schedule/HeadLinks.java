@@ -53,21 +53,24 @@ final class HeadLinks {
     return senders;
   }
 
-  /** Returns a head's downlink rate. An unmeasured one is taken to be like the others. */
-  double getKbps(HeadLink link) {
-    return link.getReport().downlinkKbps() > 0
-        ? link.getReport().downlinkKbps()
-        : Quantiles.getMedian(
-            links.values().stream()
-                .mapToDouble(other -> other.getReport().downlinkKbps())
-                .filter(kbps -> kbps > 0),
-            Double.POSITIVE_INFINITY);
+  /** Returns the median of the measured downlink rates, which stands for an unmeasured one. */
+  double getTypicalKbps() {
+    return Quantiles.getMedian(
+        links.values().stream()
+            .mapToDouble(other -> other.getReport().downlinkKbps())
+            .filter(kbps -> kbps > 0),
+        Double.POSITIVE_INFINITY);
   }
 
   /** Returns the bitrate that the supplied heads can download together. */
   double getDownlinkKbps() {
+    List<HeadLink> current = listLinks();
+    double typicalKbps = getTypicalKbps();
     return DOWNLINK_LOAD_SHARE
-        * listLinks().stream().filter(link -> link.head.supplied).mapToDouble(this::getKbps).sum();
+        * current.stream()
+            .filter(link -> link.head.supplied)
+            .mapToDouble(link -> link.getKbps(typicalKbps))
+            .sum();
   }
 
   /** Returns the median over the heads, which one false report cannot move. */

@@ -121,6 +121,7 @@ final class Striper {
     Map<HeadLink, List<Supplier<byte[]>>> symbols = new HashMap<>();
     Map<HeadLink, Integer> quotas = new HashMap<>();
     List<HeadLink> order = sortByNextTurn(nowUs, holders);
+    double typicalKbps = links.getTypicalKbps();
 
     for (int start = 0, end; start < share.symbols().size() + share.recodedCount(); start = end) {
       // Whole aggregates keep each transmission full.
@@ -133,14 +134,10 @@ final class Striper {
           start < supplyCount ? 8e-3 * (end - start) * generation.getSymbolBytes() : 0;
 
       HeadLink link =
-          Collections.min(
-              kilobits > 0 ? receivers : holders,
-              Comparator.comparingLong(
-                  other ->
-                      kilobits > 0 && other.isIdle(nowUs)
-                          ? nowUs
-                          : other.getStartUs(nowUs, airtimeUs, getTransferUs(other, kilobits))));
-      link.bookTransmission(nowUs, end - start, airtimeUs, getTransferUs(link, kilobits));
+          selectEarliest(
+              nowUs, kilobits > 0 ? receivers : holders, airtimeUs, kilobits, typicalKbps);
+      link.bookTransmission(
+          nowUs, end - start, airtimeUs, link.getTransferUs(kilobits, typicalKbps));
       quotas.merge(link, end - start, Integer::sum);
       symbols
           .computeIfAbsent(link, unused -> new ArrayList<>())
@@ -164,8 +161,21 @@ final class Striper {
     }
   }
 
-  private long getTransferUs(HeadLink link, double kilobits) {
-    return (long) Math.ceil(1e6 * kilobits / links.getKbps(link));
+  private static HeadLink selectEarliest(
+      long nowUs, List<HeadLink> candidates, long airtimeUs, double kilobits, double typicalKbps) {
+    HeadLink earliest = candidates.get(0);
+    long earliestUs = Long.MAX_VALUE;
+    for (HeadLink link : candidates) {
+      long startUs =
+          kilobits > 0 && link.isIdle(nowUs)
+              ? nowUs
+              : link.getStartUs(nowUs, airtimeUs, link.getTransferUs(kilobits, typicalKbps));
+      if (startUs < earliestUs) {
+        earliest = link;
+        earliestUs = startUs;
+      }
+    }
+    return earliest;
   }
 
   private static List<HeadLink> sortByNextTurn(long nowUs, List<HeadLink> senders) {
