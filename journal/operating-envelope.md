@@ -88,3 +88,22 @@ recover (0.936 and 0.971), and 298 has 12 % idle airtime.
 
 With the first version of the sliding window, 294 (0.989) and 297 (0.926) do not recover, and 296 had not finished after 200 s on three threads of an
 overloaded machine. Seeds 294, 295 and 297 to 299 took 1.9 times as long as before, under a different load, so the estimate above is low for that protocol.
+
+## With the window code
+
+Seeds 80,001 to 81,000, 919 finished, under the corrected failover clock:
+
+| Commit | Hold | Recover | Integrity | Playout | Durability | Failover | Collapse | Mean Mbit/s |
+|---|---|---|---|---|---|---|---|---|
+| `4cf426a` | **800** | **762** | 0 | 0 | **26** | **81** | 0 | 2.00 |
+| `81c4eb3` | 771 | 643 | 0 | 1 | 33 | 103 | 3 | 1.67 |
+
+51 seeds leave a request unserved (51 before), and 97 have idle load (70 before). The misses were not traced one by one, so
+none is shown to be unavoidable.
+
+Open, with what is known:
+
+- `EnvelopeTest` fails on seed 296. Some blocks of a few phones get almost no live video, and none of a clip. The run appoints 138 remote suppliers and refuses 54,000
+  downloads, so the guess is that these blocks find no downloader slot for their first head. The test was left as strict as it is.
+- After an origin outage the rendition stays low for up to a minute. `LivePlayout` counts every skip as a miss, also of a segment that was never published, and the margin
+  follows. Counting only segments whose manifest the phone holds is the likely fix; it is untried.

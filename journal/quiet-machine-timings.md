@@ -181,3 +181,6 @@ missing ones. The RTMP emulation of run 1 had started; why it did not finish is 
 The new commit shared the machine with the RTMP emulation and the old one did not, which may inflate its CPU share but not its
 allocation. These figures replace two rows of the manual: an earlier 593, 637 and 826 ms with 200 ms segments, and
 3,056-3,082 ms (worst p99 3,090) at `6b7445c` with 2 s segments and a playout delay of 600 ms. The loaded machine's seven RTMP runs had a middle run of 804 ms.
+
+A profile of the overloaded edge put a quarter of the protocol thread in one median, which was computed for every comparison of two heads. With it computed once per
+share, the edge carries 2.03 to 2.09 Gbit/s again, with a p99 of 417 to 443 ms (one run, at a load of 10 to 20 on 32 cores). The thread is still nearly saturated.
