@@ -91,14 +91,14 @@ overloaded machine. Seeds 294, 295 and 297 to 299 took 1.9 times as long as befo
 
 ## With the window code
 
-Seeds 80,001 to 81,000, 919 finished, under the corrected failover clock:
+Seeds 80,001 to 81,000, 994 finished, under the corrected failover clock:
 
 | Commit | Hold | Recover | Integrity | Playout | Durability | Failover | Collapse | Mean Mbit/s |
 |---|---|---|---|---|---|---|---|---|
-| `4cf426a` | **800** | **762** | 0 | 0 | **26** | **81** | 0 | 2.00 |
-| `81c4eb3` | 771 | 643 | 0 | 1 | 33 | 103 | 3 | 1.67 |
+| `4cf426a` | **863** | **816** | 0 | 0 | **29** | **90** | 0 | 2.00 |
+| `81c4eb3` | 833 | 694 | 0 | 1 | 36 | 114 | 3 | 1.66 |
 
-51 seeds leave a request unserved (51 before), and 97 have idle load (70 before). The misses were not traced one by one, so
+55 seeds leave a request unserved (54 before), and 109 have idle load (76 before). The misses were not traced one by one, so
 none is shown to be unavoidable.
 
 Open, with what is known:
