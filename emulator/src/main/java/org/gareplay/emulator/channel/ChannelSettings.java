@@ -25,10 +25,12 @@ public record ChannelSettings(
     double duplicateShare,
     double lateShare,
     boolean powerControl,
-    boolean rssi) {
+    boolean rssi,
+    boolean rateControl) {
 
   /** Returns the settings that a phone's radio driver reports. */
   public RadioProfile getRadioProfile() {
-    return new RadioProfile(widthMhz, maxRate, (int) Math.floor(maxPowerDbm), powerControl, rssi);
+    return new RadioProfile(
+        widthMhz, maxRate, (int) Math.floor(maxPowerDbm), powerControl, rssi, rateControl);
   }
 }

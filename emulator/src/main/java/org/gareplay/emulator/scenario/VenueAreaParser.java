@@ -38,7 +38,8 @@ final class VenueAreaParser {
             Map.entry("max_rate_mbps", radio.maxRateMbps()),
             Map.entry("max_power_dbm", radio.maxPowerDbm()),
             Map.entry("power_control", radio.powerControl()),
-            Map.entry("rssi", radio.rssi())));
+            Map.entry("rssi", radio.rssi()),
+            Map.entry("rate_control", radio.rateControl())));
     addMembers(
         root,
         "tower",

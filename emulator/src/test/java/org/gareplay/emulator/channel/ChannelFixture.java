@@ -45,7 +45,8 @@ final class ChannelFixture {
         duplicateShare,
         lateShare,
         powerControl,
-        rssi);
+        rssi,
+        true);
   }
 
   Channel createChannel(double... xM) {

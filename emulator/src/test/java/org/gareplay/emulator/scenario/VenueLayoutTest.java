@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.simulate.Simulation;
+import org.gareplay.protocol.radio.Rate;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,7 @@ class VenueLayoutTest {
   private static final VenueFile VENUE =
       new VenueFile(
           VenueFile.VERSION,
-          new VenueFile.Radio(40, 24, 12, false, true, true),
+          new VenueFile.Radio(40, 24, 12, false, true, false),
           new VenueFile.Tower(1, 60, 25),
           List.of(NODE),
           Collections.nCopies(3, NODE),
@@ -57,6 +58,7 @@ class VenueLayoutTest {
     Scenario scenario = parseScenario("radio.max_power_dbm=7");
     assertThat(scenario.radio().widthMhz()).isEqualTo(40);
     assertThat(scenario.radio().powerControl()).isFalse();
+    assertThat(scenario.radio().getRadioProfile().limitRate(Rate.MBPS_6)).isEqualTo(Rate.MBPS_24);
     assertThat(scenario.radio().maxPowerDbm()).isEqualTo(7);
     assertThat(scenario.tower().sectorMbps()).isEqualTo(60);
   }
