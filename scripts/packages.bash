@@ -13,6 +13,7 @@ install_packages() {
 }
 
 # Like install_packages, but adds Maven and a JDK of version 17 or later.
+# shellcheck disable=SC2120 # The arguments are optional.
 install_build_tools() {
   local entries=(mvn:maven "$@")
   # The build records a checkout's commit.
