@@ -2,7 +2,8 @@ package org.gareplay.server.origin;
 
 /**
  * Estimates the leader's match time as an offset from a local monotonic clock. It keeps the round
- * trip that bounds the offset best, so a delayed reply does not disturb it.
+ * trip that bounds the offset best, so a delayed reply does not disturb it. It passes on only a
+ * lower bound, so a leader can take the highest of many readings without running ahead.
  */
 public final class MatchClock {
   /** Stands for a time that the sender of a message does not know. */
@@ -19,8 +20,12 @@ public final class MatchClock {
   /** A reading with a larger measurement error is not reported as a witness. */
   static final long MAX_WITNESS_ERROR_US = 100_000;
 
+  /** A LAN's one-way delay. An estimate further above the lower bound may be that far ahead. */
+  private static final long MAX_UNPROVEN_US = 5000;
+
   private boolean running;
   private long offsetUs;
+  private long lowerOffsetUs = Long.MIN_VALUE;
   private long errorUs;
   private long sampledAtUs;
   private long floorUs = Long.MIN_VALUE;
@@ -35,6 +40,7 @@ public final class MatchClock {
     if (sampleErrorUs < 0) {
       return;
     }
+    lowerOffsetUs = Math.min(Math.max(lowerOffsetUs, matchUs - receivedUs), matchUs - sentUs);
     if (!running || sampleErrorUs <= currentErrorUs) {
       setTime(receivedUs, receivedUs + sampleOffsetUs, sampleErrorUs);
     } else if (Math.abs(differenceUs) > sampleErrorUs + currentErrorUs) {
@@ -44,7 +50,26 @@ public final class MatchClock {
     }
   }
 
-  void setTime(long nowUs, long matchUs, long newErrorUs) {
+  /** Adds a reading {@code matchUs} that was taken at an unknown time before {@code nowUs}. */
+  void addLowerBound(long nowUs, long matchUs) {
+    lowerOffsetUs = Math.max(lowerOffsetUs, matchUs - nowUs);
+    if (!running || matchUs - nowUs > offsetUs) {
+      setTime(nowUs, matchUs, MAX_WITNESS_ERROR_US);
+    }
+  }
+
+  /**
+   * Makes this clock the reference. It gives up the part of its estimate that no reading proves.
+   */
+  void becomeReference(long nowUs) {
+    offsetUs = Math.min(offsetUs, lowerOffsetUs + MAX_UNPROVEN_US);
+    lowerOffsetUs = offsetUs;
+    errorUs = 0;
+    sampledAtUs = nowUs;
+    floorUs = Long.MIN_VALUE;
+  }
+
+  private void setTime(long nowUs, long matchUs, long newErrorUs) {
     if (running) {
       floorUs = toMatchUs(nowUs);
       if (floorUs - matchUs > MAX_HOLD_US) {
@@ -62,7 +87,7 @@ public final class MatchClock {
     return running;
   }
 
-  /** Returns the match time now. It decreases only when {@link #getBackwardStepCount} increases. */
+  /** Returns the match time now. A client's decreases only with a counted backward step. */
   public long toMatchUs(long nowUs) {
     return Math.max(floorUs, nowUs + offsetUs);
   }
@@ -77,9 +102,9 @@ public final class MatchClock {
     return matchUs == Long.MAX_VALUE ? matchUs : Math.max(0, matchUs) - offsetUs;
   }
 
-  /** Returns the reading from which a restarted origin may resume, or {@link #UNKNOWN}. */
+  /** Returns a lower bound from which a new leader may resume, or {@link #UNKNOWN}. */
   public long getWitnessUs(long nowUs) {
-    return running && errorUs <= MAX_WITNESS_ERROR_US ? toMatchUs(nowUs) : UNKNOWN;
+    return running && errorUs <= MAX_WITNESS_ERROR_US ? nowUs + lowerOffsetUs : UNKNOWN;
   }
 
   /** Counts the changes to an unrelated, earlier time, such as that of a new match. */

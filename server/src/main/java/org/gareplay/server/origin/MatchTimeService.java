@@ -123,15 +123,20 @@ final class MatchTimeService {
   }
 
   private void advanceClock(long matchUs) {
-    if (matchUs >= 0
-        && (!clock.isRunning() || matchUs > getNowUs() + MatchClock.MAX_WITNESS_ERROR_US)) {
-      setTime(matchUs);
+    if (matchUs < 0) {
+      return;
+    }
+    if (clock.isRunning() && matchUs <= getNowUs() + MatchClock.MAX_WITNESS_ERROR_US) {
+      clock.addLowerBound(context.getNowUs(), matchUs);
+    } else {
+      stepClock(matchUs);
     }
   }
 
-  private void setTime(long matchUs) {
+  /** Starts the clock, or moves it forward by so much that the earlier pings are useless. */
+  private void stepClock(long matchUs) {
     long nowUs = context.getNowUs();
-    clock.setTime(nowUs, matchUs, MatchClock.MAX_WITNESS_ERROR_US);
+    clock.addLowerBound(nowUs, matchUs);
     if (log.isLeader()) {
       correctionEndUs = Math.min(correctionEndUs, nowUs + CORRECTION_WINDOW_US);
     }
@@ -151,6 +156,7 @@ final class MatchTimeService {
     restartConfirmation();
     wallOffsetsMs.clear();
     if (log.isLeader() && clock.isRunning()) {
+      clock.becomeReference(context.getNowUs());
       correctionEndUs = context.getNowUs() + CORRECTION_WINDOW_US;
     }
   }
@@ -193,10 +199,10 @@ final class MatchTimeService {
       return;
     }
     if (state.getDirectoryRecord() == null) {
-      setTime(context.getNowUs() + host.getWallClockOffsetUs());
+      stepClock(context.getNowUs() + host.getWallClockOffsetUs());
     } else if (clock.isRunning() || pingCount > WITNESS_PING_COUNT) {
       logger.info("No running server knows the match time; resuming after the last log entry");
-      setTime(lastEntryUs + 1000 * HORIZON_MS);
+      stepClock(lastEntryUs + 1000 * HORIZON_MS);
     }
   }
 

@@ -32,4 +32,14 @@ class MatchClockTest {
     assertThat(clock.toMatchUs(4201)).isEqualTo(OFFSET_US + 1201);
     assertThat(clock.getBackwardStepCount()).isZero();
   }
+
+  @Test
+  void shouldNotWitnessTheLeadOfAnEarlierEstimate() {
+    MatchClock restarted = new MatchClock();
+    restarted.addSample(0, 600_000, OFFSET_US + 599_900);
+    restarted.addSample(610_000, 610_200, OFFSET_US + 610_100);
+
+    assertThat(restarted.toMatchUs(610_200)).isGreaterThan(OFFSET_US + 800_000);
+    assertThat(restarted.getWitnessUs(610_200)).isEqualTo(OFFSET_US + 610_100);
+  }
 }

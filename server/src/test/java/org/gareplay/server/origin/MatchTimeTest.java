@@ -60,6 +60,38 @@ class MatchTimeTest extends ShortSegmentFixture {
   }
 
   @Test
+  void shouldNotFallBehindByTheDelayOfTheFirstWitness() {
+    for (int round = 0; round < 3; round++) {
+      restartReplicas(0);
+      setSendDelays(80_000, PUBLISHER, EDGE);
+      cluster.advanceMs(2000);
+      setSendDelays(1000, PUBLISHER, EDGE);
+      cluster.advanceMs(6000);
+    }
+
+    assertThat(cluster.nowUs / 1000 - cluster.getMatchTimeMs()).isBetween(0L, 6L);
+  }
+
+  @Test
+  void shouldNotRunAheadByTheErrorOfANewLeadersRoundTrips() {
+    int leaderId = cluster.getLeaderId();
+    int[] followerIds = IntStream.range(0, 3).filter(id -> id != leaderId).toArray();
+    for (int id : followerIds) {
+      cluster.crashNode(id);
+      setSendDelays(160_000, id);
+      cluster.startNode(id);
+      cluster.advanceMs(3000);
+    }
+    assertThat(cluster.getLeaderId()).isEqualTo(leaderId);
+    cluster.crashNode(leaderId);
+    setSendDelays(1000, followerIds);
+    cluster.advanceMs(4000);
+
+    assertThat(cluster.getLeaderId()).isNotNegative();
+    assertThat(cluster.getMatchTimeMs() - cluster.nowUs / 1000).isBetween(0L, 5L);
+  }
+
+  @Test
   void shouldWaitForAWitnessAlthoughLoadingTheLogTookLong() {
     cluster.crashNode(PUBLISHER);
     cluster.setIsolated(EDGE, true);
@@ -139,6 +171,10 @@ class MatchTimeTest extends ShortSegmentFixture {
     assertThat(cluster.getMatchTimeMs()).isEqualTo(cluster.nowUs / 1000).isLessThan(oldTimeMs);
     assertThat(cluster.edge).isNotSameAs(oldEdge);
     assertThat(cluster.edge.directory.matchId()).isNotEqualTo(oldEdge.directory.matchId());
+  }
+
+  private void setSendDelays(long delayUs, int... nodeIds) {
+    IntStream.of(nodeIds).forEach(id -> cluster.nodes.get(id).sendDelayUs = delayUs);
   }
 
   /** The replicas return with clocks that are hours ahead. */
