@@ -31,6 +31,12 @@ final class EdgeConnection implements AutoCloseable {
   private static final long MIN_BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 2000;
 
+  /**
+   * An attempt that ends before TCP connects costs an edge nothing, so its backoff stays within 400
+   * ms. A restarted edge then has its phones back well within a playout delay.
+   */
+  private static final int MAX_UNCONNECTED_FAILURE_COUNT = 3;
+
   private final InetSocketAddress address;
   private final TowerNetwork network;
   private final SSLSocketFactory tlsFactory;
@@ -79,9 +85,10 @@ final class EdgeConnection implements AutoCloseable {
     return closed;
   }
 
-  /** Returns the number of consecutive connections, up to this one, that received no message. */
+  /** Returns the number of consecutive failures, up to this one, that lengthen the backoff. */
   int getFailureCount() {
-    return messageReceived ? 0 : previousFailureCount + 1;
+    int maxCount = tcpSocket.isConnected() ? Integer.MAX_VALUE : MAX_UNCONNECTED_FAILURE_COUNT;
+    return messageReceived ? 0 : Math.min(maxCount, previousFailureCount + 1);
   }
 
   /** Closes the TCP socket, because closing the TLS layer can block on a write. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.SSLSocketFactory;
+import org.gareplay.client.TowerNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,35 @@ class TcpTowerLinkTest {
 
       assertThat(received).isEmpty();
     }
+  }
+
+  @Test
+  void onlyAcceptedConnectionsLengthenTheBackoffBeyond400Ms() throws Exception {
+    edge.setSoTimeout(0);
+    try (EdgeConnection accepted = openConnection(3)) {
+      edge.accept().close();
+      assertThat(awaitFailureCount(accepted)).isEqualTo(4);
+    }
+    edge.close();
+    try (EdgeConnection refused = openConnection(3)) {
+      assertThat(awaitFailureCount(refused)).isEqualTo(3);
+    }
+  }
+
+  private EdgeConnection openConnection(int previousFailureCount) {
+    return new EdgeConnection(
+        InetSocketAddress.createUnresolved("127.0.0.1", edge.getLocalPort()),
+        TowerNetwork.DEFAULT,
+        (SSLSocketFactory) SSLSocketFactory.getDefault(),
+        previousFailureCount,
+        received::add);
+  }
+
+  private static int awaitFailureCount(EdgeConnection connection) throws InterruptedException {
+    while (!connection.isClosed()) {
+      Thread.sleep(10);
+    }
+    return connection.getFailureCount();
   }
 
   private Socket sendUntilConnected() throws IOException {
