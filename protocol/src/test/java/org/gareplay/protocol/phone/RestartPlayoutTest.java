@@ -17,9 +17,12 @@ import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FeedState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,6 +133,58 @@ class RestartPlayoutTest {
     assertThat(phone.playouts)
         .map(TestPhone.Playout::segment)
         .containsSequence(IntStream.range(firstWatched, firstWatched + 15).boxed().toList());
+  }
+
+  @Test
+  void shouldGiveOutcomesForBacklogThatWasPublishedJustBeforeItLearnedTheTime() {
+    startStream(200);
+    origin.running = false;
+    phone.towerConnected = false;
+    phone.receiveFilter = frame -> false;
+    phone.restartNode();
+    phone.playouts.clear();
+    phone.subscribeStream("live");
+    network.runFor(6 * SECOND_US);
+    origin.running = true;
+    List<Integer> backlog = new ArrayList<>();
+    for (int count = 0; count < 30; count++) {
+      backlog.add(origin.publishSegment(origin.captureSegment()).getManifest().segment().number());
+    }
+    network.runFor(SECOND_US / 5);
+    phone.towerConnected = true;
+    network.runFor(2 * SECOND_US);
+
+    // The first group of pictures began before the subscription.
+    assertThat(phone.playouts)
+        .map(TestPhone.Playout::segment)
+        .containsSequence(backlog.subList(10, 30));
+  }
+
+  @Test
+  void shouldNotSkipByAnOldTimelineAfterMatchTimeJumps() {
+    startStream(200);
+    setEdgesRunning(false);
+    network.runFor(4 * SECOND_US);
+    phone.receiveFilter = frame -> false;
+    phone.playouts.clear();
+    long jumpUs = 600 * SECOND_US;
+    phone.receiveTowerMessage(
+        0,
+        new DownlinkMessage.TimeReply(
+                phone.getLocalUs(), network.getNowUs() + jumpUs, FeedState.FRESH)
+            .toBytes());
+    network.runFor(SECOND_US / 2);
+    assertThat(phone.playouts).isEmpty();
+
+    long timeMs = (network.getNowUs() + jumpUs) / 1000;
+    Timeline timeline = new Timeline(timeMs, 2000, origin.createTimeline().streams(), 1);
+    phone.receiveRecord(
+        SignedRecord.signRecord(
+            timeline, origin.getMatchId(), timeMs, 0, TestOrigin.getPrivateKey(0)));
+    network.runFor(SECOND_US);
+    assertThat(phone.playouts).isEmpty();
+    network.runFor(2 * SECOND_US);
+    assertThat(phone.listOutcomes()).isNotEmpty().containsOnly(Outcome.SKIPPED);
   }
 
   private void startStream(int segmentMs) {

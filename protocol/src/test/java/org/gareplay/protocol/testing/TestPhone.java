@@ -258,7 +258,7 @@ public final class TestPhone implements PhoneHost, RenditionListener {
     return values.filter(type::isInstance).map(type::cast).toList();
   }
 
-  private long getLocalUs() {
+  public long getLocalUs() {
     return network.getNowUs() - epochUs;
   }
 

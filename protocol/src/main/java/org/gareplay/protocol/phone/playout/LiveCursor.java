@@ -14,6 +14,7 @@ import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Timeline;
+import org.gareplay.protocol.time.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,9 @@ final class LiveCursor {
   private int nextNumber;
 
   private boolean started;
+
+  /** No number without a manifest is skipped before this time. */
+  private long minSkipUs = Times.NEVER_US;
 
   /** The rendition in which the previous segment played whole. */
   private int referenceRendition = NO_RENDITION;
@@ -99,44 +103,40 @@ final class LiveCursor {
   /**
    * Reports every outcome that is decided, and sets a timer for the next one.
    *
-   * @param informedAtUs when the phone learned the time; what had been published and had expired by
-   *     then gets no outcome
+   * @param informedAtUs when the phone learned the time, or {@link Times#FOREVER_US} while it does
+   *     not know it; what had been published and had expired by then gets no outcome
    */
   void advance(long informedAtUs, Consumer<PlayedSegment> listener) {
     nextNumber = started ? nextNumber : findFirstNumber();
-    while (!isAwaitingRecords(informedAtUs)) {
-      PlayedSegment played = decideOutcome();
-      if (played == null) {
-        break;
-      }
-      referenceRendition = played.outcome().isWhole() ? played.rendition() : NO_RENDITION;
-      nextNumber = played.number() + 1;
-      started = true;
-      if (!isExpiredAt(played.number(), informedAtUs)
-          || played.number() > schedule.getLatestNumber()) {
-        listener.accept(played);
+    if (informedAtUs != Times.FOREVER_US) {
+      minSkipUs = findMinSkipUs(informedAtUs);
+      for (PlayedSegment played = decideOutcome(); played != null; played = decideOutcome()) {
+        referenceRendition = played.outcome().isWhole() ? played.rendition() : NO_RENDITION;
+        nextNumber = played.number() + 1;
+        started = true;
+        if (!isExpiredAt(played.number(), informedAtUs)
+            || played.number() > schedule.getLatestNumber()) {
+          listener.accept(played);
+        }
       }
     }
     schedule.discardBefore(nextNumber);
   }
 
   private boolean isExpiredAt(int number, long localUs) {
-    return getDeadlineUs(number) + MAX_LATENESS_US < localUs;
+    return getEarliestDeadlineUs(number) + MAX_LATENESS_US < localUs;
   }
 
   /**
-   * Returns whether the next number looks expired only by its schedule. It may be in a backlog with
-   * a later deadline, so it waits for newer records until the first unexpired number is due.
+   * A number that looks expired only by its schedule may be in a backlog, with a later deadline. It
+   * waits for its manifest until the first unexpired number is due.
    */
-  private boolean isAwaitingRecords(long informedAtUs) {
-    if (!clock.isCurrent() || !schedule.hasGrid() || nextNumber <= schedule.getLatestNumber()) {
-      return false;
-    }
+  private long findMinSkipUs(long informedAtUs) {
     int unexpiredNumber = nextNumber;
-    while (isExpiredAt(unexpiredNumber, informedAtUs)) {
+    while (schedule.hasGrid() && isExpiredAt(unexpiredNumber, informedAtUs)) {
       unexpiredNumber++;
     }
-    return unexpiredNumber > nextNumber && !timer.pollDeadline(getDeadlineUs(unexpiredNumber));
+    return unexpiredNumber > nextNumber ? getEarliestDeadlineUs(unexpiredNumber) : Times.NEVER_US;
   }
 
   /** Returns the first key-frame segment that the phone has watched or mostly holds, or may. */
@@ -251,8 +251,15 @@ final class LiveCursor {
     return new SegmentId(stream.streamId(), number);
   }
 
-  /** Uses the signed deadline, or else the earliest that the number can have. */
   private long getDeadlineUs(int number) {
+    long deadlineUs = getEarliestDeadlineUs(number);
+    return deadlineUs < minSkipUs && cache.findManifestFor(getId(number)) == null
+        ? minSkipUs
+        : deadlineUs;
+  }
+
+  /** Uses the signed deadline, or else the earliest that the number can have. */
+  private long getEarliestDeadlineUs(int number) {
     Manifest manifest = cache.findManifestFor(getId(number));
     long deadlineMs =
         manifest != null

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the application's subscription, and hands it the outcomes of the watched stream. */
 public final class LivePlayout {
+  /** Exceeds any correction of a clock that was current. */
+  private static final long MIN_JUMP_US = 10_000_000;
+
   private final PhoneListener listener;
   private final LocalTimer timer;
   private final ProtocolClock clock;
@@ -37,6 +40,11 @@ public final class LivePlayout {
   private @Nullable String streamName;
   private long watchedSinceUs;
   private long informedAtUs = Times.FOREVER_US;
+  private long clockOffsetUs;
+
+  /** Whether match time has jumped forward since the newest timeline. */
+  private boolean jumped;
+
   private boolean stopped;
   private int missedCount;
   private @Nullable LiveCursor cursor;
@@ -123,8 +131,8 @@ public final class LivePlayout {
 
   public void onTimer() {
     long nowUs = timer.getNowUs();
-    if (clock.isCurrent() && (cursor != null || records.getTimeline().timeMs() > 0)) {
-      informedAtUs = Math.min(informedAtUs, nowUs);
+    if (clock.isCurrent()) {
+      updateInformedTime(nowUs);
     }
     checkpoint.saveIfDue(nowUs);
     if (cursor != null) {
@@ -132,6 +140,24 @@ public final class LivePlayout {
       cursor.declareNeeds(requests);
     } else if (streamName != null) {
       requests.needDirectory(records.getDirectory().version());
+    }
+  }
+
+  /**
+   * Match time jumps by minutes after a restart of all servers. Skipping by an earlier timeline
+   * would then report thousands of unused numbers, and a backlog before its publication.
+   */
+  private void updateInformedTime(long nowUs) {
+    long offsetUs = clock.getEarliestTimeUs(0);
+    if (informedAtUs != Times.FOREVER_US && offsetUs - clockOffsetUs > MIN_JUMP_US) {
+      informedAtUs = Times.FOREVER_US;
+      jumped = true;
+    }
+    clockOffsetUs = offsetUs;
+    long timelineMs = records.getTimeline().timeMs();
+    jumped &= nowUs + offsetUs - 1000 * timelineMs > MIN_JUMP_US;
+    if (!jumped && (cursor != null || timelineMs > 0)) {
+      informedAtUs = Math.min(informedAtUs, nowUs);
     }
   }
 
