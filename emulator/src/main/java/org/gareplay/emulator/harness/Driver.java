@@ -1,12 +1,10 @@
 package org.gareplay.emulator.harness;
 
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.CaptureChunk;
-import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.server.origin.OriginConfig;
 import org.jspecify.annotations.Nullable;
@@ -74,8 +72,8 @@ public interface Driver {
   /** Tries once to cut a clip. The harness repeats the call until the clip is published. */
   void cutClip(String name, String stream, int first, int last);
 
-  /** Tries once to upload a clip, one chunk per segment; repeated like {@link #cutClip}. */
-  void uploadClip(String name, StreamFormat format, List<CaptureChunk> segments);
+  /** Tries once to upload a clip; repeated like {@link #cutClip}. */
+  void uploadClip(SyntheticClip clip);
 
   /** Returns a recent {@link EmulatedPhone#takeSample}, or null if there is none. */
   @Nullable PhoneSample getPhoneSample(int phone);

@@ -127,7 +127,11 @@ public final class Harness implements TransmitListener, Closeable {
     }
   }
 
+  /** Discards what a phone did after its crash, before a real-time driver's kill reached it. */
   public void onPhoneOutput(PhoneOutput output) {
+    if (context.phones.get(output.phone()).wasCrashedAt(output.timeUs())) {
+      return;
+    }
     if (output instanceof PhoneOutput.Takeover takeover) {
       headMonitor.onTakeover(takeover.timeUs(), takeover.phone(), takeover.replacedPhone());
     } else {

@@ -218,6 +218,7 @@ final class NodeController {
     if (node.isStarted && isCrashed) {
       context.driver.crashNode(node.id);
       node.isStarted = false;
+      node.crashedAtUs = context.getNowUs();
       node.isPaused = false;
     } else if (!node.isStarted && !isCrashed) {
       startNode(node);

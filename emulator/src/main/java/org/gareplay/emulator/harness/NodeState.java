@@ -21,6 +21,7 @@ class NodeState {
   boolean isWipePending;
   int startCount;
   long startedAtUs;
+  long crashedAtUs = Long.MAX_VALUE;
 
   /** The copy of its disk on which a replica restarts; see {@link Driver#copyDisk}. */
   @Nullable Integer pendingDiskCopy;
@@ -50,6 +51,11 @@ class NodeState {
   final boolean isCutFromAllReplicas() {
     return findActions(Action.Cut.class)
         .anyMatch(cut -> cut.links().contains(Action.Link.ORIGIN) && !cut.leaderOnly());
+  }
+
+  /** Returns whether {@code timeUs} lies between the latest crash and the start that follows it. */
+  final boolean wasCrashedAt(long timeUs) {
+    return timeUs > crashedAtUs && (!isStarted || timeUs < startedAtUs);
   }
 
   final boolean isRunning() {

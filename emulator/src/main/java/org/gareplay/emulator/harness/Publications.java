@@ -21,17 +21,30 @@ import org.gareplay.protocol.record.SignedRecord;
 final class Publications {
   private static final long CLIP_RETRY_INTERVAL_US = 1_000_000;
 
+  private record UploadedSegment(int durationMs, List<HistoryEvent.Rendition> renditions) {
+    UploadedSegment(CaptureChunk segment) {
+      this(segment.getDurationMs(), Hashes.describeRenditions(segment));
+    }
+  }
+
   private final RunContext context;
   private final Map<String, CameraFeed> cameras;
   private final Map<Integer, String> streamNames = new HashMap<>();
   private final Set<SegmentId> publishedSegments = new HashSet<>();
   private final Map<String, ClipSettings> unpublishedClips = new HashMap<>();
 
+  /** By clip name. They are hashed before time 0, because that would stall a real-time run. */
+  private final Map<String, List<UploadedSegment>> uploadedSegments = new HashMap<>();
+
   Publications(RunContext context, Map<String, CameraFeed> cameras) {
     this.context = context;
     this.cameras = cameras;
     for (ClipSettings clip : context.scenario.clips()) {
       unpublishedClips.put(clip.name(), clip);
+      if (clip.from() == null) {
+        List<CaptureChunk> segments = getUpload(clip).createUpload().segments();
+        uploadedSegments.put(clip.name(), segments.stream().map(UploadedSegment::new).toList());
+      }
       context.scheduler.scheduleTask(Scheduler.toMicroseconds(clip.atS()), () -> submitClip(clip));
     }
   }
@@ -67,8 +80,7 @@ final class Publications {
     }
     ClipSettings.Source from = clip.from();
     if (from == null) {
-      context.driver.uploadClip(
-          clip.name(), clip.encoding().toFormat(ClipSettings.MBPS), createUpload(clip));
+      context.driver.uploadClip(getUpload(clip));
     } else {
       List<Integer> segments = getCamera(from).selectClipSegments(clip);
       if (segments.isEmpty()) {
@@ -86,9 +98,9 @@ final class Publications {
     List<List<HistoryEvent.Rendition>> segments = new ArrayList<>();
     ClipSettings.Source from = clip.from();
     if (from == null) {
-      for (CaptureChunk segment : createUpload(clip)) {
-        durationsMs.add(segment.getDurationMs());
-        segments.add(Hashes.describeRenditions(segment));
+      for (UploadedSegment segment : Objects.requireNonNull(uploadedSegments.get(clip.name()))) {
+        durationsMs.add(segment.durationMs());
+        segments.add(segment.renditions());
       }
     } else {
       for (int number : getCamera(from).selectClipSegments(clip)) {
@@ -116,8 +128,8 @@ final class Publications {
     return Objects.requireNonNull(cameras.get(from.stream()));
   }
 
-  private List<CaptureChunk> createUpload(ClipSettings clip) {
-    return SyntheticVideo.createClip(
-        clip, context.scenario.createRandom("clip video", context.scenario.clips().indexOf(clip)));
+  private SyntheticClip getUpload(ClipSettings clip) {
+    return new SyntheticClip(
+        clip, context.scenario.deriveSeed("clip video", context.scenario.clips().indexOf(clip)));
   }
 }

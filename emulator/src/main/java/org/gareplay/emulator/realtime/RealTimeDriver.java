@@ -2,7 +2,6 @@ package org.gareplay.emulator.realtime;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -12,11 +11,11 @@ import org.gareplay.emulator.harness.NodeId;
 import org.gareplay.emulator.harness.PhoneCommand;
 import org.gareplay.emulator.harness.PhoneSample;
 import org.gareplay.emulator.harness.PhoneSetup;
+import org.gareplay.emulator.harness.SyntheticClip;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.CaptureChunk;
-import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.wire.Counters;
 import org.gareplay.server.origin.OriginConfig;
@@ -228,11 +227,8 @@ final class RealTimeDriver implements Driver {
   }
 
   @Override
-  public void uploadClip(String name, StreamFormat format, List<CaptureChunk> segments) {
-    for (int index = 0; index < segments.size(); index++) {
-      sendToLeader(
-          new Message.UploadSegment(name, index, segments.size(), format, segments.get(index)));
-    }
+  public void uploadClip(SyntheticClip clip) {
+    sendToLeader(new Message.UploadClip(clip));
   }
 
   @Override

@@ -75,7 +75,12 @@ public record Scenario(
 
   /** Returns the generator that is determined by the seed, {@code purpose} and {@code index}. */
   public SplittableRandom createRandom(String purpose, long index) {
-    return new SplittableRandom(mixBits(mixBits(mixBits(seed) + purpose.hashCode()) + index));
+    return new SplittableRandom(deriveSeed(purpose, index));
+  }
+
+  /** Returns the seed of {@link #createRandom}. */
+  public long deriveSeed(String purpose, long index) {
+    return mixBits(mixBits(mixBits(seed) + purpose.hashCode()) + index);
   }
 
   public Venue drawVenue() {

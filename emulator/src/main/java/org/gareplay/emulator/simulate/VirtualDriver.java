@@ -18,16 +18,15 @@ import org.gareplay.emulator.harness.NodeId;
 import org.gareplay.emulator.harness.PhoneCommand;
 import org.gareplay.emulator.harness.PhoneSample;
 import org.gareplay.emulator.harness.PhoneSetup;
+import org.gareplay.emulator.harness.SyntheticClip;
 import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.emulator.tower.TowerListener;
 import org.gareplay.media.CaptureChunk;
-import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
-import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.Origin;
 import org.gareplay.server.origin.OriginConfig;
@@ -226,8 +225,8 @@ final class VirtualDriver implements Driver, TowerListener, Closeable {
   }
 
   @Override
-  public void uploadClip(String name, StreamFormat format, List<CaptureChunk> segments) {
-    Upload upload = new Upload(name, name, Clip.OPERATOR, Clip.State.PUBLISHED, format, segments);
+  public void uploadClip(SyntheticClip clip) {
+    Upload upload = clip.createUpload();
     submitToLeader((origin, nowUs) -> origin.uploadClip(nowUs, upload, result -> {}));
   }
 

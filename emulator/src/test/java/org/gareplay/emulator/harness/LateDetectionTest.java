@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.scenario.Action;
+import org.gareplay.protocol.phone.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,23 @@ class LateDetectionTest extends HarnessFixture {
 
     assertThat(finishRun().json().at("/violation_counts/failover").asInt(-1))
         .isEqualTo(expectedViolationCount);
+  }
+
+  @Test
+  void outputsBetweenACrashAndTheRestartAreNotInTheHistory() throws IOException {
+    startRun("{'at_s': 5, 'duration_s': 1, 'action': 'crash'}");
+    advanceTo(7);
+
+    for (long timeUs : List.of(4_999_000L, 5_004_000L, 6_500_000L)) {
+      int segment = (int) (timeUs / 200_000);
+      harness.onPhoneOutput(
+          new PhoneOutput.Played(timeUs, 0, "live", segment, Outcome.SKIPPED, 0, null, timeUs));
+    }
+    finishRun();
+
+    assertThat(readEvents(HistoryEvent.Played.class))
+        .extracting(HistoryEvent.Played::timeUs)
+        .containsExactly(4_999_000L, 6_500_000L);
   }
 
   @Test

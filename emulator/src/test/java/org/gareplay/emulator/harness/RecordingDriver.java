@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import org.gareplay.emulator.scenario.StreamSettings;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
-import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.origin.OriginConfig;
@@ -122,8 +121,8 @@ final class RecordingDriver implements Driver {
   }
 
   @Override
-  public void uploadClip(String name, StreamFormat format, List<CaptureChunk> segments) {
-    lifecycleCalls.add("upload clip " + name);
+  public void uploadClip(SyntheticClip clip) {
+    lifecycleCalls.add("upload clip " + clip.settings().name());
   }
 
   @Override

@@ -94,6 +94,23 @@ class EmulationTest {
         .matches(clip -> clip.renditions().size() == 2);
   }
 
+  /** The upload needs 4 s of commits. Beside a new attempt per second, it would need about 50 s. */
+  @Test
+  void slowUploadIsNotSubmittedAgain() throws IOException {
+    Scenario scenario =
+        parseScenario(
+            "duration_s=15",
+            "origin.fsync_ms=100",
+            """
+   clips=[{"name": "goal", "at_s": 0, "duration_s": 4, "segment_ms": 100, "audience": 0}]""");
+    try (Emulation emulation =
+        Emulation.start(scenario, new EmulationOptions(directory, 8, false, false, null))) {
+      emulation.awaitReport(timeS -> {});
+    }
+
+    assertThat(Histories.readEvents(directory, HistoryEvent.ClipPublished.class)).hasSize(1);
+  }
+
   @Test
   void warmUpLeavesNoSegmentsInTheRun() throws IOException {
     try (Emulation emulation =

@@ -6,10 +6,9 @@ import java.util.Set;
 import org.gareplay.emulator.harness.PhoneCommand;
 import org.gareplay.emulator.harness.PhoneSample;
 import org.gareplay.emulator.harness.PhoneSetup;
+import org.gareplay.emulator.harness.SyntheticClip;
 import org.gareplay.emulator.realtime.radio.RadioSession;
 import org.gareplay.emulator.scenario.ProtocolKind;
-import org.gareplay.media.CaptureChunk;
-import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.server.transport.Address;
@@ -131,7 +130,6 @@ public sealed interface Message {
   /** To the origin's leader. */
   record CutClip(String name, String stream, int first, int last) implements Message {}
 
-  /** To the origin's leader: one segment of a clip, which is submitted with the last. */
-  record UploadSegment(String name, int index, int count, StreamFormat format, CaptureChunk segment)
-      implements Message {}
+  /** To the origin's leader, which ignores it unless each earlier attempt there has failed. */
+  record UploadClip(SyntheticClip clip) implements Message {}
 }

@@ -1,15 +1,15 @@
 package org.gareplay.emulator.realtime.node;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.gareplay.emulator.harness.SyntheticClip;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.NodeEvent;
-import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.api.OriginServer;
-import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
-import org.gareplay.server.origin.Upload;
+import org.gareplay.server.origin.CommandResult;
 import org.gareplay.server.replication.StartMode;
 import org.gareplay.server.runtime.OriginOptions;
 
@@ -17,7 +17,7 @@ import org.gareplay.server.runtime.OriginOptions;
 final class OriginService implements NodeService {
   private final NodeContext context;
   private final OriginServer server;
-  private final List<CaptureChunk> uploadSegments = new ArrayList<>();
+  private final Map<SyntheticClip, CompletableFuture<String>> uploads = new HashMap<>();
   private final DiskCopies diskCopies;
   private volatile long wallClockErrorUs;
   private volatile Message.SetOriginFaults faults = new Message.SetOriginFaults(false, 0);
@@ -66,24 +66,19 @@ final class OriginService implements NodeService {
           .submitCommand(
               new Command.CutClip(
                   clip.name(), clip.name(), clip.stream(), clip.first(), clip.last()));
-    } else if (message instanceof Message.UploadSegment upload) {
-      if (upload.index() == 0) {
-        uploadSegments.clear();
-      }
-      uploadSegments.add(upload.segment());
-      if (uploadSegments.size() == upload.count()) {
-        server
-            .getReplica()
-            .uploadClip(
-                new Upload(
-                    upload.name(),
-                    upload.name(),
-                    Clip.OPERATOR,
-                    Clip.State.PUBLISHED,
-                    upload.format(),
-                    List.copyOf(uploadSegments)));
-      }
+    } else if (message instanceof Message.UploadClip upload) {
+      uploads.compute(
+          upload.clip(),
+          (clip, attempt) ->
+              attempt == null || attempt.isCompletedExceptionally() ? startUpload(clip) : attempt);
     }
+  }
+
+  /** Creates the video on another thread, because this one reports to the medium. */
+  private CompletableFuture<String> startUpload(SyntheticClip clip) {
+    return CompletableFuture.supplyAsync(clip::createUpload)
+        .thenCompose(server.getReplica()::uploadClip)
+        .thenApply(CommandResult::requireOk);
   }
 
   @Override
