@@ -83,4 +83,15 @@ public record SymbolFormat(int symbolCount, int symbolBytes) {
   int countContentBytes(int index, int contentLength) {
     return Math.max(0, Math.min(symbolBytes, contentLength - index * symbolBytes));
   }
+
+  /**
+   * Returns a value that equal encoded symbols share: the identifier, or the last four bytes of a
+   * recoded symbol. Its low bits index the filters that spare most symbols a search for duplicates.
+   */
+  public static int computeFingerprint(byte[] bytes, int offset, int length) {
+    int symbolId = readSymbolId(bytes, offset);
+    return symbolId == RECODED_SYMBOL_ID
+        ? readSymbolId(bytes, offset + length - ID_BYTES)
+        : symbolId;
+  }
 }

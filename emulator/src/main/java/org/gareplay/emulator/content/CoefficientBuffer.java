@@ -32,8 +32,8 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
   private final List<ByteBuffer> recodedSymbols = new ArrayList<>();
 
   /**
-   * A bit filter of identifiers, then per symbol its key in the high half and its sender in the low
-   * half. The key is the identifier, or the complement of an index into recodedSymbols.
+   * A bit filter of fingerprints, then per symbol its key in the high half and its sender in the
+   * low half. The key is the identifier, or the complement of an index into recodedSymbols.
    */
   private long[] words;
 
@@ -77,11 +77,16 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
       payloadBuffer = createPayloadBuffer();
       return payloadBuffer.addSymbol(bytes, offset, length, senderId);
     }
+    int fingerprint = SymbolFormat.computeFingerprint(bytes, offset, length);
+    int filterIndex = (fingerprint >> 6) & (FILTER_WORDS - 1);
+    long filterBit = 1L << (fingerprint & 63);
+    boolean mayBeHeld = (words[filterIndex] & filterBit) != 0;
+    words[filterIndex] |= filterBit;
     int key = SymbolFormat.readSymbolId(bytes, offset);
     if (key == SymbolFormat.RECODED_SYMBOL_ID) {
-      key = internRecodedSymbol(ByteBuffer.wrap(bytes, offset, length));
+      key = internRecodedSymbol(ByteBuffer.wrap(bytes, offset, length), mayBeHeld);
     }
-    return addKey(key, senderId);
+    return addKey(key, senderId, mayBeHeld);
   }
 
   @Override
@@ -189,8 +194,8 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     symbol.get(symbol.position() + SymbolFormat.ID_BYTES, output, 0, format.symbolCount());
   }
 
-  private int internRecodedSymbol(ByteBuffer symbol) {
-    int index = recodedSymbols.indexOf(symbol);
+  private int internRecodedSymbol(ByteBuffer symbol, boolean mayBeHeld) {
+    int index = mayBeHeld ? recodedSymbols.indexOf(symbol) : -1;
     if (index < 0) {
       index = recodedSymbols.size();
       recodedSymbols.add(symbol);
@@ -198,11 +203,9 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     return ~index;
   }
 
-  private AddResult addKey(int key, int senderId) {
+  private AddResult addKey(int key, int senderId, boolean mayBeHeld) {
     long entry = ((long) key << 32) | Integer.toUnsignedLong(senderId);
-    int filterIndex = (key >> 6) & (FILTER_WORDS - 1);
-    long filterBit = 1L << (key & 63);
-    if ((words[filterIndex] & filterBit) != 0) {
+    if (mayBeHeld) {
       for (int index = 0; index < heldCount; index++) {
         if (getKey(index) == key) {
           if (senderId == TRUSTED_SENDER) {
@@ -215,7 +218,6 @@ final class CoefficientBuffer extends CoefficientSource implements GenerationBuf
     if (FILTER_WORDS + heldCount == words.length) {
       words = Arrays.copyOf(words, 2 * words.length);
     }
-    words[filterIndex] |= filterBit;
     words[FILTER_WORDS + heldCount++] = entry;
     pendingCount--;
     rankIsCurrent = false;

@@ -29,7 +29,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   }
 
   private static final int MAX_DECODES_PER_ATTEMPT = 3;
-  private static final int ID_FILTER_BITS = 1024;
+  private static final int FILTER_BITS = 1024;
 
   private final Supplier<byte[]> allocator;
   private final Verifier verifier;
@@ -38,8 +38,8 @@ final class RlncGenerationBuffer implements GenerationBuffer {
   private final int[] senderIds;
   private final List<Integer> rejectedSenderIds = new ArrayList<>();
 
-  /** The low bits of each accepted identifier; spares most symbols the search for a duplicate. */
-  private final BitSet idFilter = new BitSet(ID_FILTER_BITS);
+  /** The low bits of the fingerprint of each accepted symbol. */
+  private final BitSet filter = new BitSet(FILTER_BITS);
 
   /** Symbols to accept before the next attempt. Without pollution, a lower bound of the deficit. */
   private int pendingCount;
@@ -74,7 +74,8 @@ final class RlncGenerationBuffer implements GenerationBuffer {
       return AddResult.REDUNDANT;
     }
     int symbolId = SymbolFormat.readSymbolId(bytes, offset);
-    int duplicateIndex = findDuplicate(symbolId, bytes, offset);
+    int filterBit = SymbolFormat.computeFingerprint(bytes, offset, length) & (FILTER_BITS - 1);
+    int duplicateIndex = filter.get(filterBit) ? findDuplicate(symbolId, bytes, offset) : -1;
     if (duplicateIndex >= 0) {
       if (senderId == TRUSTED_SENDER && !isTrusted(duplicateIndex)) {
         setSender(duplicateIndex, senderId);
@@ -93,7 +94,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
     decoder.addSymbol(bytes, offset, length);
     pendingCount--;
     setSender(decoder.getHeldCount() - 1, senderId);
-    idFilter.set(symbolId & (ID_FILTER_BITS - 1));
+    filter.set(filterBit);
     holdsRecodedSymbols |= symbolId == ContentEngine.RECODED_SYMBOL_ID;
     rankIsCurrent = false;
     return AddResult.ACCEPTED;
@@ -222,9 +223,7 @@ final class RlncGenerationBuffer implements GenerationBuffer {
 
   /** Returns the index of an equal symbol or of a trusted one with the same vector, or -1. */
   private int findDuplicate(int symbolId, byte[] bytes, int offset) {
-    if (!idFilter.get(symbolId & (ID_FILTER_BITS - 1))) {
-      return -1;
-    }
+
     boolean implicitVector = symbolId != ContentEngine.RECODED_SYMBOL_ID;
     for (int index = 0; index < decoder.getHeldCount(); index++) {
       if (decoder.getSymbolId(index) == symbolId

@@ -98,13 +98,6 @@ public record WindowSymbol(
             && first.segment().equals(last.segment()));
   }
 
-  /** Returns whether this symbol can belong to {@code window}. */
-  public boolean matchesWindow(List<GenerationInfo> window) {
-    return span == window.size()
-        && checksum == computeChecksum(window)
-        && payloadBytes == computePayloadBytes(window);
-  }
-
   /** Returns the identifier of the dense symbol that {@code generation} contributes. */
   static int deriveSymbolId(int seed, GenerationInfo generation) {
     return ((seed ^ (int) generation.id()) & Integer.MAX_VALUE) | GenerationInfo.MAX_SYMBOL_COUNT;
@@ -121,7 +114,8 @@ public record WindowSymbol(
     }
   }
 
-  private static int computePayloadBytes(List<GenerationInfo> window) {
+  /** Returns the {@link #payloadBytes} of each symbol over {@code window}. */
+  public static int computePayloadBytes(List<GenerationInfo> window) {
     int payloadBytes = 0;
     for (GenerationInfo generation : window) {
       payloadBytes = Math.max(payloadBytes, generation.getSymbolBytes());
@@ -129,7 +123,8 @@ public record WindowSymbol(
     return payloadBytes;
   }
 
-  private static short computeChecksum(List<GenerationInfo> window) {
+  /** Returns the {@link #checksum} of each symbol over {@code window}. */
+  public static short computeChecksum(List<GenerationInfo> window) {
     long checksum = 0;
     for (GenerationInfo generation : window) {
       checksum ^= generation.id();

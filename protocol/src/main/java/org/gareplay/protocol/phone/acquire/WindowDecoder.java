@@ -38,6 +38,8 @@ final class WindowDecoder {
   /** Without new symbols, windows are checked for missed deadlines this often. */
   private static final long EXPIRY_INTERVAL_US = 1000L * StreamFormat.MIN_SEGMENT_MS;
 
+  private static final int SEED_FILTER_WORDS = 16;
+
   private static final class Window {
     final List<GenerationState> generations;
     final List<GenerationInfo> infos = new ArrayList<>();
@@ -46,9 +48,43 @@ final class WindowDecoder {
     /** The generations that the current matching has given symbols of this window. */
     final List<GenerationState> matched = new ArrayList<>();
 
+    // Each frame reads only the following fields, so that it follows no further reference.
+    final GenerationState newest;
+    final int span;
+    final short checksum;
+    final int payloadBytes;
+
+    /** The low bits of the seed of each held symbol. */
+    final long[] seedFilter = new long[SEED_FILTER_WORDS];
+
     Window(List<GenerationState> generations) {
       this.generations = generations;
       generations.forEach(generation -> infos.add(generation.info));
+      span = generations.size();
+      newest = generations.get(span - 1);
+      checksum = WindowSymbol.computeChecksum(infos);
+      payloadBytes = WindowSymbol.computePayloadBytes(infos);
+    }
+
+    /** Holds {@code symbol} and returns true, unless it is a duplicate or the window is full. */
+    boolean addSymbol(WindowSymbol symbol) {
+      int filterIndex = (symbol.seed() >> 6) & (SEED_FILTER_WORDS - 1);
+      long filterBit = 1L << (symbol.seed() & 63);
+      if (symbols.size() == SymbolFormat.MAX_SYMBOL_COUNT
+          || ((seedFilter[filterIndex] & filterBit) != 0 && containsSymbol(symbol))) {
+        return false;
+      }
+      seedFilter[filterIndex] |= filterBit;
+      return symbols.add(symbol);
+    }
+
+    private boolean containsSymbol(WindowSymbol symbol) {
+      for (WindowSymbol held : symbols) {
+        if (held.seed() == symbol.seed() && Arrays.equals(held.bytes(), symbol.bytes())) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 
@@ -95,10 +131,12 @@ final class WindowDecoder {
     }
     Window known = findWindow(newest, symbol.span());
     Window window = known != null ? known : new Window(cache.listWindow(newest, symbol.span()));
-    if (window.generations.size() < symbol.span()) {
+    if (window.span < symbol.span()) {
       return AddResult.RECORDS_MISSING;
     }
-    if (!symbol.matchesWindow(window.infos)) {
+    if (symbol.span() != window.span
+        || symbol.checksum() != window.checksum
+        || symbol.payloadBytes() != window.payloadBytes) {
       return AddResult.MALFORMED;
     }
     if (known == null) {
@@ -113,8 +151,7 @@ final class WindowDecoder {
       windows.sort(LATEST_START_FIRST);
       pendingCount = 0;
     }
-    if (!isDuplicate(window, symbol) && window.symbols.size() < SymbolFormat.MAX_SYMBOL_COUNT) {
-      window.symbols.add(symbol);
+    if (window.addSymbol(symbol)) {
       onSymbolAdded();
     }
     return AddResult.CONSUMED;
@@ -122,20 +159,11 @@ final class WindowDecoder {
 
   private @Nullable Window findWindow(GenerationState newest, int span) {
     for (Window window : windows) {
-      if (window.generations.size() == span && window.generations.get(span - 1) == newest) {
+      if (window.span == span && window.newest == newest) {
         return window;
       }
     }
     return null;
-  }
-
-  private static boolean isDuplicate(Window window, WindowSymbol symbol) {
-    for (WindowSymbol held : window.symbols) {
-      if (held.seed() == symbol.seed() && Arrays.equals(held.bytes(), symbol.bytes())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** A generation that has missed its deadline takes the symbols that span it along. */

@@ -1,6 +1,6 @@
 package org.gareplay.protocol.phone.link;
 
-import java.util.BitSet;
+import java.util.Arrays;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.venue.VenueMap;
 
@@ -16,7 +16,11 @@ public final class Locality {
   private static final long MIN_GAP_US = 15_000;
 
   private final VenueMap venue;
-  private final BitSet heardBlocks = new BitSet();
+
+  /** One bit per block. A BitSet would cost each frame a further cache miss. */
+  private final long[] heardBlocks;
+
+  private int heardBlockCount;
   private int block;
   private int nearbyBlockCount = 1;
   private long windowEndUs = Times.NEVER_US;
@@ -28,6 +32,7 @@ public final class Locality {
 
   public Locality(VenueMap venue, int block) {
     this.venue = venue;
+    heardBlocks = new long[venue.blocks().size() / Long.SIZE + 1];
     this.block = block;
   }
 
@@ -66,12 +71,14 @@ public final class Locality {
   public void onHeadFrame(long nowUs, int senderBlock) {
     if (nowUs >= windowEndUs) {
       windowEndUs = nowUs + WINDOW_US;
-      nearbyBlockCount = Math.max(1, heardBlocks.cardinality());
-      heardBlocks.clear();
+      nearbyBlockCount = Math.max(1, heardBlockCount);
+      heardBlockCount = 0;
+      Arrays.fill(heardBlocks, 0);
     }
-    if (senderBlock < venue.blocks().size() && !heardBlocks.get(senderBlock)) {
-      heardBlocks.set(senderBlock);
-      nearbyBlockCount = Math.max(nearbyBlockCount, heardBlocks.cardinality());
+    long bit = 1L << senderBlock;
+    if (senderBlock < venue.blocks().size() && (heardBlocks[senderBlock / Long.SIZE] & bit) == 0) {
+      heardBlocks[senderBlock / Long.SIZE] |= bit;
+      nearbyBlockCount = Math.max(nearbyBlockCount, ++heardBlockCount);
     }
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class GenerationState {
   public final GenerationInfo info;
   public final SegmentState segment;
+  final long id;
   public final int symbolCount;
   public final int symbolBytes;
   public final RelaySelector relay = new RelaySelector();
@@ -75,6 +76,7 @@ public final class GenerationState {
     this.info = info;
     this.segment = segment;
     this.record = record;
+    id = info.id();
     symbolCount = info.getSymbolCount();
     symbolBytes = info.getSymbolBytes();
   }

@@ -41,7 +41,7 @@ public final class SegmentCache {
    */
   private static final long MAX_EMPTY_MS = MAX_INDEXED_MS / 4;
 
-  private static final int RECENT_LOOKUP_COUNT = 4;
+  private static final int RECENT_LOOKUP_COUNT = 32;
 
   /** Inactive generations keep this much, 4 s at 4 Mbit/s, so that a request needs only repair. */
   private static final int MAX_RETAINED_BYTES = 2_000_000;
@@ -66,10 +66,11 @@ public final class SegmentCache {
   private final List<GenerationState> activeGenerations = new ArrayList<>();
   private final Deque<GenerationState> retainedGenerations = new ArrayDeque<>();
   private final Map<Long, Integer> contentSizes;
-  private final long[] recentIds = new long[RECENT_LOOKUP_COUNT];
+
+  /** Indexed by the low bits of the identifier, which is a hash. */
   private final @Nullable GenerationState[] recentGenerations =
       new GenerationState[RECENT_LOOKUP_COUNT];
-  private int recentIndex;
+
   private long contentBytes;
 
   /** Creates a cache that never evicts a segment for which {@code isNeeded} holds. */
@@ -140,16 +141,11 @@ public final class SegmentCache {
 
   public @Nullable GenerationState findGeneration(long generationId) {
     // Consecutive frames mostly belong to the same few generations.
-    for (int index = 0; index < RECENT_LOOKUP_COUNT; index++) {
-      if (recentIds[index] == generationId && recentGenerations[index] != null) {
-        return recentGenerations[index];
-      }
-    }
-    GenerationState generation = generations.get(generationId);
-    if (generation != null) {
-      recentIndex = (recentIndex + 1) % RECENT_LOOKUP_COUNT;
-      recentIds[recentIndex] = generationId;
-      recentGenerations[recentIndex] = generation;
+    int index = (int) generationId & (RECENT_LOOKUP_COUNT - 1);
+    GenerationState generation = recentGenerations[index];
+    if (generation == null || generation.id != generationId) {
+      generation = generations.get(generationId);
+      recentGenerations[index] = generation;
     }
     return generation;
   }

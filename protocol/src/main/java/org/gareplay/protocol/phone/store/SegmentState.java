@@ -61,10 +61,18 @@ public final class SegmentState {
   }
 
   public int getSymbolCount() {
-    return generations.stream().mapToInt(generation -> generation.symbolCount).sum();
+    int count = 0;
+    for (GenerationState generation : generations) {
+      count += generation.symbolCount;
+    }
+    return count;
   }
 
   public int getDeficit() {
-    return generations.stream().mapToInt(GenerationState::getDeficit).sum();
+    int deficit = 0;
+    for (GenerationState generation : generations) {
+      deficit += generation.getDeficit();
+    }
+    return deficit;
   }
 }
