@@ -1,6 +1,6 @@
 package org.gareplay.protocol.edge.schedule;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +20,7 @@ final class HeadLinks {
   private static final long STALL_US = 400_000;
 
   private final List<Head> heads;
-  private final Map<Head, HeadLink> links = new HashMap<>();
+  private final List<HeadLink> links = new ArrayList<>();
   private UplinkMessage.@Nullable HearingReport hearing;
 
   private boolean everHeard;
@@ -30,36 +30,46 @@ final class HeadLinks {
   }
 
   HeadLink openLink(Head head) {
-    return links.computeIfAbsent(head, HeadLink::new);
+    for (HeadLink link : links) {
+      if (link.head == head) {
+        return link;
+      }
+    }
+    HeadLink link = new HeadLink(head);
+    links.add(link);
+    return link;
   }
 
   /** Returns the links of the heads that have turns. */
   List<HeadLink> listLinks() {
-    links.keySet().retainAll(heads);
-    return heads.stream()
-        .map(this::openLink)
-        .filter(HeadLink::updateTurns)
-        .collect(Collectors.toList());
+    List<HeadLink> current = new ArrayList<>(heads.size());
+    for (Head head : heads) {
+      HeadLink link = openLink(head);
+      if (link.updateTurns()) {
+        current.add(link);
+      }
+    }
+    if (links.size() > heads.size()) {
+      links.removeIf(link -> !heads.contains(link.head));
+    }
+    return current;
   }
 
   /** Returns those of them whose downlinks keep up with their peers'. */
   List<HeadLink> listSenders(long nowUs) {
     List<HeadLink> senders = listLinks();
     double limitUs =
-        STALL_US
-            + Quantiles.getMedian(
-                senders.stream().mapToDouble(link -> link.head.getQueueDelayUs(nowUs)), 0);
+        STALL_US + Quantiles.getMedian(senders, link -> link.head.getQueueDelayUs(nowUs), 0);
     senders.removeIf(link -> link.head.getQueueDelayUs(nowUs) > limitUs);
     return senders;
   }
 
   /** Returns the median of the measured downlink rates, which stands for an unmeasured one. */
   double getTypicalKbps() {
+    List<HeadLink> measured = new ArrayList<>(links);
+    measured.removeIf(link -> link.getReport().downlinkKbps() <= 0);
     return Quantiles.getMedian(
-        links.values().stream()
-            .mapToDouble(other -> other.getReport().downlinkKbps())
-            .filter(kbps -> kbps > 0),
-        Double.POSITIVE_INFINITY);
+        measured, link -> link.getReport().downlinkKbps(), Double.POSITIVE_INFINITY);
   }
 
   /** Returns the bitrate that the supplied heads can download together. */
@@ -75,13 +85,13 @@ final class HeadLinks {
 
   /** Returns the median over the heads, which one false report cannot move. */
   double getMedian(ToDoubleFunction<HeadLink> field, double fallback) {
-    return Quantiles.getMedian(listLinks().stream().mapToDouble(field), fallback);
+    return Quantiles.getMedian(listLinks(), field, fallback);
   }
 
   /** Returns the streams that phones without a tower link have asked the heads for. */
   int getOverheardMask() {
     int mask = 0;
-    for (HeadLink link : links.values()) {
+    for (HeadLink link : links) {
       mask |= link.getReport().overheardMask();
     }
     return mask;
@@ -116,10 +126,7 @@ final class HeadLinks {
             ? null
             : UplinkMessage.HearingReport.createReport(
                 sentRate,
-                (int)
-                    Quantiles.getMedian(
-                        reports.stream().mapToDouble(UplinkMessage.HearingReport::heardBlockCount),
-                        0),
+                (int) Quantiles.getMedian(reports, UplinkMessage.HearingReport::heardBlockCount, 0),
                 rateSums,
                 1.0 / Math.max(1, reports.size()));
   }

@@ -2,15 +2,11 @@ package org.gareplay.protocol.edge.schedule;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.record.GenerationInfo;
@@ -71,34 +67,14 @@ final class Striper {
   /** Sends the shares for which the tower has bandwidth, live key layers first. */
   void sendShares(long nowUs, ClusterPart part, double towerKbps, List<HeadLink> senders) {
     while (!pending.isEmpty()) {
-      Share share =
-          pending.stream().filter(Share::isLiveKeyLayer).findFirst().orElse(pending.get(0));
-      List<HeadLink> holders =
-          senders.stream()
-              .filter(link -> share.holders().test(link.head))
-              .collect(Collectors.toList());
-      boolean lagging =
-          2 * holders.stream().filter(link -> link.isLagging(nowUs)).count() > holders.size();
-      long lagUs =
-          (long)
-              Quantiles.getMedian(
-                  holders.stream().mapToDouble(link -> link.head.getQueueDelayUs(nowUs)),
-                  (double) Times.FOREVER_US);
-      long waitUs =
-          share.isLiveKeyLayer()
-              ? 0
-              : holders.stream()
-                  .mapToLong(link -> link.getStartUs(nowUs, 0, 0) - nowUs)
-                  .min()
-                  .orElse(0);
-      // The first key layer of a long segment has until the end of the capture too.
-      boolean expired =
-          share.isLiveKeyLayer()
-              ? holders.isEmpty() || nowUs - share.createdAtUs() + lagUs > 2 * MAX_DELAY_US
-              : nowUs - share.createdAtUs() + Math.max(lagUs, waitUs) > MAX_DELAY_US;
+      Share share = selectNextShare();
+      List<HeadLink> holders = new ArrayList<>(senders);
+      holders.removeIf(link -> !share.holders().test(link.head));
+      boolean expired = isExpired(nowUs, share, holders);
       if (!expired
           && !share.symbols().isEmpty()
-          && (towerBusyUntilUs - nowUs >= MAX_BURST_US || (lagging && !share.isLiveKeyLayer()))) {
+          && (towerBusyUntilUs - nowUs >= MAX_BURST_US
+              || (!share.isLiveKeyLayer() && areMostLagging(nowUs, holders)))) {
         return;
       }
       pending.remove(share);
@@ -112,51 +88,83 @@ final class Striper {
     }
   }
 
+  private Share selectNextShare() {
+    for (Share share : pending) {
+      if (share.isLiveKeyLayer()) {
+        return share;
+      }
+    }
+    return pending.get(0);
+  }
+
+  private static boolean isExpired(long nowUs, Share share, List<HeadLink> holders) {
+    if (holders.isEmpty()) {
+      return true;
+    }
+    long ageUs = nowUs - share.createdAtUs();
+    long lagUs = (long) Quantiles.getMedian(holders, link -> link.head.getQueueDelayUs(nowUs), 0);
+    if (share.isLiveKeyLayer()) {
+      // The first key layer of a long segment has until the end of the capture too.
+      return ageUs + lagUs > 2 * MAX_DELAY_US;
+    }
+    for (HeadLink link : holders) {
+      if (ageUs + Math.max(lagUs, link.getStartUs(nowUs, 0, 0) - nowUs) <= MAX_DELAY_US) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean areMostLagging(long nowUs, List<HeadLink> holders) {
+    int laggingCount = 0;
+    for (HeadLink link : holders) {
+      laggingCount += link.isLagging(nowUs) ? 1 : 0;
+    }
+    return 2 * laggingCount > holders.size();
+  }
+
   private void divideShare(long nowUs, Share share, ClusterPart part, List<HeadLink> holders) {
     GenerationInfo generation = share.entry().info;
     // A head without a downloader slot still recodes what it overhears.
-    List<HeadLink> receivers =
-        holders.stream().filter(link -> link.head.supplied).collect(Collectors.toList());
+    List<HeadLink> receivers = new ArrayList<>(holders);
+    receivers.removeIf(link -> !link.head.supplied);
     int supplyCount = receivers.isEmpty() ? 0 : share.symbols().size();
-    Map<HeadLink, List<Supplier<byte[]>>> symbols = new HashMap<>();
-    Map<HeadLink, Integer> quotas = new HashMap<>();
-    List<HeadLink> order = sortByNextTurn(nowUs, holders);
+    int frameCount = share.symbols().size() + share.recodedCount();
+    int symbolBytes = generation.getSymbolBytes();
+    int frameUs = part.getFrameUs(generation);
     double typicalKbps = links.getTypicalKbps();
-
-    for (int start = 0, end; start < share.symbols().size() + share.recodedCount(); start = end) {
+    List<HeadLink> order = sortByNextTurn(nowUs, holders);
+    int[] quotas = new int[order.size()];
+    List<List<Supplier<byte[]>>> symbols = new ArrayList<>();
+    order.forEach(link -> symbols.add(new ArrayList<>()));
+    for (int start = 0, end; start < frameCount; start = end) {
       // Whole aggregates keep each transmission full.
-      end =
-          Math.min(
-              start + part.radio().getAggregation(),
-              start < supplyCount ? supplyCount : share.symbols().size() + share.recodedCount());
-      long airtimeUs = (long) (end - start) * part.getFrameUs(generation);
-      double kilobits =
-          start < supplyCount ? 8e-3 * (end - start) * generation.getSymbolBytes() : 0;
-
+      boolean supplied = start < supplyCount;
+      end = Math.min(start + part.radio().getAggregation(), supplied ? supplyCount : frameCount);
+      long airtimeUs = (long) (end - start) * frameUs;
+      double kilobits = supplied ? 8e-3 * (end - start) * symbolBytes : 0;
       HeadLink link =
-          selectEarliest(
-              nowUs, kilobits > 0 ? receivers : holders, airtimeUs, kilobits, typicalKbps);
+          selectEarliest(nowUs, supplied ? receivers : holders, airtimeUs, kilobits, typicalKbps);
       link.bookTransmission(
           nowUs, end - start, airtimeUs, link.getTransferUs(kilobits, typicalKbps));
-      quotas.merge(link, end - start, Integer::sum);
-      symbols
-          .computeIfAbsent(link, unused -> new ArrayList<>())
-          .addAll(
-              share.symbols().subList(Math.min(start, supplyCount), Math.min(end, supplyCount)));
+      int position = order.indexOf(link);
+      quotas[position] += end - start;
+      for (int index = start; supplied && index < end; index++) {
+        symbols.get(position).add(share.symbols().get(index));
+      }
     }
-    for (HeadLink link : order) {
-      List<Supplier<byte[]>> own = symbols.getOrDefault(link, Collections.emptyList());
-      int broadcastCount = divideCount(share.broadcastCount(), order.indexOf(link), order.size());
+    for (int position = 0; position < order.size(); position++) {
+      List<Supplier<byte[]>> own = symbols.get(position);
       sendShare(
           nowUs,
-          link,
+          order.get(position),
           new Share(
               share.createdAtUs(),
               share.entry(),
               share.purpose(),
               own,
-              quotas.getOrDefault(link, 0) - own.size(),
-              broadcastCount,
+              quotas[position] - own.size(),
+              divideCount(share.broadcastCount(), position, order.size()),
               share.holders()));
     }
   }
@@ -194,6 +202,8 @@ final class Striper {
       downlink.sendRecord(link.head.session, share.entry().record, share.broadcastCount());
     }
     if (quota > 0) {
+      List<byte[]> symbols = new ArrayList<>(share.symbols().size());
+      share.symbols().forEach(symbol -> symbols.add(symbol.get()));
       downlink.sendStripe(
           link.head.session,
           new DownlinkMessage.Stripe(
@@ -202,7 +212,7 @@ final class Striper {
               share.purpose() != Share.Purpose.REPLAY,
               share.purpose() == Share.Purpose.OPTIONAL,
               quota,
-              share.symbols().stream().map(Supplier::get).collect(Collectors.toList())));
+              symbols));
     }
     if (!share.symbols().isEmpty()) {
       unconfirmed.addLast(new SentShare(link.head, nowUs, share));
