@@ -11,15 +11,30 @@ import org.HdrHistogram.Recorder;
 final class DeliveryStatistics {
   private final Recorder delaysUs = new Recorder(3);
   private final Recorder inputDelaysUs = new Recorder(3);
+  private final Recorder optionalDelaysUs = new Recorder(3);
+  private final LongAdder messageCount = new LongAdder();
   private final LongAdder byteCount = new LongAdder();
   private final LongAdder disconnectionCount = new LongAdder();
   private final LongAdder removalCount = new LongAdder();
   private final Set<Integer> headIds = ConcurrentHashMap.newKeySet();
 
-  /** {@code inputDelayUs} is the part of {@code delayUs} before the edge began to stripe. */
-  void recordStripe(int phoneId, int sizeBytes, long inputDelayUs, long delayUs) {
-    inputDelaysUs.recordValue(inputDelayUs);
-    delaysUs.recordValue(delayUs);
+  void recordMessage() {
+    messageCount.increment();
+  }
+
+  /**
+   * Records one message of a live stripe.
+   *
+   * @param optional whether it fills a free turn, for which the edge holds it back on purpose
+   * @param inputDelayUs the part of {@code delayUs} before the edge began to stripe
+   */
+  void recordStripe(int phoneId, int sizeBytes, boolean optional, long inputDelayUs, long delayUs) {
+    if (optional) {
+      optionalDelaysUs.recordValue(delayUs);
+    } else {
+      inputDelaysUs.recordValue(inputDelayUs);
+      delaysUs.recordValue(delayUs);
+    }
     byteCount.add(sizeBytes);
     headIds.add(phoneId);
   }
@@ -34,18 +49,23 @@ final class DeliveryStatistics {
 
   String takeSummary(double elapsedS) {
     Histogram delays = delaysUs.getIntervalHistogram();
+    Histogram optionalDelays = optionalDelaysUs.getIntervalHistogram();
     int headCount = headIds.size();
     headIds.clear();
     return String.format(
         Locale.ROOT,
         "%d heads, %.2f Gbit/s, delay p50 %.1f ms, p99 %.1f ms, max %.1f ms,"
-            + " input p99 %.1f ms, %d removals, %d disconnections",
+            + " input p99 %.1f ms, %.0f messages/s (%.0f optional, p99 %.1f ms),"
+            + " %d removals, %d disconnections",
         headCount,
         8e-9 * byteCount.sumThenReset() / elapsedS,
         delays.getValueAtPercentile(50) / 1e3,
         delays.getValueAtPercentile(99) / 1e3,
         delays.getMaxValue() / 1e3,
         inputDelaysUs.getIntervalHistogram().getValueAtPercentile(99) / 1e3,
+        messageCount.sumThenReset() / elapsedS,
+        optionalDelays.getTotalCount() / elapsedS,
+        optionalDelays.getValueAtPercentile(99) / 1e3,
         removalCount.sumThenReset(),
         disconnectionCount.sumThenReset());
   }

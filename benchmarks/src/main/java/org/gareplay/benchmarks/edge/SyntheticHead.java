@@ -23,7 +23,8 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int GENERATION_ID_OFFSET = 1;
   private static final int EDGE_TIME_OFFSET = 9;
   private static final int LIVE_FLAG_OFFSET = 17;
-  private static final int QUOTA_OFFSET = 18;
+  private static final int OPTIONAL_FLAG_OFFSET = 18;
+  private static final int QUOTA_OFFSET = 19;
   private static final byte STRIPE_TYPE_CODE =
       new DownlinkMessage.Stripe(0, 0, false, 0, List.of()).toBytes()[0];
   private static final byte ASSIGNMENT_TYPE_CODE = 4;
@@ -101,6 +102,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
+    statistics.recordMessage();
     byte typeCode = message.getByte(0);
     if (typeCode == STRIPE_TYPE_CODE && message.getBoolean(LIVE_FLAG_OFFSET)) {
       unreportedFrameCount += message.getUnsignedShort(QUOTA_OFFSET);
@@ -108,6 +110,7 @@ final class SyntheticHead extends SimpleChannelInboundHandler<ByteBuf> {
       statistics.recordStripe(
           ticket.phoneId(),
           message.readableBytes(),
+          message.getBoolean(OPTIONAL_FLAG_OFFSET),
           // The edge's estimate of match time can be slightly behind.
           Math.max(0, message.getLong(EDGE_TIME_OFFSET) - sentAtUs),
           ServerClock.getNowUs() - sentAtUs);
