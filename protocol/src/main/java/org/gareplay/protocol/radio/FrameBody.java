@@ -1,8 +1,11 @@
 package org.gareplay.protocol.radio;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.gareplay.protocol.access.KeyGrant;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
@@ -51,9 +54,7 @@ public sealed interface FrameBody {
           new Offer(reader.readList(Feedback.MAX_ENTRY_COUNT, WireReader::readInt64));
       case ReplayRequest.TYPE_CODE ->
           new ReplayRequest(
-              reader.readList(
-                  ReplayRequest.MAX_PART_COUNT,
-                  in -> new ReplayRequest.Part(SegmentId.readFrom(in), in.readInt64())));
+              reader.readList(ReplayRequest.MAX_PART_COUNT, ReplayRequest.Part::readFrom));
       case TimeRequest.TYPE_CODE ->
           new TimeRequest(reader.readInt32(), reader.readUint16(), reader.readInt64());
       case ForwardedTimeRequest.TYPE_CODE ->
@@ -310,11 +311,56 @@ public sealed interface FrameBody {
     public static final int MAX_PART_COUNT = 40;
     static final int TYPE_CODE = 5;
 
-    /** Bit {@code i} of {@code generationMask} selects generation {@code i}. */
-    public record Part(SegmentId segment, long generationMask) {}
+    /** The generations of all parts together, with which the request fits a frame. */
+    public static final int MAX_GENERATION_COUNT = 400;
 
-    public ReplayRequest(SegmentId segment, long generationMask) {
-      this(Collections.singletonList(new Part(segment, generationMask)));
+    /** The symbols that each generation of a segment lacks, in the order of its manifest. */
+    public record Part(SegmentId segment, List<Integer> deficits) {
+      /** The largest deficit, which stands for the whole generation. */
+      public static final int WHOLE = 255;
+
+      /** Returns the part that asks for all of {@code segment}. */
+      public static Part ofSegment(SegmentId segment) {
+        return new Part(segment, Collections.nCopies(Manifest.MAX_GENERATION_COUNT, WHOLE));
+      }
+
+      public static Part readFrom(WireReader reader) {
+        return new Part(
+            SegmentId.readFrom(reader),
+            reader.readList(Manifest.MAX_GENERATION_COUNT, WireReader::readUint8));
+      }
+
+      public WireWriter writeTo(WireWriter writer) {
+        return segment.writeTo(writer).writeList(deficits, WireWriter::writeInt8);
+      }
+
+      public int getDeficit(int generationIndex) {
+        return generationIndex < deficits.size() ? deficits.get(generationIndex) : 0;
+      }
+
+      public int countGenerations() {
+        return (int) deficits.stream().filter(deficit -> deficit > 0).count();
+      }
+
+      /** Returns the part that satisfies both this and {@code other}. */
+      public Part mergeWith(Part other) {
+        List<Integer> merged = new ArrayList<>();
+        while (merged.size() < Math.max(deficits.size(), other.deficits.size())) {
+          merged.add(Math.max(getDeficit(merged.size()), other.getDeficit(merged.size())));
+        }
+        return new Part(segment, merged);
+      }
+
+      /** Returns this part with only the generations whose index {@code isKept} accepts. */
+      public Part filterGenerations(IntPredicate isKept) {
+        List<Integer> kept = new ArrayList<>();
+        deficits.forEach(deficit -> kept.add(isKept.test(kept.size()) ? deficit : 0));
+        return new Part(segment, kept);
+      }
+    }
+
+    public ReplayRequest(Part part) {
+      this(Collections.singletonList(part));
     }
 
     @Override
@@ -324,8 +370,7 @@ public sealed interface FrameBody {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeList(
-          parts, (out, part) -> part.segment.writeTo(out).writeInt64(part.generationMask));
+      writer.writeList(parts, (out, part) -> part.writeTo(out));
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -40,7 +41,7 @@ public sealed interface UplinkMessage {
               SegmentId.readFrom(reader),
               reader.readList(Manifest.MAX_GENERATION_COUNT, Deficit::readFrom));
       case StripeRequest.TYPE_CODE ->
-          new StripeRequest(SegmentId.readFrom(reader), reader.readInt64(), reader.readInt64());
+          new StripeRequest(FrameBody.ReplayRequest.Part.readFrom(reader), reader.readInt64());
       case RelayReport.TYPE_CODE ->
           new RelayReport(
               reader.readInt32(),
@@ -526,15 +527,13 @@ public sealed interface UplinkMessage {
   }
 
   /** A head forwards a replay request, and says which generations it can send from its cache. */
-  record StripeRequest(SegmentId segment, long generationMask, long cachedMask)
+  record StripeRequest(FrameBody.ReplayRequest.Part part, long cachedMask)
       implements UplinkMessage {
     static final int TYPE_CODE = 6;
 
     @Override
     public byte[] toBytes() {
-      return segment
-          .writeTo(new WireWriter().writeInt8(TYPE_CODE))
-          .writeInt64(generationMask)
+      return part.writeTo(new WireWriter().writeInt8(TYPE_CODE))
           .writeInt64(cachedMask)
           .toByteArray();
     }

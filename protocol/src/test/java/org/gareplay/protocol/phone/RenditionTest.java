@@ -156,7 +156,9 @@ class RenditionTest {
     List<TestSegment> segments = origin.uploadSegments(3);
     origin.publishClip("goal", segments);
     phone.receiveFromMember(
-        new FrameBody.ReplayRequest(segments.get(0).getManifest().segment().withRendition(2), -1));
+        new FrameBody.ReplayRequest(
+            FrameBody.ReplayRequest.Part.ofSegment(
+                segments.get(0).getManifest().segment().withRendition(2))));
     phone.requestClip("goal");
     network.runFor(3 * SECOND_US);
 

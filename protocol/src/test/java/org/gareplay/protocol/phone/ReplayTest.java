@@ -361,6 +361,36 @@ class ReplayTest {
   }
 
   @Test
+  void shouldAskHeadsForOnlyItsDeficitIfEdgeDoesNotAnswerOnFullChannel() {
+    List<TestSegment> segments = origin.uploadSegments(1);
+    origin.publishClip("goal", segments);
+    network.runFor(SECOND_US);
+    member.receiveFilter = frame -> !(frame.body() instanceof FrameBody.Beacon);
+    member.uplinkFilter =
+        message ->
+            message instanceof UplinkMessage.SymbolRequest request
+                ? new UplinkMessage.SymbolRequest(request.segment(), List.of())
+                : message;
+    network.repeatTask(
+        SECOND_US / 10,
+        () -> member.receiveFromHead(new FrameBody.Beacon(true, 0, 0, new SpareAirtime(0, 1000))));
+    network.runFor(SECOND_US / 2);
+    member.receiveSegment(segments.get(0), 2);
+
+    member.requestClip("goal");
+    network.runUntil(() -> !member.fetchedClipIndexes.isEmpty(), 8 * SECOND_US);
+
+    assertThat(member.listBroadcasts(FrameBody.Feedback.class))
+        .flatMap(FrameBody.Feedback::deficits)
+        .isEmpty();
+    assertThat(member.listBroadcasts(FrameBody.ReplayRequest.class))
+        .flatMap(FrameBody.ReplayRequest::parts)
+        .flatMap(FrameBody.ReplayRequest.Part::deficits)
+        .isNotEmpty()
+        .allMatch(deficit -> deficit <= 2);
+  }
+
+  @Test
   void shouldNotLetUnpublishedSegmentsBlockLaterRequest() {
     network.streamSegments(1);
     member.requestSegments(1000, 1003);

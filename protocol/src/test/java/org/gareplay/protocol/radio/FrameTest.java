@@ -47,9 +47,10 @@ class FrameTest {
             "04",
             "01 ffffffffffffffff 00000007 1e 0320"),
         arguments(
-            new FrameBody.ReplayRequest(new SegmentId(77, 5), 6),
+            new FrameBody.ReplayRequest(
+                new FrameBody.ReplayRequest.Part(new SegmentId(77, 5), List.of(0, 255, 7))),
             "05",
-            "0001 0000004d 00000005 0000000000000006"),
+            "0001 0000004d 00000005 0003 00 ff 07"),
         arguments(
             new FrameBody.LeaseReport(-1, true, List.of(700, 5)), "10", "ff 01 0002 02bc 0005"),
         arguments(

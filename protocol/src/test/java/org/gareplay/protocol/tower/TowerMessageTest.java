@@ -63,8 +63,9 @@ class TowerMessageTest {
             new UplinkMessage.SymbolRequest(SEGMENT, List.of(new Deficit(9, 3))),
             "05 0000004d 00000005 0001 0000000000000009 0003"),
         arguments(
-            new UplinkMessage.StripeRequest(SEGMENT, 6, 2),
-            "06 0000004d 00000005 0000000000000006 0000000000000002"),
+            new UplinkMessage.StripeRequest(
+                new FrameBody.ReplayRequest.Part(SEGMENT, List.of(0, 255, 7)), 2),
+            "06 0000004d 00000005 0003 00 ff 07 0000000000000002"),
         arguments(
             new UplinkMessage.ChecksumRequest(SEGMENT, 9, true),
             "0a 0000004d 00000005 0000000000000009 01"),

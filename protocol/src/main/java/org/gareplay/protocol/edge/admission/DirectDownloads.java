@@ -49,6 +49,7 @@ public final class DirectDownloads {
       int symbolCount) {}
 
   private final List<Request> waiting = new ArrayList<>();
+  private final Map<Session, SavedTransfer> transfers = new LinkedHashMap<>();
   private final ContentCatalogue catalogue;
   private final Downlink downlink;
   private final DownloaderBudget downloaders;
@@ -91,6 +92,13 @@ public final class DirectDownloads {
    */
   public void addRequest(
       long nowUs, Session session, boolean supplied, UplinkMessage.SymbolRequest message) {
+    if (!catalogue.isLive(nowUs, message.segment())) {
+      if (catalogue.isRecovery(nowUs, message.segment())) {
+        recoveryTimesUs.put(session.phoneId, nowUs);
+      }
+      transfers.computeIfAbsent(session, SavedTransfer::new).addRequest(nowUs, supplied, message);
+      return;
+    }
     Request request =
         new Request(
             nowUs,
@@ -107,9 +115,6 @@ public final class DirectDownloads {
                             message.deficits().stream()
                                 .anyMatch(
                                     deficit -> deficit.generationId() == old.generationId())));
-    if (catalogue.isRecovery(nowUs, message.segment())) {
-      recoveryTimesUs.put(session.phoneId, nowUs);
-    }
     if (!serveRequest(nowUs, request) && waiting.size() < MAX_WAITING_COUNT) {
       waiting.add(request);
     }
@@ -118,12 +123,36 @@ public final class DirectDownloads {
   /** Gives free slots to the waiting requests: live video first, and there the cheapest rescue. */
   public void serveRequests(long nowUs, boolean towerCongested) {
     congested = towerCongested;
-    waiting.sort(
-        Comparator.<Request, Boolean>comparing(
-                request -> !catalogue.isLive(nowUs, request.message.segment()))
-            .thenComparingInt(Request::symbolCount));
+    recoveryTimesUs.values().removeIf(atUs -> nowUs - atUs > 1e6 * BURST_SECONDS);
+    waiting.sort(Comparator.comparingInt(Request::symbolCount));
     waiting.removeIf(
         request -> nowUs - request.receivedAtUs > MAX_WAIT_US || serveRequest(nowUs, request));
+    transfers.values().removeIf(transfer -> transfer.expireRequests(nowUs));
+    transfers.values().stream()
+        .filter(transfer -> !congested && transfer.getDueUs(nowUs) <= nowUs)
+        .sorted(Comparator.comparingInt(SavedTransfer::getSymbolCount))
+        .forEachOrdered(transfer -> serveTransfer(nowUs, transfer));
+  }
+
+  private void serveTransfer(long nowUs, SavedTransfer transfer) {
+    Session session = transfer.getSession();
+    boolean supplied = transfer.isSupplied();
+    Map<ContentCatalogue.Entry, Integer> counts = transfer.planBurst(nowUs, catalogue);
+    int bytes = countBytes(counts);
+    if (bytes > 0
+        && !(supplied && hasQueue(session))
+        && isAdmitted(nowUs, session, supplied)
+        && takeAllowances(nowUs, session, bytes, false, false)) {
+      sendSymbols(nowUs, session, counts);
+      transfer.recordBurst(nowUs, counts, bytes);
+      counters.increment("direct_downloads");
+      counters.add("direct_download_bytes", bytes);
+      if (!supplied) {
+        downloaders.endDownload(nowUs, session.phoneId);
+      }
+      // The answer also reports the rate of the downlink.
+      downlink.requestStatus(nowUs, session);
+    }
   }
 
   /**
@@ -158,8 +187,6 @@ public final class DirectDownloads {
   }
 
   private boolean isAdmitted(long nowUs, Session session, boolean supplied) {
-    recoveryTimesUs.values().removeIf(atUs -> nowUs - atUs > 1e6 * BURST_SECONDS);
-
     // Many small live downloads would otherwise hold every slot, and recovery is a promise.
     double awaitedCount =
         recoveryTimesUs.containsKey(session.phoneId)
@@ -186,15 +213,12 @@ public final class DirectDownloads {
       boolean supplied,
       UplinkMessage.SymbolRequest request,
       boolean keyLayer) {
-    boolean live = catalogue.isLive(nowUs, request.segment());
     // A long download, or any on a link with a queue, would hold up the stripes that it relays.
-    long queueUs = session.roundTrip.getSmoothedUs() - session.roundTrip.getMinimumUs();
-    if (supplied && session.roundTrip.hasSample() && queueUs > Session.CONGESTION_LAG_US / 3) {
+    if (supplied && hasQueue(session)) {
       return -1;
     }
     int maxBytes = UplinkMessage.SymbolRequest.MAX_LAYER_BYTES / (supplied ? 4 : 1);
     Map<ContentCatalogue.Entry, Integer> counts = new LinkedHashMap<>();
-    int bytes = 0;
     for (Deficit deficit : request.deficits()) {
       ContentCatalogue.Entry entry =
           catalogue.loadGeneration(nowUs, request.segment(), deficit.generationId());
@@ -202,18 +226,33 @@ public final class DirectDownloads {
         return -1;
       }
       int count = Math.min(deficit.symbolCount(), entry.info.getSymbolCount());
-      count = live ? count : Math.min(count, (maxBytes - bytes) / entry.info.getSymbolBytes());
-      if (entry.info.keyLayer() == keyLayer
-          && count > 0
-          && counts.putIfAbsent(entry, count) == null) {
-        bytes += count * entry.info.getSymbolBytes();
+      if (entry.info.keyLayer() == keyLayer && count > 0) {
+        counts.putIfAbsent(entry, count);
       }
     }
+    int bytes = countBytes(counts);
     if (bytes > 0
         && ((!keyLayer && bytes > maxBytes)
-            || !takeAllowances(nowUs, session, supplied, bytes, live, keyLayer))) {
+            || !takeAllowances(nowUs, session, bytes, true, keyLayer))) {
       return -1;
     }
+    sendSymbols(nowUs, session, counts);
+    return bytes;
+  }
+
+  private static boolean hasQueue(Session session) {
+    long queueUs = session.roundTrip.getSmoothedUs() - session.roundTrip.getMinimumUs();
+    return session.roundTrip.hasSample() && queueUs > Session.CONGESTION_LAG_US / 3;
+  }
+
+  private static int countBytes(Map<ContentCatalogue.Entry, Integer> counts) {
+    return counts.entrySet().stream()
+        .mapToInt(count -> count.getValue() * count.getKey().info.getSymbolBytes())
+        .sum();
+  }
+
+  private void sendSymbols(
+      long nowUs, Session session, Map<ContentCatalogue.Entry, Integer> counts) {
     counts.forEach(
         (entry, count) -> {
           List<byte[]> symbols = new ArrayList<>();
@@ -223,18 +262,14 @@ public final class DirectDownloads {
           downlink.sendStripe(
               session, new DownlinkMessage.Stripe(entry.info.id(), nowUs, false, 0, symbols));
         });
-    return bytes;
   }
 
   /** One phone gets at most half of a budget; its allowance counts seconds at that rate. */
   private boolean takeAllowances(
-      long nowUs, Session session, boolean supplied, int bytes, boolean live, boolean keyLayer) {
+      long nowUs, Session session, int bytes, boolean live, boolean keyLayer) {
     double burstSeconds =
         BURST_SECONDS * (!live ? PRIORITY_SHARE * PRIORITY_SHARE : keyLayer ? 1 : PRIORITY_SHARE);
-    // Saved video must leave room for stripes on a slow downlink, or it looks like congestion.
-    double savedBytesPerSecond =
-        supplied ? Math.min(totalBytesPerSecond, LIVE_BYTES_PER_SECOND / 2) : totalBytesPerSecond;
-    double phoneSeconds = 2 * bytes / (live ? LIVE_BYTES_PER_SECOND : savedBytesPerSecond);
+    double phoneSeconds = 2 * bytes / (live ? LIVE_BYTES_PER_SECOND : totalBytesPerSecond);
     if (!session.downloadAllowance.isBelow(nowUs, 1, burstSeconds)
         || !totalAllowance.isBelow(nowUs, totalBytesPerSecond, burstSeconds * totalBytesPerSecond)
         || (live

@@ -342,9 +342,18 @@ public final class ClusterScheduler {
       return null;
     }
     Predicate<Head> holders = head -> !item.lackingIds().contains(head.session.phoneId);
-    boolean cached = item.cached() && leases.getHeads().stream().anyMatch(holders);
+    // A few holders have too few of the turns.
+    boolean cached =
+        item.cached()
+            && 2 * leases.getHeads().stream().filter(holders).count() >= leases.getHeads().size();
     counters.increment(cached ? "replay_generations_cached" : "replay_generations_supplied");
-    return cutter.cutReplayShare(nowUs, item.entry(), current, cached ? holders : null);
+    return cutter.cutReplayShare(
+        nowUs,
+        item.entry(),
+        item.symbolCount(),
+        catalogue.isRecovery(nowUs, item.entry().info.segment()),
+        current,
+        cached ? holders : null);
   }
 
   /**

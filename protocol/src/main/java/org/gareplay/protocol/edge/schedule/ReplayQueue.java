@@ -12,6 +12,7 @@ import java.util.Set;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.FrameBody.ReplayRequest.Part;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
@@ -51,18 +52,23 @@ final class ReplayQueue {
   /** A request for this few generations fills a gap, and does not yield. */
   private static final int MAX_GAP_GENERATION_COUNT = 2;
 
-  /** A generation that is due, whether a head said that it holds it, and which said not. */
-  record Item(ContentCatalogue.Entry entry, boolean cached, Set<Integer> lackingIds) {}
+  /**
+   * A generation that is due, the symbols that its requesters lack, whether a head said that it
+   * holds it, and which said not.
+   */
+  record Item(
+      ContentCatalogue.Entry entry, int symbolCount, boolean cached, Set<Integer> lackingIds) {}
 
   private static final class Request {
     final long deadlineUs;
-    long generationMask;
+    Part part;
     final Map<Integer, Long> cachedMaskByPhoneId = new HashMap<>();
     long readyAtUs = Long.MAX_VALUE;
     long blockedSinceUs = Long.MAX_VALUE;
     long expiresAtUs = Long.MAX_VALUE;
 
-    Request(long deadlineUs) {
+    Request(Part part, long deadlineUs) {
+      this.part = part;
       this.deadlineUs = deadlineUs;
     }
   }
@@ -83,10 +89,11 @@ final class ReplayQueue {
   }
 
   void addRequest(long nowUs, int phoneId, UplinkMessage.StripeRequest message) {
-    if (requests.size() < MAX_REQUEST_COUNT || requests.containsKey(message.segment())) {
+    Part part = message.part();
+    if (requests.size() < MAX_REQUEST_COUNT || requests.containsKey(part.segment())) {
       Request request =
-          requests.computeIfAbsent(message.segment(), unused -> createRequest(nowUs, message));
-      request.generationMask |= message.generationMask();
+          requests.computeIfAbsent(part.segment(), unused -> createRequest(nowUs, part));
+      request.part = request.part.mergeWith(part);
       request.cachedMaskByPhoneId.put(phoneId, message.cachedMask());
       request.readyAtUs = Math.min(request.readyAtUs, nowUs + MERGE_DELAY_US);
       request.expiresAtUs =
@@ -94,8 +101,8 @@ final class ReplayQueue {
     }
   }
 
-  private Request createRequest(long nowUs, UplinkMessage.StripeRequest message) {
-    SegmentId segment = message.segment();
+  private Request createRequest(long nowUs, Part part) {
+    SegmentId segment = part.segment();
     long previousUs =
         playTimesUs.getOrDefault(segment.withNumber(segment.number() - 1), Times.NEVER_US);
     Manifest manifest = catalogue.findManifestFor(segment);
@@ -108,8 +115,8 @@ final class ReplayQueue {
     if (playTimesUs.size() > 4 * MAX_REQUEST_COUNT) {
       playTimesUs.remove(playTimesUs.keySet().iterator().next());
     }
-    boolean gap = Long.bitCount(message.generationMask()) <= MAX_GAP_GENERATION_COUNT;
-    return new Request(gap ? playTimeUs : Math.max(playTimeUs, nowUs + START_DELAY_US));
+    boolean gap = part.countGenerations() <= MAX_GAP_GENERATION_COUNT;
+    return new Request(part, gap ? playTimeUs : Math.max(playTimeUs, nowUs + START_DELAY_US));
   }
 
   /** Queues the segments of a popular clip that nobody in range has asked for yet. */
@@ -117,7 +124,8 @@ final class ReplayQueue {
     for (int index = 0; index < clip.getSegmentCount(); index++) {
       SegmentId segment = clip.getSegment(index).withRendition(rendition);
       if (!playTimesUs.containsKey(segment)) {
-        addRequest(nowUs, PUSH_PHONE_ID, new UplinkMessage.StripeRequest(segment, -1L, 0));
+        addRequest(
+            nowUs, PUSH_PHONE_ID, new UplinkMessage.StripeRequest(Part.ofSegment(segment), 0));
       }
     }
   }
@@ -126,7 +134,7 @@ final class ReplayQueue {
   @Nullable Item pollItem(long nowUs) {
     requests
         .values()
-        .removeIf(request -> request.generationMask == 0 || request.expiresAtUs < nowUs);
+        .removeIf(request -> request.part.countGenerations() == 0 || request.expiresAtUs < nowUs);
     for (SegmentId segment : listSegmentsInOrder()) {
       Request request = Objects.requireNonNull(requests.get(segment));
       Item item =
@@ -136,22 +144,31 @@ final class ReplayQueue {
       if (item != null) {
         return item;
       }
-      if (request.generationMask == 0 || nowUs - request.blockedSinceUs > LOAD_TIMEOUT_US) {
+      if (request.part.countGenerations() == 0
+          || nowUs - request.blockedSinceUs > LOAD_TIMEOUT_US) {
         requests.remove(segment);
       }
     }
     return null;
   }
 
-  /** Orders streams by their earliest deadline, and the segments of a stream as they are played. */
+  /**
+   * Orders segments by deadline. One that plays before another of its stream and rendition is due
+   * no later than that.
+   */
   private List<SegmentId> listSegmentsInOrder() {
-    Map<Integer, Long> deadlinesUs = new HashMap<>();
-    requests.forEach(
-        (segment, request) -> deadlinesUs.merge(segment.streamId(), request.deadlineUs, Math::min));
     List<SegmentId> segments = new ArrayList<>(requests.keySet());
+    segments.sort(Comparator.comparingInt(SegmentId::number).reversed());
+    Map<SegmentId, Long> deadlinesUs = new HashMap<>();
+    Map<SegmentId, Long> laterDeadlinesUs = new HashMap<>();
+    for (SegmentId segment : segments) {
+      long deadlineUs = Objects.requireNonNull(requests.get(segment)).deadlineUs;
+      deadlinesUs.put(
+          segment, laterDeadlinesUs.merge(segment.withNumber(0), deadlineUs, Math::min));
+    }
     segments.sort(
         Comparator.<SegmentId>comparingLong(
-                segment -> Objects.requireNonNull(deadlinesUs.get(segment.streamId())))
+                segment -> Objects.requireNonNull(deadlinesUs.get(segment)))
             .thenComparingInt(SegmentId::number));
     return segments;
   }
@@ -163,25 +180,32 @@ final class ReplayQueue {
     }
     sentAtUsByGenerationId.values().removeIf(sentAtUs -> nowUs - sentAtUs > HOLDOFF_US);
     List<GenerationInfo> generations = ((Manifest) record.getBody()).generations();
-    request.generationMask &= (1L << generations.size()) - 1;
     for (GenerationInfo generation : generations) {
       long bit = 1L << generation.index();
-      if ((request.generationMask & bit) != 0
-          && !sentAtUsByGenerationId.containsKey(generation.id())) {
+      int deficit = request.part.getDeficit(generation.index());
+      if (deficit > 0 && !sentAtUsByGenerationId.containsKey(generation.id())) {
         ContentCatalogue.Entry entry = catalogue.loadGeneration(nowUs, segment, generation.id());
         if (entry == null) {
           return null;
         }
-        request.generationMask &= ~bit;
+        request.part =
+            request.part.filterGenerations(
+                index -> index > generation.index() && index < generations.size());
         sentAtUsByGenerationId.put(generation.id(), nowUs);
         Set<Integer> lackingIds = new HashSet<>(request.cachedMaskByPhoneId.keySet());
         boolean cached =
             lackingIds.removeIf(
                 phoneId -> (request.cachedMaskByPhoneId.getOrDefault(phoneId, 0L) & bit) != 0);
-        return new Item(entry, cached, lackingIds);
+        return new Item(
+            entry,
+            deficit == Part.WHOLE
+                ? generation.getSymbolCount()
+                : Math.min(deficit, generation.getSymbolCount()),
+            cached,
+            lackingIds);
       }
-      request.generationMask &= ~bit;
     }
+    request.part = request.part.filterGenerations(index -> false);
     return null;
   }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.gareplay.protocol.content.WindowSymbol;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.coordinator.Allocation;
+import org.gareplay.protocol.edge.coordinator.Delivery;
 import org.gareplay.protocol.edge.coordinator.Load;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.record.GenerationAnnouncement;
@@ -56,6 +57,9 @@ final class ShareCutter {
    * Without feedback, its frames rise by this factor times the share of those turns.
    */
   private static final double IDLE_GAIN = 0.75;
+
+  /** The frames of a replay, over the mean that would just suffice. */
+  private static final double REPLAY_REDUNDANCY_FACTOR = 1.06;
 
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 
@@ -198,24 +202,37 @@ final class ShareCutter {
   /**
    * Returns the frames of a saved generation, which is self-contained and so needs a margin.
    *
+   * @param deficit the symbols that its requesters lack
+   * @param recovery whether it has no play time, so that a second round costs nothing
    * @param holders the heads that have it cached and send it without supply; null if none has
    */
   Share cutReplayShare(
       long nowUs,
       ContentCatalogue.Entry entry,
+      int deficit,
+      boolean recovery,
       ClusterPart part,
       @Nullable Predicate<Head> holders) {
     int symbolCount = entry.info.getSymbolCount();
     Load load = part.zone().load();
-    double neededCount = symbolCount + (holders == null ? getMarginCount(symbolCount) : 0);
+    boolean whole = deficit == symbolCount;
+    double neededCount =
+        deficit + (!whole || (holders == null && !recovery) ? getMarginCount(deficit) : 0);
     if (load.spare().contentionPercent() == 0) {
       double idleShare = Math.max(0, 1 - (1 + load.optionalShare()) * load.airtimeDemand());
       neededCount *= 1 + IDLE_GAIN * idleShare;
     }
     List<Supplier<byte[]>> symbols =
-        holders == null ? listSourceSymbols(entry, part) : new ArrayList<>();
+        holders == null && whole ? listSourceSymbols(entry, part) : new ArrayList<>();
+    // Live video is also protected against bursts, which a later request makes up for here.
+    Delivery delivery = part.zone().delivery();
+    double redundancy =
+        Math.min(
+            load.redundancy(),
+            REPLAY_REDUNDANCY_FACTOR
+                / (recovery && whole ? delivery.quartileShare() : delivery.weakShare()));
     int frameCount =
-        Math.max(symbols.size(), roundCount(load.redundancy() * neededCount * part.getSlotShare()));
+        Math.max(symbols.size(), roundCount(redundancy * neededCount * part.getSlotShare()));
     while (holders == null && symbols.size() < Math.min(frameCount, symbolCount)) {
       symbols.add(codeSymbol(Collections.singletonList(entry)));
     }

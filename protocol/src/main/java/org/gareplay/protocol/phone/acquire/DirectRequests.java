@@ -119,8 +119,7 @@ public final class DirectRequests {
 
   /** Asks for one generation now, unless the previous request for it may still be answered. */
   public void needGeneration(GenerationState generation) {
-    int symbolCount =
-        Math.min(generation.getDeficit(), 1 + getWindowBytes() / generation.symbolBytes);
+    int symbolCount = generation.getDeficit();
     if (symbolCount > 0
         && pollRequest(
             generation, Times.NEVER_US, Times.FOREVER_US, symbolCount * generation.symbolBytes)) {

@@ -94,6 +94,11 @@ public final class HeadActivity {
     return timer.getNowUs() - relayedAtUs < HEAD_TIMEOUT_US;
   }
 
+  /** Returns whether heads are sending saved video. */
+  boolean isReplaying() {
+    return timer.getNowUs() - sentAtUs[getIndex(Urgency.REPLAY)] < HEAD_TIMEOUT_US;
+  }
+
   /** Returns whether a head has said after {@code timeUs} that it has nothing to send. */
   boolean isIdleAfter(long timeUs) {
     return idleAtUs > timeUs;

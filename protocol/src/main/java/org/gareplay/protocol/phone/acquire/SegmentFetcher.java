@@ -3,6 +3,7 @@ package org.gareplay.protocol.phone.acquire;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.gareplay.protocol.phone.store.Need;
 import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.FrameBody.ReplayRequest.Part;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
@@ -35,7 +37,7 @@ public final class SegmentFetcher {
 
   private static final int MAX_OVERHEARD_COUNT = 4 * FrameBody.ReplayRequest.MAX_PART_COUNT;
 
-  private record OverheardRequest(long generationMask, long heardAtUs) {}
+  private record OverheardRequest(Part part, long heardAtUs) {}
 
   private final LocalTimer timer;
   private final Counters counters;
@@ -57,6 +59,7 @@ public final class SegmentFetcher {
   private long fetchedUntilUs;
 
   private long startedAtUs;
+  private long overheardAtUs = Times.NEVER_US;
   private boolean late;
 
   /**
@@ -87,7 +90,9 @@ public final class SegmentFetcher {
 
   /** Returns whether {@code segment} is the most urgent one and the heads are not delivering it. */
   public boolean needsMembers(SegmentId segment) {
-    return !segments.isEmpty() && segments.get(0).equals(segment) && (late || !heads.isCovering());
+    return !segments.isEmpty()
+        && segments.get(0).equals(segment)
+        && (!heads.isCovering() || (late && !heads.isReplaying()));
   }
 
   /** Returns whether this phone or a neighbour asks for {@code id}, or heads are sending it. */
@@ -127,14 +132,18 @@ public final class SegmentFetcher {
   }
 
   public void onReplayRequest(FrameBody.ReplayRequest request) {
-    for (FrameBody.ReplayRequest.Part part : request.parts()) {
+    overheardAtUs = timer.getNowUs();
+    recordParts(request);
+  }
+
+  private void recordParts(FrameBody.ReplayRequest request) {
+    for (Part part : request.parts()) {
       overheard.merge(
           part.segment(),
-          new OverheardRequest(part.generationMask(), timer.getNowUs()),
+          new OverheardRequest(part, timer.getNowUs()),
           (previous, latest) ->
               timer.getNowUs() - previous.heardAtUs < RENEWAL_US / 2
-                  ? new OverheardRequest(
-                      previous.generationMask | latest.generationMask, previous.heardAtUs)
+                  ? new OverheardRequest(previous.part.mergeWith(part), previous.heardAtUs)
                   : latest);
       if (overheard.size() > MAX_OVERHEARD_COUNT) {
         overheard.remove(overheard.keySet().iterator().next());
@@ -151,32 +160,47 @@ public final class SegmentFetcher {
     updateSchedule();
     startedAtUs = segments.isEmpty() ? timer.getNowUs() : startedAtUs;
     segments = neededSegments;
-    boolean closed = isChannelFull();
-    List<FrameBody.ReplayRequest.Part> parts = new ArrayList<>();
+    List<SegmentState> known = new ArrayList<>();
     for (SegmentId id : segments) {
       SegmentState segment = cache.findSegment(id);
       if (segment == null || segment.getManifest() == null) {
         records.requestRecord(RecordKey.forManifest(id), RecordRequests.Route.TOWER_FIRST);
-        continue;
-      }
-      segment.generations.stream()
-          .filter(generation -> !generation.complete)
-          .forEach(cache::activateGeneration);
-      long mask = getUnrequestedMask(segment);
-      if (mask != 0 && parts.size() < FrameBody.ReplayRequest.MAX_PART_COUNT) {
-        parts.add(new FrameBody.ReplayRequest.Part(id, mask));
+      } else {
+        known.add(segment);
+        segment.generations.stream()
+            .filter(generation -> !generation.complete)
+            .forEach(cache::activateGeneration);
       }
     }
+    askHeads(known);
+
+    // Heads get one step to begin a clip; then the edge fills what they pass over or keep waiting.
+    if (isChannelFull()
+        || late
+        || (forClip && timer.getNowUs() - startedAtUs > ladder.getMaxWaitUs() / 2)) {
+      direct.needSavedSegments(listUnservedSegments(known, forClip).iterator());
+    }
+  }
+
+  private void askHeads(List<SegmentState> known) {
+    // One frame renews the whole list, whose second half can wait for it.
+    int dueCount =
+        isChannelFull() && !late
+            ? 0
+            : listUnrequestedParts(
+                    known.subList(0, Math.min(known.size(), known.size() / 2 + 1)), RENEWAL_US)
+                .size();
     if (timer.pollDeadline(
         ladder.scheduleRadioRequest(
-            need,
-            parts.isEmpty() || (closed && !late) ? Times.FOREVER_US : timer.getNowUs(),
-            parts.size()))) {
+            need, dueCount == 0 ? Times.FOREVER_US : timer.getNowUs(), dueCount))) {
       ladder.recordRadioRequest(need, 0);
-      FrameBody.ReplayRequest request = new FrameBody.ReplayRequest(parts);
-      onReplayRequest(request);
+      FrameBody.ReplayRequest request =
+          new FrameBody.ReplayRequest(listUnrequestedParts(known, RENEWAL_US / 2));
+      recordParts(request);
       localHead.accept(request);
-      copies.addAll(Collections.nCopies(COPY_COUNT, request));
+      // In a crowd that waits, a neighbour repeats what is lost.
+      boolean crowded = late && timer.getNowUs() - overheardAtUs < 2 * RENEWAL_US;
+      copies.addAll(Collections.nCopies(crowded ? 1 : COPY_COUNT, request));
       copyDueUs = Math.min(copyDueUs, timer.getNowUs());
     }
     if (timer.pollDeadline(copyDueUs)) {
@@ -189,25 +213,25 @@ public final class SegmentFetcher {
               ? Times.FOREVER_US
               : timer.getNowUs() + locality.getSymbolGapUs() / copies.size();
     }
-    // Heads get one step to begin a clip; then the edge fills what they pass over or keep waiting.
-    if (closed || late || (forClip && timer.getNowUs() - startedAtUs > ladder.getMaxWaitUs() / 2)) {
-      direct.needSavedSegments(listUnservedSegments().iterator());
-    }
   }
 
   /**
    * Returns the segments before the one that heads are sending; all of them if that is too slow.
    */
-  private List<SegmentState> listUnservedSegments() {
+  private List<SegmentState> listUnservedSegments(List<SegmentState> known, boolean forClip) {
     List<SegmentState> unserved = new ArrayList<>();
-    for (SegmentId id : segments) {
-      SegmentState segment = cache.findSegment(id);
-      if (segment != null) {
-        if (!late && isOnAir(segment)) {
-          break;
-        }
-        unserved.add(segment);
+    for (SegmentState segment : known) {
+      if (!late && isOnAir(segment)) {
+        break;
       }
+      unserved.add(segment);
+    }
+    if (!forClip) {
+      // Heads work from the front. The edge takes what they have passed over, and then the back.
+      Collections.reverse(unserved);
+      unserved.sort(
+          Comparator.comparing(this::isOnAir)
+              .thenComparingDouble(segment -> -segment.getHeldShare()));
     }
     return unserved;
   }
@@ -237,23 +261,38 @@ public final class SegmentFetcher {
     late = lagUs > slackUs;
   }
 
-  /**
-   * Returns the generations that feedback does not complete, and that nobody has just asked for.
-   */
-  private long getUnrequestedMask(SegmentState segment) {
-    long mask = 0;
-    for (GenerationState generation : segment.generations) {
-      boolean arriving =
-          generation.buffer != null && timer.getNowUs() - generation.progressAtUs < RENEWAL_US / 2;
-      // Feedback repairs a small deficit only if a phone in range holds the generation.
-      boolean unrepaired = late && generation.need.stallCount > Ladder.ESCALATION_STALL_COUNT;
-      if (!generation.complete && (unrepaired || (!arriving && !generation.isRepairable()))) {
-        mask |= 1L << generation.info.index();
+  /** Returns what feedback does not complete, and nobody has asked for within {@code maxAgeUs}. */
+  private List<Part> listUnrequestedParts(List<SegmentState> known, long maxAgeUs) {
+    List<Part> parts = new ArrayList<>();
+    int generationCount = 0;
+    for (SegmentState segment : known) {
+      OverheardRequest request = overheard.get(segment.id);
+      List<Integer> deficits = new ArrayList<>();
+      for (GenerationState generation : segment.generations) {
+        int deficit = needsReplay(generation) ? Math.min(Part.WHOLE, generation.getDeficit()) : 0;
+        // The answer to half of a deficit has a margin, and the next request takes the rest.
+        boolean covered =
+            request != null
+                && timer.getNowUs() - request.heardAtUs < maxAgeUs
+                && 2 * request.part.getDeficit(deficits.size()) >= deficit;
+        deficits.add(covered ? 0 : deficit);
+      }
+      Part part = new Part(segment.id, deficits);
+      if (part.countGenerations() > 0
+          && parts.size() < FrameBody.ReplayRequest.MAX_PART_COUNT
+          && generationCount + deficits.size() <= FrameBody.ReplayRequest.MAX_GENERATION_COUNT) {
+        parts.add(part);
+        generationCount += deficits.size();
       }
     }
-    OverheardRequest known = overheard.get(segment.id);
-    return known != null && timer.getNowUs() - known.heardAtUs < RENEWAL_US
-        ? mask & ~known.generationMask
-        : mask;
+    return parts;
+  }
+
+  private boolean needsReplay(GenerationState generation) {
+    boolean arriving =
+        generation.buffer != null && timer.getNowUs() - generation.progressAtUs < RENEWAL_US / 2;
+    // Feedback repairs a small deficit only if a phone in range holds the generation.
+    boolean unrepaired = late && generation.need.stallCount > Ladder.ESCALATION_STALL_COUNT;
+    return unrepaired || (!arriving && (isChannelFull() || !generation.isRepairable()));
   }
 }

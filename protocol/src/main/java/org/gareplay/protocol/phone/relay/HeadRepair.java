@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone.relay;
 
+import java.util.BitSet;
 import java.util.Collections;
 import org.gareplay.protocol.phone.acquire.DirectRequests;
 import org.gareplay.protocol.phone.acquire.Ladder;
@@ -13,6 +14,7 @@ import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.radio.FrameBody.ReplayRequest.Part;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -92,7 +94,9 @@ public final class HeadRepair {
       // live video is excluded: other heads hold it, and would send all of it again.
       if (records.getDirectory().getRank(generation.segment.id.streamId()) < 0) {
         onReplayRequest(
-            new FrameBody.ReplayRequest(generation.segment.id, 1L << generation.info.index()));
+            new FrameBody.ReplayRequest(
+                Part.ofSegment(generation.segment.id)
+                    .filterGenerations(index -> index == generation.info.index())));
       }
     } else if (stallCount >= Ladder.ESCALATION_STALL_COUNT
         && timer.getNowUs() - generation.progressAtUs > locality.getSymbolGapUs()
@@ -108,7 +112,7 @@ public final class HeadRepair {
         Math.max(
             forwardedUntilUs,
             timer.getNowUs() - FrameBody.ReplayRequest.MAX_PART_COUNT * FORWARD_INTERVAL_US);
-    for (FrameBody.ReplayRequest.Part part : request.parts()) {
+    for (Part part : request.parts()) {
       if (relay.isActive() && forwardedUntilUs <= timer.getNowUs()) {
         forwardedUntilUs += FORWARD_INTERVAL_US;
         forwardPart(part);
@@ -116,19 +120,19 @@ public final class HeadRepair {
     }
   }
 
-  private void forwardPart(FrameBody.ReplayRequest.Part part) {
+  private void forwardPart(Part part) {
     long cachedMask = 0;
-    long neededMask = part.generationMask();
+    BitSet queued = new BitSet();
     SegmentState segment = cache.findSegment(part.segment());
     for (GenerationState generation :
         segment == null ? Collections.<GenerationState>emptyList() : segment.generations) {
       cachedMask |= generation.complete ? 1L << generation.info.index() : 0;
-      // On a slow channel, a second copy of what is still queued would only lengthen the queue.
-      neededMask &=
-          relay.getSymbols().hasQuota(generation) ? ~(1L << generation.info.index()) : -1L;
+      queued.set(generation.info.index(), relay.getSymbols().hasQuota(generation));
     }
-    if (neededMask != 0) {
-      edge.sendMessage(new UplinkMessage.StripeRequest(part.segment(), neededMask, cachedMask));
+    // On a slow channel, a second copy of what is still queued would only lengthen the queue.
+    Part needed = part.filterGenerations(index -> !queued.get(index));
+    if (needed.countGenerations() > 0) {
+      edge.sendMessage(new UplinkMessage.StripeRequest(needed, cachedMask));
     }
   }
 }

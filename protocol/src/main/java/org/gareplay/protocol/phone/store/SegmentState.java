@@ -45,7 +45,7 @@ public final class SegmentState {
   }
 
   /** Returns the share of the known generations' symbols that is held. */
-  double getHeldShare() {
+  public double getHeldShare() {
     return 1 - (double) getDeficit() / Math.max(1, getSymbolCount());
   }
 

@@ -1,9 +1,11 @@
 package org.gareplay.protocol.edge.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -28,6 +30,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests wait for the only downloader slot that is open to them. */
 class DirectDownloadsTest {
+  private static final long TICK_US = 20_000;
+
   private final TestNetwork network = new TestNetwork();
   private final long nowUs = network.getNowUs();
   private final TestEdge host = network.edges.get(0);
@@ -38,7 +42,7 @@ class DirectDownloadsTest {
   private final DirectDownloads downloads =
       new DirectDownloads(
           catalogue, new Downlink(host, counters), downloaders, new SplittableRandom(1), counters);
-  private final TestSegment live = storeSegment(LIVE_ID);
+  private final TestSegment live = storeSegment(LIVE_ID, 40_000);
 
   @BeforeEach
   void closeSlots() {
@@ -58,8 +62,7 @@ class DirectDownloadsTest {
 
   @Test
   void shouldGiveFreeSlotToLiveVideoBeforeCheaperSavedVideo() {
-    TestSegment saved = storeSegment(TestOrigin.UPLOAD_ID);
-    catalogue.addRecord(network.origin.publishClip("goal", List.of(saved)));
+    TestSegment saved = storeClip(1).get(0);
     addRequest(0, saved, 1);
     addRequest(1, live, 9);
 
@@ -94,8 +97,58 @@ class DirectDownloadsTest {
         .hasSize(expectedStripeCount);
   }
 
-  private TestSegment storeSegment(int streamId) {
-    TestSegment segment = network.origin.captureSegment(streamId, 40_000, false);
+  /** The downlink is assumed to carry 4 Mbit/s, of which a head may use three quarters. */
+  @ParameterizedTest
+  @CsvSource({"false, 0, 4", "true, 0, 3", "true, 4, 0.75"})
+  void shouldPaceSavedVideoByWhatStripesLeaveOfDownlink(
+      boolean supplied, int stripedSymbolsPerTick, double expectedMbps) {
+    List<TestSegment> clip = storeClip(12);
+    Session session = TestHeads.createSession(0);
+    for (TestSegment segment : clip) {
+      downloads.addRequest(nowUs, session, supplied, createRequest(segment, 1, 0xffff));
+    }
+    Downlink stripes = new Downlink(host, new Counters());
+    List<byte[]> symbols = Collections.nCopies(stripedSymbolsPerTick, new byte[1]);
+    long rampBytes = 0;
+    downloaders.setLimits(10, 10);
+    for (long elapsedUs = 0; elapsedUs < 3 * SECOND_US; elapsedUs += TICK_US) {
+      rampBytes = elapsedUs == SECOND_US ? getDownloadedBytes() : rampBytes;
+      stripes.sendStripe(session, new DownlinkMessage.Stripe(0, 0, true, symbols.size(), symbols));
+      downloads.serveRequests(nowUs + elapsedUs, false);
+      session.onStatus(nowUs + elapsedUs, session.getStatus());
+    }
+
+    assertThat(8e-6 * (getDownloadedBytes() - rampBytes) / 2).isCloseTo(expectedMbps, within(0.4));
+  }
+
+  @Test
+  void shouldNotRepeatSavedSymbolsThatAreOnTheirWay() {
+    TestSegment saved = storeClip(1).get(0);
+    Session session = TestHeads.createSession(0);
+    downloaders.setLimits(10, 10);
+    for (long elapsedUs = 0; elapsedUs < SECOND_US / 5; elapsedUs += TICK_US) {
+      downloads.addRequest(nowUs + elapsedUs, session, false, createRequest(saved, 1, 3));
+      downloads.serveRequests(nowUs + elapsedUs, false);
+    }
+
+    assertThat(getDownloadedBytes()).isEqualTo(3L * saved.getGeneration(1).getSymbolBytes());
+  }
+
+  private long getDownloadedBytes() {
+    return counters.toMap().getOrDefault("direct_download_bytes", 0L);
+  }
+
+  private List<TestSegment> storeClip(int segmentCount) {
+    List<TestSegment> segments =
+        Stream.generate(() -> storeSegment(TestOrigin.UPLOAD_ID, 200_000))
+            .limit(segmentCount)
+            .toList();
+    catalogue.addRecord(network.origin.publishClip("goal", segments));
+    return segments;
+  }
+
+  private TestSegment storeSegment(int streamId, int byteCount) {
+    TestSegment segment = network.origin.captureSegment(streamId, byteCount, false);
     catalogue.addRecord(segment.record());
     catalogue.addGeneration(
         nowUs, segment.getGeneration(1), segment.record(), segment.contents().get(1));

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.radio.FrameBody.ReplayRequest.Part;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestSegment;
@@ -56,6 +57,27 @@ class ReplayQueueTest {
     assertSentSegments(2 * SECOND_US, upload.subList(1, 6));
   }
 
+  @Test
+  void shouldNotLetGapTakeRestOfItsStreamAhead() {
+    requestSegment(0, cut, ALL_GENERATIONS);
+    requestSegment(SECOND_US, upload.get(0), 2);
+    requestSegment(SECOND_US, upload.get(1), ALL_GENERATIONS);
+
+    assertSentSegments(3 * SECOND_US / 2, List.of(upload.get(0), cut, upload.get(1)));
+  }
+
+  @Test
+  void shouldReleaseLargestDeficitOfEachGeneration() {
+    for (List<Integer> deficits : List.of(List.of(Part.WHOLE, 1), List.of(0, 2))) {
+      Part part = new Part(cut.getManifest().segment(), deficits);
+      queue.addRequest(0, 1, new UplinkMessage.StripeRequest(part, 0));
+    }
+
+    assertThat(Stream.generate(() -> queue.pollItem(SECOND_US)).takeWhile(Objects::nonNull))
+        .map(ReplayQueue.Item::symbolCount)
+        .containsExactly(cut.getGeneration(0).getSymbolCount(), 2);
+  }
+
   private TestSegment storeSegment(int streamId) {
     TestSegment segment = network.origin.captureSegment(streamId, 12_000, false);
     catalogue.addRecord(segment.record());
@@ -74,10 +96,10 @@ class ReplayQueueTest {
   }
 
   private void requestSegment(long nowUs, TestSegment segment, long generationMask) {
-    queue.addRequest(
-        nowUs,
-        1,
-        new UplinkMessage.StripeRequest(segment.getManifest().segment(), generationMask, 0));
+    Part part =
+        Part.ofSegment(segment.getManifest().segment())
+            .filterGenerations(index -> (generationMask >> index & 1) != 0);
+    queue.addRequest(nowUs, 1, new UplinkMessage.StripeRequest(part, 0));
   }
 
   private void assertSentSegments(long nowUs, List<TestSegment> expected) {

@@ -14,6 +14,7 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.content.WindowSymbol;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
+import org.gareplay.protocol.edge.coordinator.Delivery;
 import org.gareplay.protocol.edge.coordinator.Load;
 import org.gareplay.protocol.edge.coordinator.SyntheticVenue;
 import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
@@ -56,6 +57,20 @@ class ShareCutterTest {
   @CsvSource({"50, 0.2, 1.22", "0, 0.6, 1.22", "0, 0.2, 1.77"})
   void shouldAddReplayFramesForIdleTurnsOnlyWithoutFeedback(
       int contentionPercent, double airtimeDemand, double expectedFactor) {
+    assertThat(measureReplayFrames(contentionPercent, airtimeDemand, Integer.MAX_VALUE, false))
+        .isCloseTo(expectedFactor, within(0.05));
+  }
+
+  /** Recovery's first pass suits the weakest quarter; 9 symbols have a margin of 8. */
+  @ParameterizedTest
+  @CsvSource({"1000, 0.5", "9, 1.89"})
+  void shouldSendLeanFirstPassOfRecoveryAndThenOnlyDeficit(int deficit, double expectedFactor) {
+    assertThat(measureReplayFrames(50, 0.2, deficit, true)).isCloseTo(expectedFactor, within(0.05));
+  }
+
+  /** Returns the frames for a deficit, over the 4 per symbol that the weakest phone needs. */
+  private double measureReplayFrames(
+      int contentionPercent, double airtimeDemand, int maxDeficit, boolean recovery) {
     SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(10, 5, 7));
     venue.runFor(SECOND_US);
     ZoneSchedule planned = venue.getSchedule().getZone(0);
@@ -66,15 +81,15 @@ class ShareCutterTest {
             planned.measuredFromUs(),
             planned.probeInterval(),
             planned.blocks(),
-            planned.delivery(),
+            new Delivery(0.265, 0.265, 0.53, 0.6, 1),
             planned.controller(),
             new Load(
                 planned.load().allocations(),
                 4000,
                 airtimeDemand,
                 0.1,
-                redundancy,
-                redundancy,
+                2 * redundancy,
+                2 * redundancy,
                 1,
                 new SpareAirtime(contentionPercent, 1000)));
     ClusterPart part = new ClusterPart(zone, zone.blocks().get(0), venue.radio);
@@ -84,15 +99,15 @@ class ShareCutterTest {
         catalogue.addGeneration(0, info, segment.record(), segment.contents().get(1));
     ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
 
+    int deficit = Math.min(maxDeficit, info.getSymbolCount());
     double frameCount =
-        Stream.generate(() -> cutter.cutReplayShare(0, entry, part, null))
+        Stream.generate(() -> cutter.cutReplayShare(0, entry, deficit, recovery, part, null))
             .limit(100)
             .mapToInt(share -> share.symbols().size() + share.recodedCount())
             .average()
             .orElseThrow();
 
-    assertThat(frameCount / (redundancy * info.getSymbolCount() * part.getSlotShare()))
-        .isCloseTo(expectedFactor, within(0.05));
+    return frameCount / (redundancy * deficit * part.getSlotShare());
   }
 
   /**
