@@ -3,6 +3,7 @@ package org.gareplay.server.transport;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +48,9 @@ public final class Connection {
     return channel.bytesBeforeUnwritable() <= channel.config().getWriteBufferHighWaterMark();
   }
 
-  /** Queues a message for a pipeline with a {@link FrameEncoder}. */
-  void sendMessage(OutboundMessage message) {
-    channel.writeAndFlush(message, channel.voidPromise());
+  /** Queues messages for a pipeline with a {@link FrameEncoder}, and retains the list. */
+  void sendMessages(List<OutboundMessage> messages) {
+    channel.writeAndFlush(messages, channel.voidPromise());
   }
 
   public void close() {

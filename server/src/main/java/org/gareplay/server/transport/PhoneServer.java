@@ -68,6 +68,7 @@ public final class PhoneServer implements AutoCloseable {
   private final MeterRegistry registry;
   private final EventLoopGroup workers;
   private final InputLagMonitor lagMonitor;
+  private final MessageBatcher batcher;
   private final Channel listener;
   private final AtomicInteger lastConnectionId = new AtomicInteger();
   private final Map<Integer, Connection> connectionsById = new ConcurrentHashMap<>();
@@ -92,6 +93,7 @@ public final class PhoneServer implements AutoCloseable {
         EventLoops.createGroup(
             "phone-io", Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1)));
     lagMonitor = new InputLagMonitor(loop, workers);
+    batcher = new MessageBatcher(loop);
     try {
       listener =
           Listeners.bindListener(
@@ -122,7 +124,7 @@ public final class PhoneServer implements AutoCloseable {
   public void sendMessage(int connectionId, OutboundMessage message) {
     Connection connection = connectionsById.get(connectionId);
     if (connection != null) {
-      connection.sendMessage(message);
+      batcher.addMessage(connection, message);
     }
   }
 
