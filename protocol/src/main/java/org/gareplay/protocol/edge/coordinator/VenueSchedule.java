@@ -39,9 +39,7 @@ public record VenueSchedule(
 
   /** Returns the zone of {@code block}. */
   public ZoneSchedule getZone(int block) {
-    return zones.stream()
-        .filter(zone -> zone.blocks().stream().anyMatch(member -> member.id() == block))
-        .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("block " + block + " is in no zone"));
+    for (ZoneSchedule zone : zones) { for (ZoneSchedule.Block member : zone.blocks()) { if (member.id() == block) { return zone; } } }
+throw new IllegalArgumentException("block " + block + " is in no zone");
   }
 }

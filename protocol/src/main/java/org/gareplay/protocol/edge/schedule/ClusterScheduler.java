@@ -366,9 +366,9 @@ public final class ClusterScheduler {
 
   /** Lets remote phones use the tower allowance that all clusters of this edge leave. */
   public void reviewRemoteSupply(long nowUs) {
-    remoteSupply.reviewSuppliers(
-        nowUs,
-        sector.getSpareKbps() + remoteSupply.getSuppliedKbps(),
+    // The sum visits every cluster, and only a cluster with remote phones uses it.
+boolean remote = leases.getSessions().stream().anyMatch(Session::isRemote);
+remoteSupply.reviewSuppliers(nowUs, remote ? sector.getSpareKbps() + remoteSupply.getSuppliedKbps() : 0,
         this::getRelayedMbps,
         leases::isHead);
   }
