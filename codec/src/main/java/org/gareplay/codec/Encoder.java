@@ -67,9 +67,15 @@ public final class Encoder {
       return;
     }
     Workspace workspace = Workspace.getCurrent();
-    workspace.coefficients.resetSize(1, Gf256.countWords(format.symbolCount()));
-    loadCoefficients(workspace, symbol, 0);
-    workspace.packer.unpackWords(multiplyContent(workspace)[0], symbol, offset, symbolBytes);
+    int wordCount = symbolBytes / 8;
+    long[] row = workspace.sourcePool.reserveRows(1)[0];
+    workspace.vector.loadEncoded(symbol, format.symbolCount());
+    workspace.combiner.resetSum(wordCount);
+    for (int index = 0; index < format.symbolCount(); index++) {
+      loadSource(workspace, index, row);
+      workspace.combiner.addRow(row, workspace.vector.elements[index]);
+    }
+    workspace.packer.unpackWords(workspace.combiner.computeSum(), symbol, offset, symbolBytes);
   }
 
   /** Returns whether the well-formed encoded {@code symbol} has the correct payload. */
@@ -97,14 +103,18 @@ public final class Encoder {
     int wordCount = format.symbolBytes() / 8;
     long[][] sources = workspace.sourcePool.reserveRows(symbolCount);
     for (int index = 0; index < symbolCount; index++) {
-      int length = format.countContentBytes(index, content.length);
-      workspace.packer.packBytes(
-          content, index * format.symbolBytes(), length, sources[index], wordCount);
+      loadSource(workspace, index, sources[index]);
     }
     long[][] payloads =
         workspace.codedPool.reserveZeroRows(workspace.coefficients.getRowCount(), wordCount);
     workspace.multiplier.addProduct(
         workspace.coefficients, sources, symbolCount, payloads, wordCount);
     return payloads;
+  }
+
+  private void loadSource(Workspace workspace, int index, long[] row) {
+    int length = format.countContentBytes(index, content.length);
+    workspace.packer.packBytes(
+        content, index * format.symbolBytes(), length, row, format.symbolBytes() / 8);
   }
 }

@@ -16,15 +16,19 @@ public final class Recoder {
     recodeVector(decoder, excluded, random, output);
     Workspace workspace = Workspace.getCurrent();
     SymbolFormat format = decoder.format;
-    long[][] sources = workspace.sourcePool.reserveRows(decoder.getHeldCount());
+    int wordCount = format.symbolBytes() / 8;
+    long[] row = workspace.sourcePool.reserveRows(1)[0];
+    workspace.combiner.resetSum(wordCount);
     int sourceCount = 0;
     for (int index = 0; index < decoder.getHeldCount(); index++) {
       if (!excluded.get(index)) {
-        decoder.loadRow(workspace, index, sources[sourceCount++], format.symbolBytes() / 8);
+        decoder.loadRow(workspace, index, row, wordCount);
+        workspace.combiner.addRow(row, workspace.coefficients.getElement(0, sourceCount++));
       }
     }
     int offset = format.getPayloadOffset(SymbolFormat.RECODED_SYMBOL_ID);
-    writeWeightedSum(workspace, sourceCount, output, offset, format.symbolBytes());
+    workspace.packer.unpackWords(
+        workspace.combiner.computeSum(), output, offset, format.symbolBytes());
   }
 
   /** Writes only the identifier and the vector that {@link #recodeSymbol} would write. */
@@ -45,16 +49,9 @@ public final class Recoder {
       }
     }
     SymbolFormat.writeSymbolId(SymbolFormat.RECODED_SYMBOL_ID, output);
-    writeWeightedSum(workspace, sourceCount, output, SymbolFormat.ID_BYTES, symbolCount);
-  }
-
-  /** Multiplies the workspace's source rows by the weights in its coefficient matrix. */
-  private static void writeWeightedSum(
-      Workspace workspace, int sourceCount, byte[] output, int offset, int length) {
-    int wordCount = Gf256.countWords(length);
-    long[][] sources = workspace.sourcePool.reserveRows(sourceCount);
+    int wordCount = Gf256.countWords(symbolCount);
     long[][] sums = workspace.codedPool.reserveZeroRows(1, wordCount);
     workspace.multiplier.addProduct(workspace.coefficients, sources, sourceCount, sums, wordCount);
-    workspace.packer.unpackWords(sums[0], output, offset, length);
+    workspace.packer.unpackWords(sums[0], output, SymbolFormat.ID_BYTES, symbolCount);
   }
 }

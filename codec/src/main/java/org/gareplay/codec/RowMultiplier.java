@@ -159,7 +159,7 @@ final class RowMultiplier {
     }
   }
 
-  private static void doubleAndAddRow(long[] sum, long[] row, int wordCount) {
+  static void doubleAndAddRow(long[] sum, long[] row, int wordCount) {
     for (int index = 0; index < wordCount; index++) {
       sum[index] = Gf256.doubleWord(sum[index]) ^ row[index];
     }

@@ -12,6 +12,7 @@ final class Workspace {
   final Elimination elimination = new Elimination();
   final WordPacker packer = new WordPacker();
   final RowMultiplier multiplier = new RowMultiplier();
+  final RowCombiner combiner = new RowCombiner();
   final RowPool sourcePool = new RowPool();
   final RowPool codedPool = new RowPool();
 
