@@ -39,7 +39,13 @@ public record VenueSchedule(
 
   /** Returns the zone of {@code block}. */
   public ZoneSchedule getZone(int block) {
-    for (ZoneSchedule zone : zones) { for (ZoneSchedule.Block member : zone.blocks()) { if (member.id() == block) { return zone; } } }
-throw new IllegalArgumentException("block " + block + " is in no zone");
+    for (ZoneSchedule zone : zones) {
+      for (ZoneSchedule.Block member : zone.blocks()) {
+        if (member.id() == block) {
+          return zone;
+        }
+      }
+    }
+    throw new IllegalArgumentException("block " + block + " is in no zone");
   }
 }

@@ -367,8 +367,10 @@ public final class ClusterScheduler {
   /** Lets remote phones use the tower allowance that all clusters of this edge leave. */
   public void reviewRemoteSupply(long nowUs) {
     // The sum visits every cluster, and only a cluster with remote phones uses it.
-boolean remote = leases.getSessions().stream().anyMatch(Session::isRemote);
-remoteSupply.reviewSuppliers(nowUs, remote ? sector.getSpareKbps() + remoteSupply.getSuppliedKbps() : 0,
+    boolean remote = leases.getSessions().stream().anyMatch(Session::isRemote);
+    remoteSupply.reviewSuppliers(
+        nowUs,
+        remote ? sector.getSpareKbps() + remoteSupply.getSuppliedKbps() : 0,
         this::getRelayedMbps,
         leases::isHead);
   }
