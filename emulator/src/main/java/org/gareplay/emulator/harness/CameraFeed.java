@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * original schedule, which leaves a gap in the segment numbers.
  */
 final class CameraFeed {
-  /** For how long after a chunk the heads count as having video to send. */
+  /** For how long after a chunk that can reach the origin the heads have video to send. */
   private static final long ACTIVITY_TIMEOUT_US = 500_000;
 
   /** A segment that is being captured, and its chunks so far. */
@@ -166,7 +166,9 @@ final class CameraFeed {
       recordCapture(owner);
       capture = null;
     }
-    activeUntilUs = context.getNowUs() + ACTIVITY_TIMEOUT_US;
+    if (context.canReachOrigin(context.cameras.get(streamIndex))) {
+      activeUntilUs = context.getNowUs() + ACTIVITY_TIMEOUT_US;
+    }
     context.driver.addChunk(
         streamIndex,
         chunk,

@@ -111,7 +111,7 @@ final class FailoverClocks {
                 edge ->
                     edge.isRunning()
                         && !edge.isCut(Action.Link.TOWER)
-                        && !edge.isCutFromAllReplicas())
+                        && context.canReachOrigin(edge))
         && streamPossibleMembers(cluster)
             .anyMatch(
                 phone ->

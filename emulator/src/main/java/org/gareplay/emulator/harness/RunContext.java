@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.gareplay.emulator.channel.Channel;
 import org.gareplay.emulator.channel.ChannelConfig;
 import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.Venue;
 import org.gareplay.emulator.tower.Tower;
@@ -104,5 +105,11 @@ final class RunContext {
     return IntStream.range(0, count)
         .mapToObj(index -> new NodeState(new NodeId(kind, index)))
         .toList();
+  }
+
+  /** Returns whether the cuts of an edge or a camera leave it a path to the origin's leader. */
+  boolean canReachOrigin(NodeState node) {
+    // A cut from only the leader needs a follower to relay.
+    return replicas.size() > 1 ? !node.isCutFromAllReplicas() : !node.isCut(Action.Link.ORIGIN);
   }
 }

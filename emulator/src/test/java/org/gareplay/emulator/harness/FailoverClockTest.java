@@ -2,6 +2,7 @@ package org.gareplay.emulator.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -48,6 +49,27 @@ class FailoverClockTest extends HarnessFixture {
     undoAction(12, PAUSE, 1);
     startAppointedHead(12.5, 1, 1000);
     assertThat(finishAndListDurationsMs()).containsExactly(1100L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CAMERA, false, 3, 1000",
+    "CAMERA, true, 3, 5000",
+    "CAMERA, true, 1, 1000",
+    "EDGE, true, 3, 5000",
+    "EDGE, true, 1, 500"
+  })
+  void clock_stopsOnlyWhileNoPathLeadsThroughTheOrigin(
+      NodeId.Kind kind, boolean leaderOnly, int replicaCount, long expectedMs) throws IOException {
+    startRun(
+        "", "layout.0.phones=2", "origin.replicas=" + replicaCount, "tower.edges_per_sector=1");
+    startAppointedHead(4, 0, 1000);
+    crashHeads(7);
+    advanceTo(7.5);
+    Action cut = new Action.Cut(Set.of(Action.Link.ORIGIN), false, leaderOnly);
+    harness.applyAction(List.of(new NodeId(kind, 0)), cut, 7_500_000);
+    applyAction(12, CRASH, 1);
+    assertThat(finishAndListDurationsMs().get(0)).isCloseTo(expectedMs, within(100L));
   }
 
   @Test
