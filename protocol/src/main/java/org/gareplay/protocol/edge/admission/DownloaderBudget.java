@@ -34,6 +34,7 @@ public final class DownloaderBudget {
   private final Map<Integer, Slot> slotsByPhoneId = new HashMap<>();
   private double limit;
   private double settledLimit;
+  private double totalLimit;
 
   /** The edge time of the newest message that any phone confirmed within a stall's duration. */
   private long responsiveAtUs = Times.NEVER_US;
@@ -57,7 +58,20 @@ public final class DownloaderBudget {
     return slotsByPhoneId.size() + (slotsByPhoneId.containsKey(phoneId) ? 0 : 1) <= slotCount;
   }
 
-  /** Returns whether the phone may download for a cluster that has no other supply. */
+  /** Sets the limit that applies once all clusters have settled at this edge. */
+  public void setTotalLimit(double totalLimit) {
+    this.totalLimit = totalLimit;
+  }
+
+  /**
+   * Returns whether the phone may download for a cluster that has no other supply. After an outage,
+   * unconfirmed downloads can fill the reduced limit.
+   */
+  public boolean canAdmitFirstHead(int phoneId) {
+    return canAdmit(phoneId) || fitsLimit(phoneId, totalLimit);
+  }
+
+  /** Returns whether the phone may continue a download that began at another edge. */
   public boolean canAdmit(int phoneId) {
     return slotsByPhoneId.containsKey(phoneId) || fitsLimit(phoneId, limit);
   }

@@ -35,6 +35,10 @@ public final class Head {
   /** When it last began or resumed to report as a head. */
   long activeSinceUs;
 
+  /** When its heartbeats began to arrive without a gap, and when the newest one did. */
+  private long reportingSinceUs;
+
+  private long heartbeatAtUs = Times.NEVER_US;
   private int accusedPhoneId = -1;
   private long countedSymbolCount;
 
@@ -64,6 +68,21 @@ public final class Head {
   }
 
   /**
+   * Returns whether most of {@code heads} have reported without a gap, and lag by more than {@code
+   * lagUs}. A stall or a longer path delays both directions, and does not count.
+   */
+  public static boolean areMostQueued(List<Head> heads, long lagUs) {
+    return 2 * heads.stream().filter(head -> head.isQueued(lagUs)).count() > heads.size();
+  }
+
+  private boolean isQueued(long lagUs) {
+    long pathUs = 2 * (heartbeatAtUs - candidate.getReportedAtUs());
+    long roundTripUs = session.roundTrip.getMinimumUs();
+    return heartbeatAtUs - Math.max(reportingSinceUs, session.getConfirmedAtUs())
+        > lagUs + Math.max(roundTripUs, pathUs);
+  }
+
+  /**
    * Returns how far the downlink lags beyond the round trip of the link. A rise of the path delay
    * shows in the uplink too, but no path is slower than the failover limit.
    */
@@ -77,6 +96,9 @@ public final class Head {
   }
 
   void onHeartbeat(Heartbeat heartbeat) {
+    long nowUs = session.getHeardAtUs();
+    reportingSinceUs = nowUs - heartbeatAtUs > FailoverBudget.SILENCE_US ? nowUs : reportingSinceUs;
+    heartbeatAtUs = nowUs;
     accusedPhoneId = heartbeat.polluterId();
     if (candidate.getWitnessedAtUs() >= claimedAtUs) {
       transmittedUpToUs = Math.max(transmittedUpToUs, claimedUpToUs);

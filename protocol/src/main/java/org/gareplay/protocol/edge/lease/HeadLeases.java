@@ -53,7 +53,7 @@ public final class HeadLeases {
     table = new LeaseTable(host, pool, downloaders, counters);
     monitor = new LeaseMonitor(table.heads, pool);
     selector = new HeadSelector(table, pool, monitor, downloaders, counters);
-    sender = new AssignmentSender(downlink, table.leases, pool);
+    sender = new AssignmentSender(downlink, table.leases, pool, monitor);
     createdAtUs = nowUs;
     arrivedAtUs = nowUs;
     monitor.resetEvidence(nowUs);
@@ -235,7 +235,7 @@ public final class HeadLeases {
       }
       long startedAtUs = Math.max(candidate.getReportedAtUs(), nowUs - LIMIT_US);
       pool.setDuty(startedAtUs, candidate, Duty.DEPUTY);
-      lease.substitutes.add(candidate);
+      table.addSubstitute(lease, candidate);
       return;
     }
     lease.confirmHolder(nowUs);

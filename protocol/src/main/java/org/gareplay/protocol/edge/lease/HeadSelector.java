@@ -7,6 +7,7 @@ import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Locale;
+import java.util.function.Predicate;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.lease.Lease.State;
 import org.gareplay.protocol.edge.lease.LeaseMonitor.Fault;
@@ -63,16 +64,20 @@ final class HeadSelector {
       for (Candidate substitute : new ArrayList<>(lease.substitutes)) {
         checkSubstitute(nowUs, readUpToUs, lease, substitute);
       }
-      replaceLostSubstitutes(nowUs, readUpToUs, lease);
+
       recruiting |= needsMembers(readUpToUs, lease);
     }
+    replaceLostSubstitutes(nowUs, readUpToUs);
     if (recruiting) {
       pool.recruitMembers(nowUs);
     }
     if (nowUs - reviewedAtUs >= Heartbeat.STANDBY_INTERVAL_US || pool.standbys.isEmpty()) {
       reviewedAtUs = nowUs;
       rotateHead(nowUs, targetCount);
-      pool.updateStandbys(nowUs, recruiting);
+      // The members that would replace a standby may have failed with a silent head.
+      pool.updateStandbys(
+          nowUs,
+          recruiting || table.leases.stream().anyMatch(lease -> lease.getState() == State.SILENT));
     }
     while (table.leases.size() < targetCount) {
       Candidate candidate = pool.findStandby(nowUs, standby -> canAddHead(standby.session));
@@ -123,7 +128,7 @@ final class HeadSelector {
     counters.increment("head_failures_" + fault.name().toLowerCase(Locale.ROOT));
     table.revokeLease(nowUs, lease, false);
     if (successor != null) {
-      table.grantLease(nowUs, lease, successor, false);
+      table.replaceHolder(nowUs, lease, successor);
     }
   }
 
@@ -146,7 +151,7 @@ final class HeadSelector {
               .orElse(null);
     }
     if (successor != null) {
-      table.grantLease(nowUs, lease, successor, false);
+      table.replaceHolder(nowUs, lease, successor);
     }
   }
 
@@ -162,7 +167,6 @@ final class HeadSelector {
   private void checkSubstitute(long nowUs, long readUpToUs, Lease lease, Candidate substitute) {
     if (monitor.isLost(readUpToUs, substitute)) {
       table.releaseSubstitute(nowUs, substitute);
-      lease.released.add(substitute);
       return;
     } else if (lease.getState() != State.ACTIVE
         || (substitute.isAppointedDeputy() && nowUs - substitute.getDutySinceUs() <= TRIAL_US)) {
@@ -186,9 +190,7 @@ final class HeadSelector {
         && (advantage > 0 || (rating == 0 && over && lease.tryReplacement(nowUs)))) {
       expireLease(nowUs, lease, Fault.RADIO, substitute);
     } else if (relieved || over) {
-      if (substitute.isClaiming()) {
-        lease.released.add(substitute);
-      }
+
       boolean failed = !served && !relieved;
       if (failed && table.leases.size() > 1 && !isAnyServed(nowUs)) {
         jammedUntilUs = nowUs + JAM_BACKOFF_US;
@@ -200,28 +202,27 @@ final class HeadSelector {
     }
   }
 
-  /**
-   * Appoints a deputy for a substitute that does not confirm its dismissal. It may have been lost
-   * while it transmitted, and the failover promise covers every such phone.
-   */
-  private void replaceLostSubstitutes(long nowUs, long readUpToUs, Lease lease) {
-    lease.released.removeIf(
-        phone -> !phone.isDismissalPending() || nowUs - phone.getDutySinceUs() > TRIAL_US);
-    for (Candidate phone : lease.released) {
-      long silentUs = Math.min(readUpToUs, monitor.getHeardAtUs()) - phone.session.getHeardAtUs();
-      Candidate successor =
-          pool.findStandby(
-              nowUs,
-              standby ->
-                  !lease.released.contains(standby)
-                      && standby.session.getHeardAtUs()
-                          > phone.session.getHeardAtUs() + SILENCE_US / 2);
-      if (silentUs > SILENCE_US && successor != null) {
-        lease.released.remove(phone);
-        counters.increment("head_failures_substitute");
-        table.appointDeputy(nowUs, lease, successor);
-        return;
-      }
+  /** Appoints a deputy for each lost substitute, as soon as a standby can be reached. */
+  private void replaceLostSubstitutes(long nowUs, long readUpToUs) {
+    table.substitutes.updateTerms(nowUs, readUpToUs, monitor, table.heads);
+    SubstituteMonitor.Term term = table.substitutes.findLostTerm(isAnyServed(nowUs));
+    if (term == null || table.leases.isEmpty()) {
+      return;
+    }
+    Predicate<Candidate> reachable =
+        standby ->
+            standby.isReceiving()
+                && !standby.isDismissalPending()
+                && nowUs - standby.session.getHeardAtUs() < SILENCE_US;
+    // The first ranks may be taking over leases that were lost with the substitute.
+    Candidate deputy =
+        pool.findStandby(
+            nowUs, reachable.and(standby -> pool.standbys.indexOf(standby) >= table.leases.size()));
+    deputy = deputy == null ? pool.findStandby(nowUs, reachable) : deputy;
+    if (deputy != null && table.substitutes.tryReplacement(nowUs, term)) {
+      counters.increment("head_failures_substitute");
+      Lease lease = table.leases.get(Math.max(0, table.leases.indexOf(term.lease)));
+      table.appointDeputy(nowUs, lease, deputy);
     }
   }
 
@@ -252,7 +253,7 @@ final class HeadSelector {
 
   private boolean canAddHead(Session session) {
     return !isDispensable(session)
-        && (Head.isAnySupplied(table.heads) || downloaders.canAdmit(session.phoneId));
+        && (Head.isAnySupplied(table.heads) || downloaders.canAdmitFirstHead(session.phoneId));
   }
 
   /** Returns whether no head is better than this one. One false report cannot displace all. */

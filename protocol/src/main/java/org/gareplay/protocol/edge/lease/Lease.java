@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.lease;
 
 import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
+import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -37,11 +38,10 @@ final class Lease {
   /** The phones that transmit at this position without holding it: deputies and former holders. */
   final List<Candidate> substitutes = new ArrayList<>();
 
-  /** Substitutes that have not confirmed their dismissal yet. */
-  final List<Candidate> released = new ArrayList<>();
-
   private State state = State.VACANT;
   private @Nullable Head holder;
+  private int predecessorId = HeadAssignment.VACANT;
+  private long predecessorServedAtUs = Times.NEVER_US;
   private long predecessorHeardAtUs = Times.NEVER_US;
   private long witnessedAtUs;
   private long receivingAtUs;
@@ -91,6 +91,8 @@ final class Lease {
   Head vacate() {
     Head head = getHolder();
     predecessorHeardAtUs = head.session.getHeardAtUs();
+    predecessorId = head.session.phoneId;
+    predecessorServedAtUs = Math.max(head.appointedAtUs, head.candidate.getServedAtUs());
     holder = null;
     setState(State.VACANT);
     return head;
@@ -101,6 +103,14 @@ final class Lease {
     return predecessorHeardAtUs;
   }
 
+  long getPredecessorServedAtUs() {
+    return predecessorServedAtUs;
+  }
+
+  int getPredecessorId() {
+    return predecessorId;
+  }
+
   /** Advances the renewal by the evidence about the holder and the deputies. */
   void updateRenewal() {
     if (holder != null && state != State.OFFERED) {
@@ -108,8 +118,13 @@ final class Lease {
       receivingAtUs = Math.max(receivingAtUs, holder.candidate.getReceivingAtUs());
     }
     for (Candidate substitute : substitutes) {
-      witnessedAtUs = Math.max(witnessedAtUs, substitute.getServedAtUs());
-      receivingAtUs = Math.max(receivingAtUs, substitute.getServedAtUs());
+      // One that was appointed, or began beside a serving holder, must not hide the holder's loss.
+      if (substitute.getDuty() == Duty.DEPUTY
+          && !substitute.isAppointedDeputy()
+          && (holder == null || holder.candidate.getServedAtUs() < substitute.getDutySinceUs())) {
+        witnessedAtUs = Math.max(witnessedAtUs, substitute.getServedAtUs());
+        receivingAtUs = Math.max(receivingAtUs, substitute.getServedAtUs());
+      }
     }
   }
 
@@ -123,7 +138,7 @@ final class Lease {
     boolean impaired =
         holder != null
             && (state == State.SILENT || !holder.candidate.isReceiving())
-            && receivingAtUs == holder.candidate.getReceivingAtUs();
+            && receivingAtUs < holder.candidate.getReceivingAtUs() + SILENCE_US;
     return new LeaseRenewals.Renewal(witnessedAtUs, receivingAtUs, impaired);
   }
 

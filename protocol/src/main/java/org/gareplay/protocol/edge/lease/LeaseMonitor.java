@@ -32,6 +32,9 @@ final class LeaseMonitor {
   /** At 30 % loss, this many peers all miss a frame in under 1 % of the turns. */
   private static final int WITNESS_COUNT = 4;
 
+  /** A head that is unheard for longer is more likely out of its peers' range than faulty. */
+  private static final long MAX_MUTE_US = 15 * LIMIT_US;
+
   private final List<Head> heads;
   private final CandidatePool pool;
   private long heardAtUs = Times.NEVER_US;
@@ -93,8 +96,12 @@ final class LeaseMonitor {
       }
       // A head has at least one frame per cycle. Stripes that wait in the tower may expire there.
       boolean queued = head.getQueueDelayUs(nowUs) > MAX_QUEUE_DELAY_US;
+      // A mute head must not look like a withholding one when its transmitter returns.
+      boolean mute = reporter.getReportedAtUs() - head.candidate.getWitnessedAtUs() > LIMIT_US;
       head.updateDebt(
-          nowUs, frameCount / (double) peerCount, queued ? 0 : (int) getDebtTimeoutUs() / cycleUs);
+          nowUs,
+          frameCount / (double) peerCount,
+          queued || mute ? 0 : (int) getDebtTimeoutUs() / cycleUs);
     }
   }
 
@@ -103,13 +110,17 @@ final class LeaseMonitor {
     return 2L * cycleUs + Heartbeat.STANDBY_INTERVAL_US;
   }
 
+  /** Returns the time up to which a missing message is a phone's fault, and no shared delay. */
+  long getEvidenceUs(long nowUs) {
+    return Math.max(Math.min(nowUs, heardAtUs), nowUs - LIMIT_US);
+  }
+
   /** Returns for how long a phone that has had the time to learn of its duty has sent nothing. */
   private long getSilenceUs(long nowUs, Candidate candidate) {
     RoundTripEstimator roundTrip = candidate.session.roundTrip;
     long answerUs = roundTrip.hasSample() ? roundTrip.getSmoothedUs() : roundTrip.getTimeoutUs();
     long startedAtUs = Math.max(resetAtUs, candidate.getDutySinceUs() + answerUs);
-    return Math.max(Math.min(nowUs, heardAtUs), nowUs - LIMIT_US)
-        - Math.max(startedAtUs, candidate.session.getHeardAtUs());
+    return getEvidenceUs(nowUs) - Math.max(startedAtUs, candidate.session.getHeardAtUs());
   }
 
   /** Returns for how long most peers, or {@link #WITNESS_COUNT} of them, have not heard a phone. */
@@ -155,6 +166,13 @@ final class LeaseMonitor {
   /** Returns whether a phone has missed a turn. */
   boolean isUnheard(Candidate candidate) {
     return getUnheardUs(candidate) > getFrameGapUs();
+  }
+
+  /** Returns whether a phone that its peers used to hear has missed several turns. */
+  boolean hasFallenMute(Candidate candidate) {
+    return heardAtUs - candidate.getWitnessedAtUs() < MAX_MUTE_US
+        && heardAtUs - candidate.getWitnessedAtUs() > OVERDUE_US
+        && getUnheardUs(candidate) > getFrameGapUs() + OVERDUE_US / 2;
   }
 
   /** Returns what is wrong with the video of a head that reaches the edge, or null. */

@@ -1,5 +1,7 @@
 package org.gareplay.protocol.edge.lease;
 
+import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,6 +23,8 @@ final class LeaseTable {
 
   /** The holders that can be sent stripes. The scheduler keeps a reference to this list. */
   final List<Head> reachableHeads = new ArrayList<>();
+
+  final SubstituteMonitor substitutes = new SubstituteMonitor();
 
   private final EdgeHost host;
   private final CandidatePool pool;
@@ -58,6 +62,9 @@ final class LeaseTable {
   /** Removes a lease, and dismisses all that transmit at its position. */
   void removeLease(long nowUs, Lease lease) {
     new ArrayList<>(lease.substitutes).forEach(substitute -> releaseSubstitute(nowUs, substitute));
+    Head head = lease.getHolder();
+    substitutes.beginTerm(nowUs - SILENCE_US, head.candidate, lease);
+    substitutes.endTerm(nowUs, head.candidate);
     revokeLease(nowUs, lease, true);
     leases.remove(lease);
   }
@@ -66,6 +73,7 @@ final class LeaseTable {
     int phoneId = candidate.session.phoneId;
     assert findLease(phoneId) == null : "phone " + phoneId + " already holds a lease";
     leases.forEach(other -> other.substitutes.remove(candidate));
+    substitutes.onPromotion(nowUs, candidate, lease.getPredecessorServedAtUs());
     pool.setDuty(nowUs, candidate, Duty.HEAD);
     lease.grantTo(new Head(candidate, nowUs, adopted));
     heads.add(lease.getHolder());
@@ -73,11 +81,27 @@ final class LeaseTable {
     host.onHeadAppointed(phoneId);
   }
 
+  /** Grants a lease whose holder was lost. */
+  void replaceHolder(long nowUs, Lease lease, Candidate successor) {
+    // With too few standbys for all leases, a successor covers for no particular head.
+    boolean named = successor.getDuty() == Duty.STANDBY && pool.standbys.size() >= leases.size();
+    grantLease(nowUs, lease, successor, false);
+    if (named) {
+      host.onHeadReplaced(successor.session.phoneId, lease.getPredecessorId());
+    }
+  }
+
+  /** Records a phone that transmits at the position of {@code lease} without holding it. */
+  void addSubstitute(Lease lease, Candidate substitute) {
+    lease.substitutes.add(substitute);
+    substitutes.beginTerm(substitute.getDutySinceUs(), substitute, lease);
+  }
+
   /** Has {@code standby} transmit beside the holder of {@code lease}. */
   void appointDeputy(long nowUs, Lease lease, Candidate standby) {
     pool.setDuty(nowUs, standby, Duty.DEPUTY);
     standby.markAppointedDeputy();
-    lease.substitutes.add(standby);
+    addSubstitute(lease, standby);
     host.onHeadAppointed(standby.session.phoneId);
   }
 
@@ -85,7 +109,7 @@ final class LeaseTable {
   void handOverLease(long nowUs, Lease lease, Candidate successor, boolean adopted) {
     Candidate predecessor = vacateLease(nowUs, lease).candidate;
     pool.setDuty(nowUs, predecessor, Duty.RETIRING);
-    lease.substitutes.add(predecessor);
+    addSubstitute(lease, predecessor);
     grantLease(nowUs, lease, successor, adopted);
     host.onHeadReplaced(successor.session.phoneId, predecessor.session.phoneId);
   }
@@ -126,6 +150,7 @@ final class LeaseTable {
   /** Dismisses a phone that transmits without a lease. */
   void releaseSubstitute(long nowUs, Candidate candidate) {
     leases.forEach(lease -> lease.substitutes.remove(candidate));
+    substitutes.endTerm(nowUs, candidate);
     pool.dismissPhone(nowUs, candidate);
     host.onHeadRemoved(candidate.session.phoneId, true);
   }
@@ -152,7 +177,9 @@ final class LeaseTable {
   }
 
   private boolean canSupply(Lease lease) {
-    if (lease.getHolder().adopted || !Head.isAnySupplied(heads)) {
+    if (!Head.isAnySupplied(heads)) {
+      return downloaders.canAdmitFirstHead(lease.getHolderId());
+    } else if (lease.getHolder().adopted) {
       return downloaders.canAdmit(lease.getHolderId());
     }
     // A visitor may load another sector, and a dead appointee would waste a scarce slot.

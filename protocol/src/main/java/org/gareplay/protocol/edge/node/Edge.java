@@ -190,7 +190,7 @@ public final class Edge implements EdgeNode {
       counters.increment("keys_granted");
       downlink.sendMessage(connectionId, key);
     }
-    List<SignedRecord> updates = records.listUpdates(nowUs, status);
+    List<SignedRecord> updates = records.takeUpdates(nowUs, status);
     if (takeAllowance(nowUs, session, updates.size())) {
       for (SignedRecord record : updates) {
         downlink.sendRecord(session, record, 0);
@@ -354,9 +354,14 @@ public final class Edge implements EdgeNode {
       reviewedAtUs = nowUs;
       sector.reviewSessions(nowUs);
     }
-    sector.updateHeads(nowUs);
+    sector.updateHeads(nowUs, tower.getCautiousMbps());
+    records.setCapacity(tower.getCautiousMbps() * sector.getServedShare());
     tower.addSample(
-        nowUs, scheduler.takeConfirmedBytes(), sector.listHeads(), sector.getServedShare());
+        nowUs,
+        scheduler.takeConfirmedBytes(),
+        downlink.takeSentBytes(),
+        sector.listHeads(),
+        sector.getServedShare());
     scheduler.stripeVideo(nowUs);
     directDownloads.serveRequests(nowUs, tower.isCongested());
   }

@@ -52,6 +52,7 @@ final class Sector {
   private final int blockCount;
   private final long preferredBlockCount;
   private long preferredClusterCount;
+  private double cautiousMbps = Double.POSITIVE_INFINITY;
   private final DirectDownloads directDownloads;
   private final Map<Integer, Cluster> clusters = new TreeMap<>();
   private final SectorScheduler scheduler;
@@ -187,9 +188,11 @@ final class Sector {
     preferredClusterCount = clusters.keySet().stream().filter(this::isPreferredEdge).count();
     double limit = 0;
     double settledLimit = 0;
+    double totalLimit = 0;
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
       HeadLeases leases = entry.getValue().leases;
       double share = getDownloaderShare(entry.getKey());
+      totalLimit += share;
       limit += leases.getUsableShare(nowUs, share);
       settledLimit += leases.isSettled(nowUs) ? share : 0;
       entry
@@ -200,11 +203,17 @@ final class Sector {
                   Math.max(0, DownloaderBudget.getOptionalLimit(share) - leases.getHeads().size()));
     }
     downloaders.setLimits(limit, settledLimit);
+    downloaders.setTotalLimit(totalLimit);
     directDownloads.setBudget(
-        clusters.size(), DIRECT_BANDWIDTH_SHARE * getServedShare() * capacity.get().sectorMbps());
+        clusters.size(),
+        DIRECT_BANDWIDTH_SHARE
+            * getServedShare()
+            * Math.min(cautiousMbps, capacity.get().sectorMbps()));
   }
 
-  void updateHeads(long nowUs) {
+  /** Updates the clusters; direct downloads assume at most {@code cautiousMbps} of the sector. */
+  void updateHeads(long nowUs, double cautiousMbps) {
+    this.cautiousMbps = cautiousMbps;
     updateBudgets(nowUs);
     downloaders.expireDownloaders(nowUs);
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {

@@ -22,6 +22,11 @@ public final class TowerMeter {
    */
   private static final double MIN_MBPS = 1.5;
 
+  /** The time constant of the sent bitrate: a key frame's burst and the lag that follows it. */
+  private static final double AVERAGING_US = 1_000_000;
+
+  private double sentMbps;
+  private double cautiousMbps = Double.POSITIVE_INFINITY;
   private double mbps = Double.POSITIVE_INFINITY;
   private long updatedAtUs;
 
@@ -37,6 +42,14 @@ public final class TowerMeter {
     return Math.min(mbps, declaredMbps);
   }
 
+  /**
+   * Returns the capacity that traffic other than stripes may assume, or infinity. It falls at the
+   * first sign of a queue, because one burst of downloads can fill a starved tower for seconds.
+   */
+  public double getCautiousMbps() {
+    return Math.min(mbps, cautiousMbps);
+  }
+
   public boolean isCongested() {
     return congested;
   }
@@ -45,16 +58,29 @@ public final class TowerMeter {
    * Adds the present state.
    *
    * @param byteCount the bytes of stripes that heads have confirmed since the previous call
+   * @param sentByteCount all bytes that this edge has sent since the previous call
    * @param servedShare this edge's share of the sector's load
    */
-  public void addSample(long nowUs, long byteCount, List<Head> heads, double servedShare) {
+  public void addSample(
+      long nowUs, long byteCount, long sentByteCount, List<Head> heads, double servedShare) {
+    long elapsedUs = nowUs - updatedAtUs;
+    sentMbps =
+        sentMbps * StrictMath.exp(-elapsedUs / AVERAGING_US)
+            + Byte.SIZE * sentByteCount / AVERAGING_US;
+    // A queue shows that the tower carries less than it is sent, before any stripe is confirmed.
+    double boundMbps = Math.max(MIN_MBPS, sentMbps / servedShare);
+    cautiousMbps =
+        Head.areMostQueued(heads, CONGESTED_LAG_US / 2)
+            ? Math.min(cautiousMbps, boundMbps)
+            : cautiousMbps * StrictMath.pow(2, Math.min(1, 2 * elapsedUs / DOUBLING_US));
+    mbps = Head.areMostQueued(heads, CONGESTED_LAG_US) ? Math.min(mbps, boundMbps) : mbps;
     congested = Head.areMostLagging(nowUs, heads, CONGESTED_LAG_US);
     confirmingSinceUs = confirmedBytes == 0 ? nowUs : confirmingSinceUs;
     confirmedBytes += byteCount;
     if (!Head.areMostLagging(nowUs, heads, CONGESTED_LAG_US / 2)) {
       laggingSinceUs = nowUs;
       confirmedBytes = 0;
-      mbps *= StrictMath.pow(2, Math.min(1, (nowUs - updatedAtUs) / DOUBLING_US));
+      mbps *= StrictMath.pow(2, Math.min(1, elapsedUs / DOUBLING_US));
     } else if (congested && nowUs - confirmingSinceUs > CONGESTED_LAG_US / 2) {
       // A stall confirms nothing until it ends, and its lag then vanishes at once.
       mbps =

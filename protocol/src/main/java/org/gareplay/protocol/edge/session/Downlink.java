@@ -14,6 +14,7 @@ public final class Downlink {
 
   private final EdgeHost host;
   private final Counters counters;
+  private long untakenByteCount;
 
   public Downlink(EdgeHost host, Counters counters) {
     this.host = host;
@@ -22,8 +23,20 @@ public final class Downlink {
 
   public void sendMessage(int connectionId, DownlinkMessage message) {
     byte[] bytes = message.toBytes();
-    counters.add("downlink_bytes", bytes.length);
+    countBytes(bytes.length);
     host.sendToPhone(connectionId, bytes);
+  }
+
+  private void countBytes(int byteCount) {
+    counters.add("downlink_bytes", byteCount);
+    untakenByteCount += byteCount;
+  }
+
+  /** Returns the bytes sent since the previous call. */
+  public long takeSentBytes() {
+    long byteCount = untakenByteCount;
+    untakenByteCount = 0;
+    return byteCount;
   }
 
   /** Asks for proof of life; the phone is no candidate for any duty until it answers. */
@@ -73,7 +86,7 @@ public final class Downlink {
               stripe.optional(),
               partQuota,
               symbols.subList(start, end));
-      counters.add("downlink_bytes", part.getSizeBytes());
+      countBytes(part.getSizeBytes());
       host.sendStripe(session.connectionId, part);
       quota -= partQuota;
       start = end;

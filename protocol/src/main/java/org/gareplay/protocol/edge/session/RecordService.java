@@ -28,6 +28,9 @@ public final class RecordService {
   /** A subscription survives one lost renewal, or a stall of the link as long as the interval. */
   private static final long SUBSCRIPTION_US = 2 * UplinkMessage.RecordRequest.RENEWAL_INTERVAL_US;
 
+  /** The share of a congested tower for the manifests that the radio has not brought. */
+  private static final double MANIFEST_BANDWIDTH_SHARE = 0.2;
+
   private record Subscription(Session session, long endUs) {}
 
   private record PendingRequest(RecordKey key, Session session) {}
@@ -40,6 +43,8 @@ public final class RecordService {
   /** By phone, the sessions that get each forwarded timeline and their stream's manifests. */
   private final Map<Integer, Subscription> subscriptions = new LinkedHashMap<>();
 
+  private final TokenBucket manifestAllowance = new TokenBucket();
+  private double manifestBytesPerSecond = Double.POSITIVE_INFINITY;
   private long forwardedTimelineMs;
 
   public RecordService(
@@ -49,12 +54,13 @@ public final class RecordService {
     this.downlink = downlink;
   }
 
-  /** Returns the records that a phone with {@code status} lacks, in the order to verify them. */
-  public List<SignedRecord> listUpdates(long nowUs, UplinkMessage.Status status) {
+  /** Admits the records that a phone with {@code status} lacks, in the order to verify them. */
+  public List<SignedRecord> takeUpdates(long nowUs, UplinkMessage.Status status) {
     UplinkMessage.RecordVersions versions =
         status.versions().selectMatch(catalogue.getDirectory().matchId());
     List<SignedRecord> updates = catalogue.listUpdates(versions);
     updates.addAll(listLiveManifests(status, versions.latestSegment(), nowUs / 1000));
+    updates.removeIf(record -> !takeAllowance(nowUs, record));
     long heldUntilMs = versions.timelineMs() + getPlayoutDelayMs() / 2;
     SignedRecord timeline = catalogue.findRecord(RecordKey.forTimelineAfter(heldUntilMs));
     if (timeline != null) {
@@ -63,12 +69,37 @@ public final class RecordService {
     return updates;
   }
 
+  /** Sets this edge's measured part of the tower, which is infinite without congestion. */
+  public void setCapacity(double mbps) {
+    manifestBytesPerSecond = MANIFEST_BANDWIDTH_SHARE * mbps * 1e6 / Byte.SIZE;
+  }
+
+  /**
+   * Returns whether the tower has room for a record. Manifests for every phone would keep a starved
+   * tower full, and so delay those for the heads. Saved video gets half of the burst.
+   */
+  private boolean takeAllowance(long nowUs, SignedRecord record) {
+    return !(record.getBody() instanceof Manifest manifest)
+        || Double.isInfinite(manifestBytesPerSecond)
+        || manifestAllowance.tryTake(
+            nowUs,
+            record.getBytes().length,
+            manifestBytesPerSecond,
+            manifestBytesPerSecond / (1000 * manifest.deadlineMs() > nowUs ? 1 : 2));
+  }
+
+  private void sendRecord(long nowUs, Session session, SignedRecord record) {
+    if (takeAllowance(nowUs, record)) {
+      downlink.sendRecord(session, record, 0);
+    }
+  }
+
   public void serveRequest(long nowUs, Session session, RecordKey key) {
     SignedRecord record = findRecord(session, key);
     if (key.kind() == RecordKey.Kind.TIMELINE) {
       subscribeSession(nowUs, session, key.value());
     } else if (record != null) {
-      downlink.sendRecord(session, record, 0);
+      sendRecord(nowUs, session, record);
     } else if (key.namesSegment() && catalogue.fetchSegment(nowUs, resolveSegment(session, key))) {
       pendingRequests.add(new PendingRequest(key, session));
       if (pendingRequests.size() > MAX_PENDING_COUNT) {
@@ -86,7 +117,7 @@ public final class RecordService {
     }
     long deadlineMs = Math.max(nowUs / 1000, knownAtMs + getPlayoutDelayMs());
     listLiveManifests(session.getStatus(), -1, deadlineMs)
-        .forEach(record -> downlink.sendRecord(session, record, 0));
+        .forEach(record -> sendRecord(nowUs, session, record));
     SignedRecord timeline = catalogue.findRecord(RecordKey.forTimelineAfter(knownAtMs));
     if (timeline != null) {
       downlink.sendRecord(session, timeline, 0);
@@ -187,7 +218,7 @@ public final class RecordService {
       if (record.getBody() instanceof Manifest manifest
           ? manifest.segment().streamId() == status.streamId() && isRelayed(status.block(), record)
           : record.getBody() instanceof Timeline) {
-        downlink.sendRecord(subscription.session, record, 0);
+        sendRecord(nowUs, subscription.session, record);
       }
     }
     return true;

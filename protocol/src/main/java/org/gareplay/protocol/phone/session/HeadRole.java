@@ -50,8 +50,12 @@ public final class HeadRole {
   /** The position at which the phone transmits, or -1. */
   private int position = -1;
 
+  /** Whether it is a deputy that renews no lease: an appointed one, or one whose head is heard. */
+  private boolean auxiliary;
+
   private long heartbeatDueUs;
   private long resumedAtUs = Times.NEVER_US;
+  private long silenceEndUs = Times.NEVER_US;
   private long replyEdgeTimeUs;
   private long replyAtUs;
   private boolean probeRequested;
@@ -119,7 +123,8 @@ public final class HeadRole {
             : heartbeatDueUs;
     duty = next;
     position = nextPosition;
-    watcher.setPosition(position);
+    auxiliary &= duty == Duty.DEPUTY;
+    watcher.setPosition(auxiliary ? -1 : position);
     if (assignment == null || !isActive()) {
       relay.drainQueue();
       return;
@@ -131,12 +136,11 @@ public final class HeadRole {
         duty == Duty.HEAD ? 0 : MAX_TURN_SHIFT_US - random.nextInt(MAX_TURN_SHIFT_US - 10));
     if (starting) {
       stripedAtUs = 0;
+      silenceEndUs = timer.getNowUs();
       successorFrameCount = 0;
       recoder.setRunning(false);
       burstDueUs = timer.getNowUs() + (urgent ? 0 : SILENCE_US / 2);
-      if (urgent) {
-        recoder.beginStartup();
-      }
+      recoder.beginStartup();
     }
   }
 
@@ -154,8 +158,13 @@ public final class HeadRole {
     if (assignedPosition >= 0
         && update.standbyIds().contains(sender.getPhoneId())
         && (duty == Duty.STANDBY || duty == Duty.DEPUTY)) {
+      auxiliary |= duty == Duty.STANDBY;
       setDuty(Duty.DEPUTY, assignedPosition, true);
     } else if (assignedPosition >= 0) {
+      if (duty == Duty.DEPUTY && !auxiliary && assignedPosition != position) {
+        // Its takeover crossed its appointment to another lease.
+        listener.onHeadReplaced(watcher.getPredecessorId(assignedPosition));
+      }
       setDuty(Duty.HEAD, assignedPosition, !planned);
     } else if (isActive() && lastPosition >= 0) {
       // Only a dismissal ends a takeover, because an assignment may predate it.
@@ -170,12 +179,19 @@ public final class HeadRole {
   }
 
   public void onDismissed() {
+    if (duty == Duty.DEPUTY) {
+      relay.discardQueue(); // It holds only recoded frames, and they would renew the lease.
+    }
     assignment = null;
     watcher.clear();
     setDuty(Duty.MEMBER, -1, false);
   }
 
+  /** A holder gets renewals only while it is unheard, and prepares for its transmitter's return. */
   public void onRenewals(DownlinkMessage.LeaseRenewals renewals) {
+    if (duty == Duty.HEAD) {
+      recoder.beginStartup();
+    }
     watcher.onRenewals(renewals, clock.getTimeUs(timer.getNowUs()) - timer.getNowUs());
   }
 
@@ -188,6 +204,9 @@ public final class HeadRole {
   }
 
   public void onTimeReply(DownlinkMessage.TimeReply reply) {
+    if (isActive() && timer.getNowUs() - replyAtUs > SILENCE_US) {
+      recoder.beginStartup(); // The edge has stopped its stripes meanwhile.
+    }
     replyEdgeTimeUs = reply.edgeTimeUs();
     replyAtUs = timer.getNowUs();
   }
@@ -195,6 +214,13 @@ public final class HeadRole {
   public void onFrame(Frame frame, long receivedAtUs, float rssiDbm) {
     int pathLossDb = PeerMonitor.getPathLossDb(frame, rssiDbm);
     peers.onFrame(frame, pathLossDb);
+    if (isActive() && watcher.getSilenceUs() > SILENCE_US) {
+      // A radio that seldom receives anything has not returned from a fault.
+      if (receivedAtUs - watcher.getSilenceUs() - silenceEndUs > 2 * LIMIT_US) {
+        recoder.beginStartup();
+      }
+      silenceEndUs = receivedAtUs;
+    }
     watcher.onFrame(frame, receivedAtUs);
     // A delayed or replayed copy says nothing about its sender's health.
     if (frame.block() != locality.getBlock()
@@ -208,6 +234,10 @@ public final class HeadRole {
     } else if (frame.fromHead()) {
       int senderPosition = assignment == null ? -1 : assignment.headIds().indexOf(frame.senderId());
       peers.onHeadFrame(frame, receivedAtUs, pathLossDb);
+      if (duty == Duty.DEPUTY && senderPosition == position && watcher.wasHolderUnheard()) {
+        auxiliary = true;
+        watcher.setPosition(-1);
+      }
       if (duty == Duty.RETIRING
           && senderPosition == position
           && frame.body() instanceof FrameBody.Data
@@ -235,7 +265,7 @@ public final class HeadRole {
     }
     int expiredPosition = duty == Duty.STANDBY ? watcher.pollTakeover() : -1;
     if (expiredPosition >= 0) {
-      listener.onHeadReplaced(watcher.getPredecessorId());
+      listener.onHeadReplaced(watcher.getPredecessorId(expiredPosition));
       setDuty(Duty.DEPUTY, expiredPosition, true);
     }
     if (assignment != null) {

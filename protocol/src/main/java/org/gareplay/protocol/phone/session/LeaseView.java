@@ -1,5 +1,6 @@
 package org.gareplay.protocol.phone.session;
 
+import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
 import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
 import org.gareplay.protocol.time.Times;
@@ -12,8 +13,14 @@ import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 final class LeaseView {
   private int holderId = HeadAssignment.VACANT;
 
-  /** The last holder that this phone heard, or else the first one. */
+  /** The last holder that this phone heard. */
   private int heardHolderId;
+
+  /** The head that a takeover replaces: the holder, unless that has not relieved a lost one yet. */
+  private int replacedId;
+
+  /** The phone that has taken over, until the holder is heard again. */
+  private int deputyId = HeadAssignment.VACANT;
 
   private long heardAtUs = Times.NEVER_US;
   private long receivingAtUs = Times.NEVER_US;
@@ -24,6 +31,7 @@ final class LeaseView {
 
   LeaseView(int holderId) {
     heardHolderId = holderId;
+    replacedId = holderId;
   }
 
   int getHolderId() {
@@ -31,20 +39,39 @@ final class LeaseView {
   }
 
   /** Sets the holder. A new one renews the lease only by being heard. */
-  void setHolderId(int holderId) {
+  void setHolderId(int holderId, boolean handedOver) {
+    replacedId = handedOver ? holderId : replacedId;
     this.holderId = holderId;
   }
 
-  int getHeardHolderId() {
-    return heardHolderId;
+  int getReplacedId() {
+    return replacedId;
   }
 
-  void onHolderHeard(long timeUs) {
-    if (heardHolderId != holderId) {
+  /** Notes a frame of a head, which renews the lease if that head holds it or covers for it. */
+  void onHeadFrame(int senderId, long timeUs) {
+    if (senderId == holderId && heardHolderId != holderId) {
       heardHolderId = holderId;
+      replacedId = holderId;
       onReception(timeUs, false);
     }
+    if (senderId == holderId || senderId == deputyId) {
+      onTransmission(timeUs);
+    }
+    deputyId = senderId == holderId ? HeadAssignment.VACANT : deputyId;
+  }
+
+  /** Notes the report of a phone that transmits here, and last received {@code silenceUs} ago. */
+  void onReport(int senderId, long timeUs, long silenceUs, boolean impaired) {
+    long reportedUs = timeUs - silenceUs;
+    // The holder knows best, unless a deputy has taken over since.
+    if (senderId == holderId && impaired && receivingAtUs < reportedUs + OVERDUE_US) {
+      receivingAtUs = reportedUs;
+      impairedSinceUs = reportedUs;
+    }
+    deputyId = senderId == holderId ? deputyId : impaired ? HeadAssignment.VACANT : senderId;
     onTransmission(timeUs);
+    onReception(reportedUs, impaired);
   }
 
   /** Notes that somebody heard a head transmit at this position. */

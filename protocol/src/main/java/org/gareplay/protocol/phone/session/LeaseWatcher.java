@@ -51,12 +51,18 @@ final class LeaseWatcher {
   /** The index among the standbys; from their maximum count on, that of a recruited member. */
   private int rank;
 
-  private boolean hasStandbys;
+  private int standbyCount;
   private long receivedAtUs = Times.NEVER_US;
+
+  /** When this phone last received from both radio and tower. */
+  private long servingAtUs = Times.NEVER_US;
+
   private long headHeardAtUs = Times.NEVER_US;
   private long resignedAtUs = Times.NEVER_US;
   private long takenOverAtUs = Times.NEVER_US;
   private int takenOverHolderId = HeadAssignment.VACANT;
+  private boolean holderUnheard;
+  private boolean outnumbered;
   private long coveredAtUs = Times.NEVER_US;
   private long sentAtUs = Times.NEVER_US;
   private long queryHeardAtUs = Times.NEVER_US;
@@ -79,7 +85,7 @@ final class LeaseWatcher {
     int index = assignment.standbyIds().indexOf(sender.getPhoneId());
     int count = HeadAssignment.MAX_STANDBY_COUNT;
     rank = index >= 0 ? index : count + random.nextInt(count);
-    hasStandbys = !assignment.standbyIds().isEmpty();
+    standbyCount = assignment.standbyIds().size();
     receivedAtUs = receivedAtUs == Times.NEVER_US ? timer.getNowUs() : receivedAtUs;
     List<LeaseView> previous = new ArrayList<>(leases);
     leases.clear();
@@ -91,7 +97,9 @@ final class LeaseWatcher {
       leases.add(lease == null || leases.contains(lease) ? new LeaseView(holderId) : lease);
     }
     for (int other = 0; other < leases.size(); other++) {
-      leases.get(other).setHolderId(assignment.headIds().get(other));
+      LeaseView lease = leases.get(other);
+      boolean handedOver = assignment.standbyIds().contains(lease.getHolderId());
+      lease.setHolderId(assignment.headIds().get(other), handedOver);
     }
   }
 
@@ -126,34 +134,42 @@ final class LeaseWatcher {
   /** Notes a frame of any cluster. */
   void onFrame(Frame frame, long frameAtUs) {
     receivedAtUs = frameAtUs;
+    updateService();
     headHeardAtUs = frame.fromHead() ? frameAtUs : headHeardAtUs;
+  }
+
+  /** A link that returns after the other one has failed does not shorten the impairment. */
+  private void updateService() {
+    long timeUs = Math.min(receivedAtUs, edge.getHeardAtUs());
+    if (position < 0 || timer.getNowUs() - timeUs < Heartbeat.STANDBY_INTERVAL_US) {
+      servingAtUs = timeUs;
+    }
   }
 
   /** Notes a current frame of the own cluster. */
   void onPeerFrame(Frame frame, long frameAtUs) {
     for (LeaseView lease : leases) {
-      if (frame.fromHead() && lease.getHolderId() == frame.senderId()) {
-        lease.onHolderHeard(frameAtUs);
+      if (frame.fromHead()) {
+        lease.onHeadFrame(frame.senderId(), frameAtUs);
       }
     }
     if (frame.body() instanceof LeaseReport report
         && !leases.isEmpty()
         && report.agesMs().size() == leases.size()) {
-      onReport(report, frameAtUs);
+      onReport(frame.senderId(), report, frameAtUs);
       timer.scheduleTimer(timer.getNowUs());
     }
   }
 
   /** Merges a report, and answers it if this phone knows better. An overheard answer will do. */
-  private void onReport(LeaseReport report, long frameAtUs) {
+  private void onReport(int senderId, LeaseReport report, long frameAtUs) {
     long delayUs =
         report.answerRequested() && position < 0 ? rank * RANK_STEP_US / 2 : Times.FOREVER_US;
     answeringLoneHead = report.answerRequested() && leases.size() == 1;
     for (int index = 0; index < leases.size(); index++) {
       long ageUs = 1000L * report.agesMs().get(index);
       if (index == report.position()) {
-        leases.get(index).onTransmission(frameAtUs);
-        leases.get(index).onReception(frameAtUs - ageUs, ageUs >= IMPAIRED_US);
+        leases.get(index).onReport(senderId, frameAtUs, ageUs, ageUs >= IMPAIRED_US);
         queryHeardAtUs = ageUs >= IMPAIRED_US ? frameAtUs : queryHeardAtUs;
         coveredAtUs = index == position ? frameAtUs : coveredAtUs;
       } else if (ageUs < OVERDUE_US) {
@@ -189,9 +205,7 @@ final class LeaseWatcher {
 
   private long getServedAtUs(int index) {
     // A head without a tower link is no worse than a standby without one.
-    return index == position
-        ? Math.min(receivedAtUs, edge.getHeardAtUs())
-        : leases.get(index).getServedAtUs(isLinked());
+    return index == position ? servingAtUs : leases.get(index).getServedAtUs(isLinked());
   }
 
   private boolean isImpaired(int index) {
@@ -204,8 +218,9 @@ final class LeaseWatcher {
 
   /** Sends the answer or the head's own report that is due. */
   void sendReports() {
+    updateService();
     long dueUs = answerDueUs;
-    if (position >= 0 && hasStandbys) {
+    if (position >= 0 && standbyCount > 0) {
       long servedAtUs = getServedAtUs(position);
       long startUs =
           Math.min(
@@ -288,9 +303,13 @@ final class LeaseWatcher {
     }
     if (expired) {
       // Ranks choose different leases, in case they miss each other's announcements.
-      position = overdue.get(rank % overdue.size());
+      int index = overdue.get(rank % overdue.size());
+      holderUnheard = !isImpaired(index);
+      position = index;
       takenOverAtUs = nowUs;
       takenOverHolderId = leases.get(position).getHolderId();
+
+      outnumbered = overdue.size() > standbyCount;
       repeatCount = 2;
       sendReport();
       return position;
@@ -309,8 +328,13 @@ final class LeaseWatcher {
         && timer.getNowUs() - takenOverAtUs < RETRY_BACKOFF_US;
   }
 
-  /** Returns the head that last served at the own position. */
-  int getPredecessorId() {
-    return leases.get(position).getHeardHolderId();
+  /** Returns whether the latest takeover was from a head that nobody heard. */
+  boolean wasHolderUnheard() {
+    return holderUnheard;
+  }
+
+  /** Returns the head that a deputy at {@code index} replaces, unless it covers for several. */
+  int getPredecessorId(int index) {
+    return outnumbered ? HeadAssignment.VACANT : leases.get(index).getReplacedId();
   }
 }

@@ -3,6 +3,7 @@ package org.gareplay.protocol.phone.session;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.phone.acquire.SymbolReceiver;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.FrameSender;
@@ -27,8 +28,8 @@ final class ShareRecoder {
   /** A congested tower delivers a few stripes, which must not end a replacement's recoding. */
   private static final long STARTUP_US = 3 * FailoverBudget.LIMIT_US / 2;
 
-  /** The fraction of the recoding rate that a replacement keeps up during {@link #STARTUP_US}. */
-  private static final double MIN_STARTUP_SHARE = 0.5;
+  /** The share of its turns that a head fills beside its stripes during {@link #STARTUP_US}. */
+  private static final double STARTUP_TURN_SHARE = 0.35;
 
   private final LocalTimer timer;
   private final FrameSender sender;
@@ -39,7 +40,6 @@ final class ShareRecoder {
   private boolean running;
   private double creditFrameCount;
   private long startupAtUs = Times.NEVER_US;
-  private long startupFrameCount;
 
   ShareRecoder(
       LocalTimer timer,
@@ -59,17 +59,9 @@ final class ShareRecoder {
     this.running = running;
   }
 
-  /** Starts the period in which the replacement of a lost head supplements too few stripes. */
+  /** Starts the period in which a new or returning head supplements too few stripes. */
   void beginStartup() {
     startupAtUs = timer.getNowUs();
-    startupFrameCount = sender.getHeadFrameCount();
-  }
-
-  private boolean isBelowStartupRate(double framesPerUs) {
-    long elapsedUs = timer.getNowUs() - startupAtUs;
-    return elapsedUs < STARTUP_US
-        && sender.getHeadFrameCount() - startupFrameCount
-            < MIN_STARTUP_SHARE * framesPerUs * elapsedUs;
   }
 
   /** Queues the frames of one heartbeat interval, from the newest generations first. */
@@ -79,13 +71,13 @@ final class ShareRecoder {
     ClusterSchedule schedule = assignment.schedule();
     int headCount = assignment.headIds().size();
     double framesPerUs =
-        TURN_SHARE
+        (running ? TURN_SHARE : STARTUP_TURN_SHARE)
             * radio.getFramesPerSecond(schedule.rate())
             / 1e6
             * schedule.slots().size()
             / schedule.slotCount()
             / headCount;
-    if (!running && !isBelowStartupRate(framesPerUs)) {
+    if (!running && nowUs - startupAtUs > STARTUP_US) {
       frameCounts.clear();
       return;
     }
@@ -101,11 +93,19 @@ final class ShareRecoder {
     frameCounts.keySet().retainAll(recent);
     for (GenerationState generation : recent) {
       // A head's share is at most its part of the generation and as much redundancy.
+      int heldCount = generation.symbolCount - generation.getDeficit();
+      // The queue holds back recoded frames of a generation that is still arriving.
       int share =
-          (2 * (generation.symbolCount - generation.getDeficit()) + headCount - 1) / headCount;
-      int count = Math.min((int) creditFrameCount, share - frameCounts.getOrDefault(generation, 0));
+          generation.complete
+              ? (2 * heldCount + headCount - 1) / headCount
+              : Math.min(2 * heldCount / headCount, heldCount / 3);
+      double frameCost = Math.min(1, (double) generation.symbolBytes / AirtimePlan.SYMBOL_BYTES);
+      int count =
+          Math.min(
+              (int) (creditFrameCount / frameCost),
+              share - frameCounts.getOrDefault(generation, 0));
       if (count > 0 && (generation.complete || !receiver.isQuarantined())) {
-        creditFrameCount -= count;
+        creditFrameCount -= count * frameCost;
         frameCounts.merge(generation, count, Integer::sum);
         relay.addRecodingQuota(generation, count);
       }

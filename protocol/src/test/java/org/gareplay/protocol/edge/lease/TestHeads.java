@@ -16,6 +16,13 @@ public final class TestHeads {
     return new Session(phoneId, phone.listUplink(UplinkMessage.Status.class).get(0), false, null);
   }
 
+  /** Passes a heartbeat of {@code head} to the edge's records of it. */
+  public static void receiveHeartbeat(long nowUs, Head head, UplinkMessage.Heartbeat heartbeat) {
+    head.session.onHeartbeat(nowUs, heartbeat);
+    head.candidate.onHeartbeat(nowUs, heartbeat);
+    head.onHeartbeat(heartbeat);
+  }
+
   /** Returns a head that was appointed at time 0, and whose shortest round trip is 50 ms. */
   public static Head createHead(int phoneId) {
     Session session = createSession(phoneId);

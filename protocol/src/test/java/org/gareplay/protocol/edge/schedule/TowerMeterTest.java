@@ -25,6 +25,7 @@ class TowerMeterTest {
   private final List<Head> heads =
       IntStream.range(0, HEAD_COUNT).mapToObj(TestHeads::createHead).toList();
   private double servedShare = 1;
+  private double sentMbps = DECLARED_MBPS * 2;
   private long nowUs;
 
   @BeforeEach
@@ -57,6 +58,26 @@ class TowerMeterTest {
     runFor(10 * SECOND_US, HEAD_COUNT, 0.01);
 
     assertThat(meter.getMbps(DECLARED_MBPS)).isBetween(1.0, 2.0);
+  }
+
+  @Test
+  void shouldBoundCapacityBySentBitrateBeforeAnyStripeIsConfirmed() {
+    sentMbps = 6;
+    runFor(10 * SECOND_US, 0, 6);
+    assertThat(meter.getCautiousMbps()).isInfinite();
+    runFor(SECOND_US, HEAD_COUNT, 0);
+
+    assertThat(meter.getMbps(DECLARED_MBPS)).isCloseTo(6, withinPercentage(5));
+    assertThat(meter.getCautiousMbps()).isCloseTo(6, withinPercentage(5));
+  }
+
+  @Test
+  void shouldNotBoundCapacityWhileHeadsAreSilent() {
+    for (long endUs = nowUs + SECOND_US; nowUs < endUs; nowUs += TICK_US) {
+      meter.addSample(nowUs, 0, 0, heads, servedShare);
+    }
+
+    assertThat(meter.getCautiousMbps()).isInfinite();
   }
 
   @Test
@@ -98,12 +119,17 @@ class TowerMeterTest {
         Session session = heads.get(index).session;
         int holdMs = index < laggingCount ? 1150 : 0;
         long confirmedAtUs = nowUs - 1000L * holdMs - session.roundTrip.getMinimumUs();
-        session.onHeartbeat(
+        TestHeads.receiveHeartbeat(
             nowUs,
+            heads.get(index),
             new Heartbeat(
                 nowUs, nowUs, confirmedAtUs, holdMs, 0, -1, 0, List.of(), List.of(), null));
       }
-      meter.addSample(nowUs, (long) (confirmedMbps * TICK_US / Byte.SIZE), heads, servedShare);
+      meter.addSample(nowUs, toBytes(confirmedMbps), toBytes(sentMbps), heads, servedShare);
     }
+  }
+
+  private static long toBytes(double mbps) {
+    return (long) (mbps * TICK_US / Byte.SIZE);
   }
 }

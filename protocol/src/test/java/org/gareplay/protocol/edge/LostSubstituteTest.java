@@ -1,0 +1,128 @@
+package org.gareplay.protocol.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.testing.TestEdge;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestPhone;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Faults that hit a deputy, a head beside its deputy, or a head that returns. */
+class LostSubstituteTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestEdge edge = network.edges.get(0);
+
+  /** Returns the only head of a cluster of {@code phoneCount} phones that is relaying a segment. */
+  private TestPhone startLoneHead(int phoneCount) {
+    edge.setCapacity(TestNetwork.RADIO, 100, 4);
+    network.enrolViewers(phoneCount);
+    network.streamSegments(1);
+    network.startLiveSegment();
+    assertThat(network.listHeads()).hasSize(1);
+    return network.listHeads().get(0);
+  }
+
+  /** Stalls the link of {@code head} until a deputy transmits beside it, and returns both. */
+  private List<TestPhone> startDeputy(TestPhone head) {
+    head.stallTower(SECOND_US - 50_000);
+    network.runFor(SECOND_US - 50_000);
+    assertThat(network.listHeads()).hasSize(2);
+    return network.listHeads();
+  }
+
+  private long countNewHeads(List<TestPhone> earlier) {
+    return network.listHeads().stream().filter(phone -> !earlier.contains(phone)).count();
+  }
+
+  static Stream<Arguments> listFaults() {
+    Consumer<TestPhone> crash = phone -> phone.running = false;
+    Consumer<TestPhone> cutTower = phone -> phone.towerConnected = false;
+    Consumer<TestPhone> cutTransmitter = phone -> phone.transmitFilter = frame -> null;
+    Consumer<TestPhone> cutReceiver = phone -> phone.receiveFilter = frame -> false;
+    return Stream.of(
+        arguments("crash", crash),
+        arguments("no tower link", cutTower),
+        arguments("no transmitter", cutTransmitter),
+        arguments("no receiver", cutReceiver));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listFaults")
+  void shouldReplaceBothHeadAndDeputy(String name, Consumer<TestPhone> fault) {
+    List<TestPhone> lost = startDeputy(startLoneHead(6));
+    network.runFor(TestNetwork.TOWER_DELAY_US);
+    lost.forEach(fault);
+
+    network.runUntil(() -> countNewHeads(lost) == 2, SECOND_US);
+  }
+
+  @Test
+  void shouldReplaceDeputyWhenCandidatesReturnMuchLater() {
+    List<TestPhone> lost = startDeputy(startLoneHead(6));
+    network.phones.forEach(phone -> phone.running = false);
+    network.runFor(6 * SECOND_US);
+    network.phones.stream()
+        .filter(phone -> !lost.contains(phone))
+        .forEach(TestPhone::restartProcess);
+    network.phones.forEach(phone -> phone.running = !lost.contains(phone));
+
+    network.runUntil(() -> countNewHeads(lost) == 2, SECOND_US);
+  }
+
+  @Test
+  void shouldAppointNoDeputyForOneThatLeavesInGoodHealth() {
+    TestPhone head = startLoneHead(6);
+    startDeputy(head);
+    network.runFor(4 * SECOND_US);
+
+    assertThat(edge.getCounter("head_failures_substitute")).isZero();
+    assertThat(network.listHeads()).containsExactly(head);
+  }
+
+  @Test
+  void shouldMarkLeaseAsImpairedWhenOnlyHeartbeatsShowLostReceiver() {
+    TestPhone head = startLoneHead(3);
+    head.transmitFilter = frame -> frame.body() instanceof FrameBody.LeaseReport ? null : frame;
+    head.receiveFilter = frame -> false;
+
+    network.runUntil(() -> countNewHeads(List.of(head)) > 0, SECOND_US);
+  }
+
+  @Test
+  void shouldTimeImpairmentFromFirstOfTwoOverlappingFaults() {
+    TestPhone head = startLoneHead(3);
+    head.receiveFilter = frame -> false;
+    network.runFor(SECOND_US / 4);
+    head.towerConnected = false;
+    network.runFor(SECOND_US / 4);
+    head.receiveFilter = frame -> true;
+
+    network.runUntil(() -> countNewHeads(List.of(head)) > 0, SECOND_US / 2);
+  }
+
+  @Test
+  void shouldHaveMuteHeadRecodeSoThatItSendsAShareOnItsReturn() {
+    network.enrolViewers(2);
+    network.streamSegments(2);
+    TestPhone head = network.listHeads().get(0);
+
+    head.transmitFilter = frame -> null;
+    network.streamSegments(1);
+    head.clearTraffic();
+    head.transmitFilter = frame -> frame;
+    network.startLiveSegment();
+    network.runFor(SECOND_US / 2);
+
+    assertThat(head.listBroadcasts(FrameBody.Data.class)).anyMatch(frame -> frame.probe() == null);
+    assertThat(edge.listFailedHeadIds()).isEmpty();
+  }
+}
