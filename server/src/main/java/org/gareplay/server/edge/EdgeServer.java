@@ -1,5 +1,6 @@
 package org.gareplay.server.edge;
 
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -78,11 +79,14 @@ public final class EdgeServer implements AutoCloseable {
   private volatile double sectorMbps;
   private final NodeTimer nodeTimer;
   private final Map<Integer, MessageClient> origins = new ConcurrentHashMap<>();
-  private final HttpService http;
+  private final CompositeMeterRegistry phoneMeters = new CompositeMeterRegistry();
   private final StatusWindow window = new StatusWindow();
 
   /** Null until the socket is bound, and after {@link #close}. */
   private volatile @Nullable PhoneServer phones;
+
+  /** Null until {@link #startHttp}. */
+  private volatile @Nullable HttpService httpService;
 
   private EdgeServer(Options options) throws IOException {
     VenueFile venue = options.venue();
@@ -102,9 +106,6 @@ public final class EdgeServer implements AutoCloseable {
             venue.origins().size(),
             this::sendToOrigin,
             () -> options.nodeFactory().apply(config, new SocketHost()));
-    http =
-        new HttpService(
-            venue.edges().get(options.edgeId()).getHttpAddress(), options.keys(), javalin -> {});
     loop = EventLoops.createEventLoop("edge-" + options.edgeId());
     nodeTimer = new NodeTimer(loop, clockUs, feed::getNextTimerUs, feed::onTimer);
   }
@@ -113,10 +114,11 @@ public final class EdgeServer implements AutoCloseable {
   public static EdgeServer start(Options options) throws IOException {
     EdgeServer server = new EdgeServer(options);
     try {
-      server.startHttp(options.keys().readToken(Role.MONITOR));
-      server.listenForPhones(options);
+      // Loading the HTTP server takes most of a second, and video does not need it.
       server.connectToOrigins(options);
+      server.listenForPhones(options);
       server.startSampling();
+      server.startHttp(options);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -130,7 +132,7 @@ public final class EdgeServer implements AutoCloseable {
   }
 
   public int getHttpPort() {
-    return http.getPort();
+    return Objects.requireNonNull(httpService).getPort();
   }
 
   public void setCapacity(EdgeConfig.Capacity capacity) {
@@ -174,11 +176,19 @@ public final class EdgeServer implements AutoCloseable {
     if (server != null) {
       server.close();
     }
-    http.close();
+    HttpService http = httpService;
+    if (http != null) {
+      http.close();
+    }
     EventLoops.stopEventLoop(loop);
   }
 
-  private void startHttp(String monitorToken) throws IOException {
+  private void startHttp(Options options) throws IOException {
+    String monitorToken = options.keys().readToken(Role.MONITOR);
+    Address address = options.venue().edges().get(options.edgeId()).getHttpAddress();
+    HttpService http = new HttpService(address, options.keys(), javalin -> {});
+    httpService = http;
+    phoneMeters.add(http.getRegistry());
     EdgeMetrics metrics = new EdgeMetrics(http.getRegistry(), getReport());
     http.getRoutes().before("/metrics", context -> metrics.updateMeters(getReport()));
     http.getRoutes()
@@ -216,7 +226,7 @@ public final class EdgeServer implements AutoCloseable {
                 options.keys(),
                 PhoneServer.Limits.DEFAULT,
                 message -> authenticatePhone(message, ticketSecret)),
-            http.getRegistry(),
+            phoneMeters,
             new PhoneEvents());
   }
 
