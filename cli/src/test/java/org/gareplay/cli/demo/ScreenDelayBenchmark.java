@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
 import org.gareplay.emulator.realtime.Emulation;
 import org.gareplay.emulator.realtime.EmulationOptions;
 import org.gareplay.emulator.scenario.Scenario;
@@ -148,16 +148,20 @@ class ScreenDelayBenchmark {
         sender.addResource(sender.addResource(new ClockCamera()).startRtmpSender(input.location()));
       }
       emulation.getLocalClient().setDutyLimits(new DutyLimits(false, 0, Long.MAX_VALUE));
-      new Thread(new FutureTask<>(() -> publishChunks(camera, publisher))).start();
+      new Thread(() -> publishChunks(camera, publisher)).start();
       printDelay(label + ", " + segmentMs + " ms segments", "http://127.0.0.1:" + server.getPort());
     }
   }
 
-  private static Void publishChunks(Camera camera, PublisherClient publisher) throws IOException {
-    for (CaptureChunk capture = camera.readChunk(); capture != null; capture = camera.readChunk()) {
-      publisher.addChunk(capture, /* endOfFeed= */ false);
+  /** The thread prints a failure, which would otherwise show only as the page's timeout. */
+  private static void publishChunks(Camera camera, PublisherClient publisher) {
+    try {
+      for (CaptureChunk chunk = camera.readChunk(); chunk != null; chunk = camera.readChunk()) {
+        publisher.addChunk(chunk, /* endOfFeed= */ false);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return null;
   }
 
   private static void printDelay(String label, String fanPageUrl) {
