@@ -117,6 +117,18 @@ class WalkingTest {
     assertFullQuality();
   }
 
+  @Test
+  void shouldKeepOnlyHeadThatHearsDistantBlockWithoutSignalStrength() {
+    TestPhone head = listHomePhones(true).get(0);
+    homePhones.stream().filter(phone -> phone != head).forEach(phone -> phone.running = false);
+    streamSegments(2);
+    head.rssiDbm = RadioProfile.NO_RSSI;
+    head.receiveFilter = frame -> !(frame.body() instanceof FrameBody.Data);
+    streamSegments(6);
+
+    assertThat(head.getStatus().block()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(floats = {-60, RadioProfile.NO_RSSI})
   void shouldSupplyRemoteGroupOnceUntilItReturns(float rssiDbm) {

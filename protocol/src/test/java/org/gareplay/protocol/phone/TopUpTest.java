@@ -92,6 +92,27 @@ class TopUpTest {
             });
   }
 
+  @Test
+  void shouldPreferLowestRenditionToTopUpsAfterMiss() {
+    startHead();
+    phone.uplinkFilter =
+        message ->
+            message instanceof UplinkMessage.SymbolRequest request
+                ? new UplinkMessage.SymbolRequest(request.segment(), List.of())
+                : message;
+    receiveGroup(5);
+    network.runFor(SEGMENT_US);
+    phone.uplinkFilter = message -> message;
+    phone.playouts.clear();
+    receiveGroup(5);
+    receiveGroup(0);
+    network.runFor(SEGMENT_US);
+
+    assertThat(phone.playouts)
+        .map(playout -> playout.rendition())
+        .containsExactly(5, 5, 5, 5, 5, 0, 0, 0, 0, 0);
+  }
+
   /** Lets the phone hear a head on a full channel, which answers no feedback. */
   private void startHead() {
     network.repeatTask(

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What one edge has measured in one block.
  *
  * @param measuredFromUs that of the schedule which the edge holds
+ * @param phoneCount the phones that are enrolled at this edge
  * @param watchedMask bit {@code i} is the stream of rank {@code i}
  * @param hearing the sum of what its heads send, and the mean of what they hear; null until
  *     measured
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record BlockReport(
     int block,
     long measuredFromUs,
+    int phoneCount,
     int headCount,
     int watchedMask,
     UplinkMessage.@Nullable HearingReport hearing,
@@ -79,6 +81,7 @@ public record BlockReport(
     return new BlockReport(
         reader.readUint16(),
         reader.readInt64(),
+        reader.readUint16(),
         reader.readUint8(),
         reader.readUint16(),
         reader.readBoolean() ? UplinkMessage.HearingReport.readFrom(reader) : null,
@@ -93,6 +96,7 @@ public record BlockReport(
     writer
         .writeInt16(report.block)
         .writeInt64(report.measuredFromUs)
+        .writeInt16(report.phoneCount)
         .writeInt8(report.headCount)
         .writeInt16(report.watchedMask)
         .writeBoolean(report.hearing != null);

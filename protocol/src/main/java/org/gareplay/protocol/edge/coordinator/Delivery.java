@@ -10,6 +10,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param recentShare within one second, by the weakest phone that the tower need not top up
  * @param weakShare on average, by the weakest phone that the needed frames serve
  * @param quartileShare by the weakest phone for which dependent layers are shed
+ * @param blockShare by the median phone of a weak block, and so by its heads
  * @param usableShare the share of the turns that video can use
  */
 public record Delivery(
@@ -17,6 +18,7 @@ public record Delivery(
     double weakShare,
     double quartileShare,
     double medianShare,
+    double blockShare,
     double usableShare) {
   /** Top-ups cost tower bytes even while there are slots for more phones than this. */
   private static final double MAX_TOP_UP_QUANTILE = 0.05;
@@ -27,10 +29,14 @@ public record Delivery(
   /** The tail that optional frames, neighbours and the tower serve at any load. */
   static final double WEAK_QUANTILE = 0.02;
 
+  /** The tower supplies enough for the heads of all but this share of the blocks to decode. */
+  private static final double WEAK_BLOCK_QUANTILE = 0.15;
+
   /** Assumes a loss of 30 %. Under spatial reuse, about 40 % of the slots are in range. */
   static Delivery assumeDelivery(boolean spatialReuse) {
     double share = spatialReuse ? 0.27 : 0.65;
-    return new Delivery((spatialReuse ? 0.5 : 0.7) * share, share, 1.1 * share, 1.2 * share, 0.95);
+    return new Delivery(
+        (spatialReuse ? 0.5 : 0.7) * share, share, 1.1 * share, 1.2 * share, 1.2 * share, 0.95);
   }
 
   static Delivery measureDelivery(Reception reception, Collection<BlockReport> reports) {
@@ -50,11 +56,13 @@ public record Delivery(
         trend * reception.getQuantile(BlockReport.Sample::mean, WEAK_QUANTILE),
         trend * reception.getQuantile(BlockReport.Sample::mean, 0.25),
         medianShare,
+        reception.getBlockQuantile(WEAK_BLOCK_QUANTILE),
         reports.stream().mapToInt(BlockReport::usablePercent).average().orElse(100) / 100);
   }
 
   static Delivery readFrom(WireReader reader) {
     return new Delivery(
+        reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
@@ -68,6 +76,7 @@ public record Delivery(
         .writeFloat32(weakShare)
         .writeFloat32(quartileShare)
         .writeFloat32(medianShare)
+        .writeFloat32(blockShare)
         .writeFloat32(usableShare);
   }
 }

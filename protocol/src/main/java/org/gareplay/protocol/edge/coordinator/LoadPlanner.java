@@ -40,6 +40,12 @@ final class LoadPlanner {
   /** A low margin shows bursts that the mean delivery hides. They at most double the redundancy. */
   private static final double MIN_PROTECTED_MARGIN = 0.25;
 
+  /**
+   * Where no two blocks send at once, requests at this rate cost less than the top-ups that they
+   * save.
+   */
+  private static final int MIN_CONTENTION_PERCENT = 10;
+
   private LoadPlanner() {}
 
   /**
@@ -95,11 +101,8 @@ final class LoadPlanner {
     // A frame outside the turns also destroys frames whose senders do not hear it.
     double spareShare = Math.max(0, 1 - neededShare / (shared ? 1 : delivery.medianShare()));
     int contentionPercent = 10 * (int) (10 * spareShare * spareShare);
-    // Shedding fills any channel, and key layers are then worth repair at the others' cost.
     contentionPercent =
-        shared && Allocation.isAnyShed(live.allocations())
-            ? Math.max(10, contentionPercent)
-            : contentionPercent;
+        Math.max(previous.hasSpatialReuse() ? 0 : MIN_CONTENTION_PERCENT, contentionPercent);
     double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
     // A full channel carries only the pushed clip. Where phones may ask, two clips share the air.
     double replayKbps =
@@ -112,7 +115,7 @@ final class LoadPlanner {
         topKbps / Math.max(1, towerKbps),
         redundancy,
         shared || topKbps > EFFICIENCY * towerKbps
-            ? Math.min(redundancy, OVERHEARD_SURPLUS / delivery.medianShare())
+            ? Math.min(redundancy, OVERHEARD_SURPLUS / delivery.blockShare())
             : redundancy,
         1 - contentionPercent / 200.0,
         new SpareAirtime(contentionPercent, roundDown(replayKbps)));

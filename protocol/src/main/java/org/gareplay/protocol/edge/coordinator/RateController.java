@@ -42,9 +42,11 @@ public record RateController(
   RateController advance(
       long nowUs, long elapsedUs, double goodputKbps, double distress, double loadKbps) {
     if (kbps == 0) {
-      // Phones still report on the time before the measurement, which is no load's fault.
+      // Phones still report on the time before the measurement, which is no load's fault. At a
+      // cold start, the top-ups of that time also fill the tower's queues for as long again.
+      long settledAtUs = nowUs + (peakAtUs == 0 ? REPORT_LAG_US : 0);
       return new RateController(
-          margin * goodputKbps, margin, 0, Float.MAX_VALUE, nowUs, failedAtUs);
+          margin * goodputKbps, margin, 0, Float.MAX_VALUE, settledAtUs, failedAtUs);
     }
     boolean newPeak = loadKbps >= peakKbps || nowUs - peakAtUs > REPORT_LAG_US;
     double failedKbps = newPeak ? loadKbps : peakKbps;
@@ -69,7 +71,7 @@ public record RateController(
 
   /** Returns the state for a new plan. The margin stays, because it describes the phones. */
   RateController forgetGoodput() {
-    return new RateController(0, margin, 0, 0, 0, failedAtUs);
+    return new RateController(0, margin, 0, 0, peakAtUs, failedAtUs);
   }
 
   static RateController readFrom(WireReader reader) {

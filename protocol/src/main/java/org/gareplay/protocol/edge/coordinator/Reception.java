@@ -19,8 +19,22 @@ final class Reception {
   /** A lower rendition helps the other phones too, but less surely. */
   private static final double UNREACHED_WEIGHT = 0.5;
 
+  /** A phone asks for about a second, but holds its slot for less: a slot serves this many. */
+  private static final double PHONES_PER_SLOT = 1.3;
+
+  /** If more phones than this share need top-ups, their deficits outgrow a slow downlink. */
+  private static final double MAX_TOP_UP_SHARE = 0.1;
+
+  /** The share of the phones that may miss a segment each second: half of the 1 % that fails. */
+  private static final double TOLERABLE_MISSED_SHARE = 0.005;
+
+  /** The relative error of one phone's delivery as a forecast of the next seconds. */
+  private static final double SAMPLE_ERROR = 0.6;
+
   private final List<BlockReport.Sample> samples = new ArrayList<>();
+  private final List<Double> blockShares = new ArrayList<>();
   private int phoneCount;
+  private int measuredCount;
   private int unreachedMissCount;
   private int topUpSlotCount;
 
@@ -40,17 +54,19 @@ final class Reception {
     for (BlockReport report : current) {
       double blockShare = getQuantile(report.samples(), Reception::getBestMean, 0.75);
       double limit = REACHED_SHARE * (report.remoteGroup() ? zoneShare : blockShare);
-      report.samples().stream()
-          .filter(sample -> getBestMean(sample) > limit * BlockReport.Sample.SCALE)
-          .forEach(samples::add);
-      unreachedMissCount +=
-          (int)
-              report.samples().stream()
-                  .filter(
-                      sample ->
-                          sample.missed()
-                              && getBestMean(sample) <= limit * BlockReport.Sample.SCALE)
-                  .count();
+      List<BlockReport.Sample> reached = new ArrayList<>();
+      for (BlockReport.Sample sample : report.samples()) {
+        measuredCount += sample.mean() > 0 ? 1 : 0;
+        if (getBestMean(sample) > limit * BlockReport.Sample.SCALE) {
+          reached.add(sample);
+        } else if (sample.missed()) {
+          unreachedMissCount++;
+        }
+      }
+      if (!reached.isEmpty()) {
+        blockShares.add(getQuantile(reached, BlockReport.Sample::mean, 0.5));
+      }
+      samples.addAll(reached);
       phoneCount += report.samples().size();
       topUpSlotCount += report.topUpSlotCount();
     }
@@ -64,7 +80,16 @@ final class Reception {
 
   /** Returns false during an outage, which is no measure of capacity. */
   boolean isMeasured() {
-    return 2 * samples.size() > phoneCount;
+    return 2 * measuredCount > phoneCount && !samples.isEmpty();
+  }
+
+  /** Returns a quantile over the blocks of their median phone's delivery. */
+  double getBlockQuantile(double quantile) {
+    return blockShares.stream()
+        .sorted()
+        .skip((int) (quantile * blockShares.size()))
+        .findFirst()
+        .orElse(1.0);
   }
 
   /** Returns whether most phones have heard enough probes. */
@@ -110,15 +135,21 @@ final class Reception {
     return (double) Math.max(1, value) / BlockReport.Sample.SCALE;
   }
 
-  /**
-   * Returns the share of the phones that have just missed a segment, less a false report and, in a
-   * crowd, one faulty phone.
-   */
-  double getMissedShare() {
+  /** Returns the share of a measured quantile to rely on; that of few phones is noisy. */
+  double getConfidence() {
+    return 1 - SAMPLE_ERROR / Math.sqrt(phoneCount + 1.0);
+  }
+
+  /** Returns the demand for top-ups, or the misses, over what is tolerable. */
+  double getDistress() {
+    double tolerableShare = Math.min(MAX_TOP_UP_SHARE, PHONES_PER_SLOT * getTopUpShare());
     double missCount =
         samples.stream().filter(BlockReport.Sample::missed).count()
             + UNREACHED_WEIGHT * unreachedMissCount;
-    return Math.max(0, missCount - (phoneCount > 20 ? 2 : phoneCount > 2 ? 1 : 0))
-        / Math.max(1, phoneCount);
+    // One report may be false, and in a crowd one more phone may be faulty.
+    double excessCount = Math.max(0, missCount - (phoneCount > 20 ? 2 : phoneCount > 2 ? 1 : 0));
+    return Math.max(
+        getShare(BlockReport.Sample::toppedUp) / Math.max(Delivery.WEAK_QUANTILE, tolerableShare),
+        excessCount / Math.max(1, phoneCount) / TOLERABLE_MISSED_SHARE);
   }
 }

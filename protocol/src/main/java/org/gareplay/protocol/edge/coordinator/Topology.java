@@ -36,11 +36,20 @@ final class Topology {
    */
   private static final long SPLIT_DELAY_US = 3_200_000;
 
+  /** A block keeps its phone count for this long, in which its phones may find another edge. */
+  private static final long CENSUS_US = 5_000_000;
+
   private static final int SAMPLED_BLOCK_COUNT = 31;
 
   private final List<VenueMap.Block> blocks;
   private final double rangeM;
   private final long[] occupiedAtUs;
+
+  /** Until then, some edges may not have reported their first phones. */
+  private final long censusDueUs;
+
+  private final int[] phoneCounts;
+  private final long[] countedAtUs;
   private final int[] watchedMasks;
   private final UplinkMessage.@Nullable HearingReport[] hearings;
 
@@ -58,6 +67,11 @@ final class Topology {
     rangeM = PlanningModel.getRangeM(radio);
     occupiedAtUs = new long[blocks.size()];
     Arrays.fill(occupiedAtUs, nowUs);
+    phoneCounts = new int[blocks.size()];
+
+    countedAtUs = new long[blocks.size()];
+    Arrays.fill(countedAtUs, nowUs);
+    censusDueUs = schedule == null ? nowUs + TIMEOUT_US : nowUs;
     watchedMasks = new int[blocks.size()];
     hearings = new UplinkMessage.HearingReport[blocks.size()];
     zoneIds = new int[blocks.size()];
@@ -70,6 +84,7 @@ final class Topology {
     for (ZoneSchedule zone : schedule.zones()) {
       for (ZoneSchedule.Block block : zone.blocks()) {
         occupiedAtUs[block.id()] = block.occupied() ? nowUs : Times.NEVER_US;
+        phoneCounts[block.id()] = block.phoneCount();
         watchedMasks[block.id()] = block.relayedMask();
         zoneIds[block.id()] = zone.blocks().get(0).id();
       }
@@ -78,6 +93,9 @@ final class Topology {
 
   /** Applies the current reports. Several edges may each serve some phones of a block. */
   void addReports(long nowUs, Collection<BlockReport> reports) {
+    if (nowUs >= censusDueUs) {
+      countPhones(nowUs, reports);
+    }
     reports.forEach(report -> watchedMasks[report.block()] = 0);
     for (BlockReport report : reports) {
       watchedMasks[report.block()] |= report.watchedMask();
@@ -98,6 +116,21 @@ final class Topology {
       zoneIds = components;
       agreedAtUs = nowUs;
     }
+  }
+
+  private void countPhones(long nowUs, Collection<BlockReport> reports) {
+    int[] counts = new int[blocks.size()];
+    reports.forEach(report -> counts[report.block()] += report.phoneCount());
+    for (int block = 0; block < counts.length; block++) {
+      if (counts[block] >= phoneCounts[block] || nowUs - countedAtUs[block] > CENSUS_US) {
+        phoneCounts[block] = counts[block];
+        countedAtUs[block] = nowUs;
+      }
+    }
+  }
+
+  int getPhoneCount(int block) {
+    return phoneCounts[block];
   }
 
   boolean isOccupied(long nowUs, int block) {

@@ -6,8 +6,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.airtime.SlotPlanner;
@@ -26,12 +27,6 @@ final class VenuePlanner {
   private static final long SETTLING_US = 5_000_000;
 
   private static final int SETTLING_PROBE_INTERVAL = 8;
-
-  /** Phones ask for top-ups at random times, so this share of the slots already causes refusals. */
-  private static final double TOLERABLE_SLOT_SHARE = 1.3;
-
-  /** The share of the phones that may miss a segment each second: half of the 1 % that fails. */
-  private static final double TOLERABLE_MISSED_SHARE = 0.005;
 
   private final VenueMap venue;
   private final RadioProfile radio;
@@ -91,31 +86,30 @@ final class VenuePlanner {
     Delivery delivery = zone.delivery();
     RateController controller = zone.controller();
     AirtimePlan plan = zone.plan();
+    List<Directory.Entry> streams = listWatchedStreams(zone.blocks(), directory);
+    // Misses that shedding, the tower or an outage of the servers explains say nothing about the
+    // radio.
     double distress =
-        Math.max(
-            reception.getShare(BlockReport.Sample::toppedUp)
-                / Math.max(
-                    Delivery.WEAK_QUANTILE, TOLERABLE_SLOT_SHARE * reception.getTopUpShare()),
-            reception.getMissedShare() / TOLERABLE_MISSED_SHARE);
-    // Misses that shedding or the tower explains say nothing about the radio.
-    distress =
         Allocation.isAnyShed(zone.load().allocations())
                 || getTowerKbps(zone, reports) < zone.load().kbps()
+                || streams.stream().allMatch(stream -> rates.isResuming(nowUs, stream))
             ? 0
-            : distress;
+            : reception.getDistress();
     // Under spatial reuse, a quiet scene hides the interference that a busy one will meet.
     boolean misleading =
         controller.kbps() > 0
             && distress <= 1
-            && hasSpatialReuse(plan, zone.blocks())
-            && listWatchedStreams(zone.blocks(), directory).stream().allMatch(rates::isQuiet);
+            && zone.hasSpatialReuse()
+            && streams.stream().allMatch(rates::isQuiet);
     if (reception.isMeasured() && !misleading) {
       delivery = Delivery.measureDelivery(reception, reports);
       controller =
           controller.advance(
               nowUs,
               elapsedUs,
-              delivery.recentShare() * LoadPlanner.getAirtimeKbps(plan, delivery, radio),
+              reception.getConfidence()
+                  * delivery.recentShare()
+                  * LoadPlanner.getAirtimeKbps(plan, delivery, radio),
               distress,
               zone.load().kbps());
     }
@@ -130,6 +124,7 @@ final class VenuePlanner {
           new ZoneSchedule.Block(
               block,
               topology.isOccupied(nowUs, block),
+              topology.getPhoneCount(block),
               Objects.requireNonNull(slotsByBlock.get(block)),
               topology.getRelayedMask(nowUs, block, blockIds, plan.reuseDistanceM())));
     }
@@ -143,7 +138,7 @@ final class VenuePlanner {
     long measuredFromUs = changed ? nowUs + PLAN_CHANGE_US : zone.measuredFromUs();
     controller = replanned ? controller.forgetGoodput() : controller;
     if (controller.kbps() == 0) {
-      delivery = Delivery.assumeDelivery(hasSpatialReuse(plan, blocks));
+      delivery = Delivery.assumeDelivery(ZoneSchedule.hasSpatialReuse(plan, blocks));
     }
     int probeInterval =
         nowUs - measuredFromUs < SETTLING_US
@@ -163,10 +158,6 @@ final class VenuePlanner {
             reception.getShare(BlockReport.Sample::fetching));
     return new ZoneSchedule(
         plan, measuredFromUs, probeInterval, blocks, delivery, controller, load);
-  }
-
-  private static boolean hasSpatialReuse(AirtimePlan plan, List<ZoneSchedule.Block> blocks) {
-    return plan.slotCount() < blocks.stream().filter(ZoneSchedule.Block::occupied).count();
   }
 
   private ZoneSchedule createFirstSchedule(long nowUs) {
@@ -228,21 +219,38 @@ final class VenuePlanner {
     return new AirtimePlan(slotCount, plan.rate(), plan.reuseDistanceM());
   }
 
-  /** Returns the highest video bitrate that the tower can supply to the zone's heads. */
+  /**
+   * Returns the highest video bitrate that the tower can supply to the zone's heads. Their phones
+   * cannot make up for blocks with slow downlinks, unless those hold only a few of them.
+   */
   private static double getTowerKbps(ZoneSchedule zone, List<BlockReport> reports) {
-    Set<Integer> suppliedIds =
+    Map<Integer, List<BlockReport>> reportsByBlock =
         reports.stream()
             .filter(report -> report.towerKbps() > 0)
-            .map(BlockReport::block)
-            .collect(Collectors.toSet());
-    double copyCount =
-        zone.blocks().stream()
-            .filter(block -> suppliedIds.contains(block.id()))
-            .mapToDouble(zone::getSupplyShare)
-            .sum();
-    return copyCount == 0
-        ? Double.POSITIVE_INFINITY
-        : reports.stream().mapToDouble(BlockReport::towerKbps).sum() / copyCount;
+            .collect(Collectors.groupingBy(BlockReport::block));
+    NavigableMap<Double, Integer> phoneCountsByKbps = new TreeMap<>();
+    double totalKbps = 0;
+    double copyCount = 0;
+    int phoneCount = 0;
+    for (ZoneSchedule.Block block : zone.blocks()) {
+      List<BlockReport> own = reportsByBlock.get(block.id());
+      if (own != null) {
+        double kbps = own.stream().mapToDouble(BlockReport::towerKbps).sum();
+        int count = own.stream().mapToInt(report -> report.samples().size()).sum();
+        phoneCountsByKbps.merge(kbps / zone.getSupplyShare(block), count, Integer::sum);
+        totalKbps += kbps;
+        copyCount += zone.getSupplyShare(block);
+        phoneCount += count;
+      }
+    }
+    double remainingCount = Delivery.WEAK_QUANTILE * phoneCount;
+    for (Map.Entry<Double, Integer> entry : phoneCountsByKbps.entrySet()) {
+      remainingCount -= entry.getValue();
+      if (remainingCount < 0) {
+        return Math.min(entry.getKey(), totalKbps / copyCount);
+      }
+    }
+    return copyCount == 0 ? Double.POSITIVE_INFINITY : totalKbps / copyCount;
   }
 
   private static List<Directory.Entry> listWatchedStreams(

@@ -25,10 +25,12 @@ public record ZoneSchedule(
    * One block's part of the schedule. An empty block shares a slot with its nearest neighbour, so
    * that its first head can start at once.
    *
+   * @param phoneCount its recent highest number of phones
    * @param slots ascending
    * @param relayedMask the streams that are watched in range; bit {@code i} is rank {@code i}
    */
-  public record Block(int id, boolean occupied, List<Integer> slots, int relayedMask) {}
+  public record Block(
+      int id, boolean occupied, int phoneCount, List<Integer> slots, int relayedMask) {}
 
   /**
    * Returns the share of the round, and therefore of each generation, that {@code block} transmits.
@@ -42,6 +44,15 @@ public record ZoneSchedule(
     return Math.min(1, load.supplyRatio() * getSlotShare(block));
   }
 
+  /** Returns whether some occupied blocks transmit at the same time. */
+  boolean hasSpatialReuse() {
+    return hasSpatialReuse(plan, blocks);
+  }
+
+  static boolean hasSpatialReuse(AirtimePlan plan, List<Block> blocks) {
+    return plan.slotCount() < blocks.stream().filter(Block::occupied).count();
+  }
+
   static ZoneSchedule readFrom(WireReader reader) {
     return new ZoneSchedule(
         AirtimePlan.readFrom(reader),
@@ -53,6 +64,7 @@ public record ZoneSchedule(
                 new Block(
                     in.readUint16(),
                     in.readBoolean(),
+                    in.readUint16(),
                     in.readList(VenueMap.MAX_BLOCK_COUNT, WireReader::readUint16),
                     in.readUint16())),
         Delivery.readFrom(reader),
@@ -69,6 +81,7 @@ public record ZoneSchedule(
             (out, block) ->
                 out.writeInt16(block.id)
                     .writeBoolean(block.occupied)
+                    .writeInt16(block.phoneCount)
                     .writeList(block.slots, WireWriter::writeInt16)
                     .writeInt16(block.relayedMask));
     return load.writeTo(controller.writeTo(delivery.writeTo(writer)));

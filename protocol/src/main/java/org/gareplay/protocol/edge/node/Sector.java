@@ -17,6 +17,7 @@ import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DirectDownloads;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
+import org.gareplay.protocol.edge.admission.DownloaderShares;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.lease.HeadLeases;
@@ -51,8 +52,9 @@ final class Sector {
   private final int sector;
   private final int blockCount;
   private final long preferredBlockCount;
-  private long preferredClusterCount;
   private double cautiousMbps = Double.POSITIVE_INFINITY;
+  private final DownloaderShares shares;
+  private long preferredClusterCount;
   private final DirectDownloads directDownloads;
   private final Map<Integer, Cluster> clusters = new TreeMap<>();
   private final SectorScheduler scheduler;
@@ -87,6 +89,7 @@ final class Sector {
         (int)
             Math.max(1, venue.blocks().stream().filter(block -> block.sector() == sector).count());
     this.scheduler = scheduler;
+    shares = new DownloaderShares(blockCount);
     preferredBlockCount =
         IntStream.range(0, venue.blocks().size()).filter(this::isPreferredEdge).count();
   }
@@ -186,6 +189,7 @@ final class Sector {
 
   private void updateBudgets(long nowUs) {
     preferredClusterCount = clusters.keySet().stream().filter(this::isPreferredEdge).count();
+    shares.setPhoneCounts(nowUs, scheduler.getPhoneCounts());
     double limit = 0;
     double settledLimit = 0;
     double totalLimit = 0;
@@ -230,17 +234,18 @@ final class Sector {
   }
 
   /**
-   * Returns a served block's downloader slots. Each block of the sector has an equal share, and an
-   * edge divides those of its empty blocks among its others. A block of another edge brings no more
-   * than its phones here can use, because that edge may still serve the rest.
+   * Returns a served block's downloader slots. Until phones are counted, an edge divides the shares
+   * of its empty blocks among its others. A block of another edge brings no more than its phones
+   * here can use, because that edge may still serve the rest.
    */
   private double getDownloaderShare(int block) {
-    double share = USABLE_DOWNLOADER_SHARE * capacity.get().sectorDownloaderLimit() / blockCount;
-    if (!isPreferredEdge(block)) {
-      return Math.min(
-          share, 2.0 * Objects.requireNonNull(clusters.get(block)).leases.getSessions().size());
-    }
-    return share * preferredBlockCount / preferredClusterCount;
+    double slotCount = USABLE_DOWNLOADER_SHARE * capacity.get().sectorDownloaderLimit();
+    return isPreferredEdge(block)
+        ? shares.getSlotCount(
+            block, slotCount, (double) preferredBlockCount / preferredClusterCount)
+        : Math.min(
+            shares.getSlotCount(block, slotCount, 1),
+            2.0 * Objects.requireNonNull(clusters.get(block)).leases.getSessions().size());
   }
 
   /** Expires silent sessions, and reviews the demand. */

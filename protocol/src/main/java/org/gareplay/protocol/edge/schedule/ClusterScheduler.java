@@ -139,6 +139,7 @@ public final class ClusterScheduler {
     return new BlockReport(
         block,
         current.zone().measuredFromUs(),
+        leases.getSessions().size(),
         leases.getHeads().size(),
         getWatchedMask(),
         links.getHearing(),

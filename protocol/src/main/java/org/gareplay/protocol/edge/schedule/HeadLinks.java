@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The links to the heads of one cluster, and what they have measured together. */
 final class HeadLinks {
   /** Stripes may take this share of a measured downlink, so that bursts drain. */
-  private static final double DOWNLINK_LOAD_SHARE = 0.85;
+  private static final double DOWNLINK_LOAD_SHARE = 0.75;
 
   /** A head whose downlink lags this much more than its peers' is stalled or lost. */
   private static final long STALL_US = 400_000;

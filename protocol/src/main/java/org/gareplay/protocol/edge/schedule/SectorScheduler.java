@@ -2,6 +2,7 @@ package org.gareplay.protocol.edge.schedule;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class SectorScheduler implements RenditionSelector {
   private final Deque<ContentCatalogue.Entry> pendingEntries = new ArrayDeque<>();
 
   private @Nullable VenueSchedule applied;
+  private Map<Integer, Integer> phoneCounts = Collections.emptyMap();
   private long liveSequence;
 
   /** The copies of the video that the occupied blocks of the sector need together. */
@@ -96,6 +98,13 @@ public final class SectorScheduler implements RenditionSelector {
         / Math.max(share, copyCount);
   }
 
+  /**
+   * Returns the agreed phone counts of the sector's blocks that have any; none before a schedule.
+   */
+  public Map<Integer, Integer> getPhoneCounts() {
+    return phoneCounts;
+  }
+
   double getSpareKbps() {
     return clustersByBlock.values().stream().mapToDouble(ClusterScheduler::getSpareKbps).sum();
   }
@@ -126,7 +135,7 @@ public final class SectorScheduler implements RenditionSelector {
   /** Handles a new and recent record. */
   public void onRecord(long nowUs, SignedRecord record) {
     if (record.getBody() instanceof Manifest manifest) {
-      rates.addManifest(manifest, catalogue.getDirectory());
+      rates.addManifest(nowUs, manifest, catalogue.getDirectory());
     } else if (record.getBody() instanceof Directory directory) {
       choices.retainStreams(directory);
     }
@@ -182,6 +191,11 @@ public final class SectorScheduler implements RenditionSelector {
             .filter(block -> inSector.test(block.id()))
             .forEach(block -> setPart(nowUs, new ClusterPart(zone, block, capacity.get().radio())));
       }
+      phoneCounts =
+          partsByBlock.values().stream()
+              .map(ClusterPart::block)
+              .filter(block -> block.phoneCount() > 0)
+              .collect(Collectors.toMap(ZoneSchedule.Block::id, ZoneSchedule.Block::phoneCount));
     }
     while (!pendingEntries.isEmpty()) {
       addLiveGeneration(nowUs, pendingEntries.removeFirst());

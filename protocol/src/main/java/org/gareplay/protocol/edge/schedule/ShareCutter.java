@@ -115,13 +115,12 @@ final class ShareCutter {
         load.supplyRatio() < load.redundancy()
             ? part.zone().getSupplyShare(part.block()) * symbolCount
             : symbolCount;
+    // Heads cannot recode a window symbol before they decode it, so a lost one would stay lost.
+    boolean recoded = frameCount > Math.ceil(supplyCount);
     while (symbols.size() < Math.min(frameCount, supplyCount)) {
-      symbols.add(
-          codeSymbol(
-              entry.info.keyLayer()
-                      || symbols.size() + random.nextDouble() < INNER_SHARE * frameCount
-                  ? inner
-                  : outer));
+      boolean narrow =
+          entry.info.keyLayer() || symbols.size() + random.nextDouble() < INNER_SHARE * frameCount;
+      symbols.add(codeSymbol(recoded ? Collections.singletonList(entry) : narrow ? inner : outer));
     }
     // Loss averages out less in few frames, so a generation earns as if it were a little longer.
     double earnedCount =

@@ -21,6 +21,7 @@ public final class DeliveryMeter {
   private final LocalTimer timer;
   private final ProtocolClock clock;
   private final EdgeSelector edge;
+  private final HeadActivity heads;
   private final EpochCounter received = new EpochCounter();
   private final int[] probeCounts = new int[RateStep.VALUES.size()];
 
@@ -32,7 +33,12 @@ public final class DeliveryMeter {
   private long reportDueUs = Times.FOREVER_US;
 
   public DeliveryMeter(
-      LocalTimer timer, ProtocolClock clock, SplittableRandom random, EdgeSelector edge) {
+      LocalTimer timer,
+      ProtocolClock clock,
+      SplittableRandom random,
+      EdgeSelector edge,
+      HeadActivity heads) {
+    this.heads = heads;
     this.timer = timer;
     this.clock = clock;
     this.edge = edge;
@@ -50,17 +56,25 @@ public final class DeliveryMeter {
     heardAtUs = receivedAtUs;
     received.countFrame(clock.getTimeUs(receivedAtUs));
     probeCounts[RateStep.VALUES.indexOf(probe)]++;
+    scheduleReport(receivedAtUs);
+  }
+
+  private void scheduleReport(long timeUs) {
     if (reportDueUs == Times.FOREVER_US) {
-      reportDueUs = receivedAtUs + INTERVAL_US - Math.floorMod(receivedAtUs - phaseUs, INTERVAL_US);
+      reportDueUs = timeUs + INTERVAL_US - Math.floorMod(timeUs - phaseUs, INTERVAL_US);
     }
   }
 
   /**
-   * Sends a report if one is due. A phone that has received nothing since the last sends none.
+   * Sends a report if one is due. A phone that has received nothing from heads since the last sends
+   * one only if members' relaying has failed it.
    *
    * @param missedCount the live segments so far that did not play whole
    */
   public void onTimer(int missedCount, boolean fetching) {
+    if (missedCount != reportedMissedCount && heads.isRelayed()) {
+      scheduleReport(timer.getNowUs());
+    }
     if (timer.pollDeadline(reportDueUs)) {
       reportDueUs = Times.FOREVER_US;
       int lastEpoch = UplinkMessage.DeliveryReport.getEpoch(clock.getTimeUs(timer.getNowUs())) - 1;

@@ -56,8 +56,10 @@ public final class DirectRequests {
    * Asks for the deficits of a live segment as late as the deadline allows. A request holds a
    * downloader slot for a second whatever its size, so the following segments, which are declared
    * next, ask along with it for what the radio has left missing.
+   *
+   * @param outlook what the radio is expected to bring
    */
-  void needSegment(SegmentState segment, long deadlineUs) {
+  void needSegment(SegmentState segment, long deadlineUs, Fallback.Outlook outlook) {
     long nowUs = timer.getNowUs();
     if (passAtUs != nowUs) {
       passAtUs = nowUs;
@@ -65,10 +67,11 @@ public final class DirectRequests {
       backlogBytes = 0;
     }
     int missingBytes = 0;
-    boolean stalled = false;
+    boolean stalled = outlook != Fallback.Outlook.GOOD;
     for (GenerationState generation : segment.generations) {
       missingBytes += getMissingBytes(generation);
-      backlogBytes += isFinished(generation) ? getMissingBytes(generation) : 0;
+      backlogBytes +=
+          nowUs > getRadioEndUs(generation, deadlineUs) ? getMissingBytes(generation) : 0;
       stalled |= !generation.complete && generation.need.stallCount > 0;
     }
     long leadUs =
@@ -77,14 +80,22 @@ public final class DirectRequests {
                 Math.max(backlogBytes, previousBacklogBytes),
                 UplinkMessage.SymbolRequest.MAX_LAYER_BYTES));
     long stepUs = ladder.getTowerStepUs(deadlineUs, leadUs, stalled);
+    long lastStepUs =
+        outlook == Fallback.Outlook.UNLIKELY
+            ? Times.NEVER_US
+            : deadlineUs - edge.getRoundTrip().getSmoothedUs() - leadUs - ladder.getMaxWaitUs() / 3;
     boolean following = requestedAtUs == nowUs && segment.isMostlyHeld();
     List<Deficit> deficits = new ArrayList<>();
     for (GenerationState generation : segment.generations) {
-      // However slow the tower is, a radio that works gets one step.
+      // However slow the tower is, a radio that works gets one step after publication, and another
+      // after a late record if the edge can still answer then.
+      long radioEndUs = getRadioEndUs(generation, deadlineUs);
       long startUs =
-          stepUs == Times.NEVER_US || (following && isFinished(generation))
+          stepUs == Times.NEVER_US || (following && nowUs > radioEndUs)
               ? Times.NEVER_US
-              : Math.max(stepUs, generation.activatedAtUs + ladder.getMaxWaitUs());
+              : Math.max(
+                  Math.max(stepUs, radioEndUs),
+                  Math.min(lastStepUs, generation.activatedAtUs + ladder.getMaxWaitUs()));
       // If a top-up has not completed it, its windows reach back to video that this phone never
       // had.
       int deficit = generation.need.answered ? generation.getOwnDeficit() : generation.getDeficit();
@@ -163,9 +174,10 @@ public final class DirectRequests {
     return measuredKbps == 0 ? ASSUMED_KBPS : measuredKbps;
   }
 
-  /** Returns whether heads have had the time to send the generation. */
-  private boolean isFinished(GenerationState generation) {
-    return timer.getNowUs() - generation.activatedAtUs > ladder.getMaxWaitUs();
+  /** Returns when heads have had the time to send the generation, even if its record came late. */
+  private long getRadioEndUs(GenerationState generation, long deadlineUs) {
+    return Math.min(generation.activatedAtUs, ladder.getPublishedAtUs(deadlineUs))
+        + ladder.getMaxWaitUs();
   }
 
   private static int getMissingBytes(GenerationState generation) {

@@ -180,4 +180,21 @@ public final class Ladder {
     timer.scheduleTimer(need.towerDueUs);
     return true;
   }
+
+  /** Returns when a segment that is due at {@code deadlineUs} was published. */
+  long getPublishedAtUs(long deadlineUs) {
+    return deadlineUs - playoutDelayUs.getAsLong();
+  }
+
+  /**
+   * Returns when to ask the edge for another rendition: its manifest takes a round trip before the
+   * step for its symbols. The radio gets at least one step, and at most two.
+   */
+  long getFallbackStepUs(long deadlineUs) {
+    return Math.max(
+        getPublishedAtUs(deadlineUs) + getMaxWaitUs(),
+        Math.min(
+            deadlineUs - 2 * getMaxWaitUs(),
+            deadlineUs - getMaxWaitUs() - 2 * towerRoundTrip.getTimeoutUs()));
+  }
 }

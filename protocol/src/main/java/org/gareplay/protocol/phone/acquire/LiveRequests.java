@@ -1,17 +1,16 @@
 package org.gareplay.protocol.phone.acquire;
 
-import java.util.function.Supplier;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.phone.PlayedSegment;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.EdgeSelector;
 import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
-import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.UplinkMessage;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the needs of live playout into requests. Playout declares each need again at every timer,
@@ -26,13 +25,8 @@ public final class LiveRequests {
   private final RecordRequests requests;
   private final EdgeSelector edge;
   private final HeadActivity heads;
-  private final Supplier<Directory> directories;
+  private final Fallback fallback;
   private RecordKey timelineKey = RecordKey.forTimelineAfter(0);
-
-  /**
-   * The key-frame segment from which this phone fetches the lowest rendition, in that rendition.
-   */
-  private @Nullable SegmentId fallback;
 
   private long subscribedAtUs = Times.NEVER_US;
   private long pingedAtUs = Times.NEVER_US;
@@ -44,8 +38,8 @@ public final class LiveRequests {
       RecordRequests requests,
       EdgeSelector edge,
       HeadActivity heads,
-      Supplier<Directory> directories) {
-    this.directories = directories;
+      Ladder ladder) {
+    fallback = new Fallback(timer, ladder, heads);
     this.timer = timer;
     this.direct = direct;
     this.cache = cache;
@@ -106,49 +100,28 @@ public final class LiveRequests {
     requests.requestRecord(key, RecordRequests.Route.RADIO_FIRST, deadlineUs);
   }
 
-  /**
-   * Needs a published segment whole; in the lowest rendition if the radio brings little of its
-   * group.
-   */
-  public void needSegment(SegmentId id, long deadlineUs) {
-    SegmentId needed = selectRendition(id, deadlineUs);
+  /** Needs a published segment whole, or in the lowest rendition if that is surer. */
+  public void needSegment(SegmentId id, StreamFormat format, long deadlineUs) {
+    SegmentState relayed = cache.findSegment(id);
+    Manifest manifest = relayed == null ? null : relayed.getManifest();
+    if (relayed != null && manifest != null && manifest.keyFrame()) {
+      fallback.reviewGroup(relayed, format, deadlineUs);
+    }
+    SegmentId needed = fallback.selectRendition(id, format);
+    boolean fromEdge = fallback.isInGroup(id, format);
     SegmentState segment = cache.findSegment(needed);
     if (segment == null || segment.getManifest() == null) {
       requests.requestRecord(
           RecordKey.forManifest(needed),
-          needed.equals(fallback) || !needed.equals(id)
-              ? RecordRequests.Route.TOWER_FIRST
-              : RecordRequests.Route.RADIO_FIRST,
+          fromEdge ? RecordRequests.Route.TOWER_FIRST : RecordRequests.Route.RADIO_FIRST,
           deadlineUs);
     } else if (!segment.isComplete(false)) {
-      direct.needSegment(segment, deadlineUs);
+      direct.needSegment(segment, deadlineUs, fallback.getOutlook(needed, id));
     }
   }
 
-  private SegmentId selectRendition(SegmentId id, long deadlineUs) {
-    SegmentState segment = cache.findSegment(id);
-    Manifest manifest = segment == null ? null : segment.getManifest();
-    Directory directory = directories.get();
-    Directory.Entry stream = directory.findStream(id.streamId());
-    if (segment == null || manifest == null || stream == null) {
-      return id;
-    }
-    if (manifest.keyFrame()
-        && !segment.isMostlyHeld()
-        && (!heads.isAudible()
-            || timer.pollDeadline(deadlineUs - 1000L * directory.playoutDelayMs() / 2))) {
-      fallback = id.withRendition(stream.format().getRenditionCount() - 1);
-    } else if (manifest.keyFrame()
-        && fallback != null
-        && id.number() == fallback.number()
-        && id.rendition() != fallback.rendition()) {
-      fallback = null;
-    }
-    boolean inGroup =
-        fallback != null
-            && fallback.streamId() == id.streamId()
-            && id.number() >= fallback.number()
-            && id.number() < fallback.number() + stream.format().getSegmentsPerGop();
-    return inGroup && fallback != null ? id.withRendition(fallback.rendition()) : id;
+  /** Notes the outcome of a live segment. */
+  public void onSegmentPlayed(PlayedSegment played) {
+    fallback.onSegmentPlayed(played);
   }
 }

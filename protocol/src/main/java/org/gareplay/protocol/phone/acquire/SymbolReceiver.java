@@ -115,6 +115,7 @@ public final class SymbolReceiver {
     }
     measureDelay(generation, data.probe() != null);
     generation.heardAtUs = timer.getNowUs();
+    generation.segment.local |= data.probe() != null && frame.block() == locality.getBlock();
     generation.countFrame(frame.fromHead(), data.probe() != null);
     addSymbol(generation, data, frame.senderId(), timer.getNowUs());
     return generation;

@@ -49,6 +49,10 @@ public final class RadioSurvey {
   private long ownSampleDueUs = Times.NEVER_US;
   private long heardAtUs = Times.NEVER_US;
   private int epochFrameCount;
+
+  /** Whether frames come with a signal strength. */
+  private boolean measured;
+
   private long videoSinceUs = Times.FOREVER_US;
   private Placement placement = Placement.EXPECTED;
 
@@ -62,7 +66,8 @@ public final class RadioSurvey {
   public void onControlFrame(Frame frame, float snrDb) {
     heardAtUs = timer.getNowUs();
     epochFrameCount++;
-    if (Float.isNaN(snrDb)) {
+    measured = !Float.isNaN(snrDb);
+    if (!measured) {
       // Any head that is heard may be near, which contradicts the map only for a distant block.
       recordBlock(frame, Math.nextDown(NEARBY_LOSS_DB));
       return;
@@ -106,8 +111,10 @@ public final class RadioSurvey {
 
   /**
    * Returns the block to belong to: another one only if the own block's heads have become distant.
+   *
+   * @param onlyHead whether it is its cluster's only head, which hears no other wherever it is
    */
-  public int selectBlock(boolean covered) {
+  public int selectBlock(boolean covered, boolean onlyHead) {
     int ownBlock = locality.getBlock();
     // The epoch is doubled while the heads of an average block have been heard too seldom.
     boolean sampled =
@@ -118,9 +125,14 @@ public final class RadioSurvey {
     // A receiver that has just failed is not covered either, but it hears no neighbour.
     boolean receiving =
         placement == Placement.REMOTE || timer.getNowUs() - heardAtUs < BLOCK_EPOCH_US / 4;
-    boolean remote = !covered && receiving && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
+    boolean remote =
+        !covered && !onlyHead && receiving && epochFrameCount >= MIN_BLOCK_SAMPLE_COUNT;
     // A count, not a mean: forged weak frames must not outweigh the real heads.
     lossDbByBlock.values().removeIf(lossDb -> lossDb.count < MIN_BLOCK_SAMPLE_COUNT);
+    // Without signal strengths, only the silence of its own heads shows that a phone has walked.
+    if (!measured && (onlyHead || !covered)) {
+      lossDbByBlock.clear();
+    }
     boolean ownHeadsNearby = lossDbByBlock.remove(ownBlock) != null;
     int nearestBlock = findUnexpectedBlock();
     int block = ownHeadsNearby ? ownBlock : nearestBlock;

@@ -132,7 +132,7 @@ public final class Phone implements PhoneNode {
             config, listener, engine, timer, clock, counters, cache, requests, receiver, keys);
     survey = new RadioSurvey(timer, locality, sender);
 
-    deliveryMeter = new DeliveryMeter(timer, clock, random, edge);
+    deliveryMeter = new DeliveryMeter(timer, clock, random, edge, heads);
     headRelay =
         new HeadRelay(
             engine,
@@ -156,7 +156,7 @@ public final class Phone implements PhoneNode {
             receiver);
     headRepair = new HeadRepair(timer, locality, sender, edge, cache, records, direct, headRelay);
     LiveRequests liveRequests =
-        new LiveRequests(timer, direct, cache, requests, edge, heads, records::getDirectory);
+        new LiveRequests(timer, direct, cache, requests, edge, heads, ladder);
     live = new LivePlayout(listener, timer, clock, cache, records, liveRequests, store);
     fetcher =
         new SegmentFetcher(
@@ -415,8 +415,7 @@ public final class Phone implements PhoneNode {
     receiver.updateDeficits();
     budget.setSources(heads.isReaching(), !edge.isSearching());
     head.onTimer();
-    // A cluster's only head hears no other, wherever it is.
-    int block = survey.selectBlock(heads.isCovering() || head.isOnlyHead());
+    int block = survey.selectBlock(heads.isCovering(), head.isOnlyHead());
     if (block != locality.getBlock()) {
       locality.setBlock(block);
       head.onDismissed();

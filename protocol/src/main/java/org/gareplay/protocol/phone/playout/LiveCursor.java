@@ -214,14 +214,24 @@ final class LiveCursor {
 
   /** Returns the rendition of {@code number} to work on. */
   private int selectRendition(int number) {
-    if (number == nextNumber && referenceRendition != NO_RENDITION) {
-      Manifest manifest = cache.findManifestFor(getId(number));
-      if (manifest != null && !manifest.keyFrame()) {
+    if (referenceRendition != NO_RENDITION
+        && number - nextNumber < stream.format().getSegmentsPerGop()) {
+      // A segment plays whole only in its predecessor's rendition.
+      int earlier = nextNumber;
+      while (earlier <= number && isDependent(earlier)) {
+        earlier++;
+      }
+      if (earlier > number) {
         return referenceRendition;
       }
     }
     SegmentState best = cache.findBestRendition(getId(number));
     return best == null ? 0 : best.id.rendition();
+  }
+
+  private boolean isDependent(int number) {
+    Manifest manifest = cache.findManifestFor(getId(number));
+    return manifest != null && !manifest.keyFrame();
   }
 
   /** Declares what the segments of one playout delay lack, and when the next timeline is due. */
@@ -236,7 +246,7 @@ final class LiveCursor {
       } else {
         number = manifest.segment().number();
         SegmentId id = manifest.segment().withRendition(selectRendition(number));
-        requests.needSegment(id, getDeadlineUs(number));
+        requests.needSegment(id, stream.format(), getDeadlineUs(number));
       }
       number++;
     }

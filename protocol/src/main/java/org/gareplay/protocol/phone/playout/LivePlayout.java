@@ -164,6 +164,7 @@ public final class LivePlayout {
   private void reportOutcome(PlayedSegment played) {
     resumeNumbers.put(getStreamId(), played.number() + 1);
     missedCount += played.outcome().isWhole() ? 0 : 1;
+    requests.onSegmentPlayed(played);
     playback.addOutcome(played.outcome(), played.bytes().length);
     listener.onSegmentPlayed(played);
   }

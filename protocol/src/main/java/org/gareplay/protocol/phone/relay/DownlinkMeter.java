@@ -18,8 +18,12 @@ final class DownlinkMeter {
    */
   private static final long DOUBLING_US = 3_000_000;
 
+  /** A rate that returns after such a rise is the link's own, and rises this many times slower. */
+  private static final int CONFIRMED_SLOWDOWN = 10;
+
   private final Deque<Integer> samplesKbps = new ArrayDeque<>();
   private int kbps;
+  private int confirmedKbps;
   private long sampledAtUs;
   private long burstEdgeTimeUs;
   private long startedAtUs;
@@ -33,12 +37,16 @@ final class DownlinkMeter {
       return;
     }
     if (burstBytes >= MIN_BURST_BYTES) {
+      int sampleKbps =
+          (int) Math.min(0xffff, 8000L * burstBytes / Math.max(1, endedAtUs - startedAtUs));
       if (nowUs - sampledAtUs > 2 * DOUBLING_US) {
         samplesKbps.clear();
       }
+      if (nowUs - sampledAtUs > DOUBLING_US && sampleKbps < 2 * kbps) {
+        confirmedKbps = Math.max(confirmedKbps, kbps);
+      }
       sampledAtUs = nowUs;
-      samplesKbps.addLast(
-          (int) Math.min(0xffff, 8000L * burstBytes / Math.max(1, endedAtUs - startedAtUs)));
+      samplesKbps.addLast(sampleKbps);
       if (samplesKbps.size() > SAMPLE_COUNT) {
         samplesKbps.removeFirst();
       }
@@ -52,6 +60,13 @@ final class DownlinkMeter {
   /** Returns the rate, or 0 if it is unknown. */
   int getKbps() {
     double doublingCount = Math.max(0, (double) (startedAtUs - sampledAtUs) / DOUBLING_US - 1);
-    return (int) Math.min(0xffff, kbps * StrictMath.pow(2, Math.min(Short.SIZE, doublingCount)));
+    double limitKbps =
+        confirmedKbps == 0
+            ? 0xffff
+            : Math.max(kbps, confirmedKbps) * StrictMath.pow(2, doublingCount / CONFIRMED_SLOWDOWN);
+    return (int)
+        Math.min(
+            Math.min(0xffff, limitKbps),
+            kbps * StrictMath.pow(2, Math.min(Short.SIZE, doublingCount)));
   }
 }

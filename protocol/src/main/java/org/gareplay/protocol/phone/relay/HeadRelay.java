@@ -184,6 +184,7 @@ public final class HeadRelay {
     downlinkMeter.addStripe(timer.getNowUs(), stripe);
     if (assignment != null && (stripe.quota() > 0 || stripe.live())) {
       generation.striped |= stripe.live();
+      generation.segment.local |= stripe.live();
       generation.suppliedAtUs =
           stripe.symbols().size() < (stripe.live() ? 1 : 2)
               ? generation.suppliedAtUs

@@ -113,11 +113,16 @@ public final class SegmentCache {
         .values();
   }
 
-  /** Returns the best rendition that is mostly held, or else the one with the largest share. */
+  /**
+   * Returns the best rendition that is mostly held, or else the one with the largest share. That of
+   * the own block's heads precedes a neighbouring zone's, whose next segments nobody would repair.
+   */
   public @Nullable SegmentState findBestRendition(SegmentId id) {
     SegmentState best = null;
     for (SegmentState segment : listRenditions(id)) {
-      if (best == null || (!best.isMostlyHeld() && segment.getHeldShare() >= best.getHeldShare())) {
+      if (best == null
+          || (!best.isMostlyHeld() && segment.getHeldShare() >= best.getHeldShare())
+          || (segment.local && !best.local && 2 * segment.getHeldShare() >= best.getHeldShare())) {
         best = segment;
       }
     }

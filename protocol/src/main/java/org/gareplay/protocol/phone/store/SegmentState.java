@@ -18,6 +18,9 @@ public final class SegmentState {
 
   public @Nullable SignedRecord manifestRecord;
 
+  /** Whether heads of this phone's block relay it live. */
+  public boolean local;
+
   /** The local time of the playout deadline. */
   long liveUntilUs = Times.FOREVER_US;
 

@@ -31,6 +31,8 @@ class RateControlTest {
 
   private final SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(BLOCK_COUNT, 5, 7));
 
+  private final TestOrigin origin = new TestNetwork().origin;
+
   @BeforeEach
   void settleAtTopRendition() {
     venue.setDelivery(SUFFICIENT_SHARE);
@@ -150,6 +152,36 @@ class RateControlTest {
     assertThat(venue.runFor(5 * SECOND_US)).containsOnly(TOP_KBPS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, true", "5, false"})
+  void shouldBlameLoadForMissesOnlyIfPublicationWasSteady(int gapSeconds, boolean lowered) {
+    addSegments(1_000_000);
+    venue.runFor(gapSeconds * SECOND_US);
+    setPhones(
+        45, SyntheticVenue.createSample(SUFFICIENT_SHARE, true, true, false), SUFFICIENT_SHARE);
+    for (int count = 0; count < 2; count++) {
+      addSegments(1_000_000);
+      venue.runFor(2 * SECOND_US);
+    }
+
+    assertThat(venue.getLiveKbps(0) < TOP_KBPS).isEqualTo(lowered);
+  }
+
+  @Test
+  void shouldKeepMeasuringWhileMostPhonesAreUnreached() {
+    setPhones(30, SyntheticVenue.createSample(0.02, false, false, false), SUFFICIENT_SHARE / 2);
+
+    assertThat(venue.runFor(SECOND_US)).last().isNotEqualTo(TOP_KBPS);
+  }
+
+  @Test
+  void shouldLimitRenditionToSlowDownlinksOfOneBlock() {
+    venue.towerKbps = block -> block == 7 ? 700 : 100_000;
+    venue.runFor(SETTLED_US);
+
+    assertThat(venue.getLiveKbps(0)).isBetween(1600, (int) (SUFFICIENT_SHARE * 700 * BLOCK_COUNT));
+  }
+
   @Test
   void shouldContinueFromScheduleOfPreviousCoordinator() {
     setPhones(
@@ -195,7 +227,7 @@ class RateControlTest {
 
   @Test
   void shouldLimitRenditionToTowerSupply() {
-    venue.towerKbps = 700;
+    venue.towerKbps = block -> 700;
     venue.runFor(SETTLED_US);
 
     assertThat(venue.getLiveKbps(0)).isBetween(1600, (int) (SUFFICIENT_SHARE * 700 * BLOCK_COUNT));
@@ -233,11 +265,23 @@ class RateControlTest {
 
   @Test
   void shouldGrantContentionOnlyFromSpareAirtime() {
-    assertThat(getZone().load().spare().contentionPercent()).isZero();
+    assertThat(getZone().load().spare().contentionPercent()).isEqualTo(10);
 
     venue.setDelivery(0.9);
     venue.runFor(SECOND_US);
-    assertThat(getZone().load().spare().contentionPercent()).isPositive();
+    assertThat(getZone().load().spare().contentionPercent()).isGreaterThan(10);
+  }
+
+  @Test
+  void shouldCloseContentionOnFullChannelWithSpatialReuse() {
+    SyntheticVenue bowl = new SyntheticVenue(TestMaps.createGrid(40, 50, 50));
+    bowl.hearing = (block, other) -> true;
+    bowl.setDelivery(SUFFICIENT_SHARE / 2);
+    bowl.runFor(SETTLED_US);
+
+    ZoneSchedule zone = bowl.getSchedule().getZone(0);
+    assertThat(zone.hasSpatialReuse()).isTrue();
+    assertThat(zone.load().spare().contentionPercent()).isZero();
   }
 
   @ParameterizedTest
@@ -272,10 +316,8 @@ class RateControlTest {
 
   /** Publishes 2 s of the top rendition with {@code byteCount} bytes each, twice. */
   private void addSegments(int byteCount) {
-    TestOrigin origin = new TestNetwork().origin;
     for (int count = 0; count < 2; count++) {
-      venue.rates.addManifest(
-          origin.captureSegment(LIVE_ID, byteCount, false).getManifest(), venue.directory);
+      venue.addManifest(origin.captureSegment(LIVE_ID, byteCount, false).getManifest());
     }
   }
 }

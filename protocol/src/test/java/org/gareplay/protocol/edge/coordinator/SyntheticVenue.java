@@ -21,6 +21,7 @@ import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.radio.Rate;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
@@ -35,7 +36,7 @@ public final class SyntheticVenue implements EdgeHost {
   public RadioProfile radio = new RadioProfile(20, Rate.MBPS_54, 15);
   public IntUnaryOperator headCounts = block -> 5;
 
-  final RenditionRates rates = new RenditionRates();
+  private final RenditionRates rates = new RenditionRates();
   final Directory directory =
       new Directory(
           1,
@@ -50,7 +51,7 @@ public final class SyntheticVenue implements EdgeHost {
   BiPredicate<Integer, Integer> hearing;
 
   IntPredicate remoteGroups = block -> false;
-  int towerKbps = 100_000;
+  IntUnaryOperator towerKbps = block -> 100_000;
 
   private final VenueMap venue;
   private final Deque<byte[]> messages = new ArrayDeque<>();
@@ -84,6 +85,10 @@ public final class SyntheticVenue implements EdgeHost {
   /** Lets every phone receive {@code share} of the frames. */
   public void setDelivery(double share) {
     samples = block -> createSamples(share);
+  }
+
+  void addManifest(Manifest manifest) {
+    rates.addManifest(nowUs, manifest, directory);
   }
 
   public VenueSchedule getSchedule() {
@@ -141,11 +146,12 @@ public final class SyntheticVenue implements EdgeHost {
                 new BlockReport(
                     block,
                     planTimesUs.getOrDefault(block, 0L),
+                    samples.apply(block).size(),
                     headCounts.applyAsInt(block),
                     1,
                     hearing == null ? null : createHearingReport(block),
                     100,
-                    towerKbps,
+                    towerKbps.applyAsInt(block),
                     3,
                     remoteGroups.test(block),
                     samples.apply(block)))

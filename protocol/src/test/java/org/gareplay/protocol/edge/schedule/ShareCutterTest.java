@@ -38,18 +38,23 @@ class ShareCutterTest {
 
   @Test
   void shouldSpanEarlierSegmentsOnlyWithinPlayoutDelay() {
-    assertThat(Collections.max(listSpans(false, 1)))
+    assertThat(Collections.max(listSpans(10, false, 1)))
         .isBetween(4, 2 * PLAYOUT_DELAY_MS / SEGMENT_MS - 1);
   }
 
   @Test
   void shouldKeepKeyLayersSelfContained() {
-    assertThat(listSpans(true, 1)).containsOnly(1);
+    assertThat(listSpans(10, true, 1)).containsOnly(1);
+  }
+
+  @Test
+  void shouldSupplyNoWindowSymbolsToHeadsThatMustRecode() {
+    assertThat(listSpans(2, false, 1)).containsOnly(1);
   }
 
   @Test
   void shouldNotSpanSegmentThatWasNotRelayed() {
-    assertThat(listSpans(false, 2)).containsOnly(1, 2);
+    assertThat(listSpans(10, false, 2)).containsOnly(1, 2);
   }
 
   /** The generation has about 100 symbols, and so a margin of 22. */
@@ -81,7 +86,7 @@ class ShareCutterTest {
             planned.measuredFromUs(),
             planned.probeInterval(),
             planned.blocks(),
-            new Delivery(0.265, 0.265, 0.53, 0.6, 1),
+            new Delivery(0.265, 0.265, 0.53, 0.6, 0.6, 1),
             planned.controller(),
             new Load(
                 planned.load().allocations(),
@@ -113,8 +118,8 @@ class ShareCutterTest {
   /**
    * Returns the span of each symbol of one layer, if every {@code interval}th segment is relayed.
    */
-  private List<Integer> listSpans(boolean keyLayer, int interval) {
-    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(10, 5, 7));
+  private List<Integer> listSpans(int blockCount, boolean keyLayer, int interval) {
+    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(blockCount, 5, 7));
     venue.setDelivery(0.3);
     venue.runFor(10 * SECOND_US);
     ZoneSchedule zone = venue.getSchedule().getZone(0);

@@ -22,6 +22,16 @@ class DownlinkMeterTest {
     assertThat(meter.getKbps()).isBetween(180, 220);
   }
 
+  @Test
+  void shouldRiseSlowlyAboveRateThatWasMeasuredAgain() {
+    receiveBursts(10, 20);
+    receiveBursts(8, 1);
+    receiveBursts(2, 20);
+    receiveBursts(20, 1);
+
+    assertThat(meter.getKbps()).isBetween(220, 400);
+  }
+
   /** Receives one burst per second, of stripes of 1,000 bytes that arrive at 200 kbit/s. */
   private void receiveBursts(int burstCount, int stripeCount) {
     for (int burst = 0; burst < burstCount; burst++) {
