@@ -289,7 +289,7 @@ final class NodeController {
     return new EdgeConfig.Capacity(
         scenario.radio().getRadioProfile(),
         context.scenario.tower().sectorMbps(),
-        scenario.declared().getDeclaredLimit(Tower.getDownloaderLimit(phoneCount)));
+        scenario.declared().getDeclaredLimit(scenario.tower().getDownloaderLimit(phoneCount)));
   }
 
   private static long getClockOffsetUs(PhoneState phone) {

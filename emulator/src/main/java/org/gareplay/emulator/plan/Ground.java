@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.gareplay.emulator.tower.Tower;
+import org.gareplay.emulator.scenario.TowerSettings;
 import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.server.transport.VenueFile;
 
@@ -97,7 +97,7 @@ public record Ground(List<List<SeatBlock>> sectors) {
     return new VenueFile(
         VenueFile.VERSION,
         new VenueFile.Radio(widthMhz, 54, 15),
-        new VenueFile.Tower(EDGES_PER_SECTOR, sectorMbps, Tower.getDownloaderLimit(minSeatCount)),
+        new VenueFile.Tower(EDGES_PER_SECTOR, sectorMbps, TowerSettings.getDefaultDownloaderLimit(minSeatCount)),
         createNodes("origin", 3, 7100, FAN_PORT),
         createNodes("edge", sectors.size() * EDGES_PER_SECTOR, 7200, 0),
         blocks);

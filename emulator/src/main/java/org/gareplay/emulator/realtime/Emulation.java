@@ -299,7 +299,7 @@ public final class Emulation implements AutoCloseable {
             scenario.tower().sectorMbps(),
             scenario
                 .declared()
-                .getDeclaredLimit(Tower.getDownloaderLimit(seats.getSectorPhoneCount(0))));
+                .getDeclaredLimit(scenario.tower().getDownloaderLimit(seats.getSectorPhoneCount(0))));
     return callOnLoop(
         () -> {
           try (PortAllocator ports = new PortAllocator()) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import org.gareplay.emulator.scenario.TowerSettings;
 
 /** One sector of the tower: a downlink, an uplink and the collapse rule. */
 final class Sector {
@@ -14,6 +15,7 @@ final class Sector {
 
   final SharedLink downlink;
   final SharedLink uplink;
+  private final TowerSettings initialSettings;
   private final List<Flow> flows = new ArrayList<>();
 
   /** When each recent downloader last completed a video message, oldest first. */
@@ -23,7 +25,9 @@ final class Sector {
   int collapseCount;
   int peakDownloaderCount;
 
-  Sector(double capacityMbps, ObjLongConsumer<TowerMessage> completionListener) {
+  Sector(TowerSettings settings, ObjLongConsumer<TowerMessage> completionListener) {
+ initialSettings = settings;
+ double capacityMbps = settings.sectorMbps();
     uplink = new SharedLink(capacityMbps, completionListener);
     downlink =
         new SharedLink(
@@ -58,7 +62,7 @@ final class Sector {
   void advanceTo(long endUs) {
     for (long nowUs = getNextCompletionUs(); nowUs <= endUs; nowUs = getNextCompletionUs()) {
       (downlink.getNextCompletionUs() == nowUs ? downlink : uplink).completeMessages();
-      if (lastVideoUs.size() > Tower.getDownloaderLimit(flows.size() / 2)) {
+      if (lastVideoUs.size() > initialSettings.getDownloaderLimit(flows.size() / 2)) {
         startCollapse(nowUs);
       }
     }

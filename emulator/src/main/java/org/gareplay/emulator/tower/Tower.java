@@ -54,14 +54,9 @@ public final class Tower {
     downlinks = new Flow[phoneSectors.length];
     uplinks = new Flow[phoneSectors.length];
     isDisconnected = new boolean[phoneSectors.length];
-    Arrays.setAll(sectors, index -> new Sector(settings.sectorMbps(), this::scheduleArrival));
+    Arrays.setAll(sectors, index -> new Sector(settings, this::scheduleArrival));
     Arrays.setAll(downlinks, phone -> getSector(phone).addFlow(phone, true));
     Arrays.setAll(uplinks, phone -> getSector(phone).addFlow(phone, false));
-  }
-
-  /** Returns how many phones may download video within one second without collapsing a sector. */
-  public static int getDownloaderLimit(int sectorPhoneCount) {
-    return Math.max(25, sectorPhoneCount / 5);
   }
 
   public void sendDownlink(long nowUs, int edgeId, int phone, byte[] message, boolean isVideo) {

@@ -25,7 +25,7 @@ class VenueLayoutTest {
       new VenueFile(
           VenueFile.VERSION,
           new VenueFile.Radio(40, 24, 12, false, true, false),
-          new VenueFile.Tower(1, 60, 25),
+          new VenueFile.Tower(1, 60, 30),
           List.of(NODE),
           Collections.nCopies(3, NODE),
           List.of(
@@ -61,6 +61,7 @@ class VenueLayoutTest {
     assertThat(scenario.radio().getRadioProfile().limitRate(Rate.MBPS_6)).isEqualTo(Rate.MBPS_24);
     assertThat(scenario.radio().maxPowerDbm()).isEqualTo(7);
     assertThat(scenario.tower().sectorMbps()).isEqualTo(60);
+    assertThat(scenario.tower().getDownloaderLimit(12)).isEqualTo(30);
   }
 
   @Test
