@@ -53,13 +53,14 @@ class PlanCommandTest {
         .contains(
             "20 MHz is the narrowest",
             "A sample can misjudge",
-            "Mbit/s per sector meets the target at 20 MHz",
+            "Tower: 100 Mbit/s per sector meets the target at 20 MHz. A smaller capacity may",
+            "40 MHz was not simulated, because a narrower channel meets the target",
             ", 0 violations",
             "Simulated 20 phones for 100 seats at 20 MHz, for 20 s. Blocks: 2");
-    Matcher mean = Pattern.compile("40 MHz, 20 phones: mean ([0-9.]+)").matcher(output.toString());
+    Matcher mean = Pattern.compile("20 MHz, 20 phones: mean ([0-9.]+)").matcher(output.toString());
     assertThat(mean.find()).isTrue();
     assertThat(Double.parseDouble(mean.group(1)))
-        .isCloseTo(Report.readFile(plan.resolve("40mhz")).getNumber("played_mbps"), within(0.05));
+        .isCloseTo(Report.readFile(plan.resolve("20mhz")).getNumber("played_mbps"), within(0.05));
     assertThat(Files.readString(plan.resolve("plan.html")))
         .contains("\\u003c/script>\\u003cb>Süd, from 8 m")
         .doesNotContain(STAND);
@@ -100,6 +101,24 @@ class PlanCommandTest {
       Page page = browser.openPage();
       page.navigate(directory.resolve("plan/plan.html").toUri().toString());
       assertThat(page.innerText("tr:has(.missed) >> nth=1")).contains(STAND, "✕");
+    }
+  }
+
+  @Test
+  void screenedWidth_hasNoFigures() throws IOException {
+    assertThat(runCommand(createSeats(), "--sample=4", "--sector-mbps=1", "--duration=20"))
+        .isEqualTo(1);
+    assertThat(output.toString())
+        .contains(
+            "20 MHz was not simulated, because a wider channel misses",
+            "MHz misses the target in a sample of 8 phones")
+        .containsOnlyOnce("phones: mean")
+        .doesNotContain("tower peak");
+    try (TestBrowser browser = new TestBrowser()) {
+      Page page = browser.openPage();
+      page.navigate(directory.resolve("plan/plan.html").toUri().toString());
+      assertThat(page.locator("#width option").count()).isEqualTo(1);
+      assertThat(page.innerText("#stands")).contains("sample too small");
     }
   }
 

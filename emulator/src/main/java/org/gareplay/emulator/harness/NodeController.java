@@ -13,7 +13,6 @@ import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.OutageSettings;
 import org.gareplay.emulator.scenario.PhoneProfile;
 import org.gareplay.emulator.scenario.Scenario;
-import org.gareplay.emulator.tower.Tower;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.record.GenerationCutter;

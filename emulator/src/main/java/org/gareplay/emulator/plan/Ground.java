@@ -82,6 +82,11 @@ public record Ground(List<List<SeatBlock>> sectors) {
     return listBlocks().stream().mapToInt(block -> block.countPhones(sampleSize)).sum();
   }
 
+  /** Returns whether a sample has at least half of the seats, which reported figures need. */
+  boolean isRepresentative(int sampleSize) {
+    return 2 * countPhones(sampleSize) >= countSeats();
+  }
+
   /** Returns the venue file, with placeholders for the host names. */
   public VenueFile createVenueFile(int widthMhz, double sectorMbps) {
     List<VenueFile.Block> blocks = new ArrayList<>();
@@ -97,7 +102,8 @@ public record Ground(List<List<SeatBlock>> sectors) {
     return new VenueFile(
         VenueFile.VERSION,
         new VenueFile.Radio(widthMhz, 54, 15),
-        new VenueFile.Tower(EDGES_PER_SECTOR, sectorMbps, TowerSettings.getDefaultDownloaderLimit(minSeatCount)),
+        new VenueFile.Tower(
+            EDGES_PER_SECTOR, sectorMbps, TowerSettings.getDefaultDownloaderLimit(minSeatCount)),
         createNodes("origin", 3, 7100, FAN_PORT),
         createNodes("edge", sectors.size() * EDGES_PER_SECTOR, 7200, 0),
         blocks);

@@ -8,7 +8,9 @@ import org.gareplay.emulator.json.Json;
 
 /**
  * The scenario of a plan: the conditions of scenarios/match-day.json in the planned ground, with
- * the stream that {@code publish} gives by default.
+ * the stream that {@code publish} gives by default. The stream starts after the phones have
+ * enrolled: the misses of a crowd that enrols at once would lower the bitrate for the rest of a
+ * short run.
  */
 final class MatchDay {
   private static final String CONDITIONS =
@@ -19,7 +21,7 @@ final class MatchDay {
         "declared": {"map_error_m": 3},
         "phones": {"body_loss_db": [0, 5], "tx_bias_db": [-3, 3], "rssi_bias_db": [-6, 6],
                    "send_jitter_ms": [1, 5], "scan_gap_s": 30, "scan_ms": [50, 150]},
-        "streams": [{"name": "live", "segment_ms": 200,
+        "streams": [{"name": "live", "segment_ms": 200, "offset_s": 2,
                      "renditions_mbps": [3.2, 2.4, 1.6, 0.8, 0.4]}]
       }
       """;

@@ -33,20 +33,22 @@ public record Plan(
     return getSelectedResult().meetsTarget(options.targetMbps());
   }
 
-  /** Returns one line per width, and the conclusions. */
+  /** Returns one line per reported width, and the conclusions. */
   public String formatSummary() {
     List<String> lines = new ArrayList<>();
-    for (WidthResult result : results) {
+    for (WidthResult result : listReportedResults()) {
       lines.add(
           String.format(
               Locale.ROOT,
-              "%d MHz, %d phones: mean %.2f Mbit/s, worst stand %.2f Mbit/s, motion share %.3f, tower peak %.1f Mbit/s, %d violations",
+              "%d MHz, %d phones: mean %.2f Mbit/s, worst stand %.2f Mbit/s, motion share %.3f, %s%d violations",
               result.run().widthMhz(),
               countPhones(result),
               result.total().playedMbps(),
               result.getWorstStandMbps(),
               result.total().motionShare(),
-              result.towerPeakMbps(),
+              isRepresentative(result)
+                  ? String.format(Locale.ROOT, "tower peak %.1f Mbit/s, ", result.towerPeakMbps())
+                  : "",
               result.violationCount()));
     }
     lines.addAll(listConclusions());
@@ -58,7 +60,7 @@ public record Plan(
     listConclusions().forEach(page.putArray("conclusions")::add);
     page.put("selectedWidthMhz", getSelectedResult().run().widthMhz());
     ArrayNode resultNodes = page.putArray("results");
-    results.forEach(result -> describeResult(result, resultNodes.addObject()));
+    listReportedResults().forEach(result -> describeResult(result, resultNodes.addObject()));
     ArrayNode blocks = page.putArray("blocks");
     for (SeatBlock block : ground.listBlocks()) {
       ArrayNode seats =
@@ -82,7 +84,9 @@ public record Plan(
   private void describeResult(WidthResult result, ObjectNode node) {
     node.put("widthMhz", result.run().widthMhz())
         .put("phoneCount", countPhones(result))
-        .put("towerPeakMbps", result.towerPeakMbps())
+        .put(
+            "towerPeakMbps",
+            isRepresentative(result) ? Double.valueOf(result.towerPeakMbps()) : null)
         .put("violationCount", result.violationCount());
     ArrayNode blockMbps = node.putArray("blockMbps");
     result
@@ -110,9 +114,28 @@ public record Plan(
     return ground.countPhones(result.run().sampleSize());
   }
 
+  private boolean isRepresentative(WidthResult result) {
+    return ground.isRepresentative(result.run().sampleSize());
+  }
+
+  /** A width that was only screened has a verdict, but no figures. */
+  private List<WidthResult> listReportedResults() {
+    WidthResult selected = getSelectedResult();
+    return results.stream()
+        .filter(result -> isRepresentative(result) || result.run().equals(selected.run()))
+        .toList();
+  }
+
   private List<String> listConclusions() {
     List<String> conclusions = new ArrayList<>(List.of(describeChannel()));
-    for (WidthResult result : results) {
+    List<WidthResult> reportedResults = listReportedResults();
+    options.widthsMhz().stream()
+        .filter(
+            widthMhz ->
+                reportedResults.stream().noneMatch(result -> result.run().widthMhz() == widthMhz))
+        .map(this::describeUnreportedWidth)
+        .forEach(conclusions::add);
+    for (WidthResult result : reportedResults) {
       List<String> misses =
           result.stands().stream()
               .filter(stand -> !stand.meetsTarget(options.targetMbps()))
@@ -127,6 +150,25 @@ public record Plan(
     conclusions.add(describeTower());
     conclusions.add(describeSimulation());
     return conclusions;
+  }
+
+  private String describeUnreportedWidth(int widthMhz) {
+    for (WidthResult result : results) {
+      if (result.run().widthMhz() == widthMhz) {
+        return "%d MHz %s the target in a sample of %d phones, which is too small for figures; --widths %d simulates that width alone."
+            .formatted(
+                widthMhz,
+                result.meetsTarget(options.targetMbps()) ? "meets" : "misses",
+                countPhones(result),
+                widthMhz);
+      }
+    }
+    return "%d MHz was not simulated, because %s the target."
+        .formatted(
+            widthMhz,
+            widthMhz < getSelectedResult().run().widthMhz()
+                ? "a wider channel misses"
+                : "a narrower channel meets");
   }
 
   /** Rounds down, so that a miss never looks like the target. */
@@ -160,7 +202,7 @@ public record Plan(
       return tower.complete()
           ? "The channel is the limit, not the tower: %d Mbit/s per sector misses the target too."
               .formatted(tower.insufficientMbps())
-          : "Tower: the time limit ended before it was known whether more capacity would help.";
+          : "Tower: it is not known whether more capacity would help.";
     }
     // A sample that meets the target does not explain why the full ground missed it.
     boolean limiting =
@@ -170,9 +212,9 @@ public record Plan(
         + "%d Mbit/s per sector meets the target at %d MHz"
             .formatted(tower.sufficientMbps(), tower.widthMhz())
         + (tower.insufficientMbps() == 0 ? "." : ", and " + tower.insufficientMbps() + " does not.")
-        + (tower.complete() ? "" : " The time limit ended the search for a smaller capacity.")
+        + (tower.complete() ? "" : " A smaller capacity may suffice.")
         + (isSampled(tower.sampleSize())
-            ? " This search used a sample of %d phones; a full ground can need several times as much."
+            ? " This holds for a sample of %d phones; a full ground can need more."
                 .formatted(ground.countPhones(tower.sampleSize()))
             : "");
   }
@@ -190,7 +232,9 @@ public record Plan(
         + (isSampled(run.sampleSize())
             ? " A sample can misjudge the bitrate by a rendition, and miss a stand that freezes."
             : "")
-        + (isSampled(tower.sampleSize()) || !tower.complete()
+        + (!tower.complete()
+                || (tower.sampleSize() > 0 && isSampled(tower.sampleSize()))
+                || results.stream().anyMatch(result -> isSampled(result.run().sampleSize()))
             ? " For a complete plan with every seat, use --time-limit-min %d without --sample."
                 .formatted(fullTimeLimitMin)
             : "");

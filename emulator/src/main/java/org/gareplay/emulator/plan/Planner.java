@@ -3,7 +3,6 @@ package org.gareplay.emulator.plan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +11,6 @@ import org.gareplay.emulator.experiment.ParallelJobs;
 import org.gareplay.emulator.json.JsonField;
 import org.gareplay.emulator.report.ClusterScore;
 import org.gareplay.emulator.report.Report;
-import org.gareplay.emulator.scenario.Limits;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.simulate.Simulation;
@@ -20,8 +18,8 @@ import org.gareplay.emulator.simulate.SimulationOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Simulates a match day in a ground at each channel width. As far as the time limit allows, it then
- * confirms a sampled answer with most or all seats, and searches for the tower capacity.
+ * Simulates match days in a ground to find the channel width, and then the tower capacity as far as
+ * the time limit allows.
  */
 public final class Planner {
   /** The warm-up of 10 s and the last 4 s are not scored. */
@@ -66,20 +64,15 @@ public final class Planner {
 
   /** Writes the venue file, the scenario, each run and the page to the directory. */
   public Plan writePlan() throws IOException, InterruptedException {
-    int phoneCount = ground.countPhones(budget.getSampleSize());
-    if (phoneCount > Limits.MAX_PHONE_COUNT) {
-      throw new IllegalArgumentException(
-          "a run would have %d phones, but the limit is %d; lower --sample"
-              .formatted(phoneCount, Limits.MAX_PHONE_COUNT));
-    }
     writeVenueFile(options.widthsMhz().get(0));
-    List<WidthResult> results = simulateWidths();
-    if (budget.getConfirmationSampleSize() > budget.getSampleSize()) {
-      confirmSelection(results);
-    }
+    List<WidthResult> results =
+        budget.coversAllWidths()
+            ? simulateAllWidths()
+            : new WidthSearch(options, budget, this::simulateWidth).searchWidths();
     WidthResult selected = WidthResult.selectResult(results, options.targetMbps());
     TowerSearch.Result tower =
-        new TowerSearch(results, budget.getSampleSize(), options.targetMbps(), this::simulateTower)
+        new TowerSearch(
+                results, budget.findTowerSampleSize(), options.targetMbps(), this::simulateTower)
             .findCapacity(
                 selected.meetsTarget(options.targetMbps())
                     ? List.of(selected.run().widthMhz())
@@ -94,45 +87,31 @@ public final class Planner {
   }
 
   /** The widths run concurrently, because each simulation has serial phases. */
-  private List<WidthResult> simulateWidths() throws IOException, InterruptedException {
+  private List<WidthResult> simulateAllWidths() throws IOException, InterruptedException {
     List<Run> runs =
         options.widthsMhz().stream()
-            .map(widthMhz -> new Run(widthMhz, options.sectorMbps(), budget.getSampleSize()))
+            .map(widthMhz -> new Run(widthMhz, options.sectorMbps(), budget.getMaxSampleSize()))
             .toList();
     runs.forEach(budget::chargeRun);
     // The wider channels carry more frames, so they get the remainder of the threads.
-    return new ArrayList<>(
-        ParallelJobs.runJobs(
-            options.threadCount(),
-            runs,
-            run ->
-                simulateRun(
-                    run,
-                    run.widthMhz() + "mhz",
-                    (options.threadCount() + runs.indexOf(run)) / runs.size())));
+    return ParallelJobs.runJobs(
+        options.threadCount(),
+        runs,
+        run ->
+            simulateRun(
+                run,
+                run.widthMhz() + "mhz",
+                (options.threadCount() + runs.indexOf(run)) / runs.size()));
   }
 
-  /**
-   * Replaces the selected width's result with that of a larger sample, which may select another.
-   */
-  private void confirmSelection(List<WidthResult> results) throws IOException {
-    while (true) {
-      WidthResult selected = WidthResult.selectResult(results, options.targetMbps());
-      Run run =
-          new Run(
-              selected.run().widthMhz(), options.sectorMbps(), budget.getConfirmationSampleSize());
-      if (run.equals(selected.run()) || !budget.canAfford(run)) {
-        return;
-      }
-      budget.chargeRun(run);
-      results.set(
-          results.indexOf(selected),
-          simulateRun(run, run.widthMhz() + "mhz", options.threadCount()));
-    }
+  private WidthResult simulateWidth(Run run) throws IOException {
+    budget.chargeRun(run);
+    return simulateRun(run, run.widthMhz() + "mhz", options.threadCount());
   }
 
+  /** A small sample has few top-ups, so it says little about the tower. */
   private @Nullable WidthResult simulateTower(Run run) throws IOException {
-    if (!budget.canAfford(run)) {
+    if (!ground.isRepresentative(run.sampleSize()) || !budget.canAfford(run)) {
       return null;
     }
     budget.chargeRun(run);

@@ -1,18 +1,19 @@
 package org.gareplay.emulator.plan;
 
+import java.util.function.IntPredicate;
 import org.gareplay.emulator.scenario.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a time limit among a plan's runs. It counts phone-seconds, not wall time, so that a plan
- * is the same on every machine.
+ * is the same on every machine. A sample size is a number of phones per block.
  */
 final class RunBudget {
-  /** What 8 cores simulate in a minute; see journal/venue-planner.md. */
+  /** Three quarters of what 8 cores simulate in a minute; see journal/venue-planner.md. */
   private static final long PHONE_SECONDS_PER_MINUTE = 100_000;
 
   /** A block's heads and its share of an edge cost as much as this many members. */
-  private static final int BLOCK_PHONE_COUNT = 6;
+  private static final int BLOCK_PHONE_COUNT = 16;
 
   /** Five heads and as many members. */
   private static final int MIN_SAMPLE_SIZE = 10;
@@ -20,61 +21,81 @@ final class RunBudget {
   private static final int MAX_DEFAULT_DURATION_S = 44;
 
   private final Ground ground;
+  private final int widthCount;
   private final int fullSampleSize;
-  private final int maxRunCount;
+  private final int minSampleSize;
+  private final int maxSampleSize;
   private final int durationS;
-  private final int sampleSize;
-  private final int confirmationSampleSize;
   private final long limit;
-  private final long plannedCost;
   private long spentCost;
 
   RunBudget(Ground ground, Planner.Options options) {
     this.ground = ground;
+    widthCount = options.widthsMhz().size();
+    limit = options.timeLimitMin() * PHONE_SECONDS_PER_MINUTE;
     fullSampleSize =
         ground.listBlocks().stream().mapToInt(block -> block.seats().size()).max().orElseThrow();
-    limit = options.timeLimitMin() * PHONE_SECONDS_PER_MINUTE;
-    int runCount = options.widthsMhz().size() + TowerSearch.RUN_COUNT;
-    // If no width meets the target, each may need another run with the largest tower.
-    maxRunCount = runCount + options.widthsMhz().size();
     durationS = chooseDurationS(options.durationS());
     Integer requestedSize = options.sampleSize();
-    confirmationSampleSize =
-        requestedSize == null && runCount * getCost(fullSampleSize) > limit
-            ? chooseConfirmationSampleSize(options.widthsMhz().size())
-            : 0;
-    long confirmationCost = confirmationSampleSize == 0 ? 0 : getCost(confirmationSampleSize);
-    int size = Math.min(fullSampleSize, requestedSize == null ? fullSampleSize : requestedSize);
-    while (requestedSize == null
-        && size > MIN_SAMPLE_SIZE
-        && runCount * getCost(size) + confirmationCost > limit) {
-      size--;
+    minSampleSize =
+        Math.min(fullSampleSize, requestedSize == null ? MIN_SAMPLE_SIZE : requestedSize);
+    if (ground.countPhones(minSampleSize) > Limits.MAX_PHONE_COUNT) {
+      throw new IllegalArgumentException(
+          "a run would have %d phones, but the limit is %d; lower --sample"
+              .formatted(ground.countPhones(minSampleSize), Limits.MAX_PHONE_COUNT));
     }
-    sampleSize = size;
-    plannedCost = Math.min(limit, runCount * getCost(size) + confirmationCost);
+    maxSampleSize =
+        findLargestSize(
+            requestedSize == null ? fullSampleSize : minSampleSize,
+            size -> ground.countPhones(size) <= Limits.MAX_PHONE_COUNT);
   }
 
   int getDurationS() {
     return durationS;
   }
 
-  /** Returns the phones per block with which every width is simulated. */
-  int getSampleSize() {
-    return sampleSize;
+  int getMaxSampleSize() {
+    return maxSampleSize;
   }
 
-  /** Returns the phones per block with which the selected width is repeated, or 0 if it is not. */
-  int getConfirmationSampleSize() {
-    return confirmationSampleSize;
+  /** Returns whether every width gets a run that is large enough to report. */
+  boolean coversAllWidths() {
+    return ground.isRepresentative(maxSampleSize)
+        && (minSampleSize == maxSampleSize
+            || (widthCount + TowerSearch.RUN_COUNT) * getCost(maxSampleSize) <= limit);
   }
 
-  long getCost(int runSampleSize) {
-    return countPhones(runSampleSize) * durationS;
+  /** Returns the largest size at which the bisection of the widths leaves time for a full run. */
+  int getScreeningSampleSize() {
+    return findLargestSize(
+        maxSampleSize, size -> (widthCount - 1) * getCost(size) + getCost(maxSampleSize) <= limit);
+  }
+
+  /** Returns the largest size at which {@code runCount} more runs fit, or else the minimum. */
+  int findAffordableSampleSize(int runCount) {
+    return findLargestSize(maxSampleSize, size -> spentCost + runCount * getCost(size) <= limit);
+  }
+
+  /** Returns the size for the tower search. It is representative unless the options forbid that. */
+  int findTowerSampleSize() {
+    int size = findAffordableSampleSize(TowerSearch.RUN_COUNT);
+    while (size < maxSampleSize && !ground.isRepresentative(size)) {
+      size++;
+    }
+    return size;
+  }
+
+  long getCost(int sampleSize) {
+    return countPhones(sampleSize) * durationS;
   }
 
   /** Returns the cost of the whole plan, as far as it can be foreseen. */
   long getExpectedCost() {
-    return Math.max(plannedCost, spentCost);
+    int runCount =
+        ground.isRepresentative(maxSampleSize)
+            ? widthCount + TowerSearch.RUN_COUNT
+            : Math.min(2, widthCount);
+    return Math.max(spentCost, Math.min(limit, runCount * getCost(maxSampleSize)));
   }
 
   boolean canAfford(Run run) {
@@ -88,30 +109,31 @@ final class RunBudget {
   /** Returns the time limit within which every run can include every seat. */
   int getFullTimeLimitMin() {
     return (int)
-        Math.ceil((double) maxRunCount * getCost(fullSampleSize) / PHONE_SECONDS_PER_MINUTE);
+        Math.ceil((double) getMaxRunCount() * getCost(fullSampleSize) / PHONE_SECONDS_PER_MINUTE);
+  }
+
+  /** If no width meets the target, each may need another run with the largest tower. */
+  private int getMaxRunCount() {
+    return 2 * widthCount + TowerSearch.RUN_COUNT;
   }
 
   /** Seats come before duration: a sample misleads more than a short run does. */
   private int chooseDurationS(@Nullable Integer requestedS) {
-    long affordableS = limit / (maxRunCount * countPhones(fullSampleSize));
+    long affordableS = limit / (getMaxRunCount() * countPhones(fullSampleSize));
     return requestedS != null
         ? requestedS
         : (int) Math.max(Planner.MIN_DURATION_S, Math.min(MAX_DEFAULT_DURATION_S, affordableS));
   }
 
-  /** Returns the largest sample that fits after the widths, or 0 if it is under half the seats. */
-  private int chooseConfirmationSampleSize(int widthCount) {
-    long remainingCost = limit - widthCount * getCost(MIN_SAMPLE_SIZE);
-    for (int size = fullSampleSize; 2 * size >= fullSampleSize; size--) {
-      if (getCost(size) <= remainingCost && ground.countPhones(size) <= Limits.MAX_PHONE_COUNT) {
-        return size;
-      }
+  private int findLargestSize(int upperBound, IntPredicate condition) {
+    int size = upperBound;
+    while (size > minSampleSize && !condition.test(size)) {
+      size--;
     }
-    return 0;
+    return size;
   }
 
-  private long countPhones(int runSampleSize) {
-    return ground.countPhones(runSampleSize)
-        + (long) BLOCK_PHONE_COUNT * ground.listBlocks().size();
+  private long countPhones(int sampleSize) {
+    return ground.countPhones(sampleSize) + (long) BLOCK_PHONE_COUNT * ground.listBlocks().size();
   }
 }

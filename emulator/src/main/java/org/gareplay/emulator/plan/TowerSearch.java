@@ -27,6 +27,7 @@ public final class TowerSearch {
   /**
    * The outcome of a search.
    *
+   * @param sampleSize that of the smallest run that met the target, or 0
    * @param insufficientMbps the largest candidate that misses the target, or 0
    * @param sufficientMbps the smallest candidate that meets it, or 0
    * @param complete false if the time limit ended the search
@@ -52,12 +53,12 @@ public final class TowerSearch {
     for (int widthMhz : widthsMhz) {
       Boolean sufficient = testCapacity(widthMhz, MAX_MBPS);
       if (sufficient == null) {
-        return new Result(widthMhz, sampleSize, 0, 0, false);
+        return new Result(widthMhz, 0, 0, 0, false);
       } else if (sufficient) {
         return bisectCapacities(widthMhz);
       }
     }
-    return new Result(widthsMhz.get(widthsMhz.size() - 1), sampleSize, MAX_MBPS, 0, true);
+    return new Result(widthsMhz.get(widthsMhz.size() - 1), 0, MAX_MBPS, 0, true);
   }
 
   private Result bisectCapacities(int widthMhz) throws IOException {
@@ -81,7 +82,7 @@ public final class TowerSearch {
     }
     return new Result(
         widthMhz,
-        sampleSize,
+        listRuns(widthMhz, true).stream().mapToInt(Run::sampleSize).min().orElseThrow(),
         lowIndex < 0 ? 0 : CAPACITIES_MBPS.get(lowIndex),
         CAPACITIES_MBPS.get(highIndex),
         highIndex - lowIndex == 1);

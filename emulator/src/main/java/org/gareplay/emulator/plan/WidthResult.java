@@ -56,12 +56,20 @@ public record WidthResult(
             .toList());
   }
 
-  /** Returns the narrowest width that meets the target, or else that with the best worst stand. */
+  /**
+   * Returns the narrowest width that meets the target, or else that with the best worst stand. A
+   * smaller sample than the widest channel's, which is last, cannot be the best.
+   */
   static WidthResult selectResult(List<WidthResult> results, double targetMbps) {
+    int minSampleSize = results.get(results.size() - 1).run.sampleSize();
     return results.stream()
         .filter(result -> result.meetsTarget(targetMbps))
         .min(Comparator.comparingInt(result -> result.run.widthMhz()))
-        .or(() -> results.stream().max(Comparator.comparingDouble(WidthResult::getWorstStandMbps)))
+        .or(
+            () ->
+                results.stream()
+                    .filter(result -> result.run.sampleSize() >= minSampleSize)
+                    .max(Comparator.comparingDouble(WidthResult::getWorstStandMbps)))
         .orElseThrow();
   }
 

@@ -31,7 +31,6 @@ import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioEvent;
 import org.gareplay.emulator.scenario.Venue;
-import org.gareplay.emulator.tower.Tower;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.server.storage.Directories;
@@ -299,7 +298,8 @@ public final class Emulation implements AutoCloseable {
             scenario.tower().sectorMbps(),
             scenario
                 .declared()
-                .getDeclaredLimit(scenario.tower().getDownloaderLimit(seats.getSectorPhoneCount(0))));
+                .getDeclaredLimit(
+                    scenario.tower().getDownloaderLimit(seats.getSectorPhoneCount(0))));
     return callOnLoop(
         () -> {
           try (PortAllocator ports = new PortAllocator()) {

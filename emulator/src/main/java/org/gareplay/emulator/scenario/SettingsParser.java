@@ -41,12 +41,15 @@ final class SettingsParser {
   }
 
   static TowerSettings readTower(JsonField tower) {
-    tower.rejectUnknownKeys("sectors edges_per_sector sector_mbps downloader_limit delay_ms stall_gap_s stall_ms");
+    tower.rejectUnknownKeys(
+        "sectors edges_per_sector sector_mbps downloader_limit delay_ms stall_gap_s stall_ms");
     return new TowerSettings(
         tower.getMember("sectors", 1).getInt(1, VenueMap.MAX_BLOCK_COUNT),
         tower.getMember("edges_per_sector", 2).getInt(1, 8),
         tower.getMember("sector_mbps", 100).getDouble(0.001, MAX_LINK_MBPS),
- tower.getMember("downloader_limit").readOptional(field -> field.getInt(1, Integer.MAX_VALUE)),
+        tower
+            .getMember("downloader_limit")
+            .readOptional(field -> field.getInt(1, Integer.MAX_VALUE)),
         Fields.readRange(tower.getMember("delay_ms", List.of(20, 40)), 0, MAX_DELAY_MS),
         readOutages(tower, "stall_gap_s", "stall_ms"));
   }

@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param delayMs the one-way delay, drawn per message
  */
 public record TowerSettings(
-    int sectorCount, int edgesPerSector, double sectorMbps, @Nullable Integer downloaderLimit, Range delayMs, OutageSettings stalls) {
+    int sectorCount,
+    int edgesPerSector,
+    double sectorMbps,
+    @Nullable Integer downloaderLimit,
+    Range delayMs,
+    OutageSettings stalls) {
   public static int getDefaultDownloaderLimit(int sectorPhoneCount) {
     return Math.max(25, sectorPhoneCount / 5);
   }

@@ -47,7 +47,7 @@ final class VenueAreaParser {
             Map.entry("sectors", area.getSectorCount()),
             Map.entry("edges_per_sector", area.file().tower().edgesPerSector()),
             Map.entry("sector_mbps", area.file().tower().sectorMbps()),
- Map.entry("downloader_limit", area.file().tower().sectorDownloaderLimit())));
+            Map.entry("downloader_limit", area.file().tower().sectorDownloaderLimit())));
     JsonField sectors = root.getMember("tower").getMember("sectors");
     if (sectors.node().doubleValue() != area.getSectorCount()) {
       throw sectors.createTypeError("the venue file's sector count " + area.getSectorCount());

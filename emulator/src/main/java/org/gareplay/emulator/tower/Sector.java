@@ -26,8 +26,8 @@ final class Sector {
   int peakDownloaderCount;
 
   Sector(TowerSettings settings, ObjLongConsumer<TowerMessage> completionListener) {
- initialSettings = settings;
- double capacityMbps = settings.sectorMbps();
+    initialSettings = settings;
+    double capacityMbps = settings.sectorMbps();
     uplink = new SharedLink(capacityMbps, completionListener);
     downlink =
         new SharedLink(

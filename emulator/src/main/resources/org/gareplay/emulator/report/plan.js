@@ -71,7 +71,7 @@ data.results[0].stands.forEach(({ name, seatCount }, index) => {
   }
 });
 appendRow("Simulated phones", ["", ...data.results.map(({ phoneCount }) => phoneCount)]);
-appendRow("Tower traffic in the busiest second, Mbit/s", ["", ...data.results.map(({ towerPeakMbps }) => towerPeakMbps.toFixed(1))]);
+appendRow("Tower traffic in the busiest second, Mbit/s", ["", ...data.results.map(({ towerPeakMbps }) => towerPeakMbps?.toFixed(1) ?? "sample too small")]);
 appendRow("Promise violations", ["", ...data.results.map(({ violationCount }) => violationCount)]);
 for (const { widthMhz } of data.results) {
   appendElement(getElement("width"), "option", `${widthMhz} MHz`).selected = widthMhz === data.selectedWidthMhz;

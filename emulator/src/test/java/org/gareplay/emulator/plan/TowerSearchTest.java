@@ -24,7 +24,7 @@ class TowerSearchTest {
   @Test
   void narrowChannel_hasNoSufficientCapacity() throws IOException {
     assertThat(findCapacity(100, 100, List.of(20)))
-        .isEqualTo(new TowerSearch.Result(20, 100, 1000, 0, true));
+        .isEqualTo(new TowerSearch.Result(20, 0, 1000, 0, true));
   }
 
   @Test
@@ -32,7 +32,7 @@ class TowerSearchTest {
     assertThat(findCapacity(100, 0, List.of(40)))
         .isEqualTo(new TowerSearch.Result(40, 100, 0, 100, false));
     assertThat(findCapacity(5, 0, List.of(40)))
-        .isEqualTo(new TowerSearch.Result(40, 100, 0, 0, false));
+        .isEqualTo(new TowerSearch.Result(40, 0, 0, 0, false));
     assertThat(findCapacity(100, 2, List.of(40)))
         .isEqualTo(new TowerSearch.Result(40, 100, 7, 30, false));
   }

@@ -139,7 +139,8 @@ class TowerTest {
   @ParameterizedTest
   @CsvSource({"2, 1", "3, 0"})
   void explicitDownloaderLimit_replacesTheDefault(int limit, int expectedCollapseCount) {
-    TowerSettings settings = new TowerSettings(1, 2, 100, limit, new Range(20, 20), OutageSettings.NONE);
+    TowerSettings settings =
+        new TowerSettings(1, 2, 100, limit, new Range(20, 20), OutageSettings.NONE);
     tower = new Tower(settings, new int[3], 1);
     for (int phone = 0; phone < 3; phone++) {
       tower.setPhoneRates(0, phone, 8, 0.5);
@@ -180,7 +181,8 @@ class TowerTest {
     int[] sectors =
         IntStream.range(0, 2 * PHONES_PER_SECTOR).map(phone -> phone / PHONES_PER_SECTOR).toArray();
     Tower tower =
-        new Tower(new TowerSettings(2, 2, sectorMbps, null, delayMs, OutageSettings.NONE), sectors, 1);
+        new Tower(
+            new TowerSettings(2, 2, sectorMbps, null, delayMs, OutageSettings.NONE), sectors, 1);
     for (int phone = 0; phone < sectors.length; phone++) {
       tower.setPhoneRates(0, phone, 8, 0.5);
     }
