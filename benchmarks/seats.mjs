@@ -1,5 +1,7 @@
 // Prints a seat list for `gareplay plan`: `arena` is the bowl of scenarios/arena.json, and
 // `two-tier` is a ground of 100,000 seats whose upper ring overhangs the lower one.
+import process from "node:process";
+
 const GROUNDS = {
   arena: [{ tier: "Lower", seatCount: 40_000, innerRadiusM: 77, rowCount: 40, rowDepthM: 0.9375, zM: 0, riseM: 0 }],
   "two-tier": [
