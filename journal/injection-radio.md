@@ -55,3 +55,7 @@ Two of the four phones decline head duty. Each run has 20 scored segments of 2 s
 | After 15 common segments, cut it | **20 of 20** |
 
 The cut looked like the cause, but `simulate` lost nothing in a similar scenario. In the second failed run the guest had no idle CPU for its first minute, and a capture showed the heads sending about a quarter of the video's bytes until after the cut. So the first common segments had come largely from the tower, and the warm-up was too short.
+
+That check had two gaps. Only two phones provably received over the radio, and a failed handshake at the start satisfied the check of the cut. Now three phones
+lose the tower after the first common segment, their logs must say "Network is unreachable", and 10 segments of warm-up follow the cut.
+One head then serves all three: **20 of 20** with the protocols of both 447f078 and c4b9eed, one run each, in 263 and 220 s with the build.

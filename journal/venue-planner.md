@@ -1,7 +1,7 @@
 # The venue planner
 
 An operator has seat coordinates and asks what each stand gets. The targets: 100,000 seats in 10 minutes on 8 cores, and a
-sampled answer within 10 % of the full simulation. [The last section](#timed-on-8-cores-with-the-window-protocol) has the result. Earlier runs: one seed, 32 cores at a load of 45 to 85.
+sampled answer within 10 % of the full simulation. [The last section](#a-bisection-of-the-widths) has the result. Earlier runs: one seed, 32 cores at a load of 45 to 85.
 
 ## Decisions
 
@@ -105,3 +105,32 @@ is 78 against 85 Mbit/s. At 1ca3146 the sample of 10 gave 0.69, 1.64 and 3.55 Mb
 The runs broke promises: 2 failovers of up to 1,040 ms with every seat of the arena at 20 MHz, and 1, 15 and 7 late failovers in the sample of
 100,000 seats. That ground gets 0.53, 1.22 and 3.14 Mbit/s, with 0.985, 0.90 and 0.88 of the segments in motion, so no width meets the target. I traced neither.
 At 0a8e0d1 it has 4, 2 and 1 late failovers, 0.51, 1.03 and 3.32 Mbit/s, and 0.96, 0.97 and 0.94 in motion. The arena was not repeated there.
+
+## A bisection of the widths
+
+Three runs of 10 phones per block were the floor of the time, and the figures of two of them were misleading. Four changes followed. They were measured only together,
+and with a faster protocol that has a cold-start grace, so the gain of each is unknown.
+
+- **A bisection** needs two runs of 100,000 seats instead of three. It assumes that a wider channel does no harm.
+- **A screened width gets a verdict, but no figures.** This does not make its sample more accurate; the inaccurate number is no longer printed.
+- **The emulator uses the venue file's downloader limit.** The limit followed the phone count, so a sample of 10 had one head per block instead of five.
+- **The stream starts 2 s after the phones,** because the misses of a crowd that enrols at once lowered the rendition for the whole scored period.
+  Whether the grace alone would suffice was not measured.
+
+One seed and one run each, at 4f44008, on 8 pinned cores of a 32-core machine with a load of about 20:
+
+| Plan | Width | Phones | Mbit/s | In motion | Tower peak, Mbit/s | Violations | Wall s (threads) |
+|---|---|---|---|---|---|---|---|
+| 100,000 seats, **511 s** in all | 40, rejected | 10,000 | 1.68 | 0.935 | 78 | **58** | 277 (8) |
+| | 80, selected | 10,000 | 2.90 | 0.990 | 86 | 0 | 225 (8) |
+| Arena, default | 20, rejected | 4,000 | 1.33 | 1.000 | 21 | 0 | 98 (3) |
+| | 40, selected | 22,800 | **2.97** | 0.998 | 65 | 0 | 468 (3) |
+| Arena, every seat | 40 | 40,000 | **2.96** | 0.997 | 67 | 0 | 1,021 (2) |
+| | 80 | 40,000 | 4.04 | 1.000 | 82 | 0 | 874 (3) |
+
+The three arena plans ran concurrently. The arena with every seat was not repeated at 20 MHz, so that rejection rests on the sample, and on the earlier 0.82 Mbit/s.
+The 58 violations are late failovers, of 272, on a channel that is too narrow. I did not trace them.
+
+The plan of 100,000 seats used 2,474 s of CPU time, so three of the eight cores idle. Neither large ground has time for the tower search: each only confirms the declared capacity.
+
+Of 67 variants of a file with 20 seats, 38 gave the same plan, 6 the intended change of a name, and 23 a refusal that names the row or the missing seats. None was misread.
