@@ -73,3 +73,18 @@ The player alone gains 2.1 s, and short segments another 1.8 s. On a perfect lin
 
 With 200 ms segments this misses the targets of 0.8 s and 1.0 s in two runs of three each.
 A fourth run, at a load of 77, gave 2,340 ms with 11 stalls, and was catching up when it ended. We did not isolate whether the host or the relay made segments late in these runs.
+
+## An RTMP camera on twelve cores
+
+`ScreenDelayBenchmark#measureRtmpDelay` at c4b9eeda, unshortened, on 12 reserved vCPUs of a busy machine. The camera presents a stream key,
+and its own encoding of 720p with sound counts.
+
+| Run | Median / p99 (ms) | Stalls | Frames of 1,800 | Duration with the build (s) |
+|---|---|---|---|---|
+| 1 | 698 / 732 | 0 | 1,797 | 102 |
+| 2 | 628 / 746 | 0 | 1,796 | 92 |
+| 3 | 679 / 681 | 0 | 1,798 | 91 |
+
+[The earlier timeout](quiet-machine-timings.md#41130e10-against-81c4eb3) did not recur, and its cause is still unknown. It was a limit of 66 s
+from outside the benchmark, for 40 s of playback beside two other benchmarks. The runs above need 11 to 22 s beyond their playback, so a slow start would
+suffice. A camera failure would have looked the same; the benchmark prints one since 447f0783.

@@ -73,3 +73,13 @@ The follower could have served edges from its own log, but generations precede t
 need the leader anyway. It tunnels both kinds of client instead, with one copy per follower. With the
 link cut in either or both directions, and then the relay's too, the edge's timeline stayed under 400 ms
 old and a publisher's segments under 700 ms late.
+
+## Witnesses report lower bounds
+
+A leader first accepted a witness only if it was over 100 ms ahead. An estimate can be ahead of the truth, so taking every higher one
+would have pushed match time forward at each change of leader. The price was an error of up to 100 ms in either direction, which real
+processes reached with cold JVMs ([finding 40](promise-check.md#the-real-time-parts-on-twelve-cores)).
+
+Since 7015692d, each clock also keeps the lower bound that its round trips prove, and reports only that. A leader takes the highest, and on
+its election gives up all but 5 ms of what its own estimate has above its bound. In `MatchTimeTest`, three restarts with witnesses that are
+delayed by 80 ms lose at most 6 ms, and a leader whose requests took 160 ms is at most 5 ms ahead.

@@ -579,6 +579,40 @@ It is still too strict in one. A crash during a planned handover loses six heads
 
 For the pages' and the commands' tests, only the deleted lines were read.
 
+## The real-time parts on twelve cores
+
+No rule, limit, workload or seed changed. The runs had 12 of a machine's 32 vCPUs to themselves. A process run keeps 3 to 7 of them busy,
+and all 12 for 6 s while its 22 JVMs start. The printed peak load, 1.6 to 3.6 per core, also counts the jobs on the other 20.
+
+| Part | 447f0783 | 4f440087 |
+|---|---|---|
+| Processes, 200 ms | Passed: 77 faults, failover at most 831 ms. 47 % of the whole outcomes were `reduced`. | Passed: 74 faults, 819 ms, 15 %. |
+| Processes, 2,000 ms | Passed: 77 faults, 832 ms, 19 %. | Passed: 76 faults, 820 ms, none. |
+| `match` | **98 `steady-state`** (finding 39). Passed at c4b9eeda. | Passed: 21 faults. |
+| `emulate` | 4 of 4 passed; failover at most 364 ms. | 4 of 4 passed; 350 ms. |
+
+The fixes were applied together, so the runs do not show what each gains alone. The causes below are those of the commits; the records
+from which they were traced, and the runs between 0a8e0d12 and the fixes, were not kept.
+
+| | Cause | Fix | Test |
+|---|---|---|---|
+| 28 | The real-time driver sent the whole upload through the medium every second. The attempts starved each other and live publication. | 88a35579: the replica's process creates the upload, and repeats only a failed attempt. | `EmulationTest` |
+| 39 | An outage of the origin lowered the rendition. | c4b9eeda. In `match`, 5 instead of 229 outcomes are `reduced`. | |
+| 40 | A new leader kept up to 100 ms of error: from a delayed first witness, from its own asymmetric round trips, or from a client's early estimate. It ignored smaller corrections, because estimates can be ahead. | 7015692d: witnesses pass on lower bounds, whose maximum needs no threshold. | `MatchTimeTest`, `MatchClockTest` |
+| 41 | Match time jumps by 10 minutes after a restart of all servers. Phones skipped 3,000 unused numbers by their old timeline, and the backlog behind them. | 994a0f99: they wait for a timeline from after the jump. | `RestartPlayoutTest` |
+| 41 | A backoff of 2 s kept phones from a restarted edge for a whole playout delay, and the edge loaded its HTTP server before it listened. | 12261eac: a refused connection is retried within 0.4 s. e94c9237: the port opens about 0.7 s earlier. | `TcpTowerLinkTest`; none for the order of the start |
+| 42 | A phone that learned the time during a backlog took its numbers for expired, without asking for their manifests. | 994a0f99: it waits for them until the first unexpired number is due. | `RestartPlayoutTest` |
+
+No outcome was late in these runs. The earlier late ones came from 8 cores, which the peaks exceed; that remains an inference.
+
+Within the promises, but weak:
+
+- Failover takes 0.82 to 0.83 s when two heads lose only their transmitters, against at most 0.33 s for a pause or a crash.
+- With 200 ms segments, the stream runs one or two renditions lower for about 25 s during the five head faults, while the returning phones recover their segments.
+- In `small-clips`, 1 to 3 s of video are not whole after both edges crash for 1.5 s.
+
+The eleven scripts that reproduce faults of 81c4eb3 in deployment, media and `plan` exit with 0 at c4b9eeda, and `scripts/rehearse` passes in 106 s. Each ran once, at the same time as the others.
+
 ## Not checked
 
 - With real processes, the reference hash is the one that `publish` prints. The camera's own bytes are
