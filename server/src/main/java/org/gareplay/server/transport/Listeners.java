@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Opens listening sockets, with TLS where the address requires it. */
@@ -19,11 +20,12 @@ final class Listeners {
 
   /**
    * Binds {@code address} on {@code loop}, and runs each accepted channel on one of {@code
-   * workers}.
+   * workers}. The public-key operations of TLS run on {@code handshakeExecutor}.
    */
   static Channel bindListener(
       EventLoop loop,
       EventLoopGroup workers,
+      Executor handshakeExecutor,
       Address address,
       KeyDirectory keys,
       Consumer<Channel> initializer)
@@ -41,7 +43,9 @@ final class Listeners {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (tlsContext != null) {
-                      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+                      channel
+                          .pipeline()
+                          .addLast(tlsContext.newHandler(channel.alloc(), handshakeExecutor));
                     }
                     initializer.accept(channel);
                   }
