@@ -11,7 +11,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Opens listening sockets, with TLS where the address requires it. */
@@ -20,12 +19,11 @@ final class Listeners {
 
   /**
    * Binds {@code address} on {@code loop}, and runs each accepted channel on one of {@code
-   * workers}. The public-key operations of TLS run on {@code handshakeExecutor}.
+   * workers}.
    */
   static Channel bindListener(
       EventLoop loop,
       EventLoopGroup workers,
-      Executor handshakeExecutor,
       Address address,
       KeyDirectory keys,
       Consumer<Channel> initializer)
@@ -43,9 +41,7 @@ final class Listeners {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (tlsContext != null) {
-                      channel
-                          .pipeline()
-                          .addLast(tlsContext.newHandler(channel.alloc(), handshakeExecutor));
+                      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
                     }
                     initializer.accept(channel);
                   }

@@ -3,7 +3,6 @@ package org.gareplay.server.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.ImmediateExecutor;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;
@@ -33,12 +32,7 @@ public final class MessageServer implements AutoCloseable {
     this.handler = handler;
     listener =
         Listeners.bindListener(
-            loop,
-            loop,
-            ImmediateExecutor.INSTANCE,
-            address,
-            keys,
-            channel -> new AcceptedPeer().attachTo(channel));
+            loop, loop, address, keys, channel -> new AcceptedPeer().attachTo(channel));
   }
 
   /** Starts listening; {@code handler} runs on {@code loop}. Must be called from another thread. */

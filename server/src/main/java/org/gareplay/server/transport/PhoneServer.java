@@ -11,7 +11,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -19,16 +18,13 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
 
 /**
  * Accepts the connections of phones, which are untrusted. Sockets and TLS run on worker threads;
- * the event loop runs the state machine. Handshakes have their own threads, because after a restart
- * a whole sector connects at once, and its handshakes would delay video by seconds.
+ * the event loop runs the state machine.
  *
  * <p>A connection is enrolled once it sends an authentic ticket. Each ticket keeps only its newest
  * connection, and the oldest unenrolled connection gives way to a new one, so the number of
@@ -71,7 +67,6 @@ public final class PhoneServer implements AutoCloseable {
   private final MessageHandler handler;
   private final MeterRegistry registry;
   private final EventLoopGroup workers;
-  private final ExecutorService handshakeExecutor;
   private final InputLagMonitor lagMonitor;
   private final MessageBatcher batcher;
   private final Channel listener;
@@ -94,23 +89,15 @@ public final class PhoneServer implements AutoCloseable {
     Gauge.builder("gareplay.edge.connections", unenrolled, Set::size)
         .tag("state", "unenrolled")
         .register(registry);
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    workers = EventLoops.createGroup("phone-io", Math.max(1, Math.min(8, coreCount - 1)));
-    // The other half of the cores remains for video.
-    handshakeExecutor =
-        Executors.newFixedThreadPool(
-            Math.max(1, coreCount / 2), new DefaultThreadFactory("phone-handshake", true));
+    workers =
+        EventLoops.createGroup(
+            "phone-io", Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() - 1)));
     lagMonitor = new InputLagMonitor(loop, workers);
     batcher = new MessageBatcher(loop);
     try {
       listener =
           Listeners.bindListener(
-              workers.next(),
-              workers,
-              handshakeExecutor,
-              options.address(),
-              options.keys(),
-              this::acceptChannel);
+              workers.next(), workers, options.address(), options.keys(), this::acceptChannel);
     } catch (IOException e) {
       close();
       throw e;
@@ -144,7 +131,6 @@ public final class PhoneServer implements AutoCloseable {
   @Override
   public void close() {
     EventLoops.stopEventLoop(workers);
-    handshakeExecutor.shutdownNow();
   }
 
   private void acceptChannel(Channel channel) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,22 +83,6 @@ class PhoneServerWriteTest {
         assertMessages(socket, index, 100, 2000);
       }
     }
-  }
-
-  /** Compares CPU times, which other load on the machine does not change. */
-  @Test
-  void computesHandshakesOutsideTheThreadsThatWrite() throws Exception {
-    long previousIoNs = sumCpuTimeNs("phone-io");
-    connectPhones("TLSv1.3", 50);
-    long ioNs = sumCpuTimeNs("phone-io") - previousIoNs;
-    assertThat(sumCpuTimeNs("phone-handshake")).isGreaterThan(ioNs / 10);
-  }
-
-  private static long sumCpuTimeNs(String threadNamePrefix) {
-    return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().startsWith(threadNamePrefix))
-        .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId()))
-        .sum();
   }
 
   private void connectPhones(String protocol, int phoneCount) throws Exception {
