@@ -280,9 +280,10 @@ between 40 and 42 s, about 5 s after the restart, and the runs have 22 and 11 fa
 any second from 34 s on until then, and no false takeover. The crashes of the edge and the leader differ by 70 and 80 ms, and by -40 and 170 ms. The suspect is still the restarted edge, whose cold JVM
 accepts the TLS connections while it takes back its heads. I did not profile it, or bisect the commits since f2766c6.
 
-**The violations of run 5 are a race in the real-time driver, which is not fixed.** Three of the ten heads that crash at 15,100 ms played segment 74 at 15,104 to 15,107 ms.
+**The violations of run 5 are a race in the real-time driver.** Three of the ten heads that crash at 15,100 ms played segment 74 at 15,104 to 15,107 ms.
 The history dates a crash to the medium's time, which is 5 ms behind, and the command must then reach the host. The checker forgets a phone's last segment at its crash,
-so it saw a segment without its predecessor. A remedy is to date the crash at the host, or to discard outputs between the two times. Neither was tried, and the run was not repeated.
+so it saw a segment without its predecessor. Since 88a35579, the harness discards a phone's outputs between its crash and its next start (`LateDetectionTest`), so
+those few milliseconds are not checked. Dating the crash at the host was not tried, and the run was not repeated.
 
 ### Power cuts
 
@@ -306,3 +307,36 @@ The cuts at 0a8e0d1 were:
 5. All three within a second, without SIGSTOP, and two returned. They waited, and `--disk-is-current` on one resumed them. The third joined later.
 
 All 1,500 captured segments were acknowledged, and no number with two hashes.
+
+## Do handshakes cause the rise after an edge's restart?
+
+Probably not alone; **the cause is still unknown.** These experiments ran on 12 vCPUs of one busy machine. 6082097f moved the edge's TLS handshakes
+from its I/O threads to a pool with half as many threads as cores.
+
+First, a new JVM ran only `PhoneServer` on 4 vCPUs. Six connections echoed a message every 25 ms, while client threads on the other 8 began to connect
+within 0.4 s. Runs alternated, after one that warmed up the client.
+
+| Connections | Handshakes on | Longest echo, ms | All connected, ms |
+|---|---|---|---|
+| 1,000 | I/O threads | 35, 42, 23; 449 in the warm-up | 681, 586, 487 |
+| 1,000 | The pool | 38, 35, 35 | 918, 657, 514 |
+| 3,000 | I/O threads | 198, 119, 59 | 2,776, 1,494, 1,741 |
+| 3,000 | The pool | 64, 51, 49; 206 in the warm-up | 1,782, 1,908, 1,644 |
+
+An attempt with 5,000 client threads, against the pool, gave no result in 90 s and was not traced. The handshakes of 1,000 phones delay other
+traffic by about 40 ms, which does not explain a rise of 400 to 650 ms. The pool gains nothing at that size, so it was reverted. It may be worth
+having for sectors of several thousand phones.
+
+Second, stand.json ran with 200 ms segments and TLS on four network namespaces, with 4 vCPUs each for the medium, the servers and the phones.
+One edge crashed at 12.3 s and restarted at 20.3 s. **No run kept up,** so none is conclusive.
+
+| Load, seed | Handshakes on | Late receptions | p99 wait of the segments at 20, 22 and 24 s, ms | Violations |
+|---|---|---|---|---|
+| 1 Mbit/s, 1 | I/O threads | 19 % | 262, 428, 294 | 0 |
+| 1 Mbit/s, 1 | The pool | 21 % | 462, 670, 520 | 0 |
+| 4 Mbit/s for a quarter of the phones, 2 | I/O threads | 67 %, by up to 2.6 s | 436, 751, 646 | **184** |
+| The same, 3 | I/O threads | 75 %, by up to 4.0 s | 682, 1,001, 571 | **858** |
+
+The listed violations are all outcomes that missed their deadline, while the phone process lagged by more than a playout delay. The second run's
+p99 had stayed above 400 ms since the crash, which was not traced. Each run rises by 170 to 320 ms about 2 s after the restart, also with the pool.
+The next suspect is the edge's coding and striping before the JIT has compiled them.
