@@ -57,10 +57,7 @@ class PlanCommandTest {
             "40 MHz was not simulated, because a narrower channel meets the target",
             ", 0 violations",
             "Simulated 20 phones for 100 seats at 20 MHz, for 20 s. Blocks: 2");
-    Matcher mean = Pattern.compile("20 MHz, 20 phones: mean ([0-9.]+)").matcher(output.toString());
-    assertThat(mean.find()).isTrue();
-    assertThat(Double.parseDouble(mean.group(1)))
-        .isCloseTo(Report.readFile(plan.resolve("20mhz")).getNumber("played_mbps"), within(0.05));
+    assertMeanMatchesReport(20, 20);
     assertThat(Files.readString(plan.resolve("plan.html")))
         .contains("\\u003c/script>\\u003cb>Süd, from 8 m")
         .doesNotContain(STAND);
@@ -85,6 +82,14 @@ class PlanCommandTest {
             "--seats=" + plan.resolve("tickets.csv"),
             "--tickets=" + reissued);
     assertThat(reissued).hasSameTextualContentAs(plan.resolve("tickets.csv"));
+  }
+
+  @Test
+  void smallGround_hasFiguresForEveryWidth() throws IOException {
+    String seats = createSeats().lines().limit(13).collect(Collectors.joining("\n"));
+    assertThat(runCommand(seats, "--widths=40,20", "--duration=20")).isZero();
+    assertMeanMatchesReport(20, 12);
+    assertMeanMatchesReport(40, 12);
   }
 
   @Test
@@ -153,6 +158,16 @@ class PlanCommandTest {
     assertThat(runCommand(rows.replace('/', '\n'), option)).isEqualTo(2);
     assertThat(output.toString()).contains(expectedMessage);
     assertThat(directory.resolve("plan")).doesNotExist();
+  }
+
+  private void assertMeanMatchesReport(int widthMhz, int phoneCount) throws IOException {
+    Matcher mean =
+        Pattern.compile(widthMhz + " MHz, " + phoneCount + " phones: mean ([0-9.]+)")
+            .matcher(output.toString());
+    assertThat(mean.find()).isTrue();
+    Report report = Report.readFile(directory.resolve("plan/" + widthMhz + "mhz"));
+    assertThat(Double.parseDouble(mean.group(1)))
+        .isCloseTo(report.getNumber("played_mbps"), within(0.05));
   }
 
   /** Returns 50 seats at each of two heights, with decimal commas. */

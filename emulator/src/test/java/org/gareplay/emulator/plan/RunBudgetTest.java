@@ -12,7 +12,7 @@ class RunBudgetTest {
 
   @Test
   void smallGround_hasEverySeatInEveryRun() {
-    RunBudget budget = createBudget(12, 10);
+    RunBudget budget = createBudget(15, 10);
     assertThat(budget.coversAllWidths()).isTrue();
     assertThat(budget.findTowerSampleSize()).isEqualTo(100);
     assertThat(budget.getDurationS()).isEqualTo(44);
@@ -27,6 +27,15 @@ class RunBudgetTest {
     budget.chargeRun(new Run(40, 100, sampleSize));
     budget.chargeRun(new Run(20, 100, sampleSize));
     assertThat(budget.findAffordableSampleSize(1)).isEqualTo(100);
+  }
+
+  @Test
+  void arena_getsTheLargestAffordableSample() {
+    RunBudget budget = createBudget(400, 10);
+    budget.chargeRun(new Run(40, 100, budget.getScreeningSampleSize()));
+    int sampleSize = budget.findAffordableSampleSize(1);
+    assertThat(budget.canAfford(new Run(20, 100, sampleSize))).isTrue();
+    assertThat(budget.canAfford(new Run(20, 100, sampleSize + 1))).isFalse();
   }
 
   @Test

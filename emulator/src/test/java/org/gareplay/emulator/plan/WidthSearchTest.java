@@ -24,6 +24,13 @@ class WidthSearchTest {
         .containsExactly(expectedWidths.split(" ", -1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"20", "40", "80"})
+  void arena_getsAtLeastHalfOfTheSeats(int sufficientMhz) throws IOException {
+    assertThat(selectRun(400, run -> run.widthMhz() >= sufficientMhz).sampleSize())
+        .isBetween(50, 99);
+  }
+
   @Test
   void optimisticSample_isOverruledByEverySeat() throws IOException {
     Run selected = selectRun(200, run -> run.widthMhz() >= (run.sampleSize() == 100 ? 80 : 40));

@@ -272,11 +272,12 @@ class RateControlTest {
     assertThat(getZone().load().spare().contentionPercent()).isGreaterThan(10);
   }
 
-  @Test
-  void shouldCloseContentionOnFullChannelWithSpatialReuse() {
+  @ParameterizedTest
+  @CsvSource({"1", "0.5"})
+  void shouldCloseContentionOnFullChannelWithSpatialReuse(double deliveryFactor) {
     SyntheticVenue bowl = new SyntheticVenue(TestMaps.createGrid(40, 50, 50));
     bowl.hearing = (block, other) -> true;
-    bowl.setDelivery(SUFFICIENT_SHARE / 2);
+    bowl.setDelivery(deliveryFactor * SUFFICIENT_SHARE);
     bowl.runFor(SETTLED_US);
 
     ZoneSchedule zone = bowl.getSchedule().getZone(0);
