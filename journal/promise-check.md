@@ -582,7 +582,7 @@ For the pages' and the commands' tests, only the deleted lines were read.
 ## The real-time parts on twelve cores
 
 No rule, limit, workload or seed changed. The runs had 12 of a machine's 32 vCPUs to themselves. A process run keeps 3 to 7 of them busy,
-and all 12 for 6 s while its 22 JVMs start. The printed peak load, 1.6 to 3.6 per core, also counts the jobs on the other 20.
+and all 12 for 6 s while its 22 JVMs start. The printed peak load, 0.9 to 5.2 per core, also counts the jobs on the other 20.
 
 | Part | 447f0783 | 4f440087 |
 |---|---|---|
@@ -590,6 +590,8 @@ and all 12 for 6 s while its 22 JVMs start. The printed peak load, 1.6 to 3.6 pe
 | Processes, 2,000 ms | Passed: 77 faults, 832 ms, 19 %. | Passed: 76 faults, 820 ms, none. |
 | `match` | **98 `steady-state`** (finding 39). Passed at c4b9eeda. | Passed: 21 faults. |
 | `emulate` | 4 of 4 passed; failover at most 364 ms. | 4 of 4 passed; 350 ms. |
+
+A second run at 4f440087 of both process parts and `match` passed too, with failover at most 821 ms.
 
 The fixes were applied together, so the runs do not show what each gains alone. The causes below are those of the commits; the records
 from which they were traced, and the runs between 0a8e0d12 and the fixes, were not kept.
@@ -607,7 +609,7 @@ No outcome was late in these runs. The earlier late ones came from 8 cores, whic
 
 Within the promises, but weak:
 
-- Failover takes 0.82 to 0.83 s when two heads lose only their transmitters, against at most 0.33 s for a pause or a crash.
+- Failover takes 0.77 to 0.83 s when two heads lose only their transmitters, against at most 0.33 s for a pause or a crash.
 - With 200 ms segments, the stream runs one or two renditions lower for about 25 s during the five head faults, while the returning phones recover their segments.
 - In `small-clips`, 1 to 3 s of video are not whole after both edges crash for 1.5 s.
 
