@@ -164,6 +164,10 @@ final class CandidatePool {
         .filter(member -> !member.session.isStatusPending());
   }
 
+  boolean hasAvailableMember() {
+    return streamAvailableMembers().findAny().isPresent();
+  }
+
   /** Makes every member a standby, because none of the standbys has taken a lease over. */
   void recruitMembers(long nowUs) {
     streamAvailableMembers().forEach(member -> setDuty(nowUs, member, Duty.STANDBY));

@@ -12,7 +12,9 @@ import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.lease.Lease.State;
 import org.gareplay.protocol.edge.lease.LeaseMonitor.Fault;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.gareplay.protocol.wire.Counters;
@@ -26,6 +28,9 @@ final class HeadSelector {
   /** After a deputy has not helped on a channel that carries no head, none starts for this long. */
   private static final long JAM_BACKOFF_US = 5 * TRIAL_US;
 
+  private static final double RECRUITMENTS_PER_SECOND = 1.0 / 30;
+
+  private final TokenBucket recruitments = new TokenBucket();
   private final LeaseTable table;
   private final CandidatePool pool;
   private final LeaseMonitor monitor;
@@ -68,7 +73,7 @@ final class HeadSelector {
       recruiting |= needsMembers(readUpToUs, lease);
     }
     replaceLostSubstitutes(nowUs, readUpToUs);
-    if (recruiting) {
+    if (recruiting && tryRecruitment(nowUs)) {
       pool.recruitMembers(nowUs);
     }
     if (nowUs - reviewedAtUs >= Heartbeat.STANDBY_INTERVAL_US || pool.standbys.isEmpty()) {
@@ -224,6 +229,22 @@ final class HeadSelector {
       Lease lease = table.leases.get(Math.max(0, table.leases.indexOf(term.lease)));
       table.appointDeputy(nowUs, lease, deputy);
     }
+  }
+
+  /**
+   * Returns whether members may be recruited. Beside working standbys that helps only if all are
+   * mute, and it costs a message per member and renewal, so false alarms are limited.
+   */
+  private boolean tryRecruitment(long nowUs) {
+    long workingCount =
+        pool.standbys.stream()
+            .filter(standby -> standby.getDuty() == Duty.STANDBY && standby.isReceiving())
+            .filter(standby -> nowUs - standby.session.getHeardAtUs() < SILENCE_US)
+            .count();
+    return workingCount < HeadAssignment.MAX_HEAD_COUNT
+        || pool.standbys.size() > HeadAssignment.MAX_STANDBY_COUNT
+        || (pool.hasAvailableMember()
+            && recruitments.tryTake(nowUs, 1, RECRUITMENTS_PER_SECOND, 2));
   }
 
   private boolean isAnyServed(long nowUs) {

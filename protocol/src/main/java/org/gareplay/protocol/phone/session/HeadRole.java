@@ -140,7 +140,7 @@ public final class HeadRole {
       successorFrameCount = 0;
       recoder.setRunning(false);
       burstDueUs = timer.getNowUs() + (urgent ? 0 : SILENCE_US / 2);
-      recoder.beginStartup();
+      recoder.beginStartup(urgent);
     }
   }
 
@@ -190,7 +190,7 @@ public final class HeadRole {
   /** A holder gets renewals only while it is unheard, and prepares for its transmitter's return. */
   public void onRenewals(DownlinkMessage.LeaseRenewals renewals) {
     if (duty == Duty.HEAD) {
-      recoder.beginStartup();
+      recoder.beginStartup(false);
     }
     watcher.onRenewals(renewals, clock.getTimeUs(timer.getNowUs()) - timer.getNowUs());
   }
@@ -205,7 +205,7 @@ public final class HeadRole {
 
   public void onTimeReply(DownlinkMessage.TimeReply reply) {
     if (isActive() && timer.getNowUs() - replyAtUs > SILENCE_US) {
-      recoder.beginStartup(); // The edge has stopped its stripes meanwhile.
+      recoder.beginStartup(false); // The edge has stopped its stripes meanwhile.
     }
     replyEdgeTimeUs = reply.edgeTimeUs();
     replyAtUs = timer.getNowUs();
@@ -217,7 +217,7 @@ public final class HeadRole {
     if (isActive() && watcher.getSilenceUs() > SILENCE_US) {
       // A radio that seldom receives anything has not returned from a fault.
       if (receivedAtUs - watcher.getSilenceUs() - silenceEndUs > 2 * LIMIT_US) {
-        recoder.beginStartup();
+        recoder.beginStartup(false);
       }
       silenceEndUs = receivedAtUs;
     }
@@ -228,7 +228,13 @@ public final class HeadRole {
         || !clock.checkFrameTime(receivedAtUs, frame.clockUs())) {
       return;
     }
+    long queriedAtUs = watcher.getQueriedAtUs();
     watcher.onPeerFrame(frame, receivedAtUs);
+    // After a quiet time, a query shows a fault of the transmitter, which may just have ended.
+    if (duty == Duty.HEAD && watcher.getQueriedAtUs() - queriedAtUs > 10 * LIMIT_US) {
+      recoder.beginStartup(true);
+      burstDueUs = timer.getNowUs();
+    }
     if (frame.body() instanceof FrameBody.Probe probe && isActive()) {
       peers.onProbe(frame.senderId(), probe, pathLossDb, sender.getPhoneId());
     } else if (frame.fromHead()) {

@@ -62,10 +62,14 @@ final class LeaseWatcher {
   private long takenOverAtUs = Times.NEVER_US;
   private int takenOverHolderId = HeadAssignment.VACANT;
   private boolean holderUnheard;
-  private boolean outnumbered;
+
+  /** Whether the latest takeover was for several leases, or for a loss before the holder's term. */
+  private boolean anonymous;
+
   private long coveredAtUs = Times.NEVER_US;
   private long sentAtUs = Times.NEVER_US;
   private long queryHeardAtUs = Times.NEVER_US;
+  private long queriedAtUs = Times.NEVER_US;
   private long answerDueUs = Times.FOREVER_US;
   private int queriedPosition = Integer.MAX_VALUE;
   private int repeatCount;
@@ -131,6 +135,11 @@ final class LeaseWatcher {
     return timer.getNowUs() - receivedAtUs;
   }
 
+  /** Returns when a standby last asked for the lease at the own position. */
+  long getQueriedAtUs() {
+    return queriedAtUs;
+  }
+
   /** Notes a frame of any cluster. */
   void onFrame(Frame frame, long frameAtUs) {
     receivedAtUs = frameAtUs;
@@ -180,6 +189,7 @@ final class LeaseWatcher {
         // The holder answers first, and its peers only if that has not reached the standby.
         if (index == position) {
           delayUs = 0;
+          queriedAtUs = frameAtUs;
         } else if (ageUs >= OVERDUE_US + QUERY_INTERVAL_US
             && ageUs < 2 * LIMIT_US
             && getAgeUs(index) < IMPAIRED_US) {
@@ -294,9 +304,9 @@ final class LeaseWatcher {
           lease.updateQuery(nowUs, watched && timer.pollDeadline(servedAtUs + OVERDUE_US));
       if (sinceUs <= nowUs) {
         overdue.add(index);
-        long queriedAtUs = Math.max(sentAtUs, queryHeardAtUs);
+        long lastQueryUs = Math.max(sentAtUs, queryHeardAtUs);
         long startUs = isImpaired(index) || !isLinked() ? servedAtUs + LAST_QUERY_US : sinceUs;
-        queryDueUs = Math.min(queryDueUs, Math.max(startUs, queriedAtUs + QUERY_INTERVAL_US));
+        queryDueUs = Math.min(queryDueUs, Math.max(startUs, lastQueryUs + QUERY_INTERVAL_US));
         long expiryUs = Math.max(servedAtUs + EXPIRY_US, sinceUs + QUERY_INTERVAL_US);
         expired |= timer.pollDeadline(expiryUs + delayUs);
       }
@@ -305,11 +315,12 @@ final class LeaseWatcher {
       // Ranks choose different leases, in case they miss each other's announcements.
       int index = overdue.get(rank % overdue.size());
       holderUnheard = !isImpaired(index);
-      position = index;
-      takenOverAtUs = nowUs;
-      takenOverHolderId = leases.get(position).getHolderId();
 
-      outnumbered = overdue.size() > standbyCount;
+      takenOverAtUs = nowUs;
+      takenOverHolderId = leases.get(index).getHolderId();
+
+      anonymous = overdue.size() > standbyCount || getAgeUs(index) > 2 * LIMIT_US;
+      position = index;
       repeatCount = 2;
       sendReport();
       return position;
@@ -333,8 +344,8 @@ final class LeaseWatcher {
     return holderUnheard;
   }
 
-  /** Returns the head that a deputy at {@code index} replaces, unless it covers for several. */
+  /** Returns the head that a deputy at {@code index} replaces, or {@code VACANT}. */
   int getPredecessorId(int index) {
-    return outnumbered ? HeadAssignment.VACANT : leases.get(index).getReplacedId();
+    return anonymous ? HeadAssignment.VACANT : leases.get(index).getReplacedId();
   }
 }

@@ -10,6 +10,7 @@ import org.gareplay.protocol.phone.link.FrameSender;
 import org.gareplay.protocol.phone.relay.HeadRelay;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
+import org.gareplay.protocol.phone.store.Urgency;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
@@ -40,6 +41,7 @@ final class ShareRecoder {
   private boolean running;
   private double creditFrameCount;
   private long startupAtUs = Times.NEVER_US;
+  private long urgentAtUs = Times.NEVER_US;
 
   ShareRecoder(
       LocalTimer timer,
@@ -59,8 +61,12 @@ final class ShareRecoder {
     this.running = running;
   }
 
-  /** Starts the period in which a new or returning head supplements too few stripes. */
-  void beginStartup() {
+  /**
+   * Starts the period in which a new or returning head supplements too few stripes. Only an {@code
+   * urgent} one recodes video that is past its deadline.
+   */
+  void beginStartup(boolean urgent) {
+    urgentAtUs = urgent ? timer.getNowUs() : urgentAtUs;
     startupAtUs = timer.getNowUs();
   }
 
@@ -91,14 +97,18 @@ final class ShareRecoder {
     }
     List<GenerationState> recent = cache.listRecentGenerations(nowUs - MAX_AGE_US);
     frameCounts.keySet().retainAll(recent);
+    if (nowUs - urgentAtUs > STARTUP_US
+        && recent.stream().allMatch(generation -> generation.getUrgency(nowUs) == Urgency.REPLAY)) {
+      return;
+    }
     for (GenerationState generation : recent) {
       // A head's share is at most its part of the generation and as much redundancy.
       int heldCount = generation.symbolCount - generation.getDeficit();
       // The queue holds back recoded frames of a generation that is still arriving.
-      int share =
-          generation.complete
-              ? (2 * heldCount + headCount - 1) / headCount
-              : Math.min(2 * heldCount / headCount, heldCount / 3);
+      boolean arriving =
+          !generation.complete && nowUs - generation.progressAtUs < FailoverBudget.SILENCE_US;
+      int fullShare = (2 * heldCount + headCount - 1) / headCount;
+      int share = arriving ? Math.min(fullShare, heldCount / 3) : fullShare;
       double frameCost = Math.min(1, (double) generation.symbolBytes / AirtimePlan.SYMBOL_BYTES);
       int count =
           Math.min(
