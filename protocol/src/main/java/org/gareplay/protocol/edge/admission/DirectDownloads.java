@@ -96,7 +96,7 @@ public final class DirectDownloads {
       if (catalogue.isRecovery(nowUs, message.segment())) {
         recoveryTimesUs.put(session.phoneId, nowUs);
       }
-      transfers.computeIfAbsent(session, SavedTransfer::new).addRequest(nowUs, supplied, message);
+      transfers.computeIfAbsent(session, unused -> new SavedTransfer(nowUs, session)).addRequest(nowUs, supplied, message);
       return;
     }
     Request request =
@@ -141,7 +141,7 @@ public final class DirectDownloads {
     int bytes = countBytes(counts);
     if (bytes > 0
         && !(supplied && hasQueue(session))
-        && isAdmitted(nowUs, session, supplied)
+        && isAdmitted(nowUs, session, supplied, mayUseReserve(nowUs, transfer))
         && takeAllowances(nowUs, session, bytes, false, false)) {
       sendSymbols(nowUs, session, counts);
       transfer.recordBurst(nowUs, counts, bytes);
@@ -163,7 +163,7 @@ public final class DirectDownloads {
     Session session = request.session;
     SegmentId segment = request.message.segment();
     if (congested
-        || !isAdmitted(nowUs, session, request.supplied)
+        || !isAdmitted(nowUs, session, request.supplied, false)
         || request.message.deficits().stream()
             .anyMatch(
                 deficit ->
@@ -186,7 +186,14 @@ public final class DirectDownloads {
     return true;
   }
 
-  private boolean isAdmitted(long nowUs, Session session, boolean supplied) {
+  /** Where heads hold all other slots, saved video would otherwise never be served. */
+  private boolean mayUseReserve(long nowUs, SavedTransfer transfer) {
+    return transfer.isOverdue(nowUs)
+        && transfers.values().stream()
+            .allMatch(other -> other == transfer || other.isSupplied() || other.isIdle(nowUs));
+  }
+
+  private boolean isAdmitted(long nowUs, Session session, boolean supplied, boolean reserve) {
     // Many small live downloads would otherwise hold every slot, and recovery is a promise.
     double awaitedCount =
         recoveryTimesUs.containsKey(session.phoneId)
@@ -197,7 +204,7 @@ public final class DirectDownloads {
             && nowUs - session.getStatusRequestedAtUs() > session.roundTrip.getTimeoutUs();
     return supplied
         || (!overdue
-            && downloaders.canAdmitOptional(session.phoneId, awaitedCount)
+            && (reserve ? downloaders.canAdmitOverdue(session.phoneId) : downloaders.canAdmitOptional(session.phoneId, awaitedCount))
             && (!session.isVisitor()
                 || visitorAllowance.tryTake(
                     nowUs,

@@ -78,8 +78,7 @@ public final class DownloaderBudget {
 
   /** Returns whether the phone may download for a cluster that already has a supplied head. */
   public boolean canAdmitWithMargin(int phoneId) {
-    return slotsByPhoneId.containsKey(phoneId)
-        || fitsLimit(phoneId, limit - settledLimit * RESERVED_SHARE / 2);
+    return slotsByPhoneId.containsKey(phoneId) || canAdmitOverdue(phoneId);
   }
 
   /** Returns whether the phone may download directly or take over in a planned handover. */
@@ -90,6 +89,11 @@ public final class DownloaderBudget {
   /** Like {@link #canAdmitOptional(int)}, but leaves {@code awaitedCount} slots to others. */
   boolean canAdmitOptional(int phoneId, double awaitedCount) {
     return fitsLimit(phoneId, getOptionalLimit(settledLimit) - awaitedCount);
+  }
+
+  /** Like {@link #canAdmitOptional(int)}, but with half of the reserve, until heads need it. */
+  boolean canAdmitOverdue(int phoneId) {
+    return fitsLimit(phoneId, limit - settledLimit * RESERVED_SHARE / 2);
   }
 
   /**

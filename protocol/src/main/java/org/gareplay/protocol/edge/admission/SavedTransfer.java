@@ -52,13 +52,15 @@ final class SavedTransfer {
 
   private final Session session;
   private final Map<Long, Request> requestsByGenerationId = new LinkedHashMap<>();
+  private final long createdAtUs;
   private boolean supplied;
   private long startedAtUs;
   private long sentAtUs = Times.NEVER_US;
   private long busyUntilUs = Times.NEVER_US;
   private long relayedSymbolCount;
 
-  SavedTransfer(Session session) {
+  SavedTransfer(long nowUs, Session session) {
+    createdAtUs = nowUs;
     this.session = session;
   }
 
@@ -111,7 +113,12 @@ final class SavedTransfer {
     return isIdle(nowUs) ? nowUs : busyUntilUs + (long) (8000 * relayedBytes / getKbps(nowUs));
   }
 
-  private boolean isIdle(long nowUs) {
+  /** Returns whether the phone has waited for most of a request's lifetime. */
+  boolean isOverdue(long nowUs) {
+    return nowUs - createdAtUs > 3 * LIFETIME_US / 4;
+  }
+
+  boolean isIdle(long nowUs) {
     return nowUs - sentAtUs > LIFETIME_US;
   }
 

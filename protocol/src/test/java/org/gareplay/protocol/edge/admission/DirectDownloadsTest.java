@@ -134,6 +134,21 @@ class DirectDownloadsTest {
     assertThat(getDownloadedBytes()).isEqualTo(3L * saved.getGeneration(1).getSymbolBytes());
   }
 
+  /** Of 2.3 slots a head holds one, and a second reaches into the reserved sixth. */
+  @Test
+  void shouldGiveReservedSlotToOneSavedDownloadThatHasWaited() {
+    TestSegment saved = storeClip(1).get(0);
+    downloaders.setLimits(2.3, 2.3);
+    downloaders.beginDownload(99);
+    addRequest(0, saved, 1);
+    addRequest(1, saved, 2);
+
+    downloads.serveRequests(nowUs + SECOND_US / 2, false);
+    assertThat(getDownloadedBytes()).isZero();
+    downloads.serveRequests(nowUs + SECOND_US, false);
+    assertThat(getDownloadedBytes()).isEqualTo(saved.getGeneration(1).getSymbolBytes());
+  }
+
   private long getDownloadedBytes() {
     return counters.toMap().getOrDefault("direct_download_bytes", 0L);
   }
