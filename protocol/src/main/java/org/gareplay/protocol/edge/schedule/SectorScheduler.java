@@ -105,7 +105,7 @@ public final class SectorScheduler implements RenditionSelector {
     return phoneCounts;
   }
 
-  double getSpareKbps() {
+  public double getSpareKbps() {
     return clustersByBlock.values().stream().mapToDouble(ClusterScheduler::getSpareKbps).sum();
   }
 
