@@ -392,6 +392,18 @@ class HeadSelectionTest {
         .allMatch(edge -> edge.getCounter("head_failures_not_delivering") == 0);
   }
 
+  @Test
+  void shouldSendNoSymbolsToHeadThatLagsBehindItsPeers() {
+    head.downlinkDelayUs = 3 * SECOND_US;
+    network.runFor(550_000);
+    head.clearTraffic();
+    network.startLiveSegment();
+    network.runFor(4 * SECOND_US);
+
+    assertThat(head.listDownlink(DownlinkMessage.Stripe.class))
+        .noneMatch(stripe -> stripe.live() && !stripe.symbols().isEmpty());
+  }
+
   private List<TestPhone> listStandbys() {
     return head.getAssignment().standbyIds().stream().map(network.phones::get).toList();
   }

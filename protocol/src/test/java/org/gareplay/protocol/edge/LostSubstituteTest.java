@@ -23,8 +23,12 @@ class LostSubstituteTest {
 
   /** Returns the only head of a cluster of {@code phoneCount} phones that is relaying a segment. */
   private TestPhone startLoneHead(int phoneCount) {
+    return startLoneHead(phoneCount, TestNetwork.TOWER_DELAY_US);
+  }
+
+  private TestPhone startLoneHead(int phoneCount, long towerDelayUs) {
     edge.setCapacity(TestNetwork.RADIO, 100, 4);
-    network.enrolViewers(phoneCount);
+    network.enrolViewers(phoneCount).forEach(phone -> phone.setTowerDelayUs(towerDelayUs));
     network.streamSegments(1);
     network.startLiveSegment();
     assertThat(network.listHeads()).hasSize(1);
@@ -95,6 +99,60 @@ class LostSubstituteTest {
     head.receiveFilter = frame -> false;
 
     network.runUntil(() -> countNewHeads(List.of(head)) > 0, SECOND_US);
+  }
+
+  @Test
+  void shouldReportLostReceiverToStandbysOneRoundTripBeforeExpiry() {
+    TestPhone head = startLoneHead(3, 200_000);
+    head.transmitFilter = frame -> frame.body() instanceof FrameBody.LeaseReport ? null : frame;
+    head.receiveFromMember(new FrameBody.LeaseReport(-1, false, List.of(0)));
+    head.receiveFilter = frame -> false;
+
+    network.runUntil(() -> countNewHeads(List.of(head)) > 0, SECOND_US);
+  }
+
+  @Test
+  void shouldReplaceDeputyThatRestartsBeforeItsSilenceShows() {
+    TestPhone head = startLoneHead(6);
+    List<TestPhone> earlier = startDeputy(head);
+    earlier.stream().filter(phone -> phone != head).forEach(TestPhone::restartProcess);
+
+    network.runUntil(() -> edge.getCounter("head_failures_substitute") == 1, SECOND_US / 2);
+    network.runUntil(() -> network.listHeads().size() == 2, SECOND_US / 2);
+  }
+
+  @Test
+  void shouldKeepHolderWhoseTransmitterReturnsJustAfterItsDeputys() {
+    TestPhone head = startLoneHead(2);
+    network.phones.forEach(phone -> phone.transmitFilter = frame -> null);
+    network.runUntil(() -> network.listHeads().size() == 2, 2 * SECOND_US);
+    network.runFor(SECOND_US + SECOND_US / 5);
+    network.phones.stream()
+        .filter(phone -> phone != head)
+        .forEach(phone -> phone.transmitFilter = frame -> frame);
+    network.runFor(80_000);
+    head.transmitFilter = frame -> frame;
+    network.runFor(SECOND_US);
+
+    assertThat(edge.listFailedHeadIds()).isEmpty();
+  }
+
+  @Test
+  void shouldKeepRecruitedMembersSilentBesideAudibleDeputy() {
+    TestPhone head = startLoneHead(30, 60_000);
+    List<Integer> listedIds = head.getAssignment().standbyIds();
+    for (TestPhone phone : network.phones) {
+      phone.receiveFilter =
+          frame -> listedIds.contains(phone.id) || !(frame.body() instanceof FrameBody.LeaseReport);
+    }
+    head.transmitFilter = frame -> null;
+
+    network.runUntil(() -> countNewHeads(List.of(head)) > 0, SECOND_US);
+    for (int step = 0; step < 50; step++) {
+      network.runFor(10_000);
+      assertThat(network.listHeads())
+          .allMatch(phone -> phone == head || listedIds.contains(phone.id));
+    }
   }
 
   @Test

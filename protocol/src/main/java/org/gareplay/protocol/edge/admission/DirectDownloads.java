@@ -100,7 +100,9 @@ public final class DirectDownloads {
       if (catalogue.isRecovery(nowUs, message.segment())) {
         recoveryTimesUs.put(session.phoneId, nowUs);
       }
-      transfers.computeIfAbsent(session, unused -> new SavedTransfer(nowUs, session)).addRequest(nowUs, supplied, message);
+      transfers
+          .computeIfAbsent(session, unused -> new SavedTransfer(nowUs, session))
+          .addRequest(nowUs, supplied, message);
       return;
     }
     Request request =
@@ -208,7 +210,9 @@ public final class DirectDownloads {
             && nowUs - session.getStatusRequestedAtUs() > session.roundTrip.getTimeoutUs();
     return supplied
         || (!overdue
-            && (reserve ? downloaders.canAdmitOverdue(session.phoneId) : downloaders.canAdmitOptional(session.phoneId, awaitedCount))
+            && (reserve
+                ? downloaders.canAdmitOverdue(session.phoneId)
+                : downloaders.canAdmitOptional(session.phoneId, awaitedCount))
             && (!session.isVisitor()
                 || visitorAllowance.tryTake(
                     nowUs,

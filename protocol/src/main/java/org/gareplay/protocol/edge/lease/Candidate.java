@@ -23,6 +23,10 @@ final class Candidate {
   /** The statuses of about a minute. */
   static final int REACH_SAMPLE_COUNT = 8;
 
+  /** A head that hears no other has by then had three queries go unanswered. */
+  private static final long MIN_SUSPECT_US =
+      FailoverBudget.SILENCE_US + 3 * FailoverBudget.QUERY_INTERVAL_US;
+
   final Session session;
   private Duty duty = Duty.MEMBER;
   private long dutySinceUs = Times.NEVER_US;
@@ -31,6 +35,8 @@ final class Candidate {
   private long reportedAtUs = Times.NEVER_US;
   private long receivingAtUs = Times.NEVER_US;
   private long witnessedAtUs = Times.NEVER_US;
+  private long audibleSinceUs = Times.NEVER_US;
+  private boolean hasKey;
   private boolean claiming;
   private boolean appointedDeputy;
   private double reachDb;
@@ -94,7 +100,14 @@ final class Candidate {
 
   /** Notes that a peer heard the phone transmit as a head. */
   void onWitnessed(long timeUs) {
+    boolean returning = timeUs - Math.max(witnessedAtUs, dutySinceUs) > FailoverBudget.LIMIT_US;
+    audibleSinceUs = returning ? timeUs : audibleSinceUs;
     witnessedAtUs = Math.max(witnessedAtUs, timeUs);
+  }
+
+  /** Returns for how long peers have heard it since it was last mute on duty. */
+  long getAudibleUs() {
+    return audibleSinceUs == Times.NEVER_US ? Times.FOREVER_US : witnessedAtUs - audibleSinceUs;
   }
 
   /** Returns when the newest heartbeat was sent. */
@@ -119,6 +132,19 @@ final class Candidate {
   /** Returns whether the newest heartbeat, if any, shows a working receiver. */
   boolean isReceiving() {
     return reportedAtUs - receivingAtUs < FailoverBudget.OVERDUE_US;
+  }
+
+  /** Returns whether standbys must learn of its receiver's silence now, to take over in time. */
+  boolean isReceiverSuspect() {
+    long timeoutUs = FailoverBudget.EXPIRY_US - session.roundTrip.getSmoothedUs();
+    return !isReceiving() || reportedAtUs - receivingAtUs > Math.max(MIN_SUSPECT_US, timeoutUs);
+  }
+
+  /** Notes a status, and returns whether it is that of a new process, which holds no key yet. */
+  boolean pollRestart() {
+    boolean hadKey = hasKey;
+    hasKey = session.getStatus().versions().keyEpoch() > 0;
+    return hadKey && !hasKey;
   }
 
   /** Returns whether its radio receives, and an assignment would reach it at once. */

@@ -142,6 +142,9 @@ public final class HeadLeases {
     boolean member = !isHead(session);
     onMessage(nowUs, session);
     pool.onStatus(session);
+    if (pool.getCandidate(session).pollRestart()) {
+      table.substitutes.onRestart(nowUs, pool.getCandidate(session));
+    }
     if (claim == null) {
       session.forgetAssignment(); // The phone may have restarted, and gets it again.
     } else if (!claim.deputy()) {
@@ -153,6 +156,9 @@ public final class HeadLeases {
   public void onHeartbeat(long nowUs, Session session, Heartbeat heartbeat) {
     Candidate candidate = pool.getCandidate(session);
     onMessage(nowUs, session);
+    if (heartbeat.claim() != null && !candidate.isClaiming()) {
+      table.substitutes.onFirstClaim(nowUs, candidate);
+    }
     candidate.onHeartbeat(nowUs, heartbeat);
     Duty duty = candidate.getDuty();
     boolean informed = session.getConfirmedAtUs() > candidate.getDutySinceUs();

@@ -28,6 +28,7 @@ final class HeadSelector {
   /** After a deputy has not helped on a channel that carries no head, none starts for this long. */
   private static final long JAM_BACKOFF_US = 5 * TRIAL_US;
 
+  /** As rare as other replacements that have not helped. */
   private static final double RECRUITMENTS_PER_SECOND = 1.0 / 30;
 
   private final TokenBucket recruitments = new TokenBucket();
@@ -173,6 +174,9 @@ final class HeadSelector {
     if (monitor.isLost(readUpToUs, substitute)) {
       table.releaseSubstitute(nowUs, substitute);
       return;
+    } else if (substitute.getAudibleUs() < monitor.getFrameGapUs()
+        && !monitor.isUnheard(substitute)) {
+      return; // Its transmitter has just returned, and the holder's may have with it.
     } else if (lease.getState() != State.ACTIVE
         || (substitute.isAppointedDeputy() && nowUs - substitute.getDutySinceUs() <= TRIAL_US)) {
       return;
@@ -195,7 +199,6 @@ final class HeadSelector {
         && (advantage > 0 || (rating == 0 && over && lease.tryReplacement(nowUs)))) {
       expireLease(nowUs, lease, Fault.RADIO, substitute);
     } else if (relieved || over) {
-
       boolean failed = !served && !relieved;
       if (failed && table.leases.size() > 1 && !isAnyServed(nowUs)) {
         jammedUntilUs = nowUs + JAM_BACKOFF_US;
@@ -205,6 +208,11 @@ final class HeadSelector {
       table.releaseSubstitute(nowUs, substitute);
       pool.setDuty(nowUs, substitute, Duty.STANDBY);
     }
+  }
+
+  /** Returns whether peers have recently heard a head relay its stripes. */
+  private boolean isBusy(long nowUs) {
+    return table.heads.stream().anyMatch(head -> nowUs - head.getPaidAtUs() < OVERDUE_US);
   }
 
   /** Appoints a deputy for each lost substitute, as soon as a standby can be reached. */
@@ -328,8 +336,7 @@ final class HeadSelector {
     // The phones that a displaced head left behind take all optional slots with direct downloads.
     // Without video, a successor would have nothing to prove its radio with.
     double advantage = pool.getAdvantage(nowUs, standby, head.candidate);
-    boolean busy = table.heads.stream().anyMatch(any -> nowUs - any.getPaidAtUs() < OVERDUE_US);
-    return advantage > (busy ? 1 : 3)
+    return advantage > (isBusy(nowUs) ? 1 : 3)
         && (head.session.isDisplaced()
             ? downloaders.canAdmitWithMargin(phoneId)
             : downloaders.canAdmitOptional(phoneId)

@@ -137,7 +137,7 @@ final class Lease {
   LeaseRenewals.Renewal getRenewal() {
     boolean impaired =
         holder != null
-            && (state == State.SILENT || !holder.candidate.isReceiving())
+            && (state == State.SILENT || holder.candidate.isReceiverSuspect())
             && receivingAtUs < holder.candidate.getReceivingAtUs() + SILENCE_US;
     return new LeaseRenewals.Renewal(witnessedAtUs, receivingAtUs, impaired);
   }

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.gareplay.protocol.edge.EdgeHost;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.lease.Lease.State;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.RoundTripEstimator;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.tower.Duty;
@@ -83,8 +84,11 @@ final class LeaseTable {
 
   /** Grants a lease whose holder was lost. */
   void replaceHolder(long nowUs, Lease lease, Candidate successor) {
-    // With too few standbys for all leases, a successor covers for no particular head.
-    boolean named = successor.getDuty() == Duty.STANDBY && pool.standbys.size() >= leases.size();
+    // With too few standbys, or after a long vacancy, a successor covers for no particular head.
+    boolean named =
+        successor.getDuty() == Duty.STANDBY
+            && pool.standbys.size() >= leases.size()
+            && nowUs - lease.getPredecessorHeardAtUs() < 2 * FailoverBudget.LIMIT_US;
     grantLease(nowUs, lease, successor, false);
     if (named) {
       host.onHeadReplaced(successor.session.phoneId, lease.getPredecessorId());

@@ -22,7 +22,7 @@ final class SubstituteMonitor {
   /** Bounds the false alarms where phones hardly hear each other: one per 10 s after a burst. */
   private static final double APPOINTMENTS_PER_SECOND = 0.1;
 
-  /** The latest decision whose deputy starts in time, despite the jitter of its link. */
+  /** The latest decision whose deputy starts in time, on a link without jitter. */
   private static final long TIMEOUT_US = LIMIT_US - 3 * Heartbeat.INTERVAL_US;
 
   /** The time in which one phone transmitted without a lease. */
@@ -71,6 +71,31 @@ final class SubstituteMonitor {
     terms.removeIf(term -> term.candidate == candidate && term.lostAtUs == Times.FOREVER_US);
   }
 
+  /** Notes a new process. It may answer its dismissal before the crash shows as a silence. */
+  void onRestart(long nowUs, Candidate candidate) {
+    for (Term term : terms) {
+      if (term.candidate == candidate
+          && (term.endUs == Times.FOREVER_US || candidate.isDismissalPending())) {
+        term.lostAtUs = Math.min(term.lostAtUs, nowUs);
+      }
+    }
+  }
+
+  /**
+   * Notes a phone's first report as a deputy. If that cannot be the answer to its appointment, it
+   * had taken a lease over by itself, and the lost term still needs a deputy.
+   */
+  void onFirstClaim(long nowUs, Candidate candidate) {
+    for (Term term : new ArrayList<>(terms)) {
+      if (term.candidate == candidate
+          && term.appointed
+          && nowUs - term.startUs < candidate.session.roundTrip.getMinimumUs()) {
+        beginTerm(nowUs, candidate, term.lease);
+        term.lostAtUs = nowUs;
+      }
+    }
+  }
+
   /** Marks the lost terms, and forgets those that have ended in good health. */
   void updateTerms(long nowUs, long readUpToUs, LeaseMonitor monitor, List<Head> heads) {
     for (Term term : terms) {
@@ -90,8 +115,10 @@ final class SubstituteMonitor {
     // Evidence is dated on the turn clock, so it arrives with the age of a round trip.
     long roundTripUs = phone.session.roundTrip.getSmoothedUs();
     long evidenceUs = monitor.getEvidenceUs(nowUs);
-    long deafUs = evidenceUs - Math.max(TIMEOUT_US, roundTripUs + SILENCE_US);
-    long unheardUs = evidenceUs - Math.max(TIMEOUT_US, roundTripUs + monitor.getFrameGapUs());
+    long jitterUs = roundTripUs - phone.session.roundTrip.getMinimumUs();
+    long timeoutUs = TIMEOUT_US - Math.min(jitterUs, SILENCE_US / 2);
+    long deafUs = evidenceUs - Math.max(timeoutUs, roundTripUs + SILENCE_US);
+    long unheardUs = evidenceUs - Math.max(timeoutUs, roundTripUs + monitor.getFrameGapUs());
     long firstFrameUs = term.startUs - monitor.getFrameGapUs();
     boolean onDuty = term.endUs == Times.FOREVER_US;
     // A member sends no heartbeats, so the confirmation of its dismissal stands for them.

@@ -128,6 +128,10 @@ final class Striper {
     // A head without a downloader slot still recodes what it overhears.
     List<HeadLink> receivers = new ArrayList<>(holders);
     receivers.removeIf(link -> !link.head.supplied);
+    // One slow downlink would queue for seconds, and its head's dismissal behind them.
+    if (!areMostLagging(nowUs, receivers)) {
+      receivers.removeIf(link -> link.isLagging(nowUs));
+    }
     int supplyCount = receivers.isEmpty() ? 0 : share.symbols().size();
     int frameCount = share.symbols().size() + share.recodedCount();
     int symbolBytes = generation.getSymbolBytes();

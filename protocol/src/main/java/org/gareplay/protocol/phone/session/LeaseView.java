@@ -22,6 +22,7 @@ final class LeaseView {
   /** The phone that has taken over, until the holder is heard again. */
   private int deputyId = HeadAssignment.VACANT;
 
+  private long assignedAtUs = Times.NEVER_US;
   private long heardAtUs = Times.NEVER_US;
   private long receivingAtUs = Times.NEVER_US;
   private long impairedSinceUs = Times.NEVER_US;
@@ -39,7 +40,8 @@ final class LeaseView {
   }
 
   /** Sets the holder. A new one renews the lease only by being heard. */
-  void setHolderId(int holderId, boolean handedOver) {
+  void setHolderId(long nowUs, int holderId, boolean handedOver) {
+    assignedAtUs = holderId == this.holderId ? assignedAtUs : nowUs;
     replacedId = handedOver ? holderId : replacedId;
     this.holderId = holderId;
   }
@@ -52,9 +54,9 @@ final class LeaseView {
   void onHeadFrame(int senderId, long timeUs) {
     if (senderId == holderId && heardHolderId != holderId) {
       heardHolderId = holderId;
-      replacedId = holderId;
       onReception(timeUs, false);
     }
+    replacedId = senderId == holderId ? holderId : replacedId;
     if (senderId == holderId || senderId == deputyId) {
       onTransmission(timeUs);
     }
@@ -77,6 +79,10 @@ final class LeaseView {
   /** Notes that somebody heard a head transmit at this position. */
   void onTransmission(long timeUs) {
     heardAtUs = Math.max(heardAtUs, timeUs);
+    // The holder may be out of this phone's range.
+    if (holderId != HeadAssignment.VACANT && timeUs > assignedAtUs + OVERDUE_US) {
+      replacedId = holderId;
+    }
   }
 
   /** Notes when that head last received from radio and tower, and whether it has stopped since. */

@@ -7,7 +7,9 @@ import static org.gareplay.protocol.time.FailoverBudget.QUERY_INTERVAL_US;
 import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.gareplay.protocol.phone.clock.LocalTimer;
 import org.gareplay.protocol.phone.link.EdgeSelector;
@@ -51,6 +53,9 @@ final class LeaseWatcher {
   /** The index among the standbys; from their maximum count on, that of a recruited member. */
   private int rank;
 
+  /** By listed standby, when it was last heard as a deputy. One that is impaired has no entry. */
+  private final Map<Integer, Long> deputyHeardAtUsById = new HashMap<>();
+
   private int standbyCount;
   private long receivedAtUs = Times.NEVER_US;
 
@@ -90,6 +95,10 @@ final class LeaseWatcher {
     int count = HeadAssignment.MAX_STANDBY_COUNT;
     rank = index >= 0 ? index : count + random.nextInt(count);
     standbyCount = assignment.standbyIds().size();
+    if (leases.isEmpty()) {
+      assignment.standbyIds().forEach(id -> deputyHeardAtUsById.put(id, Times.NEVER_US));
+    }
+    deputyHeardAtUsById.keySet().retainAll(assignment.standbyIds());
     receivedAtUs = receivedAtUs == Times.NEVER_US ? timer.getNowUs() : receivedAtUs;
     List<LeaseView> previous = new ArrayList<>(leases);
     leases.clear();
@@ -103,7 +112,7 @@ final class LeaseWatcher {
     for (int other = 0; other < leases.size(); other++) {
       LeaseView lease = leases.get(other);
       boolean handedOver = assignment.standbyIds().contains(lease.getHolderId());
-      lease.setHolderId(assignment.headIds().get(other), handedOver);
+      lease.setHolderId(timer.getNowUs(), assignment.headIds().get(other), handedOver);
     }
   }
 
@@ -157,8 +166,11 @@ final class LeaseWatcher {
 
   /** Notes a current frame of the own cluster. */
   void onPeerFrame(Frame frame, long frameAtUs) {
-    for (LeaseView lease : leases) {
-      if (frame.fromHead()) {
+    if (frame.fromHead()) {
+      if (rank >= HeadAssignment.MAX_STANDBY_COUNT) {
+        deputyHeardAtUsById.replace(frame.senderId(), frameAtUs);
+      }
+      for (LeaseView lease : leases) {
         lease.onHeadFrame(frame.senderId(), frameAtUs);
       }
     }
@@ -180,6 +192,9 @@ final class LeaseWatcher {
       if (index == report.position()) {
         leases.get(index).onReport(senderId, frameAtUs, ageUs, ageUs >= IMPAIRED_US);
         queryHeardAtUs = ageUs >= IMPAIRED_US ? frameAtUs : queryHeardAtUs;
+        if (report.answerRequested() || ageUs >= IMPAIRED_US) {
+          deputyHeardAtUsById.remove(senderId);
+        }
         coveredAtUs = index == position ? frameAtUs : coveredAtUs;
       } else if (ageUs < OVERDUE_US) {
         leases.get(index).onTransmission(frameAtUs - ageUs);
@@ -311,14 +326,13 @@ final class LeaseWatcher {
         expired |= timer.pollDeadline(expiryUs + delayUs);
       }
     }
-    if (expired) {
+    // Of a hundred recruited members, several miss every announcement of a takeover.
+    if (expired && (listed || countAudibleDeputies() < overdue.size())) {
       // Ranks choose different leases, in case they miss each other's announcements.
       int index = overdue.get(rank % overdue.size());
       holderUnheard = !isImpaired(index);
-
       takenOverAtUs = nowUs;
       takenOverHolderId = leases.get(index).getHolderId();
-
       anonymous = overdue.size() > standbyCount || getAgeUs(index) > 2 * LIMIT_US;
       position = index;
       repeatCount = 2;
@@ -329,6 +343,12 @@ final class LeaseWatcher {
       sendReport();
     }
     return -1;
+  }
+
+  private long countAudibleDeputies() {
+    return deputyHeardAtUsById.values().stream()
+        .filter(heardAtUs -> timer.getNowUs() - heardAtUs < SILENCE_US)
+        .count();
   }
 
   /** Returns whether this phone has recently covered {@code lease}, and no peer has heard it. */
