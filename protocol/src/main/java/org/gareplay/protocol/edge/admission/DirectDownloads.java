@@ -33,9 +33,6 @@ public final class DirectDownloads {
   /** Each priority may use this share of the burst of the one above, which thus finds budget. */
   private static final double PRIORITY_SHARE = 0.7;
 
-  /** Saved video borrows this share of what live stripes leave; the rest is for replay stripes. */
-  private static final double SPARE_SHARE = 0.6;
-
   /** Visitors may load a sector whose edges do not count them, so they get few downloads. */
   private static final double VISITOR_DOWNLOADS_PER_SECOND = 1.5;
 
@@ -84,10 +81,9 @@ public final class DirectDownloads {
     this.counters = counters;
   }
 
-  /** Sets the bandwidth for all downloads, and the {@code spareMbps} that stripes leave unused. */
-  public void setBudget(int clusterCount, double availableMbps, double spareMbps) {
-    totalBytesPerSecond = (availableMbps + SPARE_SHARE * Math.max(0, spareMbps)) * 1e6 / 8;
-    liveBytesPerSecond = Math.min(clusterCount * LIVE_BYTES_PER_SECOND, availableMbps * 1e6 / 8);
+  public void setBudget(int clusterCount, double availableMbps) {
+    totalBytesPerSecond = availableMbps * 1e6 / 8;
+    liveBytesPerSecond = Math.min(clusterCount * LIVE_BYTES_PER_SECOND, totalBytesPerSecond);
   }
 
   /**

@@ -208,11 +208,11 @@ final class Sector {
     }
     downloaders.setLimits(limit, settledLimit);
     downloaders.setTotalLimit(totalLimit);
-    double sectorMbps = capacity.get().sectorMbps();
     directDownloads.setBudget(
         clusters.size(),
-        DIRECT_BANDWIDTH_SHARE * getServedShare() * Math.min(cautiousMbps, sectorMbps),
-        cautiousMbps < sectorMbps ? 0 : scheduler.getSpareKbps() / 1000);
+        DIRECT_BANDWIDTH_SHARE
+            * getServedShare()
+            * Math.min(cautiousMbps, capacity.get().sectorMbps()));
   }
 
   /** Updates the clusters; direct downloads assume at most {@code cautiousMbps} of the sector. */

@@ -105,7 +105,7 @@ public final class SectorScheduler implements RenditionSelector {
     return phoneCounts;
   }
 
-  public double getSpareKbps() {
+  double getSpareKbps() {
     return clustersByBlock.values().stream().mapToDouble(ClusterScheduler::getSpareKbps).sum();
   }
 

@@ -47,7 +47,7 @@ class DirectDownloadsTest {
   @BeforeEach
   void closeSlots() {
     catalogue.addRecord(network.origin.publishDirectory(false));
-    downloads.setBudget(1, 100, 0);
+    downloads.setBudget(1, 100);
     downloaders.setLimits(0, 0);
   }
 
