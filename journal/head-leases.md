@@ -124,6 +124,6 @@ The code is longer than what it replaces, 2,800 lines against 1,900, with 28 nam
 
 The first two passed again after unrelated commits had moved the random sequence, so they were traced at `f3a138c2`.
 
-**Still open:** the last fault of `congested-edge-crash`, 8 s after both edges restarted. A cluster can still be split between
+**Open until [lost substitutes](lost-substitutes.md):** the last fault of `congested-edge-crash`, 8 s after both edges restarted. A cluster can still be split between
 the edges, and appointments and dismissals wait 1.5 to 3 s in the downlink. Standbys that are already deputies in the
 phones' view add no sender, and the others do not take over a lease that a deputy renews.

@@ -43,3 +43,33 @@ Seed 1513 asks for 50 Mbit within 36 s, over a 1 Mbit/s downlink and a radio tha
 poorly. No schedule serves that in time; the requests stay pending.
 
 The four misses of the last campaign (seeds 8009, 8390, 9155 and 9305) have not been examined.
+
+## Deficits, pacing and the reserved slots
+
+| Cause | Change |
+|---|---|
+| A repeated request made heads send whole generations again, at the redundancy of live video | Requests carry each generation's deficit (`e5264022`). |
+| A recovering head got 0.84 Mbit/s from the tower, whatever its downlink | `SavedTransfer` paces saved video by what the stripes leave (`e5264022`). |
+| Where every block's head holds a slot, the optional ones rounded down to none | One download that has waited 750 ms may use half of the reserve. |
+
+Their gains were not measured one by one. Of the seeds from 80,001 to 81,000 with at most 480 phones, 140 have an absence with recovery. The 14 with the most missed
+video per unit of radio and downlink ran at full size, with the lending below; 11 recovered everything.
+
+**Lending saved video 60 % of the tower bandwidth that stripes leave** (`795eff71`) was reverted. On six of those seeds, including the three that miss, one run each:
+
+| Build | Seeds that miss | Late requests in 80283, 80367, 80918 | `recovered_share` | `tower_copies` | `motion_share` | `played_mbps` |
+|---|---|---|---|---|---|---|
+| `c4b9eeda` | 3 | 388, 721, 4 | 0.859 | 1.09 | 0.975 | 0.71 |
+| With the reserve, most [lease changes](lost-substitutes.md) and the lending | 3 | 486, 448, 5 | 0.886 | 1.55 | 0.965 | 0.70 |
+| With the reserve and the lease changes | 3 | 615, 520, 7 | 0.860 | 1.11 | 0.978 | 0.64 |
+
+The scenarios' rates exclude none of the remaining misses:
+
+| Seed | Demand | Capacity | Observed |
+|---|---|---|---|
+| 80367 | 202 phones lack the same 48 Mbit for 33 s: 1.5 Mbit/s beside 0.4 live | A 6 Mbit/s radio delivers about 3.5 at 30 % loss | The air is full; over a third of the heads' frames are repairs. |
+| 80918 | 17 phones lack 40 Mbit for 40 s: 1 Mbit/s | The same | Heads send 5.3 Mbit/s, but the edge finds turns for only 54 saved generations. Four phones lack one or two segments. |
+| 80283 | 235 phones lack 62 Mbit and a clip for 36 s: 2.2 Mbit/s | The radio runs at 36 Mbit/s | Four heads of each block walk away. 27 phones are late, and the three read got nothing for 23 s. |
+
+The tower cannot replace the radio for a crowd: 80367 would need 9.7 Gbit in 33 s from 100 Mbit/s. The guess is that repair for the weakest phones takes the turns that first
+copies need. Giving first copies priority is untried, and no longer run has shown that these recoveries complete.

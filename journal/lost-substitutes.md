@@ -1,0 +1,73 @@
+# Lost substitutes, and the remaining failover misses
+
+## Problem
+
+90 of 994 campaign seeds missed a failover at `4cf426a`, and none had been traced. Most of the first ones traced hit a *substitute*: a deputy
+or a former holder, which transmits without a lease. The promise covers it, but standbys watch only leases.
+
+## First changes (`3308325a`)
+
+Their gains were not recorded one by one.
+
+| Cause | Change |
+|---|---|
+| Nobody watched a substitute | `SubstituteMonitor` follows each term, also past its dismissal, and the edge appoints a deputy for a lost one. |
+| A deputy beside a serving holder renewed the lease, and hid the holder's loss | Only a deputy that replaces its holder renews. |
+| A head that started or returned got too few stripes for a share | It recodes beside them for 1.5 s. |
+| One burst of downloads or manifests filled a starved tower for seconds, ahead of the appointments | `TowerMeter` bounds the capacity by the sent bitrate at the first queue. |
+
+`678db306` stops the clock while no video can pass the origin, as its rule already said.
+
+`congested-edge-crash.json` then had 18 failovers of at most 456 ms, against 6.8 s. That is one run, with sampled payloads and the first two changes
+of the next table, before `c4b9eeda`.
+
+## Method
+
+A seed of 224 phones took 75 core-seconds, and sampled or counted payloads saved under a tenth. So the seeds from 80,001 that have a fault of a phone were
+*reduced*: at most 22 phones per block and about 44 in all, ending 7 s after the last such fault or at 29 s. One then takes 5 core-seconds. 19 of 328 missed, among 3,611 losses.
+**These counts do not predict the campaign's.** A full seed has many more losses: 4 of the 14 that ran at full size missed, one by a cause that no reduced seed showed.
+
+## Further changes
+
+| Seed | Cause | Change |
+|---|---|---|
+| | A stall or a missed turn made every member a standby, every 2 s in some clusters | Beside five working standbys, two recruitments per minute |
+| | A head that started in a handover recoded expired video | Only the replacement of a lost head does. |
+| 80006, 80476 | The standbys missed up to seven reports of a head without a receiver. The edge's warning left at 720 ms, and took a round trip. | It leaves one round trip before the lease expires, but not before 480 ms. |
+| 80421, 80478 | A deputy restarted within 330 ms and confirmed its dismissal, so it seemed to have left in good health. | A status without the content key shows a new process. |
+| 80384 | The standby that the edge appointed had just taken a lease over by itself: one start for two losses. | A claim that arrives sooner than a round trip leaves the term lost. |
+| 80130 | The appointment of a deputy took 300 ms on a link of 100 to 300 ms. | The timeout subtracts the link's jitter. No test isolates this. |
+| 80048 | Holder and deputy regained their transmitters together. The deputy was heard first, and the healthy holder expelled. | The edge waits one frame gap. |
+| 80049 | One head's downlink queued 3.8 s of stripes, and its dismissal behind them. | A head that lags behind most of its peers gets no symbols. |
+| 80006, 80431 | The replacement named a long-gone predecessor that was healthy again, and so ended no loss. | The name follows the evidence about the holder. The edge names nobody after 2 s; no test isolates that. |
+| 80283, full size | Of 135 recruited members, up to ten missed every announcement and took over too. Half of the phones then crashed. | A recruited member waits while it hears as many deputies as leases are overdue. |
+
+| Reduced seeds that ran on both builds | Losses | Seeds that miss | False takeovers | `motion_share` | `played_mbps` |
+|---|---|---|---|---|---|
+| 230, with the first two rows | 1,694 | 15 | 842 | 0.839 | 2.22 |
+| The same, with `c4b9eeda` and all but the last two rows | 1,810 | 14 | 992 | 0.872 | 2.04 |
+
+Seven of the 15 passed, and six others failed, by other causes. `c4b9eeda` changes every history and the rate control, so **no gain in the rate of misses is shown**;
+each fix rests on its trace and its test. I had expected a few frequent kinds, and found about one per seed.
+
+**Withdrawn:** keeping an appointed deputy until video flows (80349: it was dismissed during a camera's pause, before it could start). The heads' paid debts
+were a poor sign of video, so the deputy stayed for its whole limit, and `HeadSelectionTest` failed.
+
+## What remains
+
+**A quiet scene** (80049, 80140, 80357, 80393, 80408) is the most frequent kind. A block's only phone loses its transmitter, and regains it in or just after a quiet scene.
+A share is at least 1/16 of what the lost head sent, at every moment of a second; a quiet scene has 1/20 of the bitrate. With no peer in its block, neither the phone nor
+its edge learns of the fault or its end. A design could pass only if every lone head always padded a quiet scene with frames that nobody needs, or if
+other blocks reported on it, where any are in range. Neither the padding nor a softer clock was adopted.
+
+| Kind | Seeds | Could a design meet it? |
+|---|---|---|
+| A lone head regains its receiver while the origin's fsync takes 754 ms; it has nothing to relay for 1.2 s | 80004 | Only by repeating old video in every gap |
+| The returning head is a forger, and sends too little | 80158 | Yes, by replacing a head that withholds a part |
+| The only standby's link is stalled, so it ignores the head's impairment | 80312 | Yes, if reports told a lost receiver from a lost tower link |
+| Every candidate returns without recent video, and stripes begin late or slowly | 80089, 80412 | Probably, by resending the live window |
+| A lone phone returns, and its appointment is delayed by its link or by a change of edge | 80017, 80347 | Probably |
+| A pause of 180 ms in a quiet scene starts no recoding | 80353 | Yes |
+| One clock collects a detection, and later an enrolment | 80284, 80530 | In part |
+| More losses than leases, or a lease is dropped during a vacancy | 80349, 80976 | Yes, with a head that the cluster does not need |
+| Of two phones, one has no radio. Neither hears the other, and the edge chooses the wrong one. | 80864 | Yes, by letting both transmit |
