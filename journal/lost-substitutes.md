@@ -19,7 +19,7 @@ Their gains were not recorded one by one.
 `678db306` stops the clock while no video can pass the origin, as its rule already said.
 
 `congested-edge-crash.json` then had 18 failovers of at most 456 ms, against 6.8 s. That is one run, with sampled payloads and the first two changes
-of the next table, before `c4b9eeda`.
+of the next table, before `c4b9eeda`. With all changes, one run took at most 435 ms.
 
 ## Method
 
@@ -48,7 +48,7 @@ A seed of 224 phones took 75 core-seconds, and sampled or counted payloads saved
 | The same, with `c4b9eeda` and all but the last two rows | 1,810 | 14 | 992 | 0.872 | 2.04 |
 
 Seven of the 15 passed, and six others failed, by other causes. `c4b9eeda` changes every history and the rate control, so **no gain in the rate of misses is shown**;
-each fix rests on its trace and its test. I had expected a few frequent kinds, and found about one per seed.
+each fix rests on its trace and its test. The first two rows have no test, and were not measured alone. I had expected a few frequent kinds, and found about one per seed.
 
 **Withdrawn:** keeping an appointed deputy until video flows (80349: it was dismissed during a camera's pause, before it could start). The heads' paid debts
 were a poor sign of video, so the deputy stayed for its whole limit, and `HeadSelectionTest` failed.

@@ -72,4 +72,4 @@ The scenarios' rates exclude none of the remaining misses:
 | 80283 | 235 phones lack 62 Mbit and a clip for 36 s: 2.2 Mbit/s | The radio runs at 36 Mbit/s | Four heads of each block walk away. 27 phones are late, and the three read got nothing for 23 s. |
 
 The tower cannot replace the radio for a crowd: 80367 would need 9.7 Gbit in 33 s from 100 Mbit/s. The guess is that repair for the weakest phones takes the turns that first
-copies need. Giving first copies priority is untried, and no longer run has shown that these recoveries complete.
+copies need. Giving first copies priority is untried. In runs of 100 s all three complete; the slowest requests take 50, 49 and 64 s, in the table's order.

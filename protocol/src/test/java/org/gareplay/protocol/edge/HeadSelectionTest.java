@@ -395,7 +395,8 @@ class HeadSelectionTest {
   @Test
   void shouldSendNoSymbolsToHeadThatLagsBehindItsPeers() {
     head.downlinkDelayUs = 3 * SECOND_US;
-    network.runFor(550_000);
+    network.runFor(480_000);
+    assertThat(edge.listHeadIds()).contains(head.id);
     head.clearTraffic();
     network.startLiveSegment();
     network.runFor(4 * SECOND_US);

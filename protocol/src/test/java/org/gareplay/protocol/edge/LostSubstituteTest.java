@@ -11,6 +11,7 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestEdge;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -41,6 +42,10 @@ class LostSubstituteTest {
     network.runFor(SECOND_US - 50_000);
     assertThat(network.listHeads()).hasSize(2);
     return network.listHeads();
+  }
+
+  private static boolean hasAssignment(TestPhone phone) {
+    return !phone.listDownlink(DownlinkMessage.HeadAssignment.class).isEmpty();
   }
 
   private long countNewHeads(List<TestPhone> earlier) {
@@ -139,15 +144,18 @@ class LostSubstituteTest {
 
   @Test
   void shouldKeepRecruitedMembersSilentBesideAudibleDeputy() {
-    TestPhone head = startLoneHead(30, 60_000);
+    TestPhone head = startLoneHead(30);
     List<Integer> listedIds = head.getAssignment().standbyIds();
     for (TestPhone phone : network.phones) {
       phone.receiveFilter =
           frame -> listedIds.contains(phone.id) || !(frame.body() instanceof FrameBody.LeaseReport);
     }
     head.transmitFilter = frame -> null;
+    network.runUntil(
+        () -> network.phones.stream().allMatch(LostSubstituteTest::hasAssignment), SECOND_US);
+    network.phones.forEach(phone -> phone.downlinkDelayUs = 300_000);
 
-    network.runUntil(() -> countNewHeads(List.of(head)) > 0, SECOND_US);
+    network.runUntil(() -> countNewHeads(List.of(head)) > 0, SECOND_US / 4);
     for (int step = 0; step < 50; step++) {
       network.runFor(10_000);
       assertThat(network.listHeads())
