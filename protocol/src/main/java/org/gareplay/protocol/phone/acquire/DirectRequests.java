@@ -84,7 +84,7 @@ public final class DirectRequests {
         outlook == Fallback.Outlook.UNLIKELY
             ? Times.NEVER_US
             : deadlineUs - edge.getRoundTrip().getSmoothedUs() - leadUs - ladder.getMaxWaitUs() / 3;
-    boolean following = (requestedAtUs == nowUs || hasOldDeficit(segment, deadlineUs)) && segment.isMostlyHeld();
+    boolean following = requestedAtUs == nowUs && segment.isMostlyHeld();
     List<Deficit> deficits = new ArrayList<>();
     for (GenerationState generation : segment.generations) {
       // However slow the tower is, a radio that works gets one step after publication, and another
@@ -114,18 +114,6 @@ public final class DirectRequests {
       edge.sendMessage(new UplinkMessage.SymbolRequest(segment.id, deficits));
     }
   }
-
-  /**
-   * Returns whether the radio has left an early generation of a long segment incomplete. Such a
-   * phone asks a step after publication, so that its slot is free again when the others ask.
-   */
-  private boolean hasOldDeficit(SegmentState segment, long deadlineUs) {
-    long publishedAtUs = ladder.getPublishedAtUs(deadlineUs);
-    return EARLY > 0 && segment.generations.stream().anyMatch(generation -> !generation.complete && generation.need.towerRequestCount == 0 && generation.activatedAtUs < publishedAtUs - EARLY * ladder.getMaxWaitUs())
-        && timer.pollDeadline(publishedAtUs + ladder.getMaxWaitUs() + 1);
-  }
-
-  private static final double EARLY = 1;
 
   /** Keeps requests pending for as much of the first missing generations as fills the downlink. */
   void needSavedSegments(Iterator<SegmentState> segments) {
