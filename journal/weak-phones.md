@@ -30,3 +30,31 @@ The changes were measured in batches, not each alone.
 | 39 small random seeds, first batch: recover; Mbit/s | 35; 1.69 | 36; 1.63 |
 | 32 seeds, of which 31 had failed, second batch | 1; 1.12 | 16; 1.24 |
 | 80609, second batch: motion | 0.977 | **0.76** |
+
+At `c4b9eeda`, 52 of the 58 seeds up to 80,100 with at most 500 phones recover, and so does 80609. Seed 294 does not (0.969).
+
+## The end of a rendition
+
+`arena-20mhz.json`, seed 1, full size, 2 s segments, `--payload count`. The worst segment was not a large one. It was the last at 2.4 Mbit/s before
+the rise to 3.2, and the phones that were read lacked 1 to 10 of its 471 symbols. No window spans two renditions, so its last generations got no later repair.
+The edge now closes the old window with frames for two bursts of loss. That count was not swept.
+
+| Phones that miss the segment from | 6 s, the last at 2.4 | 10 s | 12 s | 14 s | `tower_copies` in 24 s |
+|---|---|---|---|---|---|
+| `c4b9eeda` | 3,237 | 14 | 155 | 754 | |
+| Closing frames (kept) | **1** | 4 | 257 | 749 | 0.14 |
+| The same, and early top-ups | 2 | 17 | 343 | 1,051 | 0.31 |
+| The same, early only for deficits 1 s old at publication, 55 instead of 70 % inner frames, windows of 1.4 instead of 0.9 s | 1 | 5 | 396 | 959 | 0.34 |
+
+The later misses are segments a tenth above their mean size, which more phones need to top up than there are slots. With 2 s segments all ask
+in the same 200 ms, so the slots are idle half of the time. In the commit "Ask early for top-ups of long segments", a phone with an old deficit asked
+0.5 s after publication, to use each slot twice. Served requests did rise, from 2,440 to 4,390 for one segment, but requests rose faster. Probably most early askers would
+have decoded from the next segment's windows. It was removed.
+
+## What still does not recover
+
+In the seven seeds that were read, the edge refused 24 to 89 % of the requests for lack of a slot.
+
+- Neighbouring small zones choose different renditions and interfere. Each tolerates top-ups by its own count of slots (80006, 80032, 80142).
+- Even the lowest rendition exceeds what the weakest blocks receive (80051, 297).
+- The controller discounts two missing phones per zone as faulty. One miss per segment by a different phone each time therefore goes unnoticed (80022).

@@ -292,6 +292,10 @@ public final class ClusterScheduler {
     if (!info.keyLayer() && !sector.getChoices().getChoice(block, info.segment()).whole()) {
       counters.increment("dependent_generations_shed");
     } else if (generation.receivedAtUs() > Math.max(startedAtUs, leases.getHandedOverAtUs())) {
+      Share closing = cutter.cutClosingShare(nowUs, info.segment(), current);
+      if (closing != null) {
+        striper.addShare(closing);
+      }
       striper.addShare(
           cutter.cutLiveShare(
               nowUs,

@@ -61,6 +61,9 @@ final class ShareCutter {
   /** The frames of a replay, over the mean that would just suffice. */
   private static final double REPLAY_REDUNDANCY_FACTOR = 1.06;
 
+  /** The frames that end a rendition make up for this many bursts of loss. */
+  private static final double CLOSING_BURST_COUNT = 2;
+
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 
   /** The newest generations of a stream, and the optional frames that may still follow them. */
@@ -145,6 +148,39 @@ final class ShareCutter {
         symbols,
         frameCount - symbols.size(),
         manifestFollows ? 0 : drawBroadcastCount(part, 1),
+        head -> true);
+  }
+
+  /**
+   * Returns the frames that end the previous rendition's window if {@code next} begins another
+   * rendition, or null. No window spans both, so its last generations would get no later repair.
+   */
+  @Nullable Share cutClosingShare(long nowUs, SegmentId next, ClusterPart part) {
+    Chain chain = chainsByStreamId.get(next.streamId());
+    if (chain == null) {
+      return null;
+    }
+    List<ContentCatalogue.Entry> window = new ArrayList<>(chain.entries);
+    ContentCatalogue.Entry last = window.get(window.size() - 1);
+    if (last.info.segment().rendition() == next.rendition()
+        || last.info.segment().number() != next.number() - 1) {
+      return null;
+    }
+    Load load = part.zone().load();
+    int frameCount =
+        roundCount(
+            CLOSING_BURST_COUNT
+                * getMarginCount(last.info.getSymbolCount())
+                * load.redundancy()
+                * part.getSlotShare());
+    int suppliedCount = load.supplyRatio() < load.redundancy() ? 0 : frameCount;
+    return new Share(
+        nowUs,
+        last,
+        Share.Purpose.LIVE,
+        Collections.nCopies(suppliedCount, codeSymbol(window)),
+        frameCount - suppliedCount,
+        0,
         head -> true);
   }
 

@@ -20,6 +20,7 @@ import org.gareplay.protocol.edge.coordinator.SyntheticVenue;
 import org.gareplay.protocol.edge.coordinator.ZoneSchedule;
 import org.gareplay.protocol.radio.SpareAirtime;
 import org.gareplay.protocol.record.GenerationInfo;
+import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.testing.TestMaps;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestSegment;
@@ -55,6 +56,30 @@ class ShareCutterTest {
   @Test
   void shouldNotSpanSegmentThatWasNotRelayed() {
     assertThat(listSpans(10, false, 2)).containsOnly(1, 2);
+  }
+
+  @Test
+  void shouldCloseWindowOnlyWhenRenditionChanges() {
+    ClusterPart part = createPart(10);
+    ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
+    TestSegment segment = network.origin.captureSegment(LIVE_ID, 180_000, false);
+    for (int index = 0; index < 2; index++) {
+      cutter.cutLiveShare(
+          0,
+          catalogue.addGeneration(
+              0, segment.getGeneration(index), segment.record(), segment.contents().get(index)),
+          part,
+          PLAYOUT_DELAY_MS,
+          0);
+    }
+    SegmentId id = segment.getGeneration(0).segment();
+    SegmentId next = id.withNumber(id.number() + 1);
+
+    assertThat(cutter.cutClosingShare(0, next, part)).isNull();
+    assertThat(cutter.cutClosingShare(0, next.withRendition(1), part).symbols())
+        .map(symbol -> getSpan(symbol.get()))
+        .hasSizeGreaterThan(10)
+        .containsOnly(2);
   }
 
   /** The generation has about 100 symbols, and so a margin of 22. */
@@ -119,11 +144,7 @@ class ShareCutterTest {
    * Returns the span of each symbol of one layer, if every {@code interval}th segment is relayed.
    */
   private List<Integer> listSpans(int blockCount, boolean keyLayer, int interval) {
-    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(blockCount, 5, 7));
-    venue.setDelivery(0.3);
-    venue.runFor(10 * SECOND_US);
-    ZoneSchedule zone = venue.getSchedule().getZone(0);
-    ClusterPart part = new ClusterPart(zone, zone.blocks().get(0), venue.radio);
+    ClusterPart part = createPart(blockCount);
     ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
     network.origin.format = new StreamFormat(SEGMENT_MS, SEGMENT_MS, List.of(4000));
     List<Integer> spans = new ArrayList<>();
@@ -142,6 +163,14 @@ class ShareCutterTest {
       }
     }
     return spans;
+  }
+
+  private static ClusterPart createPart(int blockCount) {
+    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(blockCount, 5, 7));
+    venue.setDelivery(0.3);
+    venue.runFor(10 * SECOND_US);
+    ZoneSchedule zone = venue.getSchedule().getZone(0);
+    return new ClusterPart(zone, zone.blocks().get(0), venue.radio);
   }
 
   private static int getSpan(byte[] bytes) {
