@@ -615,8 +615,46 @@ Within the promises, but weak:
 
 The eleven scripts that reproduce faults of 81c4eb3 in deployment, media and `plan` exit with 0 at c4b9eeda, and `scripts/rehearse` passes in 106 s. Each ran once, at the same time as the others.
 
+## The whole check at 6be9f511
+
+Each part ran once. The check's code, limits, workloads and seeds are those of 1f962cc0. The real-time parts ran in sequence on 12 vCPUs,
+and `simulate` at the same time on 8 others; the peak load was 2.0 to 2.4 per core.
+
+**No run showed a wrong byte, lost acknowledged data, a stale read, or a missing, late or reordered outcome. The check as a whole fails, in `simulate`.**
+
+| Part | Result |
+|---|---|
+| Processes, 200 ms | Passed: 75 faults, failover at most 814 ms, 33 of 33 mutations detected. 20 % of the whole outcomes were `reduced`. |
+| Processes, 2,000 ms | Passed: 71 faults, 798 ms, 32 of 32, none `reduced`. |
+| `match` | Passed: 21 faults, 10 of 10 mutations detected. |
+| `emulate` | 4 of 4 passed; failover at most 376 ms. |
+| `simulate` | **118 of 123** passed. Findings 32 and 34 no longer occur; `congested-edge-crash:short` fails over in 458 ms. |
+
+| | Promise | Defect | Found by | Status at 6be9f511 |
+|---|---|---|---|---|
+| 43 | Failover | When all heads of a block withhold video, their replacement takes 6.0 s; the limit is 2 s. | `withholding-heads`, all three formats; `basic` is in CI's slice | **Open**; passed at 0a8e0d12 |
+| 44 | Walking | 217 `steady-state` violations: phones still lack moving video at the end of the run, and `motion_share` is 0.79. | `walking-heads:basic`; the formats with a ladder pass | **Open**; passed at 0a8e0d12; not traced |
+| 38 | Measurement | The crash hits a handover, so six heads are lost. Five start within 382 ms of the phones' return and every outcome is `full`, but `check` reports the sixth. | `cluster-rejoin:basic` | **Open**; the independent rules pass |
+
+### Review of tests and scoring, from 1f962cc0 to 6be9f511
+
+| Change | Verdict |
+|---|---|
+| The failover clock, 678db306 | It stops in more cases, but in none of them can live video reach a head, so it follows the rule. With followers, a cut from only the leader keeps it running. The independent checker ignores it. |
+| Outputs end at a crash, 88a35579 | As strict for a running phone, because the filter uses each output's own time. The outputs of a phone that survived its kill would now be discarded unnoticed. |
+| `RateControlTest` | **Was weaker.** The minimum contention of 10 % is intended, but zero was required only at half the former delivery. Restored; passes. |
+| `RunBudgetTest`, `PlanCommandTest` | **Were weaker.** The small ground had 12 blocks instead of 15, the arena's sample had no test, and no unselected width was compared with its report. Restored; all pass. |
+| `scripts/test-hwsim` | Stricter in three phones without the tower, and in the proof of their cut. **Weaker** in that the segments just after the cut are unscored, and in one head instead of two. Not restored. |
+| A venue file's downloader limit, ccd9214a | **Weaker for samples.** A sector of 100 sampled phones has the limit of its 1,000 seats, 200, so it cannot collapse and every phone may top up. No committed scenario sets the limit. |
+| The planner, 56be0281 | **Weaker.** The stream starts 2 s after the phones, and accuracy is claimed only for the selected width. The answer for 100,000 seats rests on a sample of 10 %, which was not compared with every seat. |
+| The edge benchmark, 1a3e8a69 | **Weaker.** Its p99 excludes optional stripes, which have their own, so it is not comparable with earlier figures. |
+| `WalkingTest`, `TopUpTest` | Only new cases. |
+| `DirectDownloadsTest`, `ReplayQueueTest`, `ShareCutterTest`, `TowerMeterTest`, `TowerSearchTest`, `LostSubstituteTest`, the wire formats' tests | As strict. |
+
 ## Not checked
 
+- No scenario of this check has a radio without signal strengths or rate control, or an origin of one replica.
+- Flooding the edge and leaked signing keys, from the threat model.
 - With real processes, the reference hash is the one that `publish` prints. The camera's own bytes are
   the reference only in the scenarios. `continuity` cannot see a loss just before a camera restart.
 - The lower renditions' reference is the first replica's manifest.
