@@ -127,3 +127,9 @@ The first two passed again after unrelated commits had moved the random sequence
 **Open until [lost substitutes](lost-substitutes.md):** the last fault of `congested-edge-crash`, 8 s after both edges restarted. A cluster can still be split between
 the edges, and appointments and dismissals wait 1.5 to 3 s in the downlink. Standbys that are already deputies in the
 phones' view add no sender, and the others do not take over a lease that a deputy renews.
+
+## Heads that all withhold
+
+`withholding-heads:basic` failed for two reasons. All three heads of a small block withheld, and the edge excused a debt that every head shared.
+That excuse now ends after a second for a head whose video was heard before. Another head's debt was twice counted as paid while it sent no video, probably
+by new standbys' counts from before their duty. A first report now counts no frames.

@@ -132,6 +132,16 @@ class HeadSelectionTest {
   }
 
   @Test
+  void shouldReplaceHeadsThatAllWithholdVideo() {
+    initialHeads.forEach(
+        phone ->
+            phone.transmitFilter = frame -> frame.body() instanceof FrameBody.Data ? null : frame);
+    network.streamSegments(1);
+
+    assertThat(network.listHeads()).isNotEmpty().doesNotContainAnyElementsOf(initialHeads);
+  }
+
+  @Test
   void shouldReplaceHeadThatWithholdsVideoWithinTwoSeconds() {
     head.transmitFilter = frame -> frame.body() instanceof FrameBody.Data ? null : frame;
     network.streamSegments(1);

@@ -201,10 +201,13 @@ final class LeaseMonitor {
         session.getHeardAtUs()
             - Math.max(resetAtUs, Math.max(head.activeSinceUs, session.getConfirmedAtUs()));
     boolean slow = peerLagUs >= 0 && lagUs > Math.max(MAX_QUEUE_DELAY_US, 4 * peerLagUs);
-    // Stripes that no head sends have probably arrived too late.
+    // Stripes that no head sends may have arrived too late, but not for long without a queue.
     long owedSinceUs = Math.max(resetAtUs, head.getOwedSinceUs());
+    boolean persistent =
+        head.getPaidAtUs() != Times.NEVER_US
+            && head.candidate.getWitnessedAtUs() - owedSinceUs > LIMIT_US;
     boolean withholding =
-        (debtorCount == 1 || hasDeliveringPeer)
+        (debtorCount == 1 || hasDeliveringPeer || persistent)
             && session.getConfirmedAtUs() - owedSinceUs > getDebtTimeoutUs()
             && head.candidate.getWitnessedAtUs() - owedSinceUs > getDebtTimeoutUs();
     if (slow || withholding) {
