@@ -340,3 +340,21 @@ One edge crashed at 12.3 s and restarted at 20.3 s. **No run kept up,** so none 
 The listed violations are all outcomes that missed their deadline, while the phone process lagged by more than a playout delay. The second run's
 p99 had stayed above 400 ms since the crash, which was not traced. Each run rises by 170 to 320 ms about 2 s after the restart, also with the pool.
 The next suspect is the edge's coding and striping before the JIT has compiled them.
+
+## Power cuts at 6be9f51
+
+Three replicas and a client had a 2-vCPU machine each. For 120 s, the client ran `publish --built-in` (six renditions, 200 ms) and requested up to two clips a second
+on random replicas. It never lost power. Replicas restarted after 3 to 5 s, without `--disk-is-current`. The cuts have the [limits above](#power-cuts-at-the-origin).
+
+| Time, s | Power cut |
+|---|---|
+| 10 | The leader |
+| 25 | A follower |
+| 42 | A follower and the leader, within a second |
+| 68 and 95 | All three, within a second |
+
+All 600 captured segments were acknowledged, each under its own number, and so were 152 clips. Afterwards, every rendition of every segment and every clip's MP4 file
+was downloaded from each replica. **None of the 11,256 downloads was missing or different.** The top rendition's expected hash came from the publisher, and the others'
+from the replica's manifest. Each clip was compared with the JSON of its acknowledgement, and with the hash of its MP4 file just after the cut.
+
+In a rehearsal on one machine, the comparison reported an altered segment hash, an altered clip hash and an invented segment number.

@@ -107,3 +107,22 @@ Open, with what is known:
   downloads, so the guess is that these blocks find no downloader slot for their first head. The test was left as strict as it is.
 - After an origin outage the rendition stays low for up to a minute. `LivePlayout` counts every skip as a miss, also of a segment that was never published, and the margin
   follows. Counting only segments whose manifest the phone holds is the likely fix; it is untried.
+
+## Seeds 90,001 to 91,000
+
+Of 1,000 unseen seeds, 999 ran to their end, none with an exception. Unfinished, and counted as neither holding nor recovering and as 0 Mbit/s: 90428.
+The earlier rows used other seeds, so small differences mean nothing.
+
+| Commit | Hold | Recover | Integrity | Playout | Durability | Failover | Collapse | Mean Mbit/s |
+|---|---|---|---|---|---|---|---|---|
+| `6be9f51` | **909** | **879** | 0 | 0 | **21** | **67** | **1** | 1.95 |
+
+270 of 20,107 failovers were late. 29 seeds leave a request unserved, and 62 have idle load. Seed 90160 collapses the tower: its
+downloader limit is declared 30 % too high, and its only fault is a cut of the origin's links. None of the misses was traced.
+
+The seeds ran on 26 machines of 8 vCPUs, in shards balanced by phone count, block count, segment duration and clips. Each machine ran its two largest seeds on two
+threads, and the others eight at a time. Equal estimates did not give equal times: after 10 minutes, four shards had finished and one had 9 of 38 results.
+The last 14 seeds had no result after 15 minutes, and ran from their start on another machine with the same build and a timeout of 7 minutes.
+
+Eight full-size runs of match-day and arena-20mhz (seeds 301 to 303) were lost unfinished when the machine time ran out, partly because finished machines were
+not released. Those scenarios thus have no figures at this commit.
