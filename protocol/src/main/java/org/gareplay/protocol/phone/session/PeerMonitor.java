@@ -37,6 +37,7 @@ final class PeerMonitor {
   private final Map<Integer, Peer> peersById = new LinkedHashMap<>(16, 0.75f, true);
 
   private final List<Comparison> comparisons = new ArrayList<>();
+  private long reportedAtUs = Times.NEVER_US;
 
   /** Returns the path loss that a frame shows, or 0 without a signal strength. */
   static int getPathLossDb(Frame frame, float rssiDbm) {
@@ -107,11 +108,14 @@ final class PeerMonitor {
   /** Returns the heads that are not overdue, and resets the counts of their video frames. */
   List<PeerReport> takeReports(long nowUs) {
     peersById.values().removeIf(peer -> nowUs - peer.heardAtUs > FailoverBudget.OVERDUE_US);
+    // Frames from before this phone's duty say nothing about what a head sends now.
+    int maxFrameCount = nowUs - reportedAtUs > FailoverBudget.LIMIT_US ? 0 : 0xffff;
+    reportedAtUs = nowUs;
     List<PeerReport> reports = new ArrayList<>();
     peersById.forEach(
         (phoneId, peer) -> {
           int ageMs = Times.toUint16Ms(nowUs - peer.heardAtUs);
-          reports.add(new PeerReport(phoneId, ageMs, Math.min(0xffff, peer.frameCount)));
+          reports.add(new PeerReport(phoneId, ageMs, Math.min(maxFrameCount, peer.frameCount)));
           peer.frameCount = 0;
         });
     return reports;
