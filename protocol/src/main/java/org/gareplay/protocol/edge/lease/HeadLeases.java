@@ -30,6 +30,7 @@ public final class HeadLeases {
   private final CandidatePool pool;
   private final LeaseTable table;
   private final LeaseMonitor monitor;
+  private final AudienceMonitor audience = new AudienceMonitor();
   private final HeadSelector selector;
   private final AssignmentSender sender;
   private final long createdAtUs;
@@ -171,6 +172,9 @@ public final class HeadLeases {
     }
     if (candidate.getDuty() != Duty.MEMBER) {
       monitor.onHeartbeat(nowUs, candidate, heartbeat);
+      if (candidate.getDuty() == Duty.STANDBY && candidate.isReceiving()) {
+        audience.addReport(nowUs, heartbeat, table.heads, pool.sessions);
+      }
       for (Comparison comparison : heartbeat.comparisons()) {
         Candidate peer = pool.findCandidate(comparison.phoneId());
         if (peer != null && peer != candidate && peer.getDuty() == Duty.STANDBY) {

@@ -14,6 +14,9 @@ public final class Session {
    */
   public static final long CONGESTION_LAG_US = 900_000;
 
+  /** A former head's audience is not measured, so the last verdict on it holds for this long. */
+  private static final long ISOLATION_US = 30_000_000;
+
   public final int connectionId;
   public final int phoneId;
   public final PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
@@ -36,6 +39,7 @@ public final class Session {
   private long heardAtUs;
   private long statusRequestedAtUs = Times.NEVER_US;
   private long confirmedAtUs;
+  private long isolatedAtUs = Times.NEVER_US;
   private DownlinkMessage.@Nullable HeadAssignment assignment;
   private long relayedSymbolCount;
 
@@ -138,8 +142,15 @@ public final class Session {
     return status.batteryPercent() < UplinkMessage.Status.LOW_BATTERY_PERCENT;
   }
 
+  /** Notes that few of its block's phones hear this head. */
+  public void markIsolated(long nowUs) {
+    isolatedAtUs = nowUs;
+  }
+
+  /** Returns whether the phone is away from its block, by its own report or by the standbys'. */
   public boolean isDisplaced() {
-    return status.radio().placement() == Placement.DISPLACED;
+    return status.radio().placement() == Placement.DISPLACED
+        || heardAtUs - isolatedAtUs < ISOLATION_US;
   }
 
   public boolean isRemote() {
