@@ -30,7 +30,7 @@ class WalkingTest {
 
   private final TestNetwork network =
       new TestNetwork(
-          new VenueMap(List.of(new VenueMap.Block(0, 0, 0), new VenueMap.Block(200, 0, 0)), 1));
+          new VenueMap(List.of(new VenueMap.Block(0, 0, 0), new VenueMap.Block(200, 0, 1)), 1));
   private final Map<Integer, Integer> sitesByPhoneId = new HashMap<>();
   private final List<TestPhone> homePhones = addViewers(0, 12);
 
@@ -100,7 +100,7 @@ class WalkingTest {
 
   @BeforeEach
   void startStream() {
-    network.edges.get(0).setCapacity(TestNetwork.RADIO, 100, 34);
+    network.edges.forEach(edge -> edge.setCapacity(TestNetwork.RADIO, 100, 17));
     addViewers(1, 8);
     network.runFor(SEGMENT_US);
     streamSegments(1);
@@ -115,6 +115,32 @@ class WalkingTest {
     streamSegments(6);
     assertThat(walkers).hasSize(5).allMatch(phone -> phone.getStatus().block() == 1);
     assertFullQuality();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void shouldReplaceHeadsThatLeaveTogetherAndHearEachOther(int headCount) {
+    List<TestPhone> walkers = listHomePhones(true).subList(0, headCount);
+    movePhones(walkers, CONCOURSE);
+    streamSegments(7);
+
+    assertThat(listHomePhones(true)).isNotEmpty().doesNotContainAnyElementsOf(walkers);
+    assertFullQuality();
+  }
+
+  @Test
+  void shouldLeaveDownloaderSlotsToPhonesThatDownloadAtAnotherSectorsEdge() {
+    List<TestPhone> walkers = listHomePhones(false).subList(0, 5);
+    walkers.forEach(phone -> reportDownlink(phone, 2500));
+    movePhones(walkers, 1);
+    streamSegments(3);
+    assertThat(network.edges.get(0).listHeadIds()).hasSize(5);
+
+    movePhones(walkers, CONCOURSE);
+    streamSegments(6);
+
+    assertThat(listSuppliers(walkers)).hasSize(3).allMatch(phone -> phone.getStatus().block() == 1);
+    assertThat(network.edges.get(0).listHeadIds()).as("half of 12.75 - 3 slots").hasSize(4);
   }
 
   @Test

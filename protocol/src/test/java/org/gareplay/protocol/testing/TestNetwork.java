@@ -23,8 +23,8 @@ import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.venue.VenueMap;
 
 /**
- * Real phones and the edges of one sector in virtual time. Links have fixed delays, and the radio
- * has no collisions. Every message passes through an interceptor.
+ * Real phones and edges in virtual time. Links have fixed delays, and the radio has no collisions.
+ * Every message passes through an interceptor.
  */
 public final class TestNetwork {
   public static final long SECOND_US = 1_000_000;
@@ -71,7 +71,8 @@ public final class TestNetwork {
   public TestNetwork(VenueMap venue) {
     this.venue = venue;
     EdgeConfig.Capacity capacity = new EdgeConfig.Capacity(RADIO, 100, 25);
-    for (int id = 0; id < venue.edgesPerSector(); id++) {
+    int sectorCount = 1 + venue.blocks().stream().mapToInt(VenueMap.Block::sector).max().orElse(0);
+    for (int id = 0; id < sectorCount * venue.edgesPerSector(); id++) {
       edges.add(
           new TestEdge(
               this, new EdgeConfig(id, venue, Hex.toHexString(TICKET_SECRET), capacity, id + 1)));

@@ -54,8 +54,12 @@ public final class DownloaderBudget {
                     || (slot.answerDueUs <= nowUs && responsiveAtUs >= slot.endedAtUs));
   }
 
+  public boolean holdsSlot(int phoneId) {
+    return slotsByPhoneId.containsKey(phoneId);
+  }
+
   private boolean fitsLimit(int phoneId, double slotCount) {
-    return slotsByPhoneId.size() + (slotsByPhoneId.containsKey(phoneId) ? 0 : 1) <= slotCount;
+    return slotsByPhoneId.size() + (holdsSlot(phoneId) ? 0 : 1) <= slotCount;
   }
 
   /** Sets the limit that applies once all clusters have settled at this edge. */
@@ -73,12 +77,12 @@ public final class DownloaderBudget {
 
   /** Returns whether the phone may continue a download that began at another edge. */
   public boolean canAdmit(int phoneId) {
-    return slotsByPhoneId.containsKey(phoneId) || fitsLimit(phoneId, limit);
+    return holdsSlot(phoneId) || fitsLimit(phoneId, limit);
   }
 
   /** Returns whether the phone may download for a cluster that already has a supplied head. */
   public boolean canAdmitWithMargin(int phoneId) {
-    return slotsByPhoneId.containsKey(phoneId) || canAdmitOverdue(phoneId);
+    return holdsSlot(phoneId) || canAdmitOverdue(phoneId);
   }
 
   /** Returns whether the phone may download directly or take over in a planned handover. */

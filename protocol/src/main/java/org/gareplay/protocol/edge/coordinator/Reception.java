@@ -35,7 +35,7 @@ final class Reception {
   private final List<Double> blockShares = new ArrayList<>();
   private int phoneCount;
   private int measuredCount;
-  private int pendingCount;
+
   private int unreachedMissCount;
   private int topUpSlotCount;
 
@@ -58,8 +58,7 @@ final class Reception {
       List<BlockReport.Sample> reached = new ArrayList<>();
       for (BlockReport.Sample sample : report.samples()) {
         measuredCount += sample.mean() > 0 ? 1 : 0;
-        // A phone behind member relays reports only its misses, and shows no outage of the heads.
-        pendingCount += sample.mean() == 0 && !sample.missed() ? 1 : 0;
+
         if (getBestMean(sample) > limit * BlockReport.Sample.SCALE) {
           reached.add(sample);
         } else if (sample.missed()) {
@@ -83,7 +82,7 @@ final class Reception {
 
   /** Returns false during an outage, which is no measure of capacity. */
   boolean isMeasured() {
-    return measuredCount > pendingCount && !samples.isEmpty();
+    return 2 * measuredCount > phoneCount && !samples.isEmpty();
   }
 
   /** Returns a quantile over the blocks of their median phone's delivery. */

@@ -36,9 +36,6 @@ final class Topology {
    */
   private static final long SPLIT_DELAY_US = 3_200_000;
 
-  /** A block keeps its phone count for this long, in which its phones may find another edge. */
-  private static final long CENSUS_US = 5_000_000;
-
   private static final int SAMPLED_BLOCK_COUNT = 31;
 
   private final List<VenueMap.Block> blocks;
@@ -48,8 +45,8 @@ final class Topology {
   /** Until then, some edges may not have reported their first phones. */
   private final long censusDueUs;
 
-  private final int[] phoneCounts;
-  private final long[] countedAtUs;
+  private final PeakCounts phoneCounts;
+  private final PeakCounts absentCounts;
   private final int[] watchedMasks;
   private final UplinkMessage.@Nullable HearingReport[] hearings;
 
@@ -67,10 +64,8 @@ final class Topology {
     rangeM = PlanningModel.getRangeM(radio);
     occupiedAtUs = new long[blocks.size()];
     Arrays.fill(occupiedAtUs, nowUs);
-    phoneCounts = new int[blocks.size()];
-
-    countedAtUs = new long[blocks.size()];
-    Arrays.fill(countedAtUs, nowUs);
+    phoneCounts = new PeakCounts(blocks.size());
+    absentCounts = new PeakCounts(blocks.size());
     censusDueUs = schedule == null ? nowUs + TIMEOUT_US : nowUs;
     watchedMasks = new int[blocks.size()];
     hearings = new UplinkMessage.HearingReport[blocks.size()];
@@ -84,7 +79,8 @@ final class Topology {
     for (ZoneSchedule zone : schedule.zones()) {
       for (ZoneSchedule.Block block : zone.blocks()) {
         occupiedAtUs[block.id()] = block.occupied() ? nowUs : Times.NEVER_US;
-        phoneCounts[block.id()] = block.phoneCount();
+        phoneCounts.addCount(nowUs, block.id(), block.phoneCount());
+        absentCounts.addCount(nowUs, block.id(), block.absentCount());
         watchedMasks[block.id()] = block.relayedMask();
         zoneIds[block.id()] = zone.blocks().get(0).id();
       }
@@ -120,17 +116,25 @@ final class Topology {
 
   private void countPhones(long nowUs, Collection<BlockReport> reports) {
     int[] counts = new int[blocks.size()];
-    reports.forEach(report -> counts[report.block()] += report.phoneCount());
+    int[] visitorCounts = new int[blocks.size()];
+    for (BlockReport report : reports) {
+      counts[report.block()] += report.phoneCount();
+      report.visitorBlocks().stream()
+          .filter(block -> block < blocks.size())
+          .forEach(block -> visitorCounts[block]++);
+    }
     for (int block = 0; block < counts.length; block++) {
-      if (counts[block] >= phoneCounts[block] || nowUs - countedAtUs[block] > CENSUS_US) {
-        phoneCounts[block] = counts[block];
-        countedAtUs[block] = nowUs;
-      }
+      phoneCounts.addCount(nowUs, block, counts[block]);
+      absentCounts.addCount(nowUs, block, visitorCounts[block]);
     }
   }
 
   int getPhoneCount(int block) {
-    return phoneCounts[block];
+    return phoneCounts.getCount(block);
+  }
+
+  int getAbsentCount(int block) {
+    return absentCounts.getCount(block);
   }
 
   boolean isOccupied(long nowUs, int block) {

@@ -87,10 +87,11 @@ final class VenuePlanner {
     RateController controller = zone.controller();
     AirtimePlan plan = zone.plan();
     List<Directory.Entry> streams = listWatchedStreams(zone.blocks(), directory);
+    boolean shedding = Allocation.isAnyShed(zone.load().allocations());
     // Misses that shedding, the tower or an outage of the servers explains say nothing about the
     // radio.
     double distress =
-        Allocation.isAnyShed(zone.load().allocations())
+        shedding
                 || getTowerKbps(zone, reports) < zone.load().kbps()
                 || streams.stream().allMatch(stream -> rates.isResuming(nowUs, stream))
             ? 0
@@ -101,7 +102,9 @@ final class VenuePlanner {
             && distress <= 1
             && zone.hasSpatialReuse()
             && streams.stream().allMatch(rates::isQuiet);
-    if (reception.isMeasured() && !misleading) {
+    // Shedding starves the phones that heads do not reach, so it must not wait for their samples.
+    boolean measurable = reception.isMeasured() || (shedding && reception.getPhoneCount() > 0);
+    if (measurable && !misleading) {
       delivery = Delivery.measureDelivery(reception, reports);
       controller =
           controller.advance(
@@ -125,6 +128,7 @@ final class VenuePlanner {
               block,
               topology.isOccupied(nowUs, block),
               topology.getPhoneCount(block),
+              topology.getAbsentCount(block),
               Objects.requireNonNull(slotsByBlock.get(block)),
               topology.getRelayedMask(nowUs, block, blockIds, plan.reuseDistanceM())));
     }

@@ -26,11 +26,18 @@ public record ZoneSchedule(
    * that its first head can start at once.
    *
    * @param phoneCount its recent highest number of phones
+   * @param absentCount its recent highest number of ticket holders that download at another
+   *     sector's edge
    * @param slots ascending
    * @param relayedMask the streams that are watched in range; bit {@code i} is rank {@code i}
    */
   public record Block(
-      int id, boolean occupied, int phoneCount, List<Integer> slots, int relayedMask) {}
+      int id,
+      boolean occupied,
+      int phoneCount,
+      int absentCount,
+      List<Integer> slots,
+      int relayedMask) {}
 
   /**
    * Returns the share of the round, and therefore of each generation, that {@code block} transmits.
@@ -65,6 +72,7 @@ public record ZoneSchedule(
                     in.readUint16(),
                     in.readBoolean(),
                     in.readUint16(),
+                    in.readUint16(),
                     in.readList(VenueMap.MAX_BLOCK_COUNT, WireReader::readUint16),
                     in.readUint16())),
         Delivery.readFrom(reader),
@@ -82,6 +90,7 @@ public record ZoneSchedule(
                 out.writeInt16(block.id)
                     .writeBoolean(block.occupied)
                     .writeInt16(block.phoneCount)
+                    .writeInt16(block.absentCount)
                     .writeList(block.slots, WireWriter::writeInt16)
                     .writeInt16(block.relayedMask));
     return load.writeTo(controller.writeTo(delivery.writeTo(writer)));

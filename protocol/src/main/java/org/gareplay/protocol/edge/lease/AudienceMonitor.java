@@ -1,9 +1,9 @@
 package org.gareplay.protocol.edge.lease;
-import org.gareplay.protocol.edge.session.Session;
 
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;

@@ -239,7 +239,9 @@ final class Sector {
    * here can use, because that edge may still serve the rest.
    */
   private double getDownloaderShare(int block) {
-    double slotCount = USABLE_DOWNLOADER_SHARE * capacity.get().sectorDownloaderLimit();
+    double usableCount = USABLE_DOWNLOADER_SHARE * capacity.get().sectorDownloaderLimit();
+    // A phone that has enrolled in another sector may still be attached to this one.
+    double slotCount = Math.max(usableCount / 2, usableCount - scheduler.getAbsentCount());
     return isPreferredEdge(block)
         ? shares.getSlotCount(
             block, slotCount, (double) preferredBlockCount / preferredClusterCount)

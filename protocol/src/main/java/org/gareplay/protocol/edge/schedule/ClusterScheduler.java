@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
 import org.gareplay.protocol.edge.admission.RemoteSupply;
@@ -51,6 +52,7 @@ public final class ClusterScheduler {
 
   private final int block;
   private final ContentCatalogue catalogue;
+  private final DownloaderBudget downloaders;
   private final Counters counters;
   private final SectorScheduler sector;
   private final HeadLeases leases;
@@ -89,6 +91,7 @@ public final class ClusterScheduler {
       HeadLeases leases) {
     this.block = block;
     this.catalogue = catalogue;
+    this.downloaders = downloaders;
     this.counters = counters;
     this.sector = sector;
     this.leases = leases;
@@ -147,6 +150,10 @@ public final class ClusterScheduler {
         (int) Math.min(sector.getAllowanceKbps(current), links.getDownlinkKbps()),
         topUpSlotCount,
         remoteGroup,
+        leases.getSessions().stream()
+            .filter(session -> session.isVisitor() && downloaders.holdsSlot(session.phoneId))
+            .map(session -> session.getStatus().ticket().block())
+            .collect(Collectors.toList()),
         ledger.listSamples(nowUs, sentCounts));
   }
 

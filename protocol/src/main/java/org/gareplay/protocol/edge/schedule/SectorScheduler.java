@@ -55,6 +55,7 @@ public final class SectorScheduler implements RenditionSelector {
 
   private @Nullable VenueSchedule applied;
   private Map<Integer, Integer> phoneCounts = Collections.emptyMap();
+  private int absentCount;
   private long liveSequence;
 
   /** The copies of the video that the occupied blocks of the sector need together. */
@@ -103,6 +104,11 @@ public final class SectorScheduler implements RenditionSelector {
    */
   public Map<Integer, Integer> getPhoneCounts() {
     return phoneCounts;
+  }
+
+  /** Returns how many of the sector's ticket holders download at other sectors' edges. */
+  public int getAbsentCount() {
+    return absentCount;
   }
 
   double getSpareKbps() {
@@ -191,6 +197,8 @@ public final class SectorScheduler implements RenditionSelector {
             .filter(block -> inSector.test(block.id()))
             .forEach(block -> setPart(nowUs, new ClusterPart(zone, block, capacity.get().radio())));
       }
+      absentCount =
+          partsByBlock.values().stream().mapToInt(part -> part.block().absentCount()).sum();
       phoneCounts =
           partsByBlock.values().stream()
               .map(ClusterPart::block)

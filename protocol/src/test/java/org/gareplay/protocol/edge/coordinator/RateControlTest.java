@@ -264,6 +264,18 @@ class RateControlTest {
   }
 
   @Test
+  void shouldEndSheddingWhileMostPhonesReportOnlyMisses() {
+    venue.setDelivery(0.01);
+    venue.runFor(SETTLED_US);
+    assertThat(Allocation.isAnyShed(getZone().load().allocations())).isTrue();
+
+    setPhones(40, SyntheticVenue.createSample(0, false, true, false), 0.8);
+    venue.runFor(SECOND_US);
+
+    assertThat(Allocation.isAnyShed(getZone().load().allocations())).isFalse();
+  }
+
+  @Test
   void shouldGrantContentionOnlyFromSpareAirtime() {
     assertThat(getZone().load().spare().contentionPercent()).isEqualTo(10);
 

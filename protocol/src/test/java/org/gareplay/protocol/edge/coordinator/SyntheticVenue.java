@@ -51,6 +51,7 @@ public final class SyntheticVenue implements EdgeHost {
   BiPredicate<Integer, Integer> hearing;
 
   IntPredicate remoteGroups = block -> false;
+
   IntUnaryOperator towerKbps = block -> 100_000;
 
   private final VenueMap venue;
@@ -154,6 +155,7 @@ public final class SyntheticVenue implements EdgeHost {
                     towerKbps.applyAsInt(block),
                     3,
                     remoteGroups.test(block),
+                    List.of(),
                     samples.apply(block)))
         .toList();
   }
