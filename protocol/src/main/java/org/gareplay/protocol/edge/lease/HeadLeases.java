@@ -30,7 +30,7 @@ public final class HeadLeases {
   private final CandidatePool pool;
   private final LeaseTable table;
   private final LeaseMonitor monitor;
-  private final AudienceMonitor audience = new AudienceMonitor();
+  private final AudienceMonitor audience;
   private final HeadSelector selector;
   private final AssignmentSender sender;
   private final long createdAtUs;
@@ -53,6 +53,7 @@ public final class HeadLeases {
     pool = new CandidatePool(downlink);
     table = new LeaseTable(host, pool, downloaders, counters);
     monitor = new LeaseMonitor(table.heads, pool);
+    audience = new AudienceMonitor(table.heads, pool.sessions);
     selector = new HeadSelector(table, pool, monitor, downloaders, counters);
     sender = new AssignmentSender(downlink, table.leases, pool, monitor);
     createdAtUs = nowUs;
@@ -172,9 +173,7 @@ public final class HeadLeases {
     }
     if (candidate.getDuty() != Duty.MEMBER) {
       monitor.onHeartbeat(nowUs, candidate, heartbeat);
-      if (candidate.getDuty() == Duty.STANDBY && candidate.isReceiving()) {
-        audience.addReport(nowUs, heartbeat, table.heads, pool.sessions);
-      }
+      audience.onHeartbeat(nowUs, candidate, heartbeat);
       for (Comparison comparison : heartbeat.comparisons()) {
         Candidate peer = pool.findCandidate(comparison.phoneId());
         if (peer != null && peer != candidate && peer.getDuty() == Duty.STANDBY) {
