@@ -66,7 +66,8 @@ final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--sample",
       paramLabel = "COUNT",
-      description = "Simulated phones per block (default: every seat, or as many as time allows).")
+      description =
+          "Phones per block, more in a wide one (default: every seat, or as many as time allows).")
   private @Nullable Integer sampleSize;
 
   @Option(
@@ -124,7 +125,7 @@ final class PlanCommand implements Callable<Integer> {
     checkRange("--time-limit-min", timeLimitMin, 1, MAX_TIME_LIMIT_MIN);
     checkRange("--target-mbps", targetMbps, 0, 4);
     checkRange("--sector-mbps", sectorMbps, 1, 1_000_000);
-    checkRange("--sample", sampleSize, 4, 1000);
+    checkRange("--sample", sampleSize, Planner.MIN_SAMPLE_SIZE, 1000);
     checkRange("--threads", threadCount, 1, SimulateCommand.MAX_THREAD_COUNT);
     if (widthsMhz.isEmpty() || !WIDTHS_MHZ.containsAll(widthsMhz)) {
       throw new IllegalArgumentException(

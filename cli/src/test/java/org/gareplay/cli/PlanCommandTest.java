@@ -111,12 +111,12 @@ class PlanCommandTest {
 
   @Test
   void screenedWidth_hasNoFigures() throws IOException {
-    assertThat(runCommand(createSeats(), "--sample=4", "--sector-mbps=1", "--duration=20"))
+    assertThat(runCommand(createSeats(), "--sample=10", "--sector-mbps=1", "--duration=20"))
         .isEqualTo(1);
     assertThat(output.toString())
         .contains(
             "20 MHz was not simulated, because a wider channel misses",
-            "MHz misses the target in a sample of 8 phones")
+            "MHz misses the target in a sample of 20 phones")
         .containsOnlyOnce("phones: mean")
         .doesNotContain("tower peak");
     try (TestBrowser browser = new TestBrowser()) {
@@ -148,7 +148,7 @@ class PlanCommandTest {
           x_m,y_m,z_m/0,5,1,0 | --sample=10 | row 2: 4 cells
           x_m,y_m,z_m/0,0,0/-0,0.0,0 | --sample=10 | row 3: the same position as row 2
           x_m,y_m,z_m/0,0,0/5000,0,0 | --sample=10 | row 3: more than 2000 m
-          x_m,y_m,z_m/0,0,0 | --sample=3 | --sample must be
+          x_m,y_m,z_m/0,0,0 | --sample=9 | --sample must be
           x_m,y_m,z_m/0,0,0 | --duration=19 | --duration must be
           x_m,y_m,z_m/0,0,0 | --widths=30 | --widths must be
           x_m,y_m,z_m/0,0,0 | --target-mbps=NaN | --target-mbps must be

@@ -54,6 +54,7 @@ final class RunContext {
             scenario.tower(),
             seats.stream().mapToInt(Venue.Seat::sector).toArray(),
             scenario.createRandom("tower delay", 0).nextLong());
+    tower.setVenue(venue);
     phones =
         IntStream.range(0, seats.size())
             .mapToObj(phone -> new PhoneState(phone, seats.get(phone), scenario.drawPhone(phone)))

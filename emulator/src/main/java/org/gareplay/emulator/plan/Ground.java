@@ -77,7 +77,7 @@ public record Ground(List<List<SeatBlock>> sectors) {
     return countPhones(Integer.MAX_VALUE);
   }
 
-  /** Returns the number of phones with one per seat, but at most {@code sampleSize} per block. */
+  /** Returns the number of phones with at most {@code sampleSize} per ordinary block. */
   public int countPhones(int sampleSize) {
     return listBlocks().stream().mapToInt(block -> block.countPhones(sampleSize)).sum();
   }

@@ -31,7 +31,7 @@ final class MatchDay {
 
   private MatchDay() {}
 
-  /** Returns a scenario with one phone per seat, but at most {@code sampleSize} per block. */
+  /** Returns a scenario with at most {@code sampleSize} phones per ordinary block. */
   static String formatScenario(
       List<SeatBlock> blocks, int sampleSize, int durationS, String venueFileName) {
     ObjectNode scenario =
@@ -41,6 +41,7 @@ final class MatchDay {
         scenario.putArray("layout").addObject().put("shape", "venue").put("file", venueFileName);
     for (SeatBlock block : blocks) {
       area.withArrayProperty("phones").add(block.countPhones(sampleSize));
+      area.withArrayProperty("seats").add(block.seats().size());
       area.withArrayProperty("radius_m").add(block.radiusM());
       area.withArrayProperty("z_m").add(block.zM());
     }

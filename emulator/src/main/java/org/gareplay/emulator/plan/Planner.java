@@ -25,6 +25,9 @@ public final class Planner {
   /** The warm-up of 10 s and the last 4 s are not scored. */
   public static final int MIN_DURATION_S = 20;
 
+  /** Five heads and as many members. */
+  public static final int MIN_SAMPLE_SIZE = 10;
+
   private static final String VENUE_FILE_NAME = "venue.json";
   private static final String SCENARIO_FILE_NAME = "scenario.json";
 
@@ -32,7 +35,8 @@ public final class Planner {
    * What to simulate.
    *
    * @param widthsMhz distinct and ascending
-   * @param sampleSize the maximum number of phones per block; null for as many as time allows
+   * @param sampleSize the maximum number of phones per ordinary block; null for as many as time
+   *     allows
    * @param durationS null for as long as time allows
    * @param targetMbps the mean bitrate that every stand should get
    * @param timeLimitMin the duration on 8 cores

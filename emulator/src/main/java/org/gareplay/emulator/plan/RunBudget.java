@@ -15,9 +15,6 @@ final class RunBudget {
   /** A block's heads and its share of an edge cost as much as this many members. */
   private static final int BLOCK_PHONE_COUNT = 16;
 
-  /** Five heads and as many members. */
-  private static final int MIN_SAMPLE_SIZE = 10;
-
   private static final int MAX_DEFAULT_DURATION_S = 44;
 
   private final Ground ground;
@@ -38,7 +35,7 @@ final class RunBudget {
     durationS = chooseDurationS(options.durationS());
     Integer requestedSize = options.sampleSize();
     minSampleSize =
-        Math.min(fullSampleSize, requestedSize == null ? MIN_SAMPLE_SIZE : requestedSize);
+        Math.min(fullSampleSize, requestedSize == null ? Planner.MIN_SAMPLE_SIZE : requestedSize);
     if (ground.countPhones(minSampleSize) > Limits.MAX_PHONE_COUNT) {
       throw new IllegalArgumentException(
           "a run would have %d phones, but the limit is %d; lower --sample"

@@ -13,6 +13,9 @@ public record SeatBlock(
     List<Seat> seats, String stand, double xM, double yM, double zM, double radiusM) {
   private static final double MIN_RADIUS_M = 0.25;
 
+  /** A disc with the area of 100 seats in a block of 7.5 by 7.5 m. */
+  private static final double ORDINARY_SQUARED_RADIUS_M2 = 7.5 * 7.5 / Math.PI;
+
   static SeatBlock createBlock(List<Seat> seats, String stand) {
     double xM = Bisection.getMean(seats, Seat::xM);
     double yM = Bisection.getMean(seats, Seat::yM);
@@ -29,8 +32,13 @@ public record SeatBlock(
         roundToCentimetre(Math.max(MIN_RADIUS_M, Math.sqrt(2 * meanSquareM2))));
   }
 
+  /**
+   * Returns {@code sampleSize} phones for each ordinary block that fits into this one's area.
+   * Members far from their heads ask and relay by radio, which a sample cannot scale.
+   */
   int countPhones(int sampleSize) {
-    return Math.min(sampleSize, seats.size());
+    long areaFactor = Math.max(1, (long) (radiusM * radiusM / ORDINARY_SQUARED_RADIUS_M2));
+    return (int) Math.min(sampleSize * areaFactor, seats.size());
   }
 
   static double roundToCentimetre(double valueM) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.history.HistoryEvent;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Scores the outcomes and waits of live segments. */
 final class LiveScorer implements Scorer {
-  private final PhoneSegmentJoiner joiner = new PhoneSegmentJoiner(this::scoreSegment);
+  private final PhoneSegmentJoiner joiner;
   private final OutcomeCounts total = new OutcomeCounts();
   private final Map<Integer, OutcomeCounts> countsByPhone = new HashMap<>();
   private final Map<Integer, OutcomeCounts> countsByCluster = new HashMap<>();
@@ -29,6 +30,21 @@ final class LiveScorer implements Scorer {
   private final Durations waits = new Durations();
   private final Map<Integer, Double> playedMbpsSumsByCluster = new HashMap<>();
   private double playedMbpsSum;
+
+  LiveScorer() {
+    this(segment -> true);
+  }
+
+  /** Scores only the phone-segments that {@code filter} accepts at their deadline. */
+  LiveScorer(Predicate<PhoneSegmentJoiner.PhoneSegment> filter) {
+    joiner =
+        new PhoneSegmentJoiner(
+            segment -> {
+              if (filter.test(segment)) {
+                scoreSegment(segment);
+              }
+            });
+  }
 
   @Override
   public void accept(HistoryEvent event) {

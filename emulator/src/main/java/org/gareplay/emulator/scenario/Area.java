@@ -24,6 +24,11 @@ public sealed interface Area {
     return phoneCounts().get(cell % phoneCounts().size());
   }
 
+  /** Returns the size of the crowd that the cell's phones are a sample of. */
+  default int getSeatCount(int cell) {
+    return getPhoneCount(cell);
+  }
+
   default int getTotalPhoneCount() {
     return IntStream.range(0, getCellCount()).map(this::getPhoneCount).sum();
   }
@@ -128,8 +133,17 @@ public sealed interface Area {
 
   /** One circular cell around each block of a venue file. Each list repeats if it is shorter. */
   record Blocks(
-      VenueFile file, List<Double> radiiM, List<Integer> phoneCounts, List<Double> heightsM)
+      VenueFile file,
+      List<Double> radiiM,
+      List<Integer> phoneCounts,
+      List<Integer> seatCounts,
+      List<Double> heightsM)
       implements Area {
+    @Override
+    public int getSeatCount(int cell) {
+      return seatCounts.get(cell % seatCounts.size());
+    }
+
     @Override
     public double getHeightM(int cell) {
       return heightsM.get(cell % heightsM.size());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.random.RandomGenerator;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 
 /**
@@ -16,8 +17,20 @@ public record Venue(List<Seat> phones, List<Cluster> clusters, VenueMap map) {
   /** The initial position, cluster and tower sector of one phone. */
   public record Seat(double xM, double yM, double zM, int cluster, int sector) {}
 
-  /** The contiguous range of phones that start in one cluster, and its true centre. */
-  public record Cluster(int firstPhone, int phoneCount, int sector, Point centre) {}
+  /**
+   * The contiguous range of phones that start in one cluster, and its true centre.
+   *
+   * @param seatCount the size of the crowd that the phones are a sample of
+   */
+  public record Cluster(int firstPhone, int phoneCount, int seatCount, int sector, Point centre) {
+    /** Returns how many seats each member represents. A head represents only its own. */
+    public double getMemberWeight() {
+      int headCount = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
+      return seatCount == phoneCount
+          ? 1
+          : (double) (seatCount - headCount) / (phoneCount - headCount);
+    }
+  }
 
   static Venue drawVenue(Scenario scenario) {
     List<Seat> phones = new ArrayList<>();
@@ -38,7 +51,9 @@ public record Venue(List<Seat> phones, List<Cluster> clusters, VenueMap map) {
                 .drawDeclaredCentre(
                     centre, new Random(scenario.createRandom("map error", cluster).nextLong()));
         blocks.add(new VenueMap.Block(declaredCentre.xM(), declaredCentre.yM(), sector));
-        clusters.add(new Cluster(phones.size(), area.getPhoneCount(cell), sector, centre));
+        clusters.add(
+            new Cluster(
+                phones.size(), area.getPhoneCount(cell), area.getSeatCount(cell), sector, centre));
         RandomGenerator random = scenario.createRandom("positions", cluster);
         for (int index = 0; index < area.getPhoneCount(cell); index++) {
           Point position = area.drawPosition(cell, random);

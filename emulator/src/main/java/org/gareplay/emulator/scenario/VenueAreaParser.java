@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.gareplay.emulator.json.Json;
 import org.gareplay.emulator.json.JsonField;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.server.transport.VenueFile;
 
@@ -19,12 +20,28 @@ final class VenueAreaParser {
   private VenueAreaParser() {}
 
   static Area.Blocks readArea(JsonField area, Path directory, List<Integer> phoneCounts) {
-    area.rejectUnknownKeys("shape file radius_m phones z_m");
-    return new Area.Blocks(
-        readVenueFile(area.getMember("file"), directory),
-        readValues(area.getMember("radius_m", DEFAULT_RADIUS_M), Fields::readLengthM),
-        phoneCounts,
-        readValues(area.getMember("z_m", 0), Fields::readCoordinateM));
+    area.rejectUnknownKeys("shape file radius_m phones seats z_m");
+    JsonField seats = area.getMember("seats");
+    Area.Blocks blocks =
+        new Area.Blocks(
+            readVenueFile(area.getMember("file"), directory),
+            readValues(area.getMember("radius_m", DEFAULT_RADIUS_M), Fields::readLengthM),
+            phoneCounts,
+            seats.isPresent()
+                ? readValues(seats, field -> field.getInt(0, Limits.MAX_PHONE_COUNT))
+                : phoneCounts,
+            readValues(area.getMember("z_m", 0), Fields::readCoordinateM));
+    int headCount = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
+    for (int block = 0; block < blocks.getCellCount(); block++) {
+      int phoneCount = blocks.getPhoneCount(block);
+      int seatCount = blocks.getSeatCount(block);
+      if (seatCount < phoneCount || (seatCount > phoneCount && phoneCount <= headCount)) {
+        throw seats.createError(
+            "block %d has %d phones for %d seats; expected one per seat, or a sample of more than %d"
+                .formatted(block, phoneCount, seatCount, headCount));
+      }
+    }
+    return blocks;
   }
 
   /** Copies the venue file's settings into the document {@code root}, where it has none. */
@@ -77,7 +94,7 @@ final class VenueAreaParser {
     }
   }
 
-  private static List<Double> readValues(JsonField field, Function<JsonField, Double> reader) {
+  private static <T> List<T> readValues(JsonField field, Function<JsonField, T> reader) {
     return field.node().isArray()
         ? field.getList(1, VenueMap.MAX_BLOCK_COUNT, reader)
         : List.of(reader.apply(field));

@@ -5,6 +5,8 @@ import java.util.BitSet;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import org.gareplay.emulator.scenario.TowerSettings;
+import org.gareplay.emulator.scenario.Venue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cellular network between phones and edges, without I/O. Not thread-safe.
@@ -36,6 +38,7 @@ public final class Tower {
   private final PriorityQueue<Arrival> arrivals = new PriorityQueue<>();
   private final SplittableRandom delayRandom;
   private TowerSettings settings;
+  private @Nullable SampleFilter sampleFilter;
   private long timeUs;
 
   /** A lower bound of all sectors' next completion times. */
@@ -59,13 +62,26 @@ public final class Tower {
     Arrays.setAll(uplinks, phone -> getSector(phone).addFlow(phone, false));
   }
 
+  /** Applies a {@link SampleFilter} if any cluster of {@code venue} has more seats than phones. */
+  public void setVenue(Venue venue) {
+    boolean isSampled =
+        venue.clusters().stream().anyMatch(cluster -> cluster.getMemberWeight() > 1);
+    sampleFilter = isSampled ? new SampleFilter(settings, venue) : null;
+  }
+
   public void sendDownlink(long nowUs, int edgeId, int phone, byte[] message, boolean isVideo) {
-    sendMessage(nowUs, downlinks[phone], edgeId, message, isVideo);
+    if (sampleFilter == null
+        || !isVideo
+        || sampleFilter.admitVideo(nowUs, edgeId, phone, message)) {
+      sendMessage(nowUs, downlinks[phone], edgeId, message, isVideo);
+    }
   }
 
   /** Sends a message to any edge, through the phone's own sector. */
   public void sendUplink(long nowUs, int phone, int edgeId, byte[] message) {
-    sendMessage(nowUs, uplinks[phone], edgeId, message, false);
+    if (sampleFilter == null || sampleFilter.admitUplink(nowUs, phone, message)) {
+      sendMessage(nowUs, uplinks[phone], edgeId, message, false);
+    }
   }
 
   /** Completes the transfers that end at or before {@code nowUs}. */

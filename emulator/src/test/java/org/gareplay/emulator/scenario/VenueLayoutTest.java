@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import org.gareplay.emulator.report.ClusterScore;
 import org.gareplay.emulator.report.Report;
 import org.gareplay.emulator.simulate.Simulation;
 import org.gareplay.protocol.radio.Rate;
@@ -72,6 +73,22 @@ class VenueLayoutTest {
     assertThat(report.formatViolations()).isEmpty();
   }
 
+  @Test
+  void sampleWithoutMembers_isRejected() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parseScenario("layout.0.phones=5", "layout.0.seats=100"))
+        .withMessageContaining("a sample of more than 5");
+  }
+
+  @Test
+  void sampledCluster_isScoredWithoutItsHeads() throws IOException {
+    Scenario scenario =
+        parseScenario("duration_s=12", "streams.0.mbps=1", "layout.0.seats=[6,100,6]");
+    Simulation.runSimulation(scenario, directory.resolve("out"), 1);
+    List<ClusterScore> scores = ClusterScore.readScores(scenario, directory.resolve("out"));
+    assertThat(6 * scores.get(1).scoredCount()).isEqualTo(scores.get(0).scoredCount()).isPositive();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -81,6 +98,7 @@ class VenueLayoutTest {
           layout.0.file=. | must be a JSON file
           layout.0.x_m=1 | layout.0.x_m: unknown key
           layout.0.radius_m=[1,0] | layout.0.radius_m.1
+          layout.0.seats=[6,5] | layout.0.seats: block 1 has 6 phones for 5 seats
           tower.sectors=2 | tower.sectors: expected the venue file's sector count 3
           radio=3 | radio: expected an object
           layout.1={"shape":"disc","radius_m":1,"phones":1} | must be the only one
