@@ -59,3 +59,7 @@ The cut looked like the cause, but `simulate` lost nothing in a similar scenario
 That check had two gaps. Only two phones provably received over the radio, and a failed handshake at the start satisfied the check of the cut. Now three phones
 lose the tower after the first common segment, their logs must say "Network is unreachable", and 10 segments of warm-up follow the cut.
 One head then serves all three: **20 of 20** with the protocols of both 447f078 and c4b9eed, one run each, in 263 and 220 s with the build.
+
+That version left the segments just after the cut unscored, and had one head. The test now has five radios: two heads, and three phones that lose the tower
+after 15 common segments. Scoring starts with the first segment that not all five had played before the cut. A capture on each head's interface must show
+that it sent over a quarter of the heads' video frames.
