@@ -21,6 +21,9 @@ public final class DownloaderBudget {
   /** The share of the limit that downloads that can wait leave to heads. */
   private static final double RESERVED_SHARE = 1.0 / 6;
 
+  /** A longer round trip is a queue, which the next download may not meet. */
+  private static final long MAX_CREDIT_US = 400_000;
+
   private static final class Slot {
     /** When the last video was queued, until the phone confirms it. */
     long endedAtUs = Times.FOREVER_US;
@@ -32,6 +35,10 @@ public final class DownloaderBudget {
   }
 
   private final Map<Integer, Slot> slotsByPhoneId = new HashMap<>();
+
+  /** The shortest time from a message to its confirmation, by any phone. */
+  private long minRoundTripUs = MAX_CREDIT_US;
+
   private double limit;
   private double settledLimit;
   private double totalLimit;
@@ -150,13 +157,15 @@ public final class DownloaderBudget {
     if (nowUs - confirmedAtUs < FailoverBudget.LIMIT_US) {
       responsiveAtUs = Math.max(responsiveAtUs, confirmedAtUs);
     }
+    minRoundTripUs = Math.min(minRoundTripUs, nowUs - confirmedAtUs);
     Slot slot = slotsByPhoneId.get(phoneId);
     if (slot == null || slot.endedAtUs == Times.FOREVER_US) {
       return false;
     }
     boolean pending = confirmedAtUs < slot.endedAtUs;
     slot.endedAtUs = pending ? slot.endedAtUs : Times.FOREVER_US;
-    slot.expiresAtUs = nowUs + WINDOW_US + (pending ? TRANSFER_TIMEOUT_US : 0);
+    // The confirmation's way here and the next download's way out fall within the window.
+    slot.expiresAtUs = nowUs + WINDOW_US + (pending ? TRANSFER_TIMEOUT_US : -minRoundTripUs);
     slot.answerDueUs = Times.FOREVER_US;
     return pending;
   }

@@ -13,6 +13,8 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param towerDemand the same bitrate over what the tower can supply
  * @param redundancy the frames that all slots together need to carry per source symbol
  * @param supplyRatio how many of them the tower supplies; heads recode the rest
+ * @param supplyFactor a rendition below the top leaves the tower room for this many times that
+ *     supply
  * @param optionalShare further frames per needed one, for turns that would stay empty
  */
 public record Load(
@@ -22,6 +24,7 @@ public record Load(
     double towerDemand,
     double redundancy,
     double supplyRatio,
+    double supplyFactor,
     double optionalShare,
     SpareAirtime spare) {
   /**
@@ -45,6 +48,7 @@ public record Load(
         reader.readFloat32(),
         reader.readFloat32(),
         reader.readFloat32(),
+        reader.readFloat32(),
         SpareAirtime.readFrom(reader));
   }
 
@@ -62,6 +66,7 @@ public record Load(
             .writeFloat32(towerDemand)
             .writeFloat32(redundancy)
             .writeFloat32(supplyRatio)
+            .writeFloat32(supplyFactor)
             .writeFloat32(optionalShare));
   }
 }

@@ -46,6 +46,9 @@ final class LoadPlanner {
    */
   private static final int MIN_CONTENTION_PERCENT = 10;
 
+  /** Supply beyond the needed one stays within this share of the tower, so it builds no queue. */
+  private static final double SPARE_TOWER_SHARE = 0.5;
+
   private LoadPlanner() {}
 
   /**
@@ -65,9 +68,7 @@ final class LoadPlanner {
     Delivery delivery = previous.delivery();
     double airtimeKbps = getAirtimeKbps(previous.plan(), delivery, radio);
     double radioKbps =
-        previous.controller().kbps() > 0
-            ? previous.controller().kbps()
-            : EFFICIENCY * previous.controller().margin() * delivery.recentShare() * airtimeKbps;
+        previous.controller().getLimitKbps(EFFICIENCY * delivery.recentShare() * airtimeKbps);
     double liveKbps =
         (1 - Math.min(MAX_REPLAY_SHARE, REPLAY_WEIGHT * audienceShare))
             * Math.min(radioKbps, EFFICIENCY * towerKbps);
@@ -117,6 +118,12 @@ final class LoadPlanner {
         shared || topKbps > EFFICIENCY * towerKbps
             ? Math.min(redundancy, OVERHEARD_SURPLUS / delivery.blockShare())
             : redundancy,
+        // Misses on a roomy channel suggest heads that hear too little of each other to recode.
+        Math.max(
+            1,
+            Math.min(
+                1 / previous.controller().margin(),
+                Math.min(topKbps, SPARE_TOWER_SHARE * towerKbps) / kbps)),
         1 - contentionPercent / 200.0,
         new SpareAirtime(contentionPercent, roundDown(replayKbps)));
   }

@@ -10,7 +10,8 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param kbps the bitrate that live video may take; 0 until the first measurement
  * @param margin the share of the measured goodput that has proved usable
  * @param pressure the recent mean of the phones' distress; the load has failed at 1
- * @param peakKbps the highest load that phones may still be reporting on, seen at {@code peakAtUs}
+ * @param peakKbps the highest load that phones may still be reporting on, seen at {@code peakAtUs};
+ *     until a new plan is measured, the limit of the previous one
  * @param failedAtUs when a load last failed
  */
 public record RateController(
@@ -71,7 +72,12 @@ public record RateController(
 
   /** Returns the state for a new plan. The margin stays, because it describes the phones. */
   RateController forgetGoodput() {
-    return new RateController(0, margin, 0, 0, peakAtUs, failedAtUs);
+    return new RateController(0, margin, 0, kbps > 0 ? kbps : peakKbps, peakAtUs, failedAtUs);
+  }
+
+  /** Returns the limit. That of an unmeasured plan is assumed, but never above the last one. */
+  double getLimitKbps(double assumedKbps) {
+    return kbps > 0 ? kbps : Math.min(margin * assumedKbps, peakKbps > 0 ? peakKbps : assumedKbps);
   }
 
   static RateController readFrom(WireReader reader) {

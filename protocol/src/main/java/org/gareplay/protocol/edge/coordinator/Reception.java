@@ -31,12 +31,22 @@ final class Reception {
   /** The relative error of one phone's delivery as a forecast of the next seconds. */
   private static final double SAMPLE_ERROR = 0.6;
 
+  /** Up to this share of unreached phones are scattered, and need only repair from neighbours. */
+  private static final double MAX_SHADOWED_SHARE = 0.2;
+
+  /**
+   * Each further share needs this many times as much of the heads' airtime for whole relayed
+   * copies.
+   */
+  private static final double RELAY_COST = 4;
+
   private final List<BlockReport.Sample> samples = new ArrayList<>();
   private final List<Double> blockShares = new ArrayList<>();
   private int phoneCount;
   private int measuredCount;
 
   private int unreachedMissCount;
+  private int unreachedTopUpCount;
   private int topUpSlotCount;
 
   /** Collects the samples that were measured under the plan of {@code measuredFromUs}. */
@@ -61,8 +71,9 @@ final class Reception {
 
         if (getBestMean(sample) > limit * BlockReport.Sample.SCALE) {
           reached.add(sample);
-        } else if (sample.missed()) {
-          unreachedMissCount++;
+        } else {
+          unreachedMissCount += sample.missed() ? 1 : 0;
+          unreachedTopUpCount += sample.toppedUp() ? 1 : 0;
         }
       }
       if (!reached.isEmpty()) {
@@ -142,6 +153,15 @@ final class Reception {
     return 1 - SAMPLE_ERROR / Math.sqrt(phoneCount + 1.0);
   }
 
+  /**
+   * Returns the share of the airtime that heads may take beside the members who relay to the
+   * others.
+   */
+  double getHeadShare() {
+    double unreachedShare = (measuredCount - samples.size() - 1.0) / Math.max(1, phoneCount);
+    return 1 / (1 + RELAY_COST * Math.max(0, unreachedShare - MAX_SHADOWED_SHARE));
+  }
+
   /** Returns the demand for top-ups, or the misses, over what is tolerable. */
   double getDistress() {
     double tolerableShare = Math.min(MAX_TOP_UP_SHARE, PHONES_PER_SLOT * getTopUpShare());
@@ -151,7 +171,9 @@ final class Reception {
     // One report may be false, and in a crowd one more phone may be faulty.
     double excessCount = Math.max(0, missCount - (phoneCount > 20 ? 2 : phoneCount > 2 ? 1 : 0));
     return Math.max(
-        getShare(BlockReport.Sample::toppedUp) / Math.max(Delivery.WEAK_QUANTILE, tolerableShare),
+        (getShare(BlockReport.Sample::toppedUp)
+                + Math.max(0, unreachedTopUpCount - 1.0) / Math.max(1, phoneCount))
+            / Math.max(Delivery.WEAK_QUANTILE, tolerableShare),
         excessCount / Math.max(1, phoneCount) / TOLERABLE_MISSED_SHARE);
   }
 }

@@ -36,6 +36,12 @@ final class Topology {
    */
   private static final long SPLIT_DELAY_US = 3_200_000;
 
+  /**
+   * Blocks within this share of the range interfere even at a path-loss exponent of 4, wherever
+   * their heads are.
+   */
+  private static final double ADJACENT_RANGE_SHARE = 0.25;
+
   private static final int SAMPLED_BLOCK_COUNT = 31;
 
   private final List<VenueMap.Block> blocks;
@@ -47,6 +53,7 @@ final class Topology {
 
   private final PeakCounts phoneCounts;
   private final PeakCounts absentCounts;
+  private final double[] margins;
   private final int[] watchedMasks;
   private final UplinkMessage.@Nullable HearingReport[] hearings;
 
@@ -67,6 +74,8 @@ final class Topology {
     phoneCounts = new PeakCounts(blocks.size());
     absentCounts = new PeakCounts(blocks.size());
     censusDueUs = schedule == null ? nowUs + TIMEOUT_US : nowUs;
+    margins = new double[blocks.size()];
+    Arrays.fill(margins, 1);
     watchedMasks = new int[blocks.size()];
     hearings = new UplinkMessage.HearingReport[blocks.size()];
     zoneIds = new int[blocks.size()];
@@ -85,6 +94,11 @@ final class Topology {
         zoneIds[block.id()] = zone.blocks().get(0).id();
       }
     }
+  }
+
+  /** Notes the zone's margin. The lower it is, the weaker are the neighbours that join the zone. */
+  void setMargin(ZoneSchedule zone) {
+    zone.blocks().forEach(block -> margins[block.id()] = zone.controller().margin());
   }
 
   /** Applies the current reports. Several edges may each serve some phones of a block. */
@@ -230,16 +244,19 @@ final class Topology {
   }
 
   /**
-   * Returns the blocks that {@code block} hears; until that is measured, those in range on the map.
+   * Returns the blocks that {@code block} hears or adjoins; until that is measured, those in range
+   * on the map.
    */
   private List<Integer> listNeighbours(long nowUs, int block, List<Integer> occupied) {
     UplinkMessage.HearingReport hearing = hearings[block];
+    double limitM = hearing == null ? rangeM : ADJACENT_RANGE_SHARE * rangeM;
+    List<Integer> neighbours =
+        occupied.stream()
+            .filter(other -> getDistanceM(block, other) < limitM)
+            .collect(Collectors.toCollection(ArrayList::new));
     if (hearing == null) {
-      return occupied.stream()
-          .filter(other -> getDistanceM(block, other) < rangeM)
-          .collect(Collectors.toList());
+      return neighbours;
     }
-    List<Integer> neighbours = new ArrayList<>();
     for (UplinkMessage.HeardBlock heard : hearing.blocks()) {
       UplinkMessage.HearingReport source =
           heard.block() < hearings.length && isOccupied(nowUs, heard.block())
@@ -248,6 +265,8 @@ final class Topology {
       if (source != null
           && heard.frameRate()
               > LINK_SHARE
+                  * margins[block]
+                  * margins[block]
                   * source.sentFrameRate()
                   / (zoneIds[block] == zoneIds[heard.block()] ? 2 : 1)) {
         neighbours.add(heard.block());

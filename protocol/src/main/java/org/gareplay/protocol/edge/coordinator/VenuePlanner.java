@@ -3,11 +3,14 @@ package org.gareplay.protocol.edge.coordinator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.gareplay.protocol.airtime.AirtimePlan;
@@ -52,6 +55,9 @@ final class VenuePlanner {
       @Nullable VenueSchedule previous,
       Collection<BlockReport> reports,
       Directory directory) {
+    if (previous != null) {
+      previous.zones().forEach(topology::setMargin);
+    }
     topology.addReports(nowUs, reports);
     Map<Integer, List<BlockReport>> reportsByBlock =
         reports.stream().collect(Collectors.groupingBy(BlockReport::block));
@@ -60,8 +66,7 @@ final class VenuePlanner {
       List<BlockReport> zoneReports = new ArrayList<>();
       blockIds.forEach(
           block -> zoneReports.addAll(reportsByBlock.getOrDefault(block, Collections.emptyList())));
-      ZoneSchedule zone =
-          previous == null ? null : previous.getZone(blockIds.get(blockIds.size() / 2));
+      ZoneSchedule zone = previous == null ? null : findPredecessor(previous, blockIds);
       zones.add(
           planZone(
               nowUs,
@@ -72,6 +77,19 @@ final class VenuePlanner {
               directory));
     }
     return zones;
+  }
+
+  /** Returns the previous zone that had most of the phones of {@code blockIds}. */
+  private ZoneSchedule findPredecessor(VenueSchedule previous, List<Integer> blockIds) {
+    Set<Integer> members = new HashSet<>(blockIds);
+    return Collections.max(
+        previous.zones(),
+        Comparator.comparingInt(
+            zone ->
+                zone.blocks().stream()
+                    .filter(block -> members.contains(block.id()))
+                    .mapToInt(block -> 1 + block.phoneCount())
+                    .sum()));
   }
 
   private ZoneSchedule planZone(
@@ -111,6 +129,7 @@ final class VenuePlanner {
               nowUs,
               elapsedUs,
               reception.getConfidence()
+                  * reception.getHeadShare()
                   * delivery.recentShare()
                   * LoadPlanner.getAirtimeKbps(plan, delivery, radio),
               distress,
@@ -172,7 +191,7 @@ final class VenuePlanner {
         Collections.emptyList(),
         Delivery.assumeDelivery(false),
         RateController.UNMEASURED,
-        new Load(Collections.emptyList(), 0, 0, 0, 1, 1, 0, SpareAirtime.UNLIMITED));
+        new Load(Collections.emptyList(), 0, 0, 0, 1, 1, 1, 0, SpareAirtime.UNLIMITED));
   }
 
   /**

@@ -115,9 +115,11 @@ final class ShareCutter {
                 (redundancy * (symbolCount + marginCount) - symbolCount) * part.getSlotShare());
     // A tower that limits the video supplies only what the heads need to decode.
     double supplyCount =
-        load.supplyRatio() < load.redundancy()
-            ? part.zone().getSupplyShare(part.block()) * symbolCount
-            : symbolCount;
+        load.supplyFactor()
+            * symbolCount
+            * (load.supplyRatio() < load.redundancy()
+                ? part.zone().getSupplyShare(part.block())
+                : 1);
     // Heads cannot recode a window symbol before they decode it, so a lost one would stay lost.
     boolean recoded = frameCount > Math.ceil(supplyCount);
     while (symbols.size() < Math.min(frameCount, supplyCount)) {

@@ -26,13 +26,15 @@ class DownloaderBudgetTest {
   }
 
   @Test
-  void shouldReleaseSlotOneSecondAfterConfirmation() {
+  void shouldReleaseSlotOneSecondLessShortestRoundTripAfterConfirmation() {
+    long roundTripUs = 200_000;
+    budget.recordContact(ENDED_AT_US, OTHER_ID, ENDED_AT_US - roundTripUs);
     budget.endDownload(ENDED_AT_US, HEAD_ID);
     assertThat(budget.recordContact(ENDED_AT_US + SECOND_US, HEAD_ID, ENDED_AT_US - 1)).isTrue();
     assertThat(budget.recordContact(ENDED_AT_US + 3 * SECOND_US, HEAD_ID, ENDED_AT_US)).isFalse();
 
-    assertThat(isSlotFree(ENDED_AT_US + 4 * SECOND_US - 1)).isFalse();
-    assertThat(isSlotFree(ENDED_AT_US + 4 * SECOND_US)).isTrue();
+    assertThat(isSlotFree(ENDED_AT_US + 4 * SECOND_US - roundTripUs - 1)).isFalse();
+    assertThat(isSlotFree(ENDED_AT_US + 4 * SECOND_US - roundTripUs)).isTrue();
   }
 
   @Test

@@ -146,6 +146,32 @@ class RateControlTest {
   }
 
   @Test
+  void shouldStepDownOnTopUpDemandOfUnreachedPhones() {
+    setPhones(8, SyntheticVenue.createSample(0.05, true, false, false), SUFFICIENT_SHARE);
+
+    assertThat(venue.runFor(3 * SECOND_US)).endsWith(3200);
+  }
+
+  @Test
+  void shouldLeaveAirtimeToMembersWhoRelayToHalfOfThePhones() {
+    setPhones(25, SyntheticVenue.createSample(0.05, false, false, false), SUFFICIENT_SHARE);
+
+    assertThat(venue.runFor(SECOND_US)).endsWith(1600);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, 10", "100, 1"})
+  void shouldSupplyLowRenditionMoreOftenAfterMissesIfTowerHasRoom(
+      int towerKbps, double expectedFactor) {
+    assertThat(getZone().load().supplyFactor()).isEqualTo(1);
+    venue.towerKbps = block -> towerKbps;
+    setPhones(10, SyntheticVenue.createSample(0.9, false, true, false), 0.9);
+    venue.runFor(SETTLED_US);
+
+    assertThat(getZone().load().supplyFactor()).isEqualTo(expectedFactor);
+  }
+
+  @Test
   void shouldNotMeasureOutageAsCapacity() {
     setPhones(45, SyntheticVenue.createSample(0, true, true, false), 0.05);
 

@@ -15,6 +15,7 @@ import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ToDoubleBiFunction;
 import java.util.stream.IntStream;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeHost;
@@ -49,6 +50,8 @@ public final class SyntheticVenue implements EdgeHost {
 
   /** Whether the first block receives the frames of the second; null while that is unmeasured. */
   BiPredicate<Integer, Integer> hearing;
+
+  ToDoubleBiFunction<Integer, Integer> heardShare = (listener, sender) -> 1;
 
   IntPredicate remoteGroups = block -> false;
 
@@ -86,6 +89,12 @@ public final class SyntheticVenue implements EdgeHost {
   /** Lets every phone receive {@code share} of the frames. */
   public void setDelivery(double share) {
     samples = block -> createSamples(share);
+  }
+
+  /** Lets every phone miss segments, although it receives {@code share} of the frames. */
+  public void setMisses(double share) {
+    samples =
+        block -> Collections.nCopies(PHONES_PER_BLOCK, createSample(share, false, true, false));
   }
 
   void addManifest(Manifest manifest) {
@@ -164,7 +173,10 @@ public final class SyntheticVenue implements EdgeHost {
     Map<Integer, Integer> counts = new TreeMap<>();
     IntStream.range(0, venue.blocks().size())
         .filter(other -> hearing.test(block, other))
-        .forEach(other -> counts.put(other, SENT_FRAME_RATE));
+        .forEach(
+            other ->
+                counts.put(
+                    other, (int) (heardShare.applyAsDouble(block, other) * SENT_FRAME_RATE)));
     return UplinkMessage.HearingReport.createReport(SENT_FRAME_RATE, counts.size(), counts, 0.7);
   }
 

@@ -3,7 +3,9 @@ package org.gareplay.protocol.edge.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
+import java.util.Collections;
 import java.util.List;
+import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.testing.TestMaps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +36,50 @@ class TopologyTest {
         .containsExactly(4, 2);
     assertThat(venue.getLiveKbps(0)).isLessThan(1600);
     assertThat(venue.getLiveKbps(4)).isEqualTo(4000);
+  }
+
+  @Test
+  void shouldKeepAdjacentBlocksTogetherWhereverTheirHeadsAre() {
+    SyntheticVenue venue = createVenue(20);
+    venue.hearing = Integer::equals;
+    venue.runFor(20 * SECOND_US);
+
+    assertThat(venue.listZones()).containsExactly(FIRST_STAND, SECOND_STAND);
+  }
+
+  @Test
+  void shouldMergeWithFaintNeighbourOnlyAfterMissesAndKeepTheLargerZonesMargin() {
+    SyntheticVenue venue = createVenue(20);
+    venue.hearing = (listener, sender) -> true;
+    venue.heardShare = (listener, sender) -> isSameStand(listener, sender) ? 1 : 0.1;
+    venue.setDelivery(0.7);
+    venue.runFor(20 * SECOND_US);
+    assertThat(venue.listZones()).containsExactly(FIRST_STAND, SECOND_STAND);
+
+    venue.samples =
+        block ->
+            Collections.nCopies(
+                block == 0 ? 500 : 10, SyntheticVenue.createSample(0.7, false, block == 0, false));
+    venue.runFor(2 * SECOND_US);
+
+    assertThat(venue.listZones()).containsExactly(ALL_BLOCKS);
+    assertThat(venue.getSchedule().getZone(5).controller().margin()).isLessThan(0.5);
+  }
+
+  @Test
+  void shouldNotRaiseBitrateForPlanThatIsNotYetMeasured() {
+    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(12, 12, 7));
+    venue.hearing = (listener, sender) -> true;
+    venue.setDelivery(0.1);
+    venue.runFor(10 * SECOND_US);
+    int expectedKbps = venue.getLiveKbps(0);
+    AirtimePlan previous = venue.getSchedule().getZone(0).plan();
+    venue.samples = block -> List.of();
+    venue.hearing = Integer::equals;
+
+    assertThat(venue.runFor(3 * SECOND_US)).allMatch(kbps -> kbps <= expectedKbps);
+    assertThat(venue.getSchedule().getZone(0).plan()).isNotEqualTo(previous);
+    assertThat(venue.getSchedule().getZone(0).controller().kbps()).isZero();
   }
 
   @Test

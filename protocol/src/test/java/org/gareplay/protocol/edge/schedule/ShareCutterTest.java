@@ -54,6 +54,34 @@ class ShareCutterTest {
   }
 
   @Test
+  void shouldSupplySeveralCopiesOfLowRenditionAfterMisses() {
+    SyntheticVenue venue = new SyntheticVenue(TestMaps.createGrid(1, 1, 7));
+    venue.setDelivery(0.4);
+    venue.runFor(10 * SECOND_US);
+    assertThat(countSuppliedCopies(venue)).isEqualTo(1);
+
+    venue.setMisses(0.4);
+    venue.runFor(30 * SECOND_US);
+
+    assertThat(countSuppliedCopies(venue)).isGreaterThan(2);
+  }
+
+  private double countSuppliedCopies(SyntheticVenue venue) {
+    ZoneSchedule zone = venue.getSchedule().getZone(0);
+    TestSegment segment = network.origin.captureSegment(LIVE_ID, 180_000, false);
+    GenerationInfo info = segment.getGeneration(1);
+    Share share =
+        new ShareCutter(new SplittableRandom(1))
+            .cutLiveShare(
+                0,
+                catalogue.addGeneration(0, info, segment.record(), segment.contents().get(1)),
+                new ClusterPart(zone, zone.blocks().get(0), venue.radio),
+                PLAYOUT_DELAY_MS,
+                0);
+    return (double) share.symbols().size() / info.getSymbolCount();
+  }
+
+  @Test
   void shouldNotSpanSegmentThatWasNotRelayed() {
     assertThat(listSpans(10, false, 2)).containsOnly(1, 2);
   }
@@ -120,6 +148,7 @@ class ShareCutterTest {
                 0.1,
                 2 * redundancy,
                 2 * redundancy,
+                1,
                 1,
                 new SpareAirtime(contentionPercent, 1000)));
     ClusterPart part = new ClusterPart(zone, zone.blocks().get(0), venue.radio);
