@@ -434,6 +434,7 @@ public final class Phone implements PhoneNode {
     }
 
     feedback.onTimer();
+    headRepair.onTimer();
     relay.onTimer();
     receiver.onTimer(edge::sendMessage);
     assessGenerations();
