@@ -434,7 +434,6 @@ public final class Phone implements PhoneNode {
     }
 
     feedback.onTimer();
-    headRepair.onTimer();
     relay.onTimer();
     receiver.onTimer(edge::sendMessage);
     assessGenerations();

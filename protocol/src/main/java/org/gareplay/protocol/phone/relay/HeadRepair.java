@@ -12,7 +12,6 @@ import org.gareplay.protocol.phone.link.Locality;
 import org.gareplay.protocol.phone.store.GenerationState;
 import org.gareplay.protocol.phone.store.SegmentCache;
 import org.gareplay.protocol.phone.store.SegmentState;
-import org.gareplay.protocol.phone.store.Urgency;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.radio.FrameBody.ReplayRequest.Part;
@@ -25,9 +24,6 @@ public final class HeadRepair {
 
   /** Forwarded requests use at most half of a session's message allowance. */
   private static final long FORWARD_INTERVAL_US = 10_000;
-
-  private static final double EXHAUSTED_SHARE = 0.3;
-  private static final double STAGGER = 0.5;
 
   private final LocalTimer timer;
   private final Locality locality;
@@ -107,31 +103,6 @@ public final class HeadRepair {
         && suppliedAgoUs > (1 + headIndex) * edge.getRoundTrip().getTimeoutUs()) {
       // Part of the supply was lost. Heads ask in turn, so that one download serves all of them.
       direct.needGeneration(generation);
-    }
-  }
-
-  /**
-   * Asks the edge for the rest of each live generation of which this head has recoded all that its
-   * part can give. Its downloader slot is held anyway. Heads ask in turn, so that one download
-   * serves all that hear each other.
-   */
-  public void onTimer() {
-    DownlinkMessage.HeadAssignment assignment = relay.getAssignment();
-    if (assignment == null) {
-      return;
-    }
-    long waitUs =
-        locality.getSymbolGapUs()
-            + assignment.headIds().indexOf(sender.getPhoneId())
-                * (long) (STAGGER * edge.getRoundTrip().getSmoothedUs());
-    for (GenerationState generation : cache.getActiveGenerations()) {
-      if (generation.striped
-          && generation.recodedCount
-              > EXHAUSTED_SHARE * (generation.symbolCount - generation.getOwnDeficit())
-          && timer.getNowUs() - generation.progressAtUs > waitUs
-          && generation.getUrgency(timer.getNowUs()) != Urgency.REPLAY) {
-        direct.needGeneration(generation);
-      }
     }
   }
 
