@@ -1,7 +1,7 @@
 # The venue planner
 
 An operator has seat coordinates and asks what each stand gets. The targets: 100,000 seats in 10 minutes on 8 cores, and a
-sampled answer within 10 % of the full simulation. [The last section](#a-bisection-of-the-widths) has the result. Earlier runs: one seed, 32 cores at a load of 45 to 85.
+sampled answer within 10 % of the full simulation. [The last section](#weighted-samples) has the result. Earlier runs: one seed, 32 cores at a load of 45 to 85.
 
 ## Decisions
 
@@ -134,3 +134,61 @@ The 58 violations are late failovers, of 272, on a channel that is too narrow. I
 The plan of 100,000 seats used 2,474 s of CPU time, so three of the eight cores idle. Neither large ground has time for the tower search: each only confirms the declared capacity.
 
 Of 67 variants of a file with 20 seats, 38 gave the same plan, 6 the intended change of a name, and 23 a refusal that names the row or the missing seats. None was misread.
+
+## Weighted samples
+
+With the venue file's downloader limit, every sampled member could top up. On the uneven ground below, a sample of 10 per block met the target
+with 2.69 Mbit/s and no freeze; every seat got 1.32 Mbit/s, and a stand had 86 % in motion.
+
+A scaled limit cannot correct this. An edge appoints five heads only from 10 slots per block, which leaves 3.3 for top-ups, where five members should have 0.4.
+
+| Ground | Seats |
+|---|---|
+| Arena wedge | The 4,020 seats of `arena` within 36° of +x, anticlockwise |
+| Two-tier wedge | The 8,038 seats of `two-tier` within 28.8° |
+| Uneven | Seats of 0.55 by 0.85 m: 24 rows of 100; 10 rows of 30, 40 m away; a balcony of 2 rows of 150, 16 m above the last row |
+
+Mean Mbit/s at 20 MHz in runs of 44 s, seed 1. Each row adds to the one above:
+
+| Sample of 10 per block | Arena wedge | Two-tier wedge | Uneven | Balcony members' segments without motion |
+|---|---|---|---|---|
+| Unweighted | 3.18 | 1.70 | 2.69 | 0.2 % |
+| Top-up slots and bytes scaled per sector | 3.28 | 1.43 | 2.63 | 2.8 % |
+| Heads' delivery reports dropped | 2.55 | 1.43 | 2.63 | 1.1 % |
+| Both by member weight and per edge (`SampleFilter`) | 3.18 | 1.43 | 2.6 | 0.0 % |
+| Phones in proportion to a block's area; heads unscored | 3.19 | 1.44 | 1.98 | **15.1 %** |
+| Every seat | 2.55 | 1.59 | 1.32 | **14.6 %** |
+
+- **Wrong guess: the slots explain the uneven ground.** They moved its mean by 2 %. Its balcony's blocks have a radius of 11 m. With every seat, control frames take
+  8.4 % of the air instead of 3 %, and members relay seven times as many frames. No filter on the tower scales that, so a wide block gets more phones.
+- **Wrong guess: the third row matches the arena wedge because its model is right.** The controller alternates between two renditions, and another seed reverses the error.
+- **Heads are half of a sample and a twentieth of the seats,** so their reports are thinned and their segments are unscored. The gain of the scoring alone was not measured.
+  A history does not record the end of a term, so the five that started last count as heads.
+- **Dropped top-ups do not load the tower.** The arena's sample of 57 per block then peaks at 39 Mbit/s, against 67 with every seat. So the peak and
+  the tower search now need every seat. Transferring the dropped messages was not tried.
+
+| Sample / every seat, Mbit/s | Seconds 10 to 40 | Seconds 10 to 16, as a run of 20 s scores |
+|---|---|---|
+| Arena wedge, seed 1 | 3.19 / 2.55 | 3.20 / 2.93 |
+| Arena wedge, seed 2 | 2.50 / 2.88 | 2.92 / 2.66 |
+| Arena wedge, seed 1, stream from 0 s | 2.65 / 3.17 | 2.91 / 2.40 |
+| Two-tier wedge, seed 1 | 1.44 / 1.59 | 1.60 / 1.07 |
+| Uneven, seed 1 | 1.98 / 1.32 | |
+| Uneven, seed 2 | About 1.9 / 1.79 | |
+
+In all six, the sample and every seat agree on whether 20 MHz meets the target, so screening gave the right verdict. **A sample of 10 % is not within 10 %:**
+it gives 0.84 to 1.50 times the bitrate, and two seeds with every seat differ by up to 36 %. With seed 2 it freezes the balcony for 9 % of the segments, against 2 %.
+In a run of 20 s it is 9 to 50 % above every seat, because the crowd takes about 2 to 4 s longer to leave the cold start.
+Against the crowd's 30 s, that short sample is between 8 % low and 25 % high.
+
+**The stream's start at 2 s stays.** With every seat of the arena wedge, it gives 2.55 Mbit/s over 30 s, against 3.17 with a start at 0 s. It raises the short score from 2.40
+to 2.93, which lies within the three long runs' 2.55 to 3.17: the earlier start scores the enrolment of the whole crowd in one instant. This is one pair of runs.
+
+| Plan, one run each | Mbit/s | In motion | Before the weights |
+|---|---|---|---|
+| 100,000 seats, 40 MHz, rejected | 1.48 | 0.796 | 1.68 and 0.935 |
+| 100,000 seats, 80 MHz, selected | 2.63 | 0.979 | 2.90 and 0.990 |
+| Arena, 57 per block, 40 MHz | 2.95 | 0.993 | 2.97; every seat got 2.96 at 4f44008, and was not repeated |
+
+The rejected width again has late failovers, 50. The plan of 100,000 seats took 722 s and 2,876 s of CPU time on 6 cores of a machine with a load of 30 to 60.
+**It was not timed on 8 idle cores again.** The filter has 0.8 % of its profile's samples, and the two-tier wedge at 80 MHz used 120 s of CPU time with it and 116 s without, run side by side.

@@ -93,6 +93,15 @@ class PlanCommandTest {
   }
 
   @Test
+  void sampleOfMostSeats_givesNoTowerFigures() throws IOException {
+    String seats = createSeats().lines().limit(13).collect(Collectors.joining("\n"));
+    assertThat(runCommand(seats, "--widths=20", "--duration=20", "--sample=10")).isZero();
+    assertThat(output.toString())
+        .contains("10 phones: mean", "100 Mbit/s per sector meets the target at 20 MHz. A smaller")
+        .doesNotContain("tower peak");
+  }
+
+  @Test
   void insufficientTower_exitsWithCode1AndKeepsThePlan() throws IOException {
     String seats = createSeats().lines().limit(13).collect(Collectors.joining("\n"));
     assertThat(runCommand(seats, "--widths=20", "--sector-mbps=1", "--duration=20")).isEqualTo(1);

@@ -82,6 +82,11 @@ public record Ground(List<List<SeatBlock>> sectors) {
     return listBlocks().stream().mapToInt(block -> block.countPhones(sampleSize)).sum();
   }
 
+  /** Returns whether a sample omits seats. Its top-ups then understate the tower's load. */
+  boolean isSampled(int sampleSize) {
+    return countPhones(sampleSize) < countSeats();
+  }
+
   /** Returns whether a sample has at least half of the seats, which reported figures need. */
   boolean isRepresentative(int sampleSize) {
     return 2 * countPhones(sampleSize) >= countSeats();

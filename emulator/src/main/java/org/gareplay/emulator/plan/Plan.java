@@ -46,7 +46,7 @@ public record Plan(
               result.total().playedMbps(),
               result.getWorstStandMbps(),
               result.total().motionShare(),
-              isRepresentative(result)
+              !isSampled(result.run().sampleSize())
                   ? String.format(Locale.ROOT, "tower peak %.1f Mbit/s, ", result.towerPeakMbps())
                   : "",
               result.violationCount()));
@@ -86,7 +86,7 @@ public record Plan(
         .put("phoneCount", countPhones(result))
         .put(
             "towerPeakMbps",
-            isRepresentative(result) ? Double.valueOf(result.towerPeakMbps()) : null)
+            isSampled(result.run().sampleSize()) ? null : Double.valueOf(result.towerPeakMbps()))
         .put("violationCount", result.violationCount());
     ArrayNode blockMbps = node.putArray("blockMbps");
     result
@@ -230,7 +230,7 @@ public record Plan(
                 ground.listBlocks().size(),
                 ground.sectors().size())
         + (isSampled(run.sampleSize())
-            ? " A sample can misjudge the bitrate by a rendition, and miss a stand that freezes."
+            ? " A sample can misjudge the bitrate by a rendition, and which stands freeze."
             : "")
         + (!tower.complete()
                 || (tower.sampleSize() > 0 && isSampled(tower.sampleSize()))
@@ -241,6 +241,6 @@ public record Plan(
   }
 
   private boolean isSampled(int sampleSize) {
-    return ground.countPhones(sampleSize) < ground.countSeats();
+    return ground.isSampled(sampleSize);
   }
 }

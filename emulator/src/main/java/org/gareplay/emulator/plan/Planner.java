@@ -76,7 +76,7 @@ public final class Planner {
     WidthResult selected = WidthResult.selectResult(results, options.targetMbps());
     TowerSearch.Result tower =
         new TowerSearch(
-                results, budget.findTowerSampleSize(), options.targetMbps(), this::simulateTower)
+                results, budget.getMaxSampleSize(), options.targetMbps(), this::simulateTower)
             .findCapacity(
                 selected.meetsTarget(options.targetMbps())
                     ? List.of(selected.run().widthMhz())
@@ -113,9 +113,9 @@ public final class Planner {
     return simulateRun(run, run.widthMhz() + "mhz", options.threadCount());
   }
 
-  /** A small sample has few top-ups, so it says little about the tower. */
+  /** A sample has fewer top-ups than the crowd, so it would understate the capacity. */
   private @Nullable WidthResult simulateTower(Run run) throws IOException {
-    if (!ground.isRepresentative(run.sampleSize()) || !budget.canAfford(run)) {
+    if (ground.isSampled(run.sampleSize()) || !budget.canAfford(run)) {
       return null;
     }
     budget.chargeRun(run);

@@ -73,15 +73,6 @@ final class RunBudget {
     return findLargestSize(maxSampleSize, size -> spentCost + runCount * getCost(size) <= limit);
   }
 
-  /** Returns the size for the tower search. It is representative unless the options forbid that. */
-  int findTowerSampleSize() {
-    int size = findAffordableSampleSize(TowerSearch.RUN_COUNT);
-    while (size < maxSampleSize && !ground.isRepresentative(size)) {
-      size++;
-    }
-    return size;
-  }
-
   long getCost(int sampleSize) {
     return countPhones(sampleSize) * durationS;
   }
@@ -90,7 +81,7 @@ final class RunBudget {
   long getExpectedCost() {
     int runCount =
         ground.isRepresentative(maxSampleSize)
-            ? widthCount + TowerSearch.RUN_COUNT
+            ? widthCount + (ground.isSampled(maxSampleSize) ? 0 : TowerSearch.RUN_COUNT)
             : Math.min(2, widthCount);
     return Math.max(spentCost, Math.min(limit, runCount * getCost(maxSampleSize)));
   }

@@ -14,7 +14,7 @@ class RunBudgetTest {
   void smallGround_hasEverySeatInEveryRun() {
     RunBudget budget = createBudget(15, 10);
     assertThat(budget.coversAllWidths()).isTrue();
-    assertThat(budget.findTowerSampleSize()).isEqualTo(100);
+    assertThat(budget.findAffordableSampleSize(TowerSearch.RUN_COUNT)).isEqualTo(100);
     assertThat(budget.getDurationS()).isEqualTo(44);
   }
 
@@ -39,17 +39,12 @@ class RunBudgetTest {
   }
 
   @Test
-  void towerSearch_hasAtLeastHalfOfTheSeats() {
-    assertThat(createBudget(400, 10).findTowerSampleSize()).isEqualTo(50);
-  }
-
-  @Test
   void largestGround_namesTheTimeLimitThatIncludesEverySeat() {
     RunBudget budget = createBudget(1000, 10);
     assertThat(budget.canAfford(new Run(20, 100, 100))).isFalse();
     RunBudget fullBudget = createBudget(1000, budget.getFullTimeLimitMin());
     assertThat(fullBudget.coversAllWidths()).isTrue();
-    assertThat(fullBudget.findTowerSampleSize()).isEqualTo(100);
+    assertThat(fullBudget.findAffordableSampleSize(TowerSearch.RUN_COUNT)).isEqualTo(100);
   }
 
   @Test
