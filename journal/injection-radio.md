@@ -63,3 +63,4 @@ One head then serves all three: **20 of 20** with the protocols of both 447f078 
 That version left the segments just after the cut unscored, and had one head. The test now has five radios: two heads, and three phones that lose the tower
 after 15 common segments. Scoring starts with the first segment that not all five had played before the cut. A capture on each head's interface must show
 that it sent over a quarter of the heads' video frames.
+Both of two runs played **20 of 20**, on 6 cores of a host with a load of 30 to 100. The heads sent 713 and 647 frames, then 654 and 704.
