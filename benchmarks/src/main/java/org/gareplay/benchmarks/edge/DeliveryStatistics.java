@@ -11,7 +11,7 @@ import org.HdrHistogram.Recorder;
 final class DeliveryStatistics {
   private final Recorder delaysUs = new Recorder(3);
   private final Recorder inputDelaysUs = new Recorder(3);
-  private final Recorder optionalDelaysUs = new Recorder(3);
+  private final Recorder neededDelaysUs = new Recorder(3);
   private final LongAdder messageCount = new LongAdder();
   private final LongAdder byteCount = new LongAdder();
   private final LongAdder disconnectionCount = new LongAdder();
@@ -29,11 +29,10 @@ final class DeliveryStatistics {
    * @param inputDelayUs the part of {@code delayUs} before the edge began to stripe
    */
   void recordStripe(int phoneId, int sizeBytes, boolean optional, long inputDelayUs, long delayUs) {
-    if (optional) {
-      optionalDelaysUs.recordValue(delayUs);
-    } else {
+    delaysUs.recordValue(delayUs);
+    if (!optional) {
       inputDelaysUs.recordValue(inputDelayUs);
-      delaysUs.recordValue(delayUs);
+      neededDelaysUs.recordValue(delayUs);
     }
     byteCount.add(sizeBytes);
     headIds.add(phoneId);
@@ -49,23 +48,24 @@ final class DeliveryStatistics {
 
   String takeSummary(double elapsedS) {
     Histogram delays = delaysUs.getIntervalHistogram();
-    Histogram optionalDelays = optionalDelaysUs.getIntervalHistogram();
+    Histogram neededDelays = neededDelaysUs.getIntervalHistogram();
     int headCount = headIds.size();
     headIds.clear();
     return String.format(
         Locale.ROOT,
         "%d heads, %.2f Gbit/s, delay p50 %.1f ms, p99 %.1f ms, max %.1f ms,"
-            + " input p99 %.1f ms, %.0f messages/s (%.0f optional, p99 %.1f ms),"
+            + " without optional stripes p99 %.1f ms (input %.1f ms),"
+            + " %.0f messages/s (%.0f optional),"
             + " %d removals, %d disconnections",
         headCount,
         8e-9 * byteCount.sumThenReset() / elapsedS,
         delays.getValueAtPercentile(50) / 1e3,
         delays.getValueAtPercentile(99) / 1e3,
         delays.getMaxValue() / 1e3,
+        neededDelays.getValueAtPercentile(99) / 1e3,
         inputDelaysUs.getIntervalHistogram().getValueAtPercentile(99) / 1e3,
         messageCount.sumThenReset() / elapsedS,
-        optionalDelays.getTotalCount() / elapsedS,
-        optionalDelays.getValueAtPercentile(99) / 1e3,
+        (delays.getTotalCount() - neededDelays.getTotalCount()) / elapsedS,
         removalCount.sumThenReset(),
         disconnectionCount.sumThenReset());
   }
