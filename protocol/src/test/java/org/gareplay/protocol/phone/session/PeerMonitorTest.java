@@ -1,0 +1,38 @@
+package org.gareplay.protocol.phone.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.gareplay.protocol.radio.Frame;
+import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.tower.UplinkMessage.PeerReport;
+import org.junit.jupiter.api.Test;
+
+class PeerMonitorTest {
+  private static final int HEAD_ID = 7;
+
+  private final PeerMonitor monitor = new PeerMonitor();
+
+  private void receiveVideoFrames(long timeUs, int frameCount) {
+    FrameBody body = new FrameBody.Data(1, new byte[16], 0, 16, null);
+    for (int index = 0; index < frameCount; index++) {
+      monitor.onHeadFrame(new Frame(HEAD_ID, 0, true, 15, (int) timeUs, body), timeUs, 70);
+    }
+  }
+
+  @Test
+  void shouldCountFramesOnlyAfterFirstReport() {
+    receiveVideoFrames(0, 40);
+    assertThat(monitor.takeReports(100_000)).containsExactly(new PeerReport(HEAD_ID, 100, 0));
+
+    receiveVideoFrames(300_000, 3);
+    assertThat(monitor.takeReports(350_000)).containsExactly(new PeerReport(HEAD_ID, 50, 3));
+  }
+
+  @Test
+  void shouldCountNoFramesFromBetweenTwoTerms() {
+    monitor.takeReports(0);
+    receiveVideoFrames(4_900_000, 40);
+
+    assertThat(monitor.takeReports(5_000_000)).containsExactly(new PeerReport(HEAD_ID, 100, 0));
+  }
+}
