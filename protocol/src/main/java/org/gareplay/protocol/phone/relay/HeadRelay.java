@@ -101,6 +101,16 @@ public final class HeadRelay {
     return symbols.getBacklogUs();
   }
 
+  /** Returns the payload of all video frames that the phone has sent as a head. */
+  public long getSentByteCount() {
+    return symbols.getSentByteCount();
+  }
+
+  /** Returns the part of {@link #getSentByteCount} that live stripes have asked for. */
+  public long getLiveByteCount() {
+    return symbols.getLiveByteCount();
+  }
+
   /** Sends the next video at once, out of turn. */
   public void startBurst() {
     transmitter.onAppointed();

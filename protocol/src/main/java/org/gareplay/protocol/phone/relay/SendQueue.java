@@ -58,6 +58,8 @@ final class SendQueue {
   private final boolean asHead;
   private Runnable quotaListener = () -> {};
   private long frameSequence;
+  private long sentByteCount;
+  private long liveByteCount;
 
   SendQueue(
       ContentEngine engine,
@@ -156,6 +158,14 @@ final class SendQueue {
     entry.expiresAtUs = timer.getNowUs() + LIVE_LIFETIME_US;
     entries.add(entry);
     return entry;
+  }
+
+  long getLiveByteCount() {
+    return liveByteCount;
+  }
+
+  long getSentByteCount() {
+    return sentByteCount;
   }
 
   /** Returns the payload of the needed frames that wait. */
@@ -261,6 +271,7 @@ final class SendQueue {
     for (int count = 0; count < radio.getAggregation(); count++) {
       FrameBody.Data data = pollFrame(probe);
       if (data != null) {
+
         psduBytes += data.length() + Frame.OVERHEAD_BYTES;
         sender.sendFrame(data, asHead, rate, powerDbm);
       }
@@ -284,6 +295,8 @@ final class SendQueue {
               ? "proactive_frames_sent"
               : asHead ? "repair_frames_sent" : "member_frames_sent");
       entry.sentSequence = ++frameSequence;
+      sentByteCount += symbol.length;
+      liveByteCount += entry.isLiveQuota() ? symbol.length : 0;
       if (entry.quota > 0) {
         entry.quota--;
       } else {

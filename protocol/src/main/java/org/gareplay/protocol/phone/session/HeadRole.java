@@ -217,7 +217,7 @@ public final class HeadRole {
     if (isActive() && watcher.getSilenceUs() > SILENCE_US) {
       // A radio that seldom receives anything has not returned from a fault.
       if (receivedAtUs - watcher.getSilenceUs() - silenceEndUs > 2 * LIMIT_US) {
-        recoder.beginStartup(false);
+        recoder.beginStartup(true);
       }
       silenceEndUs = receivedAtUs;
     }
@@ -262,6 +262,9 @@ public final class HeadRole {
     long nowUs = timer.getNowUs();
     // A suspended phone could not hear its edge, whose messages may be waiting.
     resumedAtUs = nowUs - heartbeatDueUs > Heartbeat.STANDBY_INTERVAL_US ? nowUs : resumedAtUs;
+    if (isActive() && nowUs - heartbeatDueUs > Heartbeat.INTERVAL_US) {
+      recoder.beginStartup(true); // It has missed its turns while it was suspended.
+    }
     // After more than a stall without any edge, the phone has been replaced.
     if (duty != Duty.MEMBER
         && nowUs - Math.max(resumedAtUs, edge.getHeardAtUs())

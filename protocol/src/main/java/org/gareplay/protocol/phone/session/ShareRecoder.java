@@ -32,12 +32,23 @@ final class ShareRecoder {
   /** The share of its turns that a head fills beside its stripes during {@link #STARTUP_US}. */
   private static final double STARTUP_TURN_SHARE = 0.35;
 
+  /** The share of its peak rate that a head keeps during {@link #STARTUP_US}. */
+  private static final double STARTUP_PEAK_SHARE = 1.0 / 3;
+
+  /**
+   * The share of its peak rate that a head keeps if no standby could replace it. It is then its own
+   * replacement after a fault of its transmitter, which it cannot observe.
+   */
+  private static final double STEADY_PEAK_SHARE = 1.0 / 8;
+
   private final LocalTimer timer;
   private final FrameSender sender;
   private final SegmentCache cache;
   private final SymbolReceiver receiver;
   private final HeadRelay relay;
   private final Map<GenerationState, Integer> frameCounts = new HashMap<>();
+  private final RateFloor floor;
+  private int floorSequence;
   private boolean running;
   private double creditFrameCount;
   private long startupAtUs = Times.NEVER_US;
@@ -54,6 +65,7 @@ final class ShareRecoder {
     this.sender = sender;
     this.cache = cache;
     this.relay = relay;
+    floor = new RateFloor(relay);
   }
 
   void setRunning(boolean running) {
@@ -66,23 +78,67 @@ final class ShareRecoder {
    * urgent} one recodes video that is past its deadline.
    */
   void beginStartup(boolean urgent) {
-    urgentAtUs = urgent ? timer.getNowUs() : urgentAtUs;
+    if (urgent) {
+      urgentAtUs = timer.getNowUs();
+      frameCounts.clear();
+    }
     startupAtUs = timer.getNowUs();
   }
 
-  /** Queues the frames of one heartbeat interval, from the newest generations first. */
+  /** Queues the frames of one heartbeat interval. */
   void queueFrames(DownlinkMessage.HeadAssignment assignment) {
-    long nowUs = timer.getNowUs();
-    RadioProfile radio = sender.getProfile();
     ClusterSchedule schedule = assignment.schedule();
-    int headCount = assignment.headIds().size();
     double framesPerUs =
         (running ? TURN_SHARE : STARTUP_TURN_SHARE)
-            * radio.getFramesPerSecond(schedule.rate())
+            * sender.getProfile().getFramesPerSecond(schedule.rate())
             / 1e6
             * schedule.slots().size()
             / schedule.slotCount()
-            / headCount;
+            / assignment.headIds().size();
+    queueShareFrames(schedule, assignment.headIds().size(), framesPerUs);
+    queueFloorFrames(assignment, framesPerUs);
+  }
+
+  /** Repeats live video in idle turns, while the head sends far less than it recently did. */
+  private void queueFloorFrames(DownlinkMessage.HeadAssignment assignment, double framesPerUs) {
+    long nowUs = timer.getNowUs();
+    boolean scarce = assignment.standbyIds().size() < assignment.headIds().size();
+    double peakShare =
+        nowUs - startupAtUs <= STARTUP_US ? STARTUP_PEAK_SHARE : scarce ? STEADY_PEAK_SHARE : 0;
+    double deficitBytes =
+        floor.updateDeficit(nowUs, peakShare, framesPerUs * AirtimePlan.SYMBOL_BYTES);
+    if (deficitBytes <= 0 || relay.hasWork()) {
+      return;
+    }
+    List<GenerationState> held = cache.listRecentGenerations(nowUs - MAX_AGE_US);
+    held.removeIf(
+        generation ->
+            !(generation.complete || canRecodePart(generation))
+                || (nowUs - urgentAtUs > STARTUP_US
+                    && generation.getUrgency(nowUs) == Urgency.REPLAY));
+    if (!held.isEmpty()) {
+      GenerationState generation = held.get(Math.floorMod(floorSequence++, held.size()));
+      relay.addRecodingQuota(generation, (int) Math.ceil(deficitBytes / generation.symbolBytes));
+    }
+  }
+
+  private boolean canRecodePart(GenerationState generation) {
+    return generation.getDeficit() < generation.symbolCount
+        && !isArriving(generation)
+        && !receiver.isQuarantined();
+  }
+
+  /** The queue holds back recoded frames of a generation that is still arriving. */
+  private boolean isArriving(GenerationState generation) {
+    return !generation.complete
+        && timer.getNowUs() - generation.progressAtUs < FailoverBudget.SILENCE_US;
+  }
+
+  /** Queues the head's part of each recent generation, newest first. */
+  private void queueShareFrames(ClusterSchedule schedule, int headCount, double framesPerUs) {
+    long nowUs = timer.getNowUs();
+    RadioProfile radio = sender.getProfile();
+
     if (!running && nowUs - startupAtUs > STARTUP_US) {
       frameCounts.clear();
       return;
@@ -104,11 +160,9 @@ final class ShareRecoder {
     for (GenerationState generation : recent) {
       // A head's share is at most its part of the generation and as much redundancy.
       int heldCount = generation.symbolCount - generation.getDeficit();
-      // The queue holds back recoded frames of a generation that is still arriving.
-      boolean arriving =
-          !generation.complete && nowUs - generation.progressAtUs < FailoverBudget.SILENCE_US;
+
       int fullShare = (2 * heldCount + headCount - 1) / headCount;
-      int share = arriving ? Math.min(fullShare, heldCount / 3) : fullShare;
+      int share = isArriving(generation) ? Math.min(fullShare, heldCount / 3) : fullShare;
       double frameCost = Math.min(1, (double) generation.symbolBytes / AirtimePlan.SYMBOL_BYTES);
       int count =
           Math.min(
