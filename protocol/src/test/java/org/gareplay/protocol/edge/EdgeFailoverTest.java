@@ -36,6 +36,22 @@ class EdgeFailoverTest {
   }
 
   @Test
+  void shouldReturnLeaseToHeadThatComesBackFromBackupAtOnce() {
+    List<Integer> headIds = preferred.listHeadIds();
+    TestPhone head = network.phones.get(headIds.get(0));
+    head.clearTraffic();
+    head.receiveTowerMessage(0, new DownlinkMessage.Redirect(1).toBytes());
+    head.receiveTowerMessage(1, new DownlinkMessage.Redirect(0).toBytes());
+    network.streamSegments(1);
+
+    assertThat(preferred.removals).contains(new TestEdge.Removal(head.id, true));
+    assertThat(head.listUplink(UplinkMessage.Status.class))
+        .allMatch(status -> status.claim() != null);
+    assertThat(preferred.listHeadIds()).hasSameElementsAs(headIds);
+    network.assertAllSegmentsFull(2);
+  }
+
+  @Test
   void shouldStripeGenerationsThatOnlyFirstMovedHeadMissed() {
     List<TestPhone> heads = network.listHeads();
     preferred.running = false;

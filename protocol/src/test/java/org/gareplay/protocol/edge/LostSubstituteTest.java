@@ -88,6 +88,64 @@ class LostSubstituteTest {
   }
 
   @Test
+  void shouldReplaceDeputyAfterAllSessionsHaveTimedOut() {
+    startDeputy(startLoneHead(6));
+    network.phones.forEach(phone -> phone.running = false);
+    network.runUntil(() -> edge.listClusters().isEmpty(), 40 * SECOND_US);
+    network.phones.forEach(phone -> phone.running = true);
+    network.phones.forEach(TestPhone::restartProcess);
+
+    network.runUntil(() -> network.listHeads().size() == 2, SECOND_US);
+    network.runFor(4 * SECOND_US);
+    assertThat(network.listHeads()).hasSize(1);
+  }
+
+  @Test
+  void shouldReplaceAppointedDeputyWhoseReceiverFailedJustBefore() {
+    TestPhone head = startLoneHead(6);
+    List<TestPhone> earlier = startDeputy(head);
+    network.runFor(TestNetwork.TOWER_DELAY_US);
+    earlier.stream().filter(phone -> phone != head).forEach(phone -> phone.running = false);
+    network.runFor(SECOND_US / 4);
+    network.phones.stream()
+        .filter(phone -> phone != head)
+        .forEach(phone -> phone.receiveFilter = frame -> false);
+    network.runUntil(() -> edge.getCounter("head_failures_substitute") == 1, SECOND_US);
+    network.runFor(2 * TestNetwork.TOWER_DELAY_US);
+    network.phones.stream()
+        .filter(phone -> !phone.getStatus().head())
+        .forEach(phone -> phone.receiveFilter = frame -> true);
+
+    network.runUntil(() -> edge.getCounter("head_failures_substitute") == 2, SECOND_US);
+  }
+
+  @Test
+  void shouldLetStalledStandbyTakeOverFromHeadWithoutReceiver() {
+    TestPhone head = startLoneHead(2);
+    head.receiveFilter = frame -> false;
+    network.runFor(SECOND_US / 4);
+    network.phones.stream()
+        .filter(phone -> phone != head)
+        .forEach(phone -> phone.stallTower(SECOND_US - 50_000));
+
+    network.runUntil(() -> countNewHeads(List.of(head)) > 0, 3 * SECOND_US / 4);
+  }
+
+  @Test
+  void shouldReplaceHeadThatWasAppointedWithoutReceiver() {
+    TestPhone head = startLoneHead(2);
+    TestPhone successor = network.phones.get(1 - head.id);
+    successor.receiveFilter = frame -> false;
+    network.runFor(3 * SECOND_US);
+    head.running = false;
+    network.runUntil(() -> edge.listHeadIds().contains(successor.id), 3 * SECOND_US);
+    network.runFor(SECOND_US);
+    TestPhone newcomer = network.addViewer();
+
+    network.runUntil(() -> newcomer.getStatus().head(), SECOND_US);
+  }
+
+  @Test
   void shouldAppointNoDeputyForOneThatLeavesInGoodHealth() {
     TestPhone head = startLoneHead(6);
     startDeputy(head);

@@ -104,6 +104,32 @@ class ScarceCandidateTest {
   }
 
   @Test
+  void shouldPostponeHandoverWhileAnotherHeadLosesItsReceiver() {
+    startStream(6);
+    network.streamSegments(1);
+    network.startLiveSegment();
+    heads.get(0).receiveFilter = frame -> false;
+    network.runFor(2 * SECOND_US / 5);
+    heads.get(1).batteryLevel = 0.1;
+    network.runFor(SECOND_US / 3);
+    assertThat(edge.listHeadIds()).contains(heads.get(1).id);
+
+    network.runUntil(() -> members.get(0).getStatus().head(), SECOND_US / 4);
+  }
+
+  @Test
+  void shouldKeepOnlyAudibleHeadWhenFewerHeadsAreAllowed() {
+    startStream(3);
+    network.streamSegments(1);
+    heads.stream().skip(1).forEach(phone -> phone.transmitFilter = frame -> null);
+    network.streamSegments(1);
+    edge.setCapacity(TestNetwork.RADIO, 100, 4);
+    network.streamSegments(1);
+
+    assertThat(edge.removals).noneMatch(removal -> removal.phoneId() == heads.get(0).id);
+  }
+
+  @Test
   void shouldKeepOneHeadWhenAllBatteriesAreLow() {
     startStream(8);
     network.phones.forEach(phone -> phone.batteryLevel = 0.1);

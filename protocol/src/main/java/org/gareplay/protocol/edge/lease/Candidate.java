@@ -39,6 +39,7 @@ final class Candidate {
   private boolean hasKey;
   private boolean claiming;
   private boolean appointedDeputy;
+  private boolean departed;
   private double reachDb;
   private int reachCount;
   private long comparedAtUs;
@@ -65,6 +66,15 @@ final class Candidate {
     dutySinceUs = nowUs;
     dismissedAtUs = next == Duty.MEMBER ? nowUs : dismissedAtUs;
     session.dutyRecord.setServing(nowUs, next == Duty.HEAD);
+  }
+
+  /** Notes that the phone has left this edge. A dismissal would reach it only after its return. */
+  void markDeparted() {
+    departed = true;
+  }
+
+  boolean hasDeparted() {
+    return departed;
   }
 
   void markAppointedDeputy() {
@@ -132,6 +142,11 @@ final class Candidate {
   /** Returns whether the newest heartbeat, if any, shows a working receiver. */
   boolean isReceiving() {
     return reportedAtUs - receivingAtUs < FailoverBudget.OVERDUE_US;
+  }
+
+  /** Returns whether its radio has received nothing for longer than a scan lasts. */
+  boolean isRadioSilent() {
+    return reportedAtUs - receivingAtUs > FailoverBudget.SILENCE_US;
   }
 
   /** Returns whether standbys must learn of its receiver's silence now, to take over in time. */

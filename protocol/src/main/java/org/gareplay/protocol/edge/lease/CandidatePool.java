@@ -99,7 +99,9 @@ final class CandidatePool {
 
   void dismissPhone(long nowUs, Candidate candidate) {
     setDuty(nowUs, candidate, Duty.MEMBER);
-    downlink.sendDismissal(nowUs, candidate.session);
+    if (!candidate.hasDeparted()) {
+      downlink.sendDismissal(nowUs, candidate.session);
+    }
   }
 
   /** Returns the cost of giving duty to a phone, in dB of transmit strength. */
@@ -149,6 +151,7 @@ final class CandidatePool {
         .filter(condition)
         .min(
             Comparator.comparing((Candidate standby) -> !standby.isReady())
+                .thenComparing(Candidate::isRadioSilent)
                 .thenComparing(standby -> standby.isDraining(nowUs))
                 .thenComparingDouble(standby -> getCostDb(nowUs, standby)))
         .orElse(null);

@@ -2,6 +2,7 @@ package org.gareplay.protocol.edge.lease;
 
 import static org.gareplay.protocol.time.FailoverBudget.LIMIT_US;
 import static org.gareplay.protocol.time.FailoverBudget.OVERDUE_US;
+import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +130,9 @@ public final class HeadLeases {
   public void removeSession(long nowUs, Session session, boolean planned) {
     Candidate candidate = pool.getCandidate(session);
     Lease lease = table.findLease(session.phoneId);
+    if (planned) {
+      candidate.markDeparted();
+    }
     if (lease != null) {
       table.reportLoss(nowUs, lease);
       table.revokeLease(nowUs, lease, planned);
@@ -144,11 +148,16 @@ public final class HeadLeases {
     boolean member = !isHead(session);
     onMessage(nowUs, session);
     pool.onStatus(session);
+    table.substitutes.onStatus(nowUs, pool.getCandidate(session));
     if (pool.getCandidate(session).pollRestart()) {
       table.substitutes.onRestart(nowUs, pool.getCandidate(session));
     }
     if (claim == null) {
       session.forgetAssignment(); // The phone may have restarted, and gets it again.
+      Lease lease = table.findLease(session.phoneId);
+      if (lease != null && lease.getState() == State.SILENT) {
+        table.reportLoss(nowUs, lease); // It has dropped the stripes that were sent meanwhile.
+      }
     } else if (!claim.deputy()) {
       onClaim(nowUs, pool.getCandidate(session), claim);
     }
@@ -206,6 +215,9 @@ public final class HeadLeases {
         candidate.session.forgetAssignment(); // It has missed its appointment.
       }
     } else if (!duty.isTransmitting() && !candidate.isDismissalPending()) {
+      if (tryResumption(nowUs, candidate, claim)) {
+        return;
+      }
       // A head that has not received its redirect yet must not split the cluster by enrolling
       // again.
       long servedUntilUs = candidate.session.dutyRecord.getServedUntilUs();
@@ -225,6 +237,27 @@ public final class HeadLeases {
         acceptClaim(nowUs, candidate, claim);
       }
     }
+  }
+
+  /**
+   * Returns its lease to a head that left for another edge and has come back before any successor
+   * was appointed. The end of a stall causes this, if the other edge's answers arrive first.
+   */
+  private boolean tryResumption(long nowUs, Candidate candidate, HeadClaim claim) {
+    Session session = candidate.session;
+    for (Lease lease : table.leases) {
+      if (lease.getState() == State.VACANT
+          && lease.getPredecessorId() == session.phoneId
+          && !claim.deputy()
+          && session.getStatus().headDutyAllowed()
+          && session.dutyRecord.getFailedAtUs() < lease.getPredecessorHeardAtUs()
+          && nowUs - lease.getPredecessorHeardAtUs() < SILENCE_US) {
+        table.grantLease(nowUs, lease, candidate, true);
+        lease.confirmHolder(nowUs);
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Records a standby's takeover, or adopts a head of the previous edge. */

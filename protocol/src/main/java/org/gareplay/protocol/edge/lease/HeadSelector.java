@@ -102,6 +102,7 @@ final class HeadSelector {
       table.reportLoss(nowUs, lease);
     }
     if (lost) {
+      lease.renewUntilCrash(monitor.getFrameGapUs());
       expireLease(nowUs, lease, Fault.SILENT, findDeputy(nowUs, lease));
     } else if (lease.getState() == State.ACTIVE) {
       Fault fault = monitor.findDeliveryFault(readUpToUs, head);
@@ -172,6 +173,7 @@ final class HeadSelector {
    */
   private void checkSubstitute(long nowUs, long readUpToUs, Lease lease, Candidate substitute) {
     if (monitor.isLost(readUpToUs, substitute)) {
+
       table.releaseSubstitute(nowUs, substitute);
       return;
     } else if (substitute.getAudibleUs() < monitor.getFrameGapUs()
@@ -309,6 +311,9 @@ final class HeadSelector {
     pool.requestProbe(nowUs, head.candidate);
     boolean declining = !head.session.getStatus().headDutyAllowed();
     boolean surplus = table.heads.size() > targetCount;
+    if (!declining && table.heads.stream().anyMatch(other -> isFailing(other.candidate, surplus))) {
+      return;
+    }
     Candidate successor =
         surplus
             ? null
@@ -318,6 +323,15 @@ final class HeadSelector {
     } else if (surplus || declining || isDispensable(head.session)) {
       table.removeLease(nowUs, lease);
     }
+  }
+
+  /**
+   * Returns whether a head's fault postpones the rotation. A handover would take the standby that
+   * is about to replace it, and dropping a {@code surplus} head would leave only the mute ones.
+   */
+  private boolean isFailing(Candidate head, boolean surplus) {
+    return (head.isRadioSilent() && head.getReportedAtUs() - head.getReceivingAtUs() < TRIAL_US)
+        || (surplus && monitor.hasFallenMute(head));
   }
 
   /** Returns whether a lease can change hands without hiding a fault or losing a backlog. */

@@ -91,7 +91,10 @@ final class Lease {
   Head vacate() {
     Head head = getHolder();
     predecessorHeardAtUs = head.session.getHeardAtUs();
-    predecessorId = head.session.phoneId;
+    // An appointee that has shown no sign of its term has not relieved the previous holder.
+    boolean started =
+        head.activeSinceUs != 0 || head.candidate.getWitnessedAtUs() > head.appointedAtUs;
+    predecessorId = started ? head.session.phoneId : predecessorId;
     predecessorServedAtUs = Math.max(head.appointedAtUs, head.candidate.getServedAtUs());
     holder = null;
     setState(State.VACANT);
@@ -128,6 +131,17 @@ final class Lease {
     }
   }
 
+  /**
+   * Dates the loss of a silent holder by its heartbeats, not by its last turn, which may be {@code
+   * frameGapUs} older. Otherwise standbys take over while the appointment of a successor is in
+   * flight.
+   */
+  void renewUntilCrash(long frameGapUs) {
+    Candidate phone = getHolder().candidate;
+    witnessedAtUs =
+        Math.max(witnessedAtUs, Math.min(receivingAtUs, phone.getWitnessedAtUs() + frameGapUs));
+  }
+
   /** Renews the lease without evidence from the radio. */
   void excuseHolder() {
     witnessedAtUs = Math.max(witnessedAtUs, getHolder().candidate.getReportedAtUs());
@@ -136,9 +150,11 @@ final class Lease {
 
   LeaseRenewals.Renewal getRenewal() {
     boolean impaired =
-        holder != null
-            && (state == State.SILENT || holder.candidate.isReceiverSuspect())
-            && receivingAtUs < holder.candidate.getReceivingAtUs() + SILENCE_US;
+        holder == null
+            || ((state == State.SILENT || holder.candidate.isReceiverSuspect())
+                && receivingAtUs
+                    < Math.max(holder.appointedAtUs, holder.candidate.getReceivingAtUs())
+                        + SILENCE_US);
     return new LeaseRenewals.Renewal(witnessedAtUs, receivingAtUs, impaired);
   }
 

@@ -5,6 +5,7 @@ import static org.gareplay.protocol.time.FailoverBudget.SILENCE_US;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.gareplay.protocol.edge.session.DutyRecord;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
@@ -40,6 +41,11 @@ final class SubstituteMonitor {
       this.startUs = startUs;
       appointed = candidate.isAppointedDeputy();
     }
+
+    private void markLost(long nowUs) {
+      lostAtUs = Math.min(lostAtUs, nowUs);
+      candidate.session.dutyRecord.setReplacementPending(true);
+    }
   }
 
   private final List<Term> terms = new ArrayList<>();
@@ -47,6 +53,17 @@ final class SubstituteMonitor {
 
   void beginTerm(long startUs, Candidate candidate, Lease lease) {
     terms.add(new Term(candidate, lease, startUs));
+  }
+
+  /** Restores a loss that was forgotten with its cluster, after all sessions had timed out. */
+  void onStatus(long nowUs, Candidate candidate) {
+    DutyRecord record = candidate.session.dutyRecord;
+    if (record.isReplacementPending()
+        && terms.stream().noneMatch(term -> term.candidate.session.dutyRecord == record)) {
+      Term term = new Term(candidate, new Lease(nowUs), nowUs);
+      term.markLost(nowUs);
+      terms.add(term);
+    }
   }
 
   /** Notes a dismissal. The phone may have been lost before it, so its evidence is awaited. */
@@ -63,9 +80,9 @@ final class SubstituteMonitor {
   void onPromotion(long nowUs, Candidate candidate, long servedAtUs) {
     for (Term term : terms) {
       if (term.candidate == candidate
-          && term.endUs == Times.FOREVER_US
+          && (term.endUs == Times.FOREVER_US || candidate.isDismissalPending())
           && term.startUs < servedAtUs + SILENCE_US) {
-        term.lostAtUs = Math.min(term.lostAtUs, nowUs);
+        term.markLost(nowUs);
       }
     }
     terms.removeIf(term -> term.candidate == candidate && term.lostAtUs == Times.FOREVER_US);
@@ -76,7 +93,7 @@ final class SubstituteMonitor {
     for (Term term : terms) {
       if (term.candidate == candidate
           && (term.endUs == Times.FOREVER_US || candidate.isDismissalPending())) {
-        term.lostAtUs = Math.min(term.lostAtUs, nowUs);
+        term.markLost(nowUs);
       }
     }
   }
@@ -91,7 +108,7 @@ final class SubstituteMonitor {
           && term.appointed
           && nowUs - term.startUs < candidate.session.roundTrip.getMinimumUs()) {
         beginTerm(nowUs, candidate, term.lease);
-        term.lostAtUs = nowUs;
+        term.markLost(nowUs);
       }
     }
   }
@@ -100,7 +117,7 @@ final class SubstituteMonitor {
   void updateTerms(long nowUs, long readUpToUs, LeaseMonitor monitor, List<Head> heads) {
     for (Term term : terms) {
       if (term.lostAtUs == Times.FOREVER_US && isLost(readUpToUs, term, monitor, heads)) {
-        term.lostAtUs = nowUs;
+        term.markLost(nowUs);
       }
     }
     terms.removeIf(
@@ -120,11 +137,13 @@ final class SubstituteMonitor {
     long deafUs = evidenceUs - Math.max(timeoutUs, roundTripUs + SILENCE_US);
     long unheardUs = evidenceUs - Math.max(timeoutUs, roundTripUs + monitor.getFrameGapUs());
     long firstFrameUs = term.startUs - monitor.getFrameGapUs();
+    // An appointee's receiver may have failed just before the appointment.
+    long workingSinceUs = term.appointed ? term.startUs - LIMIT_US : firstFrameUs;
     boolean onDuty = term.endUs == Times.FOREVER_US;
     // A member sends no heartbeats, so the confirmation of its dismissal stands for them.
     boolean receiveFault =
         (onDuty || phone.isDismissalPending() || !phone.isReceiving())
-            && isBetween(phone.getReceivingAtUs(), firstFrameUs, Math.min(term.endUs, deafUs));
+            && isBetween(phone.getReceivingAtUs(), workingSinceUs, Math.min(term.endUs, deafUs));
     // A dismissed phone stops anyway, so its silence counts only if a head fell silent with it.
     long lastFrameUs = Math.min(term.endUs, unheardUs);
     boolean transmitFault =
@@ -160,6 +179,7 @@ final class SubstituteMonitor {
   /** Forgets a lost term, and returns whether the budget allows a deputy for it. */
   boolean tryReplacement(long nowUs, Term term) {
     terms.remove(term);
+    term.candidate.session.dutyRecord.setReplacementPending(false);
     return appointments.tryTake(nowUs, 1, APPOINTMENTS_PER_SECOND, HeadAssignment.MAX_HEAD_COUNT);
   }
 }

@@ -9,6 +9,7 @@ public final class DutyRecord {
   private long dutyUs;
   private long changedAtUs;
   private boolean serving;
+  private boolean replacementPending;
 
   /** Returns the time served minus the time rested since, which keeps duty below one half. */
   public long getDutyUs(long nowUs) {
@@ -31,6 +32,15 @@ public final class DutyRecord {
   /** Returns when the phone last failed as a head or a standby. */
   public long getFailedAtUs() {
     return failedAtUs;
+  }
+
+  /** Returns whether the phone was lost without a lease, and no deputy has replaced it yet. */
+  public boolean isReplacementPending() {
+    return replacementPending;
+  }
+
+  public void setReplacementPending(boolean replacementPending) {
+    this.replacementPending = replacementPending;
   }
 
   public void recordFailure(long nowUs) {

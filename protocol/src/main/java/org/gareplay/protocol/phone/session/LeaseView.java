@@ -27,6 +27,9 @@ final class LeaseView {
   private long receivingAtUs = Times.NEVER_US;
   private long impairedSinceUs = Times.NEVER_US;
 
+  /** Whether the latest report at this position was that of a phone without a receiver. */
+  private boolean receiverLost;
+
   /** When this phone found the lease overdue. */
   private long queriedSinceUs = Times.FOREVER_US;
 
@@ -76,6 +79,11 @@ final class LeaseView {
     onReception(reportedUs, impaired);
   }
 
+  /** Notes whether the latest report at this position shows a fault of the receiver. */
+  void setReceiverLost(boolean receiverLost) {
+    this.receiverLost = receiverLost;
+  }
+
   /** Notes that somebody heard a head transmit at this position. */
   void onTransmission(long timeUs) {
     heardAtUs = Math.max(heardAtUs, timeUs);
@@ -95,10 +103,17 @@ final class LeaseView {
     return heardAtUs != Times.NEVER_US;
   }
 
-  /** Returns when a head last served. Frames alone prove that, unless it is known as impaired. */
-  long getServedAtUs(boolean heedImpairment) {
+  long getHeardAtUs() {
+    return heardAtUs;
+  }
+
+  /**
+   * Returns when a head last served. Frames alone prove that, unless it is known as impaired. A
+   * head without a tower link is no worse than an observer that is not {@code linked} either.
+   */
+  long getServedAtUs(boolean linked) {
     boolean impaired =
-        heedImpairment
+        (linked || receiverLost)
             && impairedSinceUs != Times.NEVER_US
             && receivingAtUs < impairedSinceUs + SILENCE_US;
     return impaired ? Math.min(heardAtUs, receivingAtUs) : heardAtUs;

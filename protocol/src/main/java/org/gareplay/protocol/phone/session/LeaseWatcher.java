@@ -191,6 +191,7 @@ final class LeaseWatcher {
       long ageUs = 1000L * report.agesMs().get(index);
       if (index == report.position()) {
         leases.get(index).onReport(senderId, frameAtUs, ageUs, ageUs >= IMPAIRED_US);
+        leases.get(index).setReceiverLost(report.answerRequested() && ageUs >= IMPAIRED_US);
         queryHeardAtUs = ageUs >= IMPAIRED_US ? frameAtUs : queryHeardAtUs;
         if (report.answerRequested() || ageUs >= IMPAIRED_US) {
           deputyHeardAtUsById.remove(senderId);
@@ -229,12 +230,11 @@ final class LeaseWatcher {
   }
 
   private long getServedAtUs(int index) {
-    // A head without a tower link is no worse than a standby without one.
     return index == position ? servingAtUs : leases.get(index).getServedAtUs(isLinked());
   }
 
   private boolean isImpaired(int index) {
-    return getServedAtUs(index) < leases.get(index).getServedAtUs(false);
+    return getServedAtUs(index) < leases.get(index).getHeardAtUs();
   }
 
   private long getAgeUs(int index) {
@@ -355,7 +355,7 @@ final class LeaseWatcher {
   private boolean isBackingOff(LeaseView lease) {
     return takenOverHolderId != HeadAssignment.VACANT
         && lease.getHolderId() == takenOverHolderId
-        && lease.getServedAtUs(false) < takenOverAtUs
+        && lease.getHeardAtUs() < takenOverAtUs
         && timer.getNowUs() - takenOverAtUs < RETRY_BACKOFF_US;
   }
 
