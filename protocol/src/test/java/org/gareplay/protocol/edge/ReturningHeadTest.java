@@ -44,6 +44,7 @@ class ReturningHeadTest {
   void shouldRepeatLiveVideoInQuietSceneWithoutStandby() {
     TestPhone head = startHead(1);
     streamSegment(SCENE_BYTES);
+    assertThat(countRecodedBytes(head)).isZero();
     int byteCount =
         head.listBroadcasts(FrameBody.Data.class).stream().mapToInt(FrameBody.Data::length).sum();
     head.clearTraffic();

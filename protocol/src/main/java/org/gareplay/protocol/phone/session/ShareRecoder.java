@@ -83,6 +83,7 @@ final class ShareRecoder {
       frameCounts.clear();
     }
     startupAtUs = timer.getNowUs();
+    floor.clearSurplus();
   }
 
   /** Queues the frames of one heartbeat interval. */
