@@ -130,6 +130,21 @@ class ScarceCandidateTest {
   }
 
   @Test
+  void shouldAppointNoDeputyForFormerHolderThatStallsAfterItsStepDown() {
+    startStream(12);
+    TestPhone former = heads.get(0);
+    network.startLiveSegment();
+    former.batteryLevel = 0.1;
+    network.runUntil(() -> !edge.listHeadIds().contains(former.id), 3 * SECOND_US);
+    network.origin.publishSegment(network.origin.captureSegment());
+    network.runUntil(former::isStandby, SECOND_US);
+    former.stallTower(SECOND_US - 10_000);
+    network.runFor(2 * SECOND_US);
+
+    assertThat(edge.getCounter("head_failures_substitute")).isZero();
+  }
+
+  @Test
   void shouldKeepOneHeadWhenAllBatteriesAreLow() {
     startStream(8);
     network.phones.forEach(phone -> phone.batteryLevel = 0.1);

@@ -140,9 +140,12 @@ final class SubstituteMonitor {
     // An appointee's receiver may have failed just before the appointment.
     long workingSinceUs = term.appointed ? term.startUs - LIMIT_US : firstFrameUs;
     boolean onDuty = term.endUs == Times.FOREVER_US;
-    // A member sends no heartbeats, so the confirmation of its dismissal stands for them.
+    // A member sends no heartbeats, so the confirmation of its dismissal stands for them. A former
+    // holder that has reported its own step-down has nothing left to confirm.
+    boolean unconfirmed =
+        (onDuty || phone.isDismissalPending()) && (term.appointed || phone.isClaiming());
     boolean receiveFault =
-        (onDuty || phone.isDismissalPending() || !phone.isReceiving())
+        (unconfirmed || !phone.isReceiving())
             && isBetween(phone.getReceivingAtUs(), workingSinceUs, Math.min(term.endUs, deafUs));
     // A dismissed phone stops anyway, so its silence counts only if a head fell silent with it.
     long lastFrameUs = Math.min(term.endUs, unheardUs);
