@@ -105,3 +105,11 @@ the first with its time. An unnamed start ends the oldest loss, so a protocol ca
 
 Fifty runs had the same `played_mbps` in both builds. Seed 200118 diverged by microseconds at 18.1 s. The builds sample phones at
 different times, and a sample advanced the phone's monotonic clock, which is the only effect that I found. Samples no longer do.
+
+## More losses than leases
+
+`cluster-rejoin:basic` crashed all phones for 30 s, lost six heads, and started five. This was filed as a defect of the clock during a handover. The trace shows neither:
+the sixth was an appointed deputy that had passed its trial, and the rule asks for one replacement per lost head. The edge had detected that loss, and forgot it with
+the cluster when the last session timed out. The clock is unchanged; the loss now stays in the phone's `DutyRecord` ([lost substitutes](lost-substitutes.md#second-round)).
+
+One imprecision remains, on the strict side. A phone that is dismissed and appointed again during its own trial has one start, dated before the loss that it then replaces (80152, 80976).

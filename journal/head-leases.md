@@ -133,3 +133,23 @@ phones' view add no sender, and the others do not take over a lease that a deput
 `withholding-heads:basic` failed for two reasons. All three heads of a small block withheld, and the edge excused a debt that every head shared.
 That excuse now ends after a second for a head whose video was heard before. Another head's debt was twice counted as paid while it sent no video, probably
 by new standbys' counts from before their duty. A first report now counts no frames.
+
+With both changes, `withholding-heads` passed in all three formats at `1f136812`: the slowest of 8 replacements took 1,414 ms (`basic`), 1,548 ms (`ladder`) and 1,436 ms (`short`).
+
+## False takeovers on match day
+
+The whole bowl was too slow to trace. A slice of it has 40 blocks of 18 phones, a downloader limit of 200 and 12 crashed heads, and runs for 34 s. Over seeds 80001 to 80004:
+
+| The removed phone | At `1f136812` | With the [second round](lost-substitutes.md#second-round) |
+|---|---|---|
+| A deputy by takeover, mostly beside an appointee | 22 | 15 |
+| A deputy that the edge appointed for a substitute that had only stalled | 18 | 19 |
+| A head that left for the backup edge at the end of a stall, and came back | 3 | 0 |
+| Others | 11 | 15 |
+| Total | 54 | 49 |
+
+The totals differ by less than their noise, and the whole bowl was not run. The changes, which were not measured alone:
+
+- A head that returns from another edge within 360 ms gets its vacant lease back. An edge no longer dismisses a phone that has left, because the message arrived after its return.
+- The edge dates a crash by the heartbeats, up to one frame gap after the last turn. Standbys had taken over 600 ms after a crash, while the appointment was in flight.
+- After these runs: a former holder that has reported its step-down is not lost by a later stall.

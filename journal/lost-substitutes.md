@@ -53,7 +53,7 @@ each fix rests on its trace and its test. The first two rows have no test, and w
 **Withdrawn:** keeping an appointed deputy until video flows (80349: it was dismissed during a camera's pause, before it could start). The heads' paid debts
 were a poor sign of video, so the deputy stayed for its whole limit, and `HeadSelectionTest` failed.
 
-## What remains
+## What remained after the first round
 
 **A quiet scene** (80049, 80140, 80357, 80393, 80408) is the most frequent kind. A block's only phone loses its transmitter, and regains it in or just after a quiet scene.
 A share is at least 1/16 of what the lost head sent, at every moment of a second; a quiet scene has 1/20 of the bitrate. With no peer in its block, neither the phone nor
@@ -71,3 +71,67 @@ other blocks reported on it, where any are in range. Neither the padding nor a s
 | One clock collects a detection, and later an enrolment | 80284, 80530 | In part |
 | More losses than leases, or a lease is dropped during a vacancy | 80349, 80976 | Yes, with a head that the cluster does not need |
 | Of two phones, one has no radio. Neither hears the other, and the edge chooses the wrong one. | 80864 | Yes, by letting both transmit |
+
+## Second round
+
+Two sets were drawn from seeds 80,001 to 81,000, both cut a few seconds after the last fault of a phone:
+
+- *Small*: all 668 seeds with a crash, cut or pause of heads or of any phones, with at most 22 phones per block and about 44 in all. Blocks that an event names are kept.
+- *Sparse*: the 67 seeds with such a fault in all of 25 or more blocks, and at most 420 phones once each block is limited to 7.
+
+| Set | Build | Losses | Seeds that miss | Late failovers | False takeovers | `motion_share` | `played_mbps` | Air bytes per source byte | Worst battery per hour |
+|---|---|---|---|---|---|---|---|---|---|
+| Small | `1f136812` | 4,690 | 18 | 31 | 3,038 | 0.773 | 1.876 | 8.98 | 0.0302 |
+| | Changed | 4,725 | 11 | 14 | 3,045 | 0.770 | 1.875 | 9.12 | 0.0304 |
+| Sparse | `1f136812` | 3,989 | 6 | 9 | 2,101 | 0.755 | 1.286 | 48.8 | 0.0356 |
+| | Changed | 4,279 | 8 | 13 | 2,081 | 0.756 | 1.264 | 49.5 | 0.0355 |
+
+The changes were made for the misses of the small set, so its gain is optimistic, and **the sparse set shows none**. The differences in `motion_share` and `played_mbps` of the small set are within
+about one standard error. "Changed" is `1f136812` with the table below and the withdrawn change, and with a floor that did not yet follow the stream's gaps.
+Only the floor was measured alone. Each other row rests on its trace, and on a test that fails without it.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 80120, 80476 | A stalled standby ignored a head without a receiver. | It heeds a report that asks for an answer, which only a lost receiver causes. |
+| 80312, 80488 | A head was appointed without a receiver, and its predecessor's evidence hid that. | Evidence from before the appointment does not count. |
+| 80384 | A deputy's receiver failed just before its appointment. | That term is lost too. Standbys with a silent radio rank last; no test isolates that. |
+| 80474 | A head without a receiver left its block, and a vacant lease was not reported as impaired. | It is. |
+| 80089 | A restarted head had dropped the stripes of its downtime. | The edge resends the last 1.5 s. |
+| 80004, 80353 | A head returned in a gap of the stream, or after a short pause. | Both start the recoding, also of expired video, at a third of the peak rate or more. |
+| 80784 | A lone head returned in a quiet scene. | The floor, below. |
+| 80241 | A deputy got the lease before it had received its dismissal, and so added no sender. | Its former position counts as lost. |
+| 80291 | The edge named an appointee that had never started as the predecessor. | It names the last holder that did. |
+| 80412 | The only audible head was dropped as surplus. | None is dropped beside one that has fallen mute. |
+| 80489 | A handover took the standby that was replacing a head without a receiver. | Rotation waits up to 2 s. |
+| `cluster-rejoin` | A lost deputy was forgotten when all sessions timed out. | Its `DutyRecord` keeps the loss. That needs the same phone to return within 60 s. |
+
+### The floor
+
+A head of a cluster with fewer standbys than leases repeats live video in its idle turns, up to an eighth of the peak rate of its stripes. Reports from
+neighbouring blocks were not built: many lone heads have none in range. In 12 runs of one block of 1 phone, or three of 1, 1 and 2, all heads lost their transmitters for 6 to 7 s,
+and regained them in a quiet scene:
+
+| | Late failovers of 30 | Air bytes per source byte | Worst battery per hour |
+|---|---|---|---|
+| `1f136812` | 2 | 2.33 | 0.0395 |
+| Changed, without the floor | 2 | 2.36 | 0.0396 |
+| Changed | 0 | 2.45 | 0.0407 |
+
+`motion_share` and `played_mbps` did not change: the repeated frames serve the promise, not the picture. Twelve such blocks missed nothing even without the floor.
+
+Two versions were wrong. The first counted a head's own recoding into its peak, and cost 3 % more air bytes on 91 seeds. The second, which the tables measure, filled the ordinary gaps of
+a stream that delivers each segment at once; walkers then heard two blocks, looked strong and got leases, and `WalkingTest` failed. The floor now passes the longest recent gap.
+
+**Withdrawn:** appointing a deputy as soon as another is silent and unheard. The crashed one was usually dismissed before that, and a test still took 779 ms.
+
+### What remains
+
+| Kind | Seeds | Note |
+|---|---|---|
+| No phone of a block hears another, and the edge keeps or chooses the one without a radio | 80200, 80864, 80948 | Nothing observable changes. Two leases would split the stripes between phones that cannot exchange them. |
+| A fault of under a second hits a former holder, which then steps down | 80944, 80984 | It looks like a scan or a burst of loss. |
+| A lone phone returns and changes its edge over a slow link | 80347, 80809 | In 80809 the appointment took 5 s, probably behind its recovery in the downlink. |
+| One clock collects a detection, and later an appointment | 80140, 80452 | |
+| A successor is lost just after its start, beside a deputy that had named its predecessor | 80614 | The cluster has its sender. |
+| A turn holds one frame, in a cycle of 550 ms | 80048 | The trial starts at the second frame. |
+| Others, one seed each | 80010, 80152, 80312, 80412, 80489, 80752, 80824, 80976 | Several faults within seconds, or not traced to the end |
