@@ -52,7 +52,9 @@ final class RateFloor {
         Math.max(meanBytesPerUs, peakBytesPerUs * (1 - elapsedUs / PEAK_TIME_CONSTANT_US));
     double floorBytesPerUs = Math.min(maxBytesPerUs, peakShare * peakBytesPerUs);
     idleUs = liveBytes > 0 ? 0 : idleUs + elapsedUs;
-    gapUs = Math.min(MAX_GAP_US, Math.max(idleUs, gapUs * (1 - elapsedUs / GAP_TIME_CONSTANT_US)));
+    gapUs =
+        Math.min(
+            MAX_GAP_US, Math.max((double) idleUs, gapUs * (1 - elapsedUs / GAP_TIME_CONSTANT_US)));
     deficitBytes += floorBytesPerUs * elapsedUs - sentBytes;
     // A surplus covers the stream's usual gaps, so that only a lower bitrate is supplemented.
     double minBytes = -floorBytesPerUs * (gapUs + FailoverBudget.SILENCE_US);
