@@ -83,11 +83,13 @@ Two sets were drawn from seeds 80,001 to 81,000, both cut a few seconds after th
 |---|---|---|---|---|---|---|---|---|---|
 | Small | `1f136812` | 4,690 | 18 | 31 | 3,038 | 0.773 | 1.876 | 8.98 | 0.0302 |
 | | Changed | 4,725 | 11 | 14 | 3,045 | 0.770 | 1.875 | 9.12 | 0.0304 |
+| | Final | 4,715 | 14 | 18 | 3,055 | 0.770 | 1.882 | 9.12 | 0.0304 |
 | Sparse | `1f136812` | 3,989 | 6 | 9 | 2,101 | 0.755 | 1.286 | 48.8 | 0.0356 |
 | | Changed | 4,279 | 8 | 13 | 2,081 | 0.756 | 1.264 | 49.5 | 0.0355 |
 
 The changes were made for the misses of the small set, so its gain is optimistic, and **the sparse set shows none**. The differences in `motion_share` and `played_mbps` of the small set are within
 about one standard error. "Changed" is `1f136812` with the table below and the withdrawn change, and with a floor that did not yet follow the stream's gaps.
+"Final" has all changes on `2087f21b`. It misses on 80004 and 80384 again, and on 80108, 80477, 80530 and 80696; these were not traced. **The count of seeds that miss is not clearly lower.**
 Only the floor was measured alone. Each other row rests on its trace, and on a test that fails without it.
 
 | Seed | Cause | Change |
