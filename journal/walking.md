@@ -36,3 +36,27 @@ Together they fixed 611, 707, 899, 973, 1363, 1513, 1514, 1656, 2200 and 2803. `
 - Heads that split between two sites, with no other block's heads at either (5315: 0.95).
 - Two lone phones at one site lose segments (6386: 0.83), probably by swapping blocks at the same moment.
 - A single remote phone gets key frames and small dependent layers only.
+
+## Heads that leave together for an empty place
+
+`walking-heads:basic` had a `motion_share` of 0.79 and never recovered. The walkers heard each other, so their leases stayed valid, and with no other block
+in range they were not displaced. The phones left behind were remote, which ranks last, so the one head at home kept being rotated out.
+
+- `AudienceMonitor` counts which heads the standbys name. One that few name is displaced for 30 s. My first version also replaced a head that only the other
+  heads hear, which two tests of `StandbyTakeoverTest` forbid, rightly: its symbols are recoded. A head now counts as connected through a well-heard one.
+- As the heads faded, the controller shed the dependent layers. Most phones then reported no delivery, which it took for an outage, so it never measured again,
+  and suppliers got only key layers. It now measures during shedding from any reached phone. Leaving those phones out of the test for an outage
+  was tried first, and failed `shouldNotMeasureOutageAsCapacity`.
+
+| `motion_share`, seeds | 9123 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| Before | 0.79 | 0.86 | 0.81 | 0.67 |
+| Audience relative to the best head | 0.95 | 0.88 | 0.94 | 0.82 |
+| Also when most of the block is remote, and the first fix of the controller | 0.94 | 0.91 | 0.94 | 0.90 |
+
+## Downloads at another sector's edge
+
+Campaign seed 90160 collapsed the tower. With a map error of 10 m, phones that had not moved joined blocks of other sectors. Six of one sector then downloaded through
+other edges, as suppliers and for top-ups, beside the 22 that its own edges allowed; the true limit was 25. Edges now report such visitors, and the schedule
+takes them off their home sector's slots, up to half. One run of the seed then had no collapse. Barring visitors as suppliers was rejected: a crowd that passes another
+sector on its way to the concourse would get no video.
