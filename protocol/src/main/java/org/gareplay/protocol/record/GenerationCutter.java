@@ -11,8 +11,12 @@ public final class GenerationCutter {
   /** Limit on both layers of a segment together: 33 Mbit/s at the nominal duration. */
   public static final int MAX_SEGMENT_BYTES = 8 << 20;
 
-  /** The size at which the origin closes a live generation: about 170 symbols. */
-  public static final int LIVE_TARGET_BYTES = 210_000;
+  /**
+   * The size at which the origin closes a live generation: about 40 symbols. Each further one takes
+   * a byte of payload from every frame, and windows average out the loss. See
+   * journal/generation-size.md.
+   */
+  public static final int LIVE_TARGET_BYTES = 55_000;
 
   /** The content of one closed generation. */
   @SuppressWarnings("ArrayRecordComponent") // Passed without copying and never compared.
