@@ -205,6 +205,10 @@ public final class FeedbackSender {
         && getRelayId(generation) == FrameBody.Feedback.ANY_MEMBER) {
       silentAtUs = Math.max(silentAtUs, generation.activatedAtUs + ladder.getMaxWaitUs());
     }
+    if (covered && !generation.info.keyLayer() && generation.segment.manifestRecord == null) {
+      // Nobody waits for it yet, and the windows of the segment's next generations repair it.
+      silentAtUs = Math.max(silentAtUs, generation.activatedAtUs + ladder.getMaxWaitUs());
+    }
     if (silentAtUs > nowUs) {
       return silentAtUs;
     }
