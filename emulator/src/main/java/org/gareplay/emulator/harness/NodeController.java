@@ -12,7 +12,6 @@ import java.util.TreeSet;
 import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.OutageSettings;
 import org.gareplay.emulator.scenario.PhoneProfile;
-import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.phone.PhoneConfig;
@@ -25,9 +24,6 @@ import org.gareplay.server.replication.StartMode;
 
 /** Makes the driver, the channel and the tower agree with the actions in force on each node. */
 final class NodeController {
-  /** The baselines have no windows, so they do best with generations of about 170 symbols. */
-  private static final int BASELINE_GENERATION_BYTES = 210_000;
-
   private static final long LEADER_POLL_INTERVAL_US = 100_000;
 
   private final RunContext context;
@@ -275,9 +271,7 @@ final class NodeController {
               context.replicas.size(),
               signingKey,
               context.scenario.playoutDelayMs(),
-              context.scenario.protocol() == ProtocolKind.GAREPLAY
-                  ? GenerationCutter.LIVE_TARGET_BYTES
-                  : BASELINE_GENERATION_BYTES,
+              GenerationCutter.LIVE_TARGET_BYTES,
               node.startCount == 0 ? StartMode.NEW_CLUSTER : StartMode.NORMAL,
               seed),
           node.isWipePending);

@@ -11,12 +11,8 @@ public final class GenerationCutter {
   /** Limit on both layers of a segment together: 33 Mbit/s at the nominal duration. */
   public static final int MAX_SEGMENT_BYTES = 8 << 20;
 
-  /**
-   * The size at which the origin closes a live generation: about 40 symbols. Each further one takes
-   * a byte of payload from every frame, and windows average out the loss. See
-   * journal/generation-size.md.
-   */
-  public static final int LIVE_TARGET_BYTES = 55_000;
+  /** The size at which the origin closes a live generation: about 170 symbols. */
+  public static final int LIVE_TARGET_BYTES = 210_000;
 
   /** The content of one closed generation. */
   @SuppressWarnings("ArrayRecordComponent") // Passed without copying and never compared.
@@ -25,6 +21,13 @@ public final class GenerationCutter {
   /** A slow stream closes a generation after this much video, so that little is left at the end. */
   private static final int MAX_DURATION_MS = 600;
 
+  /**
+   * Each symbol of a generation takes a byte from the payload of all its frames. Lower renditions
+   * serve full channels, so theirs are shorter by this factor. The top one also serves recovery,
+   * which has no windows. See journal/generation-size.md.
+   */
+  private static final int LOWER_RENDITION_DIVISOR = 4;
+
   private final int targetBytes;
   private final ByteArrayOutputStream keyBuffer = new ByteArrayOutputStream();
   private final ByteArrayOutputStream dependentBuffer = new ByteArrayOutputStream();
@@ -32,8 +35,8 @@ public final class GenerationCutter {
   private int closedBytes;
   private int dependentDurationMs;
 
-  public GenerationCutter(int targetBytes) {
-    this.targetBytes = targetBytes;
+  public GenerationCutter(int topTargetBytes, int rendition) {
+    targetBytes = rendition == 0 ? topTargetBytes : topTargetBytes / LOWER_RENDITION_DIVISOR;
   }
 
   /**

@@ -7,14 +7,18 @@ import static org.gareplay.protocol.testing.TestOrigin.GOAL_CAMERA_ID;
 import static org.gareplay.protocol.testing.TestOrigin.LIVE_ID;
 
 import java.util.List;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.radio.FrameBody;
+import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.testing.TestNetwork;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Members hear an idle head that never answers, unless a test answers in its name. */
 class FeedbackTest {
@@ -37,6 +41,30 @@ class FeedbackTest {
     phone.receiveSegment(segment, 3);
 
     assertThat(awaitFeedback()).isEqualTo(segment.createFeedback(FrameBody.Feedback.HEADS_ONLY, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false"})
+  void shouldWaitForLaterWindowsOfLowerRenditionThatIsStillCaptured(
+      int rendition, boolean expectedEarly) {
+    network.origin.format = new StreamFormat(2000, 2000, List.of(4000, 2000));
+    network.origin.publishDirectory(false);
+    network.runFor(SEGMENT_US);
+    segment =
+        network.origin.getRendition(
+            network.origin.captureSegment(LIVE_ID, 80_000, false), rendition);
+    phone.clearTraffic();
+    startIdleHead();
+    phone.receiveRecord(
+        network.origin.signRecord(
+            new GenerationAnnouncement(segment.getGeneration(1), true, false)));
+    segment.encodeSymbols(1, 3).forEach(phone::receiveFromHead);
+
+    network.runFor(SECOND_US / 3);
+    assertThat(listFeedback().stream().anyMatch(feedback -> !feedback.deficits().isEmpty()))
+        .isEqualTo(expectedEarly);
+    network.runFor(SECOND_US / 2);
+    assertThat(listFeedback()).flatMap(FrameBody.Feedback::deficits).isNotEmpty();
   }
 
   @Test

@@ -8,6 +8,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.gareplay.media.LayerChunk;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GenerationCutterTest {
   @Property(tries = 40, seed = "1")
@@ -17,7 +19,7 @@ class GenerationCutterTest {
       @ForAll @IntRange(min = 1, max = 100) int keyPercent) {
     int chunkBytes = GenerationCutter.MAX_SEGMENT_BYTES / chunkCount;
     int keyBytes = chunkBytes / 100 * keyPercent;
-    GenerationCutter cutter = new GenerationCutter(targetBytes);
+    GenerationCutter cutter = new GenerationCutter(targetBytes, 0);
     List<GenerationCutter.Generation> generations = new ArrayList<>();
     for (int index = 1; index <= chunkCount; index++) {
       generations.addAll(
@@ -34,5 +36,23 @@ class GenerationCutterTest {
     assertThat(generations.get(0).keyLayer()).isTrue();
     assertThat(generations.stream().mapToInt(generation -> generation.content().length).sum())
         .isEqualTo(chunkBytes * chunkCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1272", "1, 1376"})
+  void shouldLeaveMorePayloadInFramesOfLowerRenditions(int rendition, int expectedSymbolBytes) {
+    GenerationCutter cutter = new GenerationCutter(GenerationCutter.LIVE_TARGET_BYTES, rendition);
+    List<GenerationCutter.Generation> generations = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      generations.addAll(
+          cutter.addChunk(new LayerChunk(new byte[0], new byte[70_000], 200, false)));
+    }
+
+    assertThat(generations)
+        .map(
+            generation ->
+                GenerationInfo.describeContent(new SegmentId(1, 0), 0, false, generation.content())
+                    .getSymbolBytes())
+        .containsOnly(expectedSymbolBytes);
   }
 }

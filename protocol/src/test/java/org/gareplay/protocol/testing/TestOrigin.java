@@ -223,7 +223,7 @@ public final class TestOrigin {
     List<GenerationInfo> generations = new ArrayList<>();
     List<byte[]> contents = new ArrayList<>();
     for (GenerationCutter.Generation generation :
-        new GenerationCutter(byteCount)
+        new GenerationCutter(byteCount, 0)
             .addChunk(activeEpoch == 0 ? layers : cipher.encryptChunk(layers))) {
       generations.add(
           GenerationInfo.describeContent(

@@ -40,7 +40,7 @@ final class SegmentBuilder {
     RenditionBuilder(SegmentId id, int generationTargetBytes, SegmentCipher cipher) {
       this.cipher = cipher;
       this.id = id;
-      cutter = new GenerationCutter(generationTargetBytes);
+      cutter = new GenerationCutter(generationTargetBytes, id.rendition());
     }
 
     void addChunk(LayerChunk chunk, BiConsumer<GenerationInfo, byte[]> listener) {

@@ -205,8 +205,11 @@ public final class FeedbackSender {
         && getRelayId(generation) == FrameBody.Feedback.ANY_MEMBER) {
       silentAtUs = Math.max(silentAtUs, generation.activatedAtUs + ladder.getMaxWaitUs());
     }
-    if (covered && !generation.info.keyLayer() && generation.segment.manifestRecord == null) {
-      // Nobody waits for it yet, and the windows of the segment's next generations repair it.
+    if (covered
+        && generation.segment.id.rendition() > 0
+        && !generation.info.keyLayer()
+        && generation.segment.manifestRecord == null) {
+      // Lower renditions have short generations, which the windows of the next ones repair.
       silentAtUs = Math.max(silentAtUs, generation.activatedAtUs + ladder.getMaxWaitUs());
     }
     if (silentAtUs > nowUs) {
