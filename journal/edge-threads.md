@@ -220,3 +220,90 @@ Before `a0ebb27` and `ae08da5`, the 20 ms tick took 36 % of the edge's thread wi
 window, 7 % counting all clusters for each cluster, and 7 % the coordinator and its reports. A median per aggregate in
 `HeadLinks` took 6 %. The target of 20 ms is still missed, and what remains has not been profiled. Stripes are paced since
 `6590c5d`, which may be part of it.
+
+## Optional frames
+
+**The target of 20 ms is missed: `68ea32ba` has a p99 of 146 ms, against 46 for `81c4eb3`.** `da3a23b7` (branch `speed-quota`) has 42 ms,
+but fails an emulator test and is not merged. Of the changes below, only the combined writes are in the tree.
+
+The window code added optional frames, which the edge paced: one message per aggregate, whenever a head had a free turn
+within 30 ms. One run on a loaded machine then gave 420 to 440 ms. `2aa486fd`, `d8354ba6` and `986573ac` removed streams,
+hash maps, tasks and two quadratic scans; none was measured by itself. `1a3e8a69` left optional stripes out of the
+p99, which hid their wait and made the figure incomparable. The main figure covers all stripes again.
+
+### Measurements
+
+`benchmarks/run edge tls` on an otherwise idle 32-vCPU AMD EPYC virtual machine. Each batch had a new machine and three
+alternating runs per row, so only rows of one batch are comparable. Medians and ranges of nine intervals, all without
+removals or disconnections:
+
+| Batch | Code | p99, ms | Cores | Messages/s |
+|---|---|---|---|---|
+| 1 | `1f136812`, paced | 98 (86 to 133); without optional stripes 58 (49 to 95) | 3.4 | 264,000 |
+| 1 | Quotas with their generation, and combined writes | 36 (33 to 47) | 2.7 | 147,000 |
+| 2 | `81c4eb3` | 41 (39 to 72) | 3.0 | |
+| 2 | Plus the carry-over and cached start times | 39 (32 to 64) | 2.8 | 147,000 |
+| 3 | `81c4eb3` | 45 (39 to 64); p50 15.0 | 3.0 | |
+| 3 | Plus a key layer's quota at the next tick, `da3a23b7` | 42 (35 to 54); p50 12.4 | 2.8 | 147,000 |
+| 4 | `81c4eb3` | 46 (34 to 48) | 3.0 | |
+| 4 | Paced, with combined writes, `68ea32ba` | **146** (128 to 174); without optional stripes 104 (93 to 128) | 3.3 | 261,000 |
+
+**Combined writes by themselves probably raise the delay:** 146 ms against 98, and a wait before striping of 74 to 106 ms against 16 to 57.
+The two figures come from different batches, with other commits between them, and the cause was not profiled. I had expected a gain.
+Quotas were not timed without combined writes.
+
+- **Quotas with their generation.** Pacing made 138,000 messages per second and a third of the state machine's CPU
+  time, and no faster code could have brought a paced stripe under 20 ms. Heads already send optional frames last,
+  so in `da3a23b7` the edge sends each head one quota and books no turn. It still paces where the tower supplies optional symbols or the
+  budget is closed, as in a full bowl. The benchmark has neither case; there, optional stripes still wait for a turn.
+  `5f3ce108`, one message per head and tick, would have kept the wait, and was dropped without a measurement.
+- **Combined writes.** A connection keeps its messages until its I/O thread writes, and one task serves several
+  connections. That replaces Netty's flush consolidation.
+- **Cached start times.** The striper recomputes only the booked head's start. The history of one `cluster.json` seed
+  was identical; the delay did not change measurably (47 and 47 ms in the batch of JVM settings below).
+
+### What it costs on the air
+
+Quotas change the histories. `cluster.json` for 30 s and `stand.json` for 24 s, with `--payload sample` and seeds from
+7,101, on `1f136812`. Means, paced and then with the quotas of `da3a23b7`; `full_share` was 1 in every run:
+
+| Scenario, segments | Seeds | `wait_p99_ms` | `tower_copies` | Air bytes per source byte |
+|---|---|---|---|---|
+| `cluster`, 200 ms | 2 | 222, 221 | 1.102, 1.075 | 3.82, 4.09 |
+| `cluster`, 2 s | 6 | 153, 149 | 1.070, 1.045 | 3.48, **3.89** |
+| `stand`, 200 ms | 2 | 287, **299** | 0.244, 0.244 | 4.43, 4.32 |
+| `stand`, 2 s | 2 | 199, 179 | 0.207, 0.205 | 3.78, 4.04 |
+
+The extra frames fill idle turns: a quota no longer lapses when the next generation arrives. No full-size venue was rerun.
+The first version, on other scenarios: `three-streams` went from 552 to 431 ms at p99 but from 117 to 155 at p50 (two
+seeds). On six seeds, `wide-cluster` (508, 496 ms) and `shadowed-members` (`full_share` 0.997, 0.999) stayed within their noise.
+
+### Wrong guesses and failures
+
+- The first version raised the p99 wait of `cluster` with 2 s segments from 155 to 171 ms (12 seeds). I blamed idle
+  beacons that queued optional frames delay; ignoring those frames gave 172 (six seeds, where the two sides were 153 and
+  168). Booking their turns gave 188, a quarter fewer frames 176, holding them until the head decodes 164, and moving a
+  head's unsent quota to the newest generation 163. Unsent frames used to carry over to the next generation, whose window they then
+  spanned. `da3a23b7` estimates them and does the same: 162 on 12 seeds.
+- A key layer's quota left before its dependent layer arrived, so heads coded wide windows under the key layer's name, which
+  `HeadRoleTest` caught. In `da3a23b7` that quota waits for the tick. This also removed the rest of the longer wait.
+- `da3a23b7` passes the protocol tests, but fails `RenditionSimulationTest.shouldLoseAtMostOneGroupWhenCapacityHalvesAndClimbBack` at 13.1 s:
+  one group had renditions 0 and 4. The cause was not traced. It was the only failure in the 45 of 52 emulator test classes that ran.
+- JVM settings, three edges at a time on a busy host (up to 367 s of steal per run), median p99: ZGC 47, four I/O threads 48,
+  a heap of 3 GB 45, G1 on huge pages 46, Shenandoah on huge pages 48. None was kept.
+
+### What remains
+
+async-profiler on the first version, with the load on the same four cores of a busy machine, which inflates the times:
+
+| Part | Cost |
+|---|---|
+| Striping one generation to 400 clusters | 11 ms |
+| Every 20 ms tick, two thirds of it leases | 3.4 ms |
+| The coordinator, every 200 ms | 11 ms more: 4.8 for reports, 2.5 for planning, 2.2 in the quadratic `Topology.listNeighbours` and `VenueSchedule.getZone` |
+| 40,000 heartbeats per second | 13 % of the state machine's thread |
+| I/O threads | 68 % writes, 25 % reads |
+
+An interval has 104 generations, so its p99 is set by the few that arrive during the coordinator's tick: the wait before
+striping alone is 11 to 26 ms at p99. Reaching 20 ms needs the coordinator off that thread and a shorter tick, or clusters
+divided among threads. Neither was tried.
