@@ -51,3 +51,23 @@ The codec allows 256 symbols, and `VenueMap.getGenerationTargetBytes` selects th
 64 is right only for independent loss. The channel loses 10 ms bursts, about 16 frames, and there
 192 symbols save 22 % of the frames over 64 for about a tenth of a percent of a core. Beyond 192 the
 curve is flat.
+
+## Shorter generations for lower renditions
+
+With 2 s segments the 20 MHz bowl stayed at 2.4 Mbit/s, while it carried 3.2 with 200 ms segments. I had blamed the top-ups, which all fall in the same moment.
+The larger cause was the payload: a generation of 600 ms has 170 symbols of 1,272 bytes, but a turn is sized for 1,440. One of 200 ms has 1,380 bytes per symbol.
+Windows now average out the loss, which was the reason for long generations.
+
+Seed 301, one run each. The bowl ran 30 s with `--payload count`; its first row is from seeds 201 to 203 at `594705f`.
+
+| Generations | Bowl: Mbit/s; motion | goal-rush: clip start p95; wait p99 | Its repair frames, seed 302 | Late requests in 80283 |
+|---|---|---|---|---|
+| 210 kB or 600 ms | 2.45-2.56; 0.992-0.998 | 920; 238 ms | 9,670 | 441 to 617 |
+| One per chunk, in all renditions | 3.09; 0.9998 | **1,836**; 228 ms | 21,947 | 856 |
+| The same, and feedback waits 500 ms while the segment is captured | | 1,023; **397** ms | 12,507 | **1,167** |
+
+On a roomy channel, phones asked for each short generation before the next one's windows could repair it, and those repairs took the replays' airtime.
+Recovery has no windows at all. Both use the top rendition, while a full channel uses a lower one. **So only lower renditions are cut short, and only their feedback waits.**
+Streams without a ladder, and the baselines, are unchanged. A ladder whose top rendition just fills the channel does not gain.
+
+Sizing the turn by the measured symbols would serve that case too. It was not built: the turn would change with each rendition, and heads learn of it at different times.
