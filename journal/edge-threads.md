@@ -223,7 +223,7 @@ window, 7 % counting all clusters for each cluster, and 7 % the coordinator and 
 
 ## Optional frames
 
-**The target of 20 ms is missed: `68ea32ba` has a p99 of 146 ms, against 46 for `81c4eb3`.** `da3a23b7` (branch `speed-quota`) has 42 ms,
+**The target of 20 ms is missed: `68ea32ba` has a p99 of 146 ms, against 46 for `81c4eb3`.** `f01c4931` (branch `speed-quota`) has 42 ms,
 but fails an emulator test and is not merged. Of the changes below, only the combined writes are in the tree.
 
 The window code added optional frames, which the edge paced: one message per aggregate, whenever a head had a free turn
@@ -244,7 +244,7 @@ removals or disconnections:
 | 2 | `81c4eb3` | 41 (39 to 72) | 3.0 | |
 | 2 | Plus the carry-over and cached start times | 39 (32 to 64) | 2.8 | 147,000 |
 | 3 | `81c4eb3` | 45 (39 to 64); p50 15.0 | 3.0 | |
-| 3 | Plus a key layer's quota at the next tick, `da3a23b7` | 42 (35 to 54); p50 12.4 | 2.8 | 147,000 |
+| 3 | Plus a key layer's quota at the next tick, `f01c4931` | 42 (35 to 54); p50 12.4 | 2.8 | 147,000 |
 | 4 | `81c4eb3` | 46 (34 to 48) | 3.0 | |
 | 4 | Paced, with combined writes, `68ea32ba` | **146** (128 to 174); without optional stripes 104 (93 to 128) | 3.3 | 261,000 |
 
@@ -254,7 +254,7 @@ Quotas were not timed without combined writes.
 
 - **Quotas with their generation.** Pacing made 138,000 messages per second and a third of the state machine's CPU
   time, and no faster code could have brought a paced stripe under 20 ms. Heads already send optional frames last,
-  so in `da3a23b7` the edge sends each head one quota and books no turn. It still paces where the tower supplies optional symbols or the
+  so in `f01c4931` the edge sends each head one quota and books no turn. It still paces where the tower supplies optional symbols or the
   budget is closed, as in a full bowl. The benchmark has neither case; there, optional stripes still wait for a turn.
   `5f3ce108`, one message per head and tick, would have kept the wait, and was dropped without a measurement.
 - **Combined writes.** A connection keeps its messages until its I/O thread writes, and one task serves several
@@ -265,7 +265,7 @@ Quotas were not timed without combined writes.
 ### What it costs on the air
 
 Quotas change the histories. `cluster.json` for 30 s and `stand.json` for 24 s, with `--payload sample` and seeds from
-7,101, on `1f136812`. Means, paced and then with the quotas of `da3a23b7`; `full_share` was 1 in every run:
+7,101, on `1f136812`. Means, paced and then with the quotas of `f01c4931`; `full_share` was 1 in every run:
 
 | Scenario, segments | Seeds | `wait_p99_ms` | `tower_copies` | Air bytes per source byte |
 |---|---|---|---|---|
@@ -284,10 +284,10 @@ seeds). On six seeds, `wide-cluster` (508, 496 ms) and `shadowed-members` (`full
   beacons that queued optional frames delay; ignoring those frames gave 172 (six seeds, where the two sides were 153 and
   168). Booking their turns gave 188, a quarter fewer frames 176, holding them until the head decodes 164, and moving a
   head's unsent quota to the newest generation 163. Unsent frames used to carry over to the next generation, whose window they then
-  spanned. `da3a23b7` estimates them and does the same: 162 on 12 seeds.
+  spanned. `f01c4931` estimates them and does the same: 162 on 12 seeds.
 - A key layer's quota left before its dependent layer arrived, so heads coded wide windows under the key layer's name, which
-  `HeadRoleTest` caught. In `da3a23b7` that quota waits for the tick. This also removed the rest of the longer wait.
-- `da3a23b7` passes the protocol tests, but fails `RenditionSimulationTest.shouldLoseAtMostOneGroupWhenCapacityHalvesAndClimbBack` at 13.1 s:
+  `HeadRoleTest` caught. In `f01c4931` that quota waits for the tick. This also removed the rest of the longer wait.
+- `f01c4931` passes the protocol tests, but fails `RenditionSimulationTest.shouldLoseAtMostOneGroupWhenCapacityHalvesAndClimbBack` at 13.1 s:
   one group had renditions 0 and 4. The cause was not traced. It was the only failure in the 45 of 52 emulator test classes that ran.
 - JVM settings, three edges at a time on a busy host (up to 367 s of steal per run), median p99: ZGC 47, four I/O threads 48,
   a heap of 3 GB 45, G1 on huge pages 46, Shenandoah on huge pages 48. None was kept.
