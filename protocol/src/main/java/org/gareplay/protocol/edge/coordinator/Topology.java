@@ -5,10 +5,13 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gareplay.protocol.airtime.PlanningModel;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.time.Times;
@@ -53,6 +56,7 @@ final class Topology {
 
   private final PeakCounts phoneCounts;
   private final PeakCounts absentCounts;
+  private final Map<Integer, List<Integer>> adjacentBlocks = new HashMap<>();
   private final double[] margins;
   private final int[] watchedMasks;
   private final UplinkMessage.@Nullable HearingReport[] hearings;
@@ -249,14 +253,19 @@ final class Topology {
    */
   private List<Integer> listNeighbours(long nowUs, int block, List<Integer> occupied) {
     UplinkMessage.HearingReport hearing = hearings[block];
-    double limitM = hearing == null ? rangeM : ADJACENT_RANGE_SHARE * rangeM;
-    List<Integer> neighbours =
-        occupied.stream()
-            .filter(other -> getDistanceM(block, other) < limitM)
-            .collect(Collectors.toCollection(ArrayList::new));
     if (hearing == null) {
-      return neighbours;
+      return listBlocksWithin(block, rangeM, occupied.stream());
     }
+    List<Integer> neighbours =
+        new ArrayList<>(
+            adjacentBlocks.computeIfAbsent(
+                block,
+                unused ->
+                    listBlocksWithin(
+                        block,
+                        ADJACENT_RANGE_SHARE * rangeM,
+                        IntStream.range(0, blocks.size()).boxed())));
+    neighbours.removeIf(other -> !isOccupied(nowUs, other));
     for (UplinkMessage.HeardBlock heard : hearing.blocks()) {
       UplinkMessage.HearingReport source =
           heard.block() < hearings.length && isOccupied(nowUs, heard.block())
@@ -273,6 +282,12 @@ final class Topology {
       }
     }
     return neighbours;
+  }
+
+  private List<Integer> listBlocksWithin(int block, double distanceM, Stream<Integer> candidates) {
+    return candidates
+        .filter(other -> getDistanceM(block, other) < distanceM)
+        .collect(Collectors.toList());
   }
 
   private double getDistanceM(int first, int second) {
