@@ -2,7 +2,9 @@ package org.gareplay.server.transport;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,14 +13,22 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings(
     "FutureReturnValueIgnored") // A failed write closes the channel, which is reported.
 public final class Connection {
+  /** Bounds a buffer, which the limit of the write queue counts only once it is filled. */
+  private static final int MAX_MESSAGES_PER_BUFFER = 16;
+
   private final int id;
   private final Channel channel;
   private final @Nullable Role role;
+  private final EventLoop eventLoop;
+
+  /** Null unless a call of {@link #writeEnqueuedMessages} is due. Guarded by {@code this}. */
+  private @Nullable List<OutboundMessage> enqueuedMessages;
 
   Connection(int id, Channel channel, @Nullable Role role) {
     this.id = id;
     this.channel = channel;
     this.role = role;
+    eventLoop = channel.eventLoop();
   }
 
   public int getId() {
@@ -48,9 +58,34 @@ public final class Connection {
     return channel.bytesBeforeUnwritable() <= channel.config().getWriteBufferHighWaterMark();
   }
 
-  /** Queues messages for a pipeline with a {@link FrameEncoder}, and retains the list. */
-  void sendMessages(List<OutboundMessage> messages) {
-    channel.writeAndFlush(messages, channel.voidPromise());
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  /**
+   * Stores a message, and returns true if the caller must schedule {@link #writeEnqueuedMessages}.
+   */
+  synchronized boolean enqueueMessage(OutboundMessage message) {
+    if (enqueuedMessages == null) {
+      enqueuedMessages = new ArrayList<>();
+    }
+    enqueuedMessages.add(message);
+    return enqueuedMessages.size() == 1;
+  }
+
+  /** Writes to a pipeline with a {@link FrameEncoder}. Call it on {@link #getEventLoop}. */
+  void writeEnqueuedMessages() {
+    List<OutboundMessage> messages;
+    synchronized (this) {
+      messages = Objects.requireNonNull(enqueuedMessages);
+      enqueuedMessages = null;
+    }
+    for (int start = 0;
+        start < messages.size() && channel.isOpen();
+        start += MAX_MESSAGES_PER_BUFFER) {
+      int end = Math.min(messages.size(), start + MAX_MESSAGES_PER_BUFFER);
+      channel.writeAndFlush(messages.subList(start, end), channel.voidPromise());
+    }
   }
 
   public void close() {

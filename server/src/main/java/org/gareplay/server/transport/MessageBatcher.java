@@ -2,20 +2,23 @@ package org.gareplay.server.transport;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
 
 /**
- * Hands consecutive messages for one connection to its I/O thread together, so that they share a
- * task, a buffer, a TLS record and a system call. Confined to the event loop of the sender.
+ * Hands connections with new messages to their I/O threads, several per task. All messages that a
+ * connection has by the time of its write share a buffer, a TLS record and a system call. Confined
+ * to the event loop of the sender. See journal/edge-threads.md.
  */
 final class MessageBatcher {
-  /** Bounds a batch's buffer, which the limit of the write queue counts only once it is filled. */
-  private static final int MAX_MESSAGE_COUNT = 16;
+  /** The I/O threads start on a long burst after this many connections. */
+  private static final int MAX_CONNECTION_COUNT = 32;
 
   private final EventLoop loop;
-  private List<OutboundMessage> messages = new ArrayList<>();
-  private @Nullable Connection receiver;
+  private final Map<EventLoop, List<Connection>> connectionsByWorker = new HashMap<>();
+  private int connectionCount;
   private boolean flushScheduled;
 
   MessageBatcher(EventLoop loop) {
@@ -24,26 +27,36 @@ final class MessageBatcher {
 
   /** Queues a message, which leaves at the latest after the tasks that now wait on the loop. */
   void addMessage(Connection connection, OutboundMessage message) {
-    if (connection != receiver || messages.size() == MAX_MESSAGE_COUNT) {
-      flushMessages();
+    if (!connection.enqueueMessage(message)) {
+      return;
     }
-    receiver = connection;
-    messages.add(message);
+    if (connectionCount == MAX_CONNECTION_COUNT) {
+      submitWrites();
+    }
+    connectionCount++;
+    connectionsByWorker
+        .computeIfAbsent(connection.getEventLoop(), unused -> new ArrayList<>())
+        .add(connection);
     if (!flushScheduled) {
       flushScheduled = true;
       loop.execute(
           () -> {
             flushScheduled = false;
-            flushMessages();
+            submitWrites();
           });
     }
   }
 
-  private void flushMessages() {
-    if (receiver != null) {
-      receiver.sendMessages(messages);
-      receiver = null;
-      messages = new ArrayList<>();
-    }
+  private void submitWrites() {
+    connectionsByWorker.forEach(
+        (worker, connections) -> {
+          try {
+            worker.execute(() -> connections.forEach(Connection::writeEnqueuedMessages));
+          } catch (RejectedExecutionException expected) {
+            // The worker has shut down, and closed its connections.
+          }
+        });
+    connectionsByWorker.clear();
+    connectionCount = 0;
   }
 }

@@ -8,9 +8,10 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -32,9 +33,6 @@ import java.util.function.ToIntFunction;
  */
 public final class PhoneServer implements AutoCloseable {
   public static final int NOT_ENROLLED = -1;
-
-  /** Queued messages of one connection share a TLS record and a system call, up to this many. */
-  private static final int MAX_MESSAGES_PER_FLUSH = 16;
 
   /**
    * Resource limits; all but {@code unenrolledCount} apply to each connection.
@@ -71,7 +69,10 @@ public final class PhoneServer implements AutoCloseable {
   private final MessageBatcher batcher;
   private final Channel listener;
   private final AtomicInteger lastConnectionId = new AtomicInteger();
-  private final Map<Integer, Connection> connectionsById = new ConcurrentHashMap<>();
+
+  /** Confined to the event loop. */
+  private final IntObjectMap<Connection> connectionsById = new IntObjectHashMap<>();
+
   private final Map<Integer, Connection> connectionsByPhone = new ConcurrentHashMap<>();
   private final Set<Connection> unenrolled = Collections.synchronizedSet(new LinkedHashSet<>());
 
@@ -136,7 +137,7 @@ public final class PhoneServer implements AutoCloseable {
   private void acceptChannel(Channel channel) {
     Limits limits = options.limits();
     Connection connection = new Connection(lastConnectionId.incrementAndGet(), channel, null);
-    connectionsById.put(connection.getId(), connection);
+    loop.execute(() -> connectionsById.put(connection.getId(), connection));
     channel
         .config()
         .setWriteBufferWaterMark(
@@ -145,7 +146,6 @@ public final class PhoneServer implements AutoCloseable {
         .pipeline()
         .addLast(
             new IdleStateHandler(limits.idleTimeout().toMillis(), 0, 0, TimeUnit.MILLISECONDS),
-            new FlushConsolidationHandler(MAX_MESSAGES_PER_FLUSH, true),
             new FrameEncoder(),
             new FrameDecoder(limits.messageBytes()),
             new PhoneHandler(connection));
@@ -240,10 +240,13 @@ public final class PhoneServer implements AutoCloseable {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      connectionsById.remove(connection.getId());
       connectionsByPhone.remove(phoneId, connection);
       unenrolled.remove(connection);
-      loop.execute(() -> handler.onClosed(connection));
+      loop.execute(
+          () -> {
+            connectionsById.remove(connection.getId());
+            handler.onClosed(connection);
+          });
     }
   }
 }

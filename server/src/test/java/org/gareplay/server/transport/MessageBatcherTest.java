@@ -18,14 +18,14 @@ class MessageBatcherTest {
   private final MessageBatcher batcher = new MessageBatcher(loopOwner.eventLoop());
 
   @Test
-  void writesConsecutiveMessagesOfOneConnectionAsOneBuffer() {
+  void writesInterleavedMessagesOfOneConnectionAsOneBuffer() {
     addMessage(first, 1);
     addMessage(first, 2);
     addMessage(second, 3);
     addMessage(first, 4);
     loopOwner.runPendingTasks();
 
-    assertThat(readBuffers(firstChannel)).containsExactly("00000001010000000102", "0000000104");
+    assertThat(readBuffers(firstChannel)).containsExactly("000000010100000001020000000104");
     assertThat(readBuffers(secondChannel)).containsExactly("0000000103");
   }
 
@@ -49,11 +49,32 @@ class MessageBatcherTest {
     assertThat(readBuffers(firstChannel)).hasSize(2).endsWith("0000000110");
   }
 
+  @Test
+  void addsLaterMessagesToWriteThatStillWaitsForIoThread() {
+    for (int value = 1; value <= 2; value++) {
+      addMessage(first, value);
+      loopOwner.runPendingTasks();
+    }
+
+    assertThat(readBuffers(firstChannel)).containsExactly("00000001010000000102");
+  }
+
+  @Test
+  void startsWritingBeforeLongBurstEnds() {
+    addMessage(first, 1);
+    for (int id = 3; id < 100; id++) {
+      addMessage(new Connection(id, secondChannel, null), id);
+    }
+
+    assertThat(readBuffers(firstChannel)).containsExactly("0000000101");
+  }
+
   private void addMessage(Connection connection, int value) {
     batcher.addMessage(connection, new OutboundMessage(1, output -> output.put((byte) value)));
   }
 
   private static List<String> readBuffers(EmbeddedChannel channel) {
+    channel.runPendingTasks();
     List<String> buffers = new ArrayList<>();
     for (ByteBuf buffer = channel.readOutbound(); buffer != null; buffer = channel.readOutbound()) {
       buffers.add(ByteBufUtil.hexDump(buffer));
