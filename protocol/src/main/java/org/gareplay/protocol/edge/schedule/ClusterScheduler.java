@@ -253,7 +253,22 @@ public final class ClusterScheduler {
   void onLiveGeneration(long nowUs, GenerationInfo generation, Deque<LiveGeneration> window) {
     if (isChosen(generation.segment())) {
       behind = true;
-      stripeLiveVideo(nowUs, window);
+      List<HeadLink> senders = stripeLiveVideo(nowUs, window);
+      // A key layer's quota waits for the tick: a dependent layer that follows at once takes it
+      // over.
+      if (part != null && !generation.keyLayer()) {
+        sendUnpacedShares(nowUs, part, senders);
+      }
+    }
+  }
+
+  private void sendUnpacedShares(long nowUs, ClusterPart current, List<HeadLink> senders) {
+    while (!senders.isEmpty() && !striper.hasPendingShares()) {
+      Share share = cutter.cutUnpacedShare(nowUs, current);
+      if (share == null) {
+        return;
+      }
+      striper.sendUnpacedShare(nowUs, share, current.radio().getAggregation(), senders);
     }
   }
 
@@ -315,10 +330,13 @@ public final class ClusterScheduler {
   }
 
   void stripeVideo(long nowUs, Deque<LiveGeneration> window) {
-    List<HeadLink> senders = stripeLiveVideo(nowUs, window);
     ClusterPart current = part;
-    while (current != null
-        && senders.stream().anyMatch(link -> link.hasFreeTurn(nowUs, HORIZON_US))
+    if (current == null || !hasWork(current)) {
+      return;
+    }
+    List<HeadLink> senders = stripeLiveVideo(nowUs, window);
+    sendUnpacedShares(nowUs, current, senders);
+    while (senders.stream().anyMatch(link -> link.hasFreeTurn(nowUs, HORIZON_US))
         && !striper.hasPendingShares()) {
       boolean supplied =
           striper.isIdle(nowUs) && links.getMedian(link -> link.isLagging(nowUs) ? 1 : 0, 0) == 0;
@@ -336,6 +354,13 @@ public final class ClusterScheduler {
       striper.addShare(share);
       striper.sendShares(nowUs, current, sector.getAllowanceKbps(current), senders);
     }
+  }
+
+  private boolean hasWork(ClusterPart current) {
+    return behind
+        || striper.hasPendingShares()
+        || !replays.isEmpty()
+        || cutter.hasOptionalFrames(current.radio().getAggregation());
   }
 
   /** Repair and lost turns take airtime that only the heads see. */

@@ -128,7 +128,16 @@ final class HeadLink {
       remainingUs -= usedUs;
     }
     downlinkFreeAtUs = Math.max(nowUs, downlinkFreeAtUs) + transferUs;
+    addQuota(frameCount);
+  }
+
+  /** Lets the head's reports claim {@code frameCount} more frames. */
+  void addQuota(int frameCount) {
     unreportedQuota += frameCount;
+  }
+
+  long getTurnsFreeAtUs() {
+    return turnsFreeAtUs;
   }
 
   /**

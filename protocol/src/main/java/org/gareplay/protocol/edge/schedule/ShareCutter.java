@@ -71,6 +71,14 @@ final class ShareCutter {
     final List<ContentCatalogue.Entry> entries = new ArrayList<>();
     double optionalCount;
     double supplyCount;
+
+    /** Whether they wait for free turns here, or else in the heads' queues. */
+    boolean paced;
+
+    /** The newest quota that the heads got without pacing, and when they should have sent it. */
+    int queuedCount;
+
+    long queueEndUs;
   }
 
   private final SplittableRandom random;
@@ -133,13 +141,21 @@ final class ShareCutter {
             * redundancy
             * (symbolCount + Math.sqrt(symbolCount))
             * part.getSlotShare();
-    chain.optionalCount = chain.optionalCount * OPTIONAL_CARRY_SHARE + earnedCount;
+    // Frames that wait at the heads carry over too, because they do not span this generation.
+    double frameIntervalUs = getFrameIntervalUs(entry, part);
+    double backlogCount = Math.max(0, chain.queueEndUs - nowUs) / frameIntervalUs;
+    double unsentCount = Math.min(chain.queuedCount, backlogCount);
+    chain.optionalCount = (chain.optionalCount + unsentCount) * OPTIONAL_CARRY_SHARE + earnedCount;
+    chain.queuedCount = 0;
+    chain.queueEndUs = nowUs + (long) ((backlogCount - unsentCount + frameCount) * frameIntervalUs);
     chain.supplyCount =
         Math.max(
             0,
             Math.min(
                 chain.optionalCount,
                 chain.supplyCount + OPTIONAL_COPY_COUNT * symbolCount - symbols.size()));
+    // Symbols take tower bandwidth, and on a full channel most optional frames find no turn.
+    chain.paced = chain.supplyCount > 0 || load.spare().contentionPercent() == 0;
     boolean manifestFollows =
         entry.record.getBody() instanceof GenerationAnnouncement announcement
             && announcement.segmentComplete();
@@ -206,6 +222,49 @@ final class ShareCutter {
       entries.remove(0);
     }
     return chain;
+  }
+
+  /** Returns whether a stream has earned {@code frameCount} optional frames. */
+  boolean hasOptionalFrames(int frameCount) {
+    for (Chain chain : chainsByStreamId.values()) {
+      if (chain.optionalCount >= frameCount) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the mean time between the cluster's frames of {@code entry}. */
+  private static double getFrameIntervalUs(ContentCatalogue.Entry entry, ClusterPart part) {
+    return part.getFrameUs(entry.info) / part.getSlotShare();
+  }
+
+  /**
+   * Returns all optional frames of a stream that need no pacing, in whole aggregates, or null.
+   * Heads recode them when they have nothing else to send.
+   */
+  @Nullable Share cutUnpacedShare(long nowUs, ClusterPart part) {
+    int aggregation = part.radio().getAggregation();
+    for (Chain chain : chainsByStreamId.values()) {
+      int frameCount = (int) (chain.optionalCount / aggregation) * aggregation;
+      if (!chain.paced && frameCount > 0) {
+        ContentCatalogue.Entry newest = chain.entries.get(chain.entries.size() - 1);
+        chain.optionalCount -= frameCount;
+        chain.queuedCount = frameCount;
+        chain.queueEndUs =
+            Math.max(nowUs, chain.queueEndUs)
+                + (long) (frameCount * getFrameIntervalUs(newest, part));
+        return new Share(
+            nowUs,
+            newest,
+            Share.Purpose.OPTIONAL,
+            Collections.emptyList(),
+            frameCount,
+            0,
+            head -> true);
+      }
+    }
+    return null;
   }
 
   /**

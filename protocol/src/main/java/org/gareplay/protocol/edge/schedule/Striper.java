@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.session.Downlink;
+import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.time.Times;
@@ -34,11 +35,13 @@ final class Striper {
 
   private record SentShare(Head head, long sentAtUs, Share share) {}
 
+  private record UnconfirmedBytes(Session session, long sentAtUs, int byteCount) {}
+
   private final Downlink downlink;
   private final Counters counters;
   private final HeadLinks links;
   private final Deque<SentShare> history = new ArrayDeque<>();
-  private final Deque<SentShare> unconfirmed = new ArrayDeque<>();
+  private final Deque<UnconfirmedBytes> unconfirmed = new ArrayDeque<>();
 
   /** Shares wait here for the tower, in whose queue they would delay every lease renewal. */
   private final List<Share> pending = new ArrayList<>();
@@ -85,6 +88,26 @@ final class Striper {
         towerBusyUntilUs =
             Math.max(nowUs, towerBusyUntilUs) + (long) (8e3 * share.getSuppliedBytes() / towerKbps);
       }
+    }
+  }
+
+  /**
+   * Divides optional frames that heads recode evenly, in multiples of {@code aggregation}. They
+   * book no turns, because a head sends all other frames first.
+   */
+  void sendUnpacedShare(long nowUs, Share share, int aggregation, List<HeadLink> senders) {
+    List<HeadLink> order = new ArrayList<>(senders);
+    order.sort(Comparator.comparingLong(HeadLink::getTurnsFreeAtUs));
+    for (int position = 0; position < order.size(); position++) {
+      HeadLink link = order.get(position);
+      int quota =
+          aggregation * divideCount(share.recodedCount() / aggregation, position, order.size());
+      link.addQuota(quota);
+      sendShare(
+          nowUs,
+          link,
+          new Share(
+              nowUs, share.entry(), share.purpose(), share.symbols(), quota, 0, share.holders()));
     }
   }
 
@@ -136,21 +159,32 @@ final class Striper {
     int frameCount = share.symbols().size() + share.recodedCount();
     int symbolBytes = generation.getSymbolBytes();
     int frameUs = part.getFrameUs(generation);
+    int aggregation = part.radio().getAggregation();
     double typicalKbps = links.getTypicalKbps();
     List<HeadLink> order = sortByNextTurn(nowUs, holders);
     int[] quotas = new int[order.size()];
     List<List<Supplier<byte[]>>> symbols = new ArrayList<>();
     order.forEach(link -> symbols.add(new ArrayList<>()));
+    long[] startsUs = new long[holders.size()];
     for (int start = 0, end; start < frameCount; start = end) {
       // Whole aggregates keep each transmission full.
       boolean supplied = start < supplyCount;
-      end = Math.min(start + part.radio().getAggregation(), supplied ? supplyCount : frameCount);
+      end = Math.min(start + aggregation, supplied ? supplyCount : frameCount);
       long airtimeUs = (long) (end - start) * frameUs;
       double kilobits = supplied ? 8e-3 * (end - start) * symbolBytes : 0;
-      HeadLink link =
-          selectEarliest(nowUs, supplied ? receivers : holders, airtimeUs, kilobits, typicalKbps);
+      List<HeadLink> candidates = supplied ? receivers : holders;
+      // Between equal transmissions, only the start time of the booked head changes.
+      if (start == 0 || start == supplyCount || end - start < aggregation) {
+        for (int index = 0; index < candidates.size(); index++) {
+          startsUs[index] =
+              estimateStartUs(nowUs, candidates.get(index), airtimeUs, kilobits, typicalKbps);
+        }
+      }
+      int earliest = findMinimumIndex(startsUs, candidates.size());
+      HeadLink link = candidates.get(earliest);
       link.bookTransmission(
           nowUs, end - start, airtimeUs, link.getTransferUs(kilobits, typicalKbps));
+      startsUs[earliest] = estimateStartUs(nowUs, link, airtimeUs, kilobits, typicalKbps);
       int position = order.indexOf(link);
       quotas[position] += end - start;
       for (int index = start; supplied && index < end; index++) {
@@ -173,21 +207,20 @@ final class Striper {
     }
   }
 
-  private static HeadLink selectEarliest(
-      long nowUs, List<HeadLink> candidates, long airtimeUs, double kilobits, double typicalKbps) {
-    HeadLink earliest = candidates.get(0);
-    long earliestUs = Long.MAX_VALUE;
-    for (HeadLink link : candidates) {
-      long startUs =
-          kilobits > 0 && link.isIdle(nowUs)
-              ? nowUs
-              : link.getStartUs(nowUs, airtimeUs, link.getTransferUs(kilobits, typicalKbps));
-      if (startUs < earliestUs) {
-        earliest = link;
-        earliestUs = startUs;
-      }
+  private static long estimateStartUs(
+      long nowUs, HeadLink link, long airtimeUs, double kilobits, double typicalKbps) {
+    return kilobits > 0 && link.isIdle(nowUs)
+        ? nowUs
+        : link.getStartUs(nowUs, airtimeUs, link.getTransferUs(kilobits, typicalKbps));
+  }
+
+  /** Returns the index of the first minimum among the first {@code count} of {@code values}. */
+  private static int findMinimumIndex(long[] values, int count) {
+    int minimumIndex = 0;
+    for (int index = 1; index < count; index++) {
+      minimumIndex = values[index] < values[minimumIndex] ? index : minimumIndex;
     }
-    return earliest;
+    return minimumIndex;
   }
 
   private static List<HeadLink> sortByNextTurn(long nowUs, List<HeadLink> senders) {
@@ -219,7 +252,7 @@ final class Striper {
               symbols));
     }
     if (!share.symbols().isEmpty()) {
-      unconfirmed.addLast(new SentShare(link.head, nowUs, share));
+      unconfirmed.addLast(new UnconfirmedBytes(link.head.session, nowUs, share.getSuppliedBytes()));
       while (nowUs - unconfirmed.getFirst().sentAtUs > 4 * HISTORY_US) {
         unconfirmed.removeFirst();
       }
@@ -235,10 +268,10 @@ final class Striper {
   /** Returns the bytes of the symbols that heads have confirmed since the previous call. */
   long takeConfirmedBytes() {
     long byteCount = 0;
-    for (Iterator<SentShare> iterator = unconfirmed.iterator(); iterator.hasNext(); ) {
-      SentShare sent = iterator.next();
-      if (sent.sentAtUs < sent.head.session.getConfirmedAtUs()) {
-        byteCount += sent.share.getSuppliedBytes();
+    for (Iterator<UnconfirmedBytes> iterator = unconfirmed.iterator(); iterator.hasNext(); ) {
+      UnconfirmedBytes sent = iterator.next();
+      if (sent.sentAtUs < sent.session.getConfirmedAtUs()) {
+        byteCount += sent.byteCount;
         iterator.remove();
       }
     }

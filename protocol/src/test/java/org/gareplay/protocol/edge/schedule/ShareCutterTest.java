@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.airtime.AirtimePlan;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.content.WindowSymbol;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
@@ -124,6 +125,67 @@ class ShareCutterTest {
   @CsvSource({"1000, 0.5", "9, 1.89"})
   void shouldSendLeanFirstPassOfRecoveryAndThenOnlyDeficit(int deficit, double expectedFactor) {
     assertThat(measureReplayFrames(50, 0.2, deficit, true)).isCloseTo(expectedFactor, within(0.05));
+  }
+
+  /** With a slot of a long round, the tower supplies optional symbols too. */
+  @ParameterizedTest
+  @CsvSource({"1, 50, false", "1, 0, true", "30, 50, true"})
+  void shouldPaceOptionalFramesOnlyWithSymbolsOrOnFullChannel(
+      int slotCount, int contentionPercent, boolean expectedPaced) {
+    ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
+    TestSegment segment = network.origin.captureSegment(LIVE_ID, 180_000, false);
+    ClusterPart part = createLoadedPart(slotCount, contentionPercent);
+    cutGeneration(cutter, 0, segment, 1, part);
+
+    assertThat(cutter.cutUnpacedShare(0, part) == null).isEqualTo(expectedPaced);
+    assertThat(cutter.hasOptionalFrames(2)).isEqualTo(expectedPaced);
+  }
+
+  @Test
+  void shouldCarryOverUnpacedFramesOnlyWhileTheyWaitAtHeads() {
+    ClusterPart part = createLoadedPart(1, 50);
+    ShareCutter cutter = new ShareCutter(new SplittableRandom(1));
+    List<Integer> quotas = new ArrayList<>();
+    for (long nowUs : new long[] {0, 1, 10 * SECOND_US}) {
+      cutGeneration(cutter, nowUs, network.origin.captureSegment(LIVE_ID, 180_000, false), 1, part);
+      quotas.add(cutter.cutUnpacedShare(nowUs, part).recodedCount());
+    }
+
+    assertThat((double) quotas.get(1) / quotas.get(0)).isCloseTo(1.7, within(0.05));
+    assertThat((double) quotas.get(2) / quotas.get(0)).isCloseTo(1, within(0.05));
+  }
+
+  private void cutGeneration(
+      ShareCutter cutter, long nowUs, TestSegment segment, int index, ClusterPart part) {
+    ContentCatalogue.Entry entry =
+        catalogue.addGeneration(
+            nowUs, segment.getGeneration(index), segment.record(), segment.contents().get(index));
+    cutter.cutLiveShare(nowUs, entry, part, PLAYOUT_DELAY_MS, 0);
+  }
+
+  /** Returns one of {@code slotCount} slots, with one optional frame per needed one. */
+  private static ClusterPart createLoadedPart(int slotCount, int contentionPercent) {
+    ClusterPart part = createPart(1);
+    ZoneSchedule planned = part.zone();
+    ZoneSchedule zone =
+        new ZoneSchedule(
+            new AirtimePlan(slotCount, planned.plan().rate(), planned.plan().reuseDistanceM()),
+            planned.measuredFromUs(),
+            planned.probeInterval(),
+            planned.blocks(),
+            planned.delivery(),
+            planned.controller(),
+            new Load(
+                planned.load().allocations(),
+                4000,
+                0.2,
+                0.1,
+                2,
+                2,
+                1,
+                1,
+                new SpareAirtime(contentionPercent, 1000)));
+    return new ClusterPart(zone, part.block(), part.radio());
   }
 
   /** Returns the frames for a deficit, over the 4 per symbol that the weakest phone needs. */
