@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.Scenario;
+import org.gareplay.protocol.record.SegmentId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,9 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The choice of rendition, on channels that are slow enough for short runs. */
 class RenditionSimulationTest extends SimulationFixture {
   private static final String LADDER = "streams.0.renditions_mbps=[1.6,1.2,0.8,0.4]";
+  private static final int LOWEST_RENDITION = 4;
 
   /** Four blocks on two edges, whose channel carries the top rendition with little to spare. */
-  private Report runStand(String... assignments) throws IOException {
+  private static Scenario createStand(String... assignments) throws IOException {
     List<String> all =
         new ArrayList<>(
             List.of(
@@ -30,17 +34,22 @@ class RenditionSimulationTest extends SimulationFixture {
                 LADDER,
                 "duration_s=44"));
     all.addAll(List.of(assignments));
-    return runScenario(readScenario("stand", all.toArray(String[]::new)));
+    return readScenario("stand", all.toArray(String[]::new));
+  }
+
+  private Report runStand(String... assignments) throws IOException {
+    return runScenario(createStand(assignments));
   }
 
   /** Returns the rendition of each segment that any phone has played whole; all agree on it. */
   private Map<Integer, Integer> readRenditions() throws IOException {
-    return readRenditions(List.of());
+    return readRenditions(played -> false);
   }
 
-  private Map<Integer, Integer> readRenditions(List<Integer> excludedPhones) throws IOException {
+  private Map<Integer, Integer> readRenditions(Predicate<HistoryEvent.Played> isExcluded)
+      throws IOException {
     return readEvents(HistoryEvent.Played.class).stream()
-        .filter(played -> played.outcome().isWhole() && !excludedPhones.contains(played.phone()))
+        .filter(played -> played.outcome().isWhole() && !isExcluded.test(played))
         .collect(
             Collectors.toMap(
                 HistoryEvent.Played::segment,
@@ -55,15 +64,33 @@ class RenditionSimulationTest extends SimulationFixture {
   @ParameterizedTest
   @ValueSource(strings = {"13.1", "13.9", "14.6"})
   void shouldLoseAtMostOneGroupWhenCapacityHalvesAndClimbBack(String atS) throws IOException {
+    RenditionRecorder recorder = new RenditionRecorder();
     Report report =
-        runStand(
-            "events=[{'at_s':"
-                + atS
-                + ",'duration_s':11,'action':'set','values':{'phones.loss':0.6}}]");
+        runScenario(
+            createStand(
+                "events=[{'at_s':"
+                    + atS
+                    + ",'duration_s':11,'action':'set','values':{'phones.loss':0.6}}]"),
+            recorder);
 
-    double groupShare = 40 / report.getNumber("scored_count");
-    assertAtLeast(report, "motion_share", 1 - groupShare);
-    Map<Integer, Integer> renditions = readRenditions();
+    assertThat(recorder.stripedSegments).map(SegmentId::number).doesNotHaveDuplicates();
+    Map<Integer, Integer> stripedRenditions =
+        recorder.stripedSegments.stream()
+            .collect(Collectors.toMap(SegmentId::number, SegmentId::rendition));
+    // From the fault in segment 6 until the edges leave rendition 0, a phone may download the
+    // lowest rendition. That counts as a lost group.
+    Predicate<HistoryEvent.Played> isFallback =
+        played ->
+            played.outcome().isWhole()
+                && played.rendition() == LOWEST_RENDITION
+                && played.segment() >= 6
+                && played.segment() < 10
+                && stripedRenditions.get(played.segment()) == 0;
+    long fallbackCount = readEvents(HistoryEvent.Played.class).stream().filter(isFallback).count();
+    assertAtLeast(
+        report, "motion_share", 1 - (40 - fallbackCount) / report.getNumber("scored_count"));
+    Map<Integer, Integer> renditions = readRenditions(isFallback);
+    assertThat(stripedRenditions).containsAllEntriesOf(renditions);
     assertThat(renditions.get(10)).isGreaterThanOrEqualTo(2);
     assertThat(List.of(renditions.get(5), renditions.get(18), renditions.get(19))).containsOnly(0);
   }
@@ -99,7 +126,7 @@ class RenditionSimulationTest extends SimulationFixture {
     assertAtLeast(report, "motion_share", 0.99);
     List<Integer> unreachedPhones = readEvents(HistoryEvent.Fault.class).get(1).phones();
     assertThat(unreachedPhones).hasSize(1);
-    assertThat(readRenditions(unreachedPhones).entrySet())
+    assertThat(readRenditions(played -> unreachedPhones.contains(played.phone())).entrySet())
         .filteredOn(entry -> entry.getKey() >= 3)
         .map(Map.Entry::getValue)
         .containsOnly(0);
