@@ -3,14 +3,11 @@ package org.gareplay.protocol.edge.coordinator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.gareplay.protocol.airtime.AirtimePlan;
@@ -55,8 +52,16 @@ final class VenuePlanner {
       @Nullable VenueSchedule previous,
       Collection<BlockReport> reports,
       Directory directory) {
-    if (previous != null) {
-      previous.zones().forEach(topology::setMargin);
+    List<ZoneSchedule> previousZones =
+        previous == null ? Collections.emptyList() : previous.zones();
+    int[] zoneIndexesByBlock = new int[venue.blocks().size()];
+    int[] weightsByBlock = new int[venue.blocks().size()];
+    for (int index = 0; index < previousZones.size(); index++) {
+      topology.setMargin(previousZones.get(index));
+      for (ZoneSchedule.Block block : previousZones.get(index).blocks()) {
+        zoneIndexesByBlock[block.id()] = index;
+        weightsByBlock[block.id()] = 1 + block.phoneCount();
+      }
     }
     topology.addReports(nowUs, reports);
     Map<Integer, List<BlockReport>> reportsByBlock =
@@ -64,9 +69,15 @@ final class VenuePlanner {
     List<ZoneSchedule> zones = new ArrayList<>();
     for (List<Integer> blockIds : topology.listZones()) {
       List<BlockReport> zoneReports = new ArrayList<>();
-      blockIds.forEach(
-          block -> zoneReports.addAll(reportsByBlock.getOrDefault(block, Collections.emptyList())));
-      ZoneSchedule zone = previous == null ? null : findPredecessor(previous, blockIds);
+      Map<Integer, Integer> weightsByZoneIndex = new TreeMap<>();
+      for (int block : blockIds) {
+        zoneReports.addAll(reportsByBlock.getOrDefault(block, Collections.emptyList()));
+        weightsByZoneIndex.merge(zoneIndexesByBlock[block], weightsByBlock[block], Integer::sum);
+      }
+      // A zone continues the previous one that had most of its phones.
+      int index =
+          Collections.max(weightsByZoneIndex.entrySet(), Map.Entry.comparingByValue()).getKey();
+      ZoneSchedule zone = previous == null ? null : previousZones.get(index);
       zones.add(
           planZone(
               nowUs,
@@ -77,19 +88,6 @@ final class VenuePlanner {
               directory));
     }
     return zones;
-  }
-
-  /** Returns the previous zone that had most of the phones of {@code blockIds}. */
-  private ZoneSchedule findPredecessor(VenueSchedule previous, List<Integer> blockIds) {
-    Set<Integer> members = new HashSet<>(blockIds);
-    return Collections.max(
-        previous.zones(),
-        Comparator.comparingInt(
-            zone ->
-                zone.blocks().stream()
-                    .filter(block -> members.contains(block.id()))
-                    .mapToInt(block -> 1 + block.phoneCount())
-                    .sum()));
   }
 
   private ZoneSchedule planZone(
