@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.gareplay.codec.Projection;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.content.RlncContentEngine;
@@ -49,6 +50,7 @@ public final class ContentCatalogue {
     public final SignedRecord record;
     public final Map<Long, byte[]> checksumsBySeed = new HashMap<>();
     private final byte[] content;
+    private final List<Supplier<byte[]>> sourceSuppliers = new ArrayList<>();
     private @Nullable SymbolEncoder encoder;
     private long usedAtUs;
 
@@ -61,6 +63,15 @@ public final class ContentCatalogue {
 
     public byte[] computeChecksums(long seed) {
       return new Projection(RlncContentEngine.createFormat(info), seed).computeChecksums(content);
+    }
+
+    /** Returns the supplier of a source symbol. The stripe histories of all clusters share it. */
+    public Supplier<byte[]> getSourceSupplier(int index) {
+      while (sourceSuppliers.size() <= index) {
+        int symbolId = sourceSuppliers.size();
+        sourceSuppliers.add(() -> encodeSymbol(symbolId));
+      }
+      return sourceSuppliers.get(index);
     }
 
     /** Returns an encoded symbol, which other callers may share and none may modify. */

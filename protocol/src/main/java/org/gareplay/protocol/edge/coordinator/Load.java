@@ -31,10 +31,12 @@ public record Load(
    * Returns the allocation of a stream. One that the coordinator does not know yet is sent whole.
    */
   public Allocation getAllocation(int streamId) {
-    return allocations.stream()
-        .filter(allocation -> allocation.streamId() == streamId)
-        .findFirst()
-        .orElse(new Allocation(streamId, 0, Allocation.UNLIMITED_RUN));
+    for (Allocation allocation : allocations) {
+      if (allocation.streamId() == streamId) {
+        return allocation;
+      }
+    }
+    return new Allocation(streamId, 0, Allocation.UNLIMITED_RUN);
   }
 
   static Load readFrom(WireReader reader) {

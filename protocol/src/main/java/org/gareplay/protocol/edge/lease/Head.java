@@ -1,6 +1,7 @@
 package org.gareplay.protocol.edge.lease;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
@@ -35,6 +36,12 @@ public final class Head {
   /** When it last began or resumed to report as a head. */
   long activeSinceUs;
 
+  /** The share of the standbys' recent reports that name it; see {@link AudienceMonitor}. */
+  double audienceShare = 1;
+
+  /** When it, or a head that heard it, last had a sufficient {@link #audienceShare}. */
+  long connectedAtUs;
+
   /** When its heartbeats began to arrive without a gap, and when the newest one did. */
   private long reportingSinceUs;
 
@@ -58,13 +65,20 @@ public final class Head {
   }
 
   public static boolean isAnySupplied(List<Head> heads) {
-    return heads.stream().anyMatch(head -> head.supplied);
+    return countHeads(heads, head -> head.supplied) > 0;
+  }
+
+  private static int countHeads(List<Head> heads, Predicate<Head> condition) {
+    int count = 0;
+    for (Head head : heads) {
+      count += condition.test(head) ? 1 : 0;
+    }
+    return count;
   }
 
   /** Returns whether the downlinks of most of {@code heads} lag by more than {@code lagUs}. */
   public static boolean areMostLagging(long nowUs, List<Head> heads, long lagUs) {
-    return 2 * heads.stream().filter(head -> head.getQueueDelayUs(nowUs) > lagUs).count()
-        > heads.size();
+    return 2 * countHeads(heads, head -> head.getQueueDelayUs(nowUs) > lagUs) > heads.size();
   }
 
   /**
@@ -72,7 +86,7 @@ public final class Head {
    * lagUs}. A stall or a longer path delays both directions, and does not count.
    */
   public static boolean areMostQueued(List<Head> heads, long lagUs) {
-    return 2 * heads.stream().filter(head -> head.isQueued(lagUs)).count() > heads.size();
+    return 2 * countHeads(heads, head -> head.isQueued(lagUs)) > heads.size();
   }
 
   private boolean isQueued(long lagUs) {

@@ -79,7 +79,9 @@ final class HeadSelector {
     }
     if (nowUs - reviewedAtUs >= Heartbeat.STANDBY_INTERVAL_US || pool.standbys.isEmpty()) {
       reviewedAtUs = nowUs;
-      rotateHead(nowUs, targetCount);
+      if (!pool.standbys.isEmpty() || canDropAnyHead(targetCount)) {
+        rotateHead(nowUs, targetCount);
+      }
       // The members that would replace a standby may have failed with a silent head.
       pool.updateStandbys(
           nowUs,
@@ -295,6 +297,22 @@ final class HeadSelector {
             && table.heads.stream().filter(head -> !head.session.isDisplaced()).count() > 1);
   }
 
+  private boolean canDropAnyHead(int targetCount) {
+    for (Head head : table.heads) {
+      if (canDropHead(head, targetCount)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code head} may lose its lease without a successor. */
+  private boolean canDropHead(Head head, int targetCount) {
+    return table.heads.size() > targetCount
+        || !head.session.getStatus().headDutyAllowed()
+        || isDispensable(head.session);
+  }
+
   /** Hands the worst head's lease to a clearly better standby, or drops it if it is surplus. */
   private void rotateHead(long nowUs, int targetCount) {
     Lease lease =
@@ -320,7 +338,7 @@ final class HeadSelector {
             : pool.findStandby(nowUs, standby -> declining || canHandOver(nowUs, head, standby));
     if (successor != null) {
       table.handOverLease(nowUs, lease, successor, false);
-    } else if (surplus || declining || isDispensable(head.session)) {
+    } else if (canDropHead(head, targetCount)) {
       table.removeLease(nowUs, lease);
     }
   }

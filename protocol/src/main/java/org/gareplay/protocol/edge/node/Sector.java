@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
@@ -57,6 +56,10 @@ final class Sector {
   private long preferredClusterCount;
   private final DirectDownloads directDownloads;
   private final Map<Integer, Cluster> clusters = new TreeMap<>();
+
+  /** Indexes {@link #clusters}, because every message needs a look-up. */
+  private final @Nullable Cluster[] clustersByBlock;
+
   private final SectorScheduler scheduler;
   private final Map<Integer, Session> sessionsByConnectionId = new LinkedHashMap<>();
 
@@ -83,6 +86,7 @@ final class Sector {
     this.counters = counters;
     this.directDownloads = directDownloads;
     venue = config.venue();
+    clustersByBlock = new Cluster[venue.blocks().size()];
     edgeId = config.edgeId();
     sector = edgeId / venue.edgesPerSector();
     blockCount =
@@ -99,7 +103,7 @@ final class Sector {
   }
 
   Cluster getCluster(Session session) {
-    return Objects.requireNonNull(clusters.get(session.getStatus().block()));
+    return Objects.requireNonNull(clustersByBlock[session.getStatus().block()]);
   }
 
   List<Session> listSessions() {
@@ -111,9 +115,9 @@ final class Sector {
   }
 
   List<Head> listHeads() {
-    return clusters.values().stream()
-        .flatMap(cluster -> cluster.leases.getHeads().stream())
-        .collect(Collectors.toList());
+    List<Head> heads = new ArrayList<>();
+    clusters.values().forEach(cluster -> heads.addAll(cluster.leases.getHeads()));
+    return heads;
   }
 
   /** Returns this edge's share of the sector's blocks, counting those that are empty as its own. */
@@ -153,7 +157,9 @@ final class Sector {
         new ClusterScheduler(
             block, catalogue, downlink, downloaders, random, counters, scheduler, leases);
     scheduler.addCluster(nowUs, block, clusterScheduler);
-    return new Cluster(block, leases, clusterScheduler);
+    Cluster cluster = new Cluster(block, leases, clusterScheduler);
+    clustersByBlock[block] = cluster;
+    return cluster;
   }
 
   void removeSession(long nowUs, Session session, boolean planned) {
@@ -163,6 +169,7 @@ final class Sector {
 
     if (cluster.leases.getSessions().isEmpty()) {
       clusters.remove(session.getStatus().block());
+      clustersByBlock[session.getStatus().block()] = null;
       scheduler.removeCluster(session.getStatus().block());
     }
   }

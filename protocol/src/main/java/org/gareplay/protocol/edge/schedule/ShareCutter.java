@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.gareplay.protocol.content.WindowSymbol;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.coordinator.Allocation;
@@ -368,8 +367,7 @@ final class ShareCutter {
       for (int index = (int) Math.floorMod(entry.info.id() % slotCount + slot, (long) slotCount);
           index < entry.info.getSymbolCount();
           index += slotCount) {
-        int symbolId = index;
-        symbols.add(() -> entry.encodeSymbol(symbolId));
+        symbols.add(entry.getSourceSupplier(index));
       }
     }
     return symbols;
@@ -380,7 +378,9 @@ final class ShareCutter {
   }
 
   private static List<GenerationInfo> listInfos(List<ContentCatalogue.Entry> window) {
-    return window.stream().map(entry -> entry.info).collect(Collectors.toList());
+    List<GenerationInfo> infos = new ArrayList<>(window.size());
+    window.forEach(entry -> infos.add(entry.info));
+    return infos;
   }
 
   /** Golden-ratio rounding spreads the fractions evenly over the generations. */
