@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.gareplay.protocol.airtime.PlanningModel;
 import org.gareplay.protocol.radio.RadioProfile;
 import org.gareplay.protocol.time.Times;
@@ -57,6 +56,7 @@ final class Topology {
   private final PeakCounts phoneCounts;
   private final PeakCounts absentCounts;
   private final Map<Integer, List<Integer>> adjacentBlocks = new HashMap<>();
+  private final Map<Integer, List<Integer>> blocksInRange = new HashMap<>();
   private final double[] margins;
   private final int[] watchedMasks;
   private final UplinkMessage.@Nullable HearingReport[] hearings;
@@ -226,7 +226,7 @@ final class Topology {
     for (int block = 0; block < parents.length && !occupied.isEmpty(); block++) {
       for (int neighbour :
           isOccupied(nowUs, block)
-              ? listNeighbours(nowUs, block, occupied)
+              ? listNeighbours(nowUs, block)
               : Collections.singletonList(findNearest(block, occupied))) {
         int first = findRoot(parents, block);
         int second = findRoot(parents, neighbour);
@@ -251,21 +251,18 @@ final class Topology {
    * Returns the blocks that {@code block} hears or adjoins; until that is measured, those in range
    * on the map.
    */
-  private List<Integer> listNeighbours(long nowUs, int block, List<Integer> occupied) {
+  private List<Integer> listNeighbours(long nowUs, int block) {
     UplinkMessage.HearingReport hearing = hearings[block];
-    if (hearing == null) {
-      return listBlocksWithin(block, rangeM, occupied.stream());
-    }
     List<Integer> neighbours =
         new ArrayList<>(
-            adjacentBlocks.computeIfAbsent(
-                block,
-                unused ->
-                    listBlocksWithin(
-                        block,
-                        ADJACENT_RANGE_SHARE * rangeM,
-                        IntStream.range(0, blocks.size()).boxed())));
+            hearing == null
+                ? blocksInRange.computeIfAbsent(block, unused -> listBlocksWithin(block, rangeM))
+                : adjacentBlocks.computeIfAbsent(
+                    block, unused -> listBlocksWithin(block, ADJACENT_RANGE_SHARE * rangeM)));
     neighbours.removeIf(other -> !isOccupied(nowUs, other));
+    if (hearing == null) {
+      return neighbours;
+    }
     for (UplinkMessage.HeardBlock heard : hearing.blocks()) {
       UplinkMessage.HearingReport source =
           heard.block() < hearings.length && isOccupied(nowUs, heard.block())
@@ -284,8 +281,9 @@ final class Topology {
     return neighbours;
   }
 
-  private List<Integer> listBlocksWithin(int block, double distanceM, Stream<Integer> candidates) {
-    return candidates
+  private List<Integer> listBlocksWithin(int block, double distanceM) {
+    return IntStream.range(0, blocks.size())
+        .boxed()
         .filter(other -> getDistanceM(block, other) < distanceM)
         .collect(Collectors.toList());
   }

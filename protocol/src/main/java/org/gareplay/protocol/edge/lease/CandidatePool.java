@@ -181,6 +181,9 @@ final class CandidatePool {
    * Only standbys are measured, so an unmeasured member counts as stronger by its error.
    */
   void updateStandbys(long nowUs, boolean keepSurplus) {
+    if (sessions.size() == heads.size()) {
+      return;
+    }
     for (Candidate standby : new ArrayList<>(standbys)) {
       Session session = standby.session;
       long sinceUs = Math.max(standby.getDutySinceUs(), session.getHeardAtUs());

@@ -73,7 +73,9 @@ final class HeadSelector {
 
       recruiting |= needsMembers(readUpToUs, lease);
     }
-    replaceLostSubstitutes(nowUs, readUpToUs);
+    if (table.substitutes.hasTerms()) {
+      replaceLostSubstitutes(nowUs, readUpToUs);
+    }
     if (recruiting && tryRecruitment(nowUs)) {
       pool.recruitMembers(nowUs);
     }

@@ -51,6 +51,10 @@ final class SubstituteMonitor {
   private final List<Term> terms = new ArrayList<>();
   private final TokenBucket appointments = new TokenBucket();
 
+  boolean hasTerms() {
+    return !terms.isEmpty();
+  }
+
   void beginTerm(long startUs, Candidate candidate, Lease lease) {
     terms.add(new Term(candidate, lease, startUs));
   }
