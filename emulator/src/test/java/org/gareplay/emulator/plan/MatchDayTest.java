@@ -3,14 +3,32 @@ package org.gareplay.emulator.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.gareplay.emulator.harness.ProtocolPlugins;
+import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.scenario.Venue;
 import org.gareplay.emulator.simulate.Simulation;
+import org.gareplay.emulator.simulate.SimulationOptions;
+import org.gareplay.protocol.content.ContentEngine;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.edge.EdgeNode;
+import org.gareplay.protocol.phone.ContentStore;
+import org.gareplay.protocol.phone.PhoneConfig;
+import org.gareplay.protocol.phone.PhoneHost;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,9 +53,67 @@ class MatchDayTest {
             "events=[]",
             "phones.loss=0.95",
             "streams.0={\"name\": \"live\", \"mbps\": 0.3, \"segment_ms\": 200}");
-    Report report = Simulation.runSimulation(scenario, directory.resolve("out"), 1);
-    // Half of the sample are heads. The whole crowd has top-up slots for 22 of 285 members.
-    assertThat(report.getNumber("motion_share")).isBetween(0.3, 0.7);
+    TopUpCounter counter = new TopUpCounter();
+    Report report =
+        Simulation.runSimulation(
+            scenario, SimulationOptions.createDefault(directory.resolve("out"), 1), counter);
+    // The whole crowd has top-up slots for 22 of 285 members, and a sampled member represents 19.
+    // Without the sample filter, all 15 members get top-ups at once.
+    assertThat(Collections.max(counter.memberCounts)).isBetween(1, 4);
+    // Nearly all phones serve as heads at some time, so the slots do not determine this share.
+    assertThat(report.getNumber("motion_share")).isBetween(0.3, 0.9);
+  }
+
+  /** GaReplay, with a count of the phones that get top-ups and no stripes for others. */
+  private static final class TopUpCounter implements ProtocolPlugin {
+    private static final long WINDOW_US = 1_000_000;
+
+    /** At each top-up, the number of members that have had one within {@link #WINDOW_US}. */
+    final List<Integer> memberCounts = new ArrayList<>();
+
+    private final ProtocolPlugin delegate = ProtocolPlugins.getPlugin(ProtocolKind.GAREPLAY);
+    private final Map<Integer, Long> stripeTimesUs = new HashMap<>();
+    private final Map<Integer, Long> topUpTimesUs = new HashMap<>();
+
+    @Override
+    public PhoneNode createPhone(
+        PhoneConfig config,
+        PhoneHost host,
+        PhoneListener listener,
+        ContentStore store,
+        ContentEngine engine) {
+      PhoneNode phone = delegate.createPhone(config, host, listener, store, engine);
+      return (PhoneNode)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {PhoneNode.class},
+              (proxy, method, arguments) -> {
+                if (method.getName().equals("onTowerMessage")
+                    && DownlinkMessage.parseMessage((byte[]) arguments[2])
+                        instanceof DownlinkMessage.Stripe stripe) {
+                  countStripe(config.ticket().phoneId(), stripe);
+                }
+                return method.invoke(phone, arguments);
+              });
+    }
+
+    private void countStripe(int phoneId, DownlinkMessage.Stripe stripe) {
+      long nowUs = stripe.edgeTimeUs();
+      stripeTimesUs.values().removeIf(timeUs -> nowUs - timeUs > WINDOW_US);
+      topUpTimesUs.values().removeIf(timeUs -> nowUs - timeUs > WINDOW_US);
+      if (stripe.quota() > 0) {
+        stripeTimesUs.put(phoneId, nowUs);
+        topUpTimesUs.remove(phoneId);
+      } else if (!stripeTimesUs.containsKey(phoneId)) {
+        topUpTimesUs.put(phoneId, nowUs);
+        memberCounts.add(topUpTimesUs.size());
+      }
+    }
+
+    @Override
+    public EdgeNode createEdge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
+      return delegate.createEdge(config, host, engine);
+    }
   }
 
   private static SeatBlock createBlock(double xM, double radiusM) {
