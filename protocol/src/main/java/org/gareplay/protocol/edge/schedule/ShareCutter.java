@@ -245,7 +245,7 @@ final class ShareCutter {
   @Nullable Share cutUnpacedShare(long nowUs, ClusterPart part) {
     int aggregation = part.radio().getAggregation();
     for (Chain chain : chainsByStreamId.values()) {
-      int frameCount = (int) (chain.optionalCount / aggregation) * aggregation;
+      int frameCount = aggregation * (int) (chain.optionalCount / aggregation);
       if (!chain.paced && frameCount > 0) {
         ContentCatalogue.Entry newest = chain.entries.get(chain.entries.size() - 1);
         chain.optionalCount -= frameCount;
