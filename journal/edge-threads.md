@@ -223,8 +223,8 @@ window, 7 % counting all clusters for each cluster, and 7 % the coordinator and 
 
 ## Optional frames
 
-**The target of 20 ms is missed: `68ea32ba` has a p99 of 146 ms, against 46 for `81c4eb3`.** `f01c4931` (branch `speed-quota`) has 42 ms,
-but fails an emulator test and is not merged. Of the changes below, only the combined writes are in the tree.
+**The target of 20 ms is missed: `8e643286` has a p99 of 34 ms, against 46 for `81c4eb3`.** Before it, `634eae3b` had 297 ms.
+Two costs had been added: paced optional frames, and a quadratic search in the coordinator.
 
 The window code added optional frames, which the edge paced: one message per aggregate, whenever a head had a free turn
 within 30 ms. One run on a loaded machine then gave 420 to 440 ms. `2aa486fd`, `d8354ba6` and `986573ac` removed streams,
@@ -244,13 +244,15 @@ removals or disconnections:
 | 2 | `81c4eb3` | 41 (39 to 72) | 3.0 | |
 | 2 | Plus the carry-over and cached start times | 39 (32 to 64) | 2.8 | 147,000 |
 | 3 | `81c4eb3` | 45 (39 to 64); p50 15.0 | 3.0 | |
-| 3 | Plus a key layer's quota at the next tick, `f01c4931` | 42 (35 to 54); p50 12.4 | 2.8 | 147,000 |
+| 3 | Plus a key layer's quota at the next tick: `f01c4931` before its rebase | 42 (35 to 54); p50 12.4 | 2.8 | 147,000 |
 | 4 | `81c4eb3` | 46 (34 to 48) | 3.0 | |
 | 4 | Paced, with combined writes, `68ea32ba` | **146** (128 to 174); without optional stripes 104 (93 to 128) | 3.3 | 261,000 |
-
-**Combined writes by themselves probably raise the delay:** 146 ms against 98, and a wait before striping of 74 to 106 ms against 16 to 57.
-The two figures come from different batches, with other commits between them, and the cause was not profiled. I had expected a gain.
-Quotas were not timed without combined writes.
+| 5 | `81c4eb3` | 42 (36 to 47) | | |
+| 5 | Paced, without combined writes, `634eae3b` | **297** (170 to 535) | | |
+| 6 | `81c4eb3` | 41 (35 to 46); p50 12.3 | 2.8 | |
+| 6 | Quotas, combined writes, the linear search and a shorter tick, `50fd4704` | 35 (30 to 40); p50 10.7 | 2.7 | 147,000 |
+| 7 | `81c4eb3`; one run had 81 s of steal | 46 (39 to 62); p50 14.6 | 3.0 | |
+| 7 | Plus fewer empty reviews, `8e643286`, **kept**; one run had 23 s of steal | 34 (29 to 47); p50 10.6 | 2.7 | 147,000 |
 
 - **Quotas with their generation.** Pacing made 138,000 messages per second and a third of the state machine's CPU
   time, and no faster code could have brought a paced stripe under 20 ms. Heads already send optional frames last,
@@ -261,6 +263,11 @@ Quotas were not timed without combined writes.
   connections. That replaces Netty's flush consolidation.
 - **Cached start times.** The striper recomputes only the booked head's start. The history of one `cluster.json` seed
   was identical; the delay did not change measurably (47 and 47 ms in the batch of JVM settings below).
+- **Linear search.** Since `88461db9`, each zone looked for its predecessor among all previous zones. With 400 zones that took
+  21 % of the state machine's thread, in one pause every 200 ms. `f2ae85bf` uses an index by block. It was not timed by itself.
+- **A shorter tick.** `50fd4704` and `d54fab69` skip rotations and reviews that can have no effect, remove streams and look-ups
+  from heartbeats, share the suppliers of source symbols, and cache the blocks in range. They were not timed by themselves. Shortened
+  runs of `head-churn`, `mute-heads-then-edge`, `stand` and `sparse-arena` have identical histories at `03ca1cf7` and `d54fab69`.
 
 ### What it costs on the air
 
@@ -273,6 +280,13 @@ Quotas change the histories. `cluster.json` for 30 s and `stand.json` for 24 s, 
 | `cluster`, 2 s | 6 | 153, 149 | 1.070, 1.045 | 3.48, **3.89** |
 | `stand`, 200 ms | 2 | 287, **299** | 0.244, 0.244 | 4.43, 4.32 |
 | `stand`, 2 s | 2 | 199, 179 | 0.207, 0.205 | 3.78, 4.04 |
+
+The same for `634eae3b` and `d54fab69`, with 2 s segments and seeds from 7,201:
+
+| Scenario | Seeds | `wait_p99_ms` | `tower_copies` | Air bytes per source byte | Median battery per hour |
+|---|---|---|---|---|---|
+| `cluster` | 6 | 155, 149 | 1.070, 1.045 | 3.50, **3.93** | 1.38 %, 1.39 % |
+| `stand` | 3 | 208, 191 | 0.206, 0.205 | 3.80, **4.03** | 1.47 %, 1.50 % |
 
 The extra frames fill idle turns: a quota no longer lapses when the next generation arrives. No full-size venue was rerun.
 The first version, on other scenarios: `three-streams` went from 552 to 431 ms at p99 but from 117 to 155 at p50 (two
@@ -287,23 +301,41 @@ seeds). On six seeds, `wide-cluster` (508, 496 ms) and `shadowed-members` (`full
   spanned. `f01c4931` estimates them and does the same: 162 on 12 seeds.
 - A key layer's quota left before its dependent layer arrived, so heads coded wide windows under the key layer's name, which
   `HeadRoleTest` caught. In `f01c4931` that quota waits for the tick. This also removed the rest of the longer wait.
-- `f01c4931` passes the protocol tests, but fails `RenditionSimulationTest.shouldLoseAtMostOneGroupWhenCapacityHalvesAndClimbBack` at 13.1 s:
-  one group had renditions 0 and 4. The cause was not traced. It was the only failure in the 45 of 52 emulator test classes that ran.
+- I blamed combined writes for the rise from 98 to 146 ms, although those figures come from different batches and `88461db9` lies between
+  them. `4f935a92` reverted them without a profile, and the next measurement was 297 ms.
+- `4d6e5f7a` removed the quotas for an untraced failure of `RenditionSimulationTest`: with the fault at 13.1 s, one group had renditions 0 and 4.
+  That occurs only on the quotas' original base, not on `f01c4931`. Of 40 phones, 32 played segment 7 whole in rendition 0, two played its
+  key layer, five skipped it, and one played the lowest rendition at the deadline, which is the phones' fallback. The test had inferred
+  the edges' choice from what phones played. Since `d0ce6d68` it reads the stripes, which have one rendition per segment in that
+  run too, and counts a fallback as a lost group.
+- With quotas, `MatchDayTest`'s sample with heavy loss had a `motion_share` of 0.713, above its limit of 0.7. On 24 seeds, the limit failed 9 times
+  with pacing (mean 0.667) and 10 times with quotas (0.660). It assumed 15 fixed heads, but 26 to 30 of the 30 phones serve in turn.
+  Since `18caa398` the test counts the members that get top-ups within a second: 2 to 4 on those seeds, and 14 to 19 without the
+  sample filter. Its limit on motion is now 0.9; without the filter, motion is 0.97 to 1.
 - JVM settings, three edges at a time on a busy host (up to 367 s of steal per run), median p99: ZGC 47, four I/O threads 48,
   a heap of 3 GB 45, G1 on huge pages 46, Shenandoah on huge pages 48. None was kept.
+- Settings on `d54fab69`, two edges at a time, with two to four runs of two intervals each: unchanged 36 (29 to 43), four I/O threads 33 (29 to 39),
+  Netty's pooled allocator without leak detection 40 (31 to 44), both 35 (31 to 41), a heap of 3 GB 33 (32 to 37), G1 on huge pages 32 (30 to 36).
+  Every median lies within the unchanged range, so none was kept. A round with 184 s of steal (42 to 54 ms) is left out, and one run
+  with the larger heap printed no interval, for an unknown reason.
 
 ### What remains
 
-async-profiler on the first version, with the load on the same four cores of a busy machine, which inflates the times:
+async-profiler on `50fd4704`, with the load on the same four cores of a busy machine. The I/O threads took three times the CPU time of
+the state machine's thread, which divides as follows:
 
-| Part | Cost |
+| Part | Share |
 |---|---|
-| Striping one generation to 400 clusters | 11 ms |
-| Every 20 ms tick, two thirds of it leases | 3.4 ms |
-| The coordinator, every 200 ms | 11 ms more: 4.8 for reports, 2.5 for planning, 2.2 in the quadratic `Topology.listNeighbours` and `VenueSchedule.getZone` |
-| 40,000 heartbeats per second | 13 % of the state machine's thread |
-| I/O threads | 68 % writes, 25 % reads |
+| The 20 ms tick, over half of it leases | 30 % |
+| Heartbeats and reports | 23 % |
+| Selecting, and waking the I/O threads | 16 % |
+| Striping | 15 % |
+| The coordinator | 9 % |
 
-An interval has 104 generations, so its p99 is set by the few that arrive during the coordinator's tick: the wait before
-striping alone is 11 to 26 ms at p99. Reaching 20 ms needs the coordinator off that thread and a shorter tick, or clusters
-divided among threads. Neither was tried.
+In batch 7 the wait before striping is 10 ms (5 to 17) at p99, so most of the delay follows it. Each generation and each timeline needs
+2,000 writes, beside 40,000 heartbeat replies per second. With connections bound to three I/O threads, [sharing the writes](#sharing-the-writes)
+measured about 23 ms without timelines. So 20 ms probably needs both the shared write queue and a shorter wait, with the coordinator
+on another thread or the clusters divided among threads. Neither was tried here, nor was sending timelines with the heartbeat replies.
+
+A head that broadcasts a generation's record gets it again with its optional quota, because `Striper.sendShare` notes a record only if
+it is not broadcast. Removing that copy changes histories, and was not measured.
