@@ -253,6 +253,11 @@ removals or disconnections:
 | 6 | Quotas, combined writes, the linear search and a shorter tick, `50fd4704` | 35 (30 to 40); p50 10.7 | 2.7 | 147,000 |
 | 7 | `81c4eb3`; one run had 81 s of steal | 46 (39 to 62); p50 14.6 | 3.0 | |
 | 7 | Plus fewer empty reviews, `8e643286`, **kept**; one run had 23 s of steal | 34 (29 to 47); p50 10.6 | 2.7 | 147,000 |
+| 8 | `8e643286` | 35 (28 to 40); p50 10.3 | 2.6 | 147,000 |
+| 8 | The same without combined writes | 44 (33 to 54); p50 14.4 | 2.9 | 147,000 |
+| 8 | The same with combined writes, but always paced | 76 (71 to 81); without optional stripes 37 (32 to 43) | 3.3 | 264,000 |
+
+By batch 8, the quotas by themselves gain 41 ms and 0.7 cores, mostly for optional stripes. Combined writes gain 9 ms and 0.25 cores.
 
 - **Quotas with their generation.** Pacing made 138,000 messages per second and a third of the state machine's CPU
   time, and no faster code could have brought a paced stripe under 20 ms. Heads already send optional frames last,
