@@ -92,7 +92,7 @@ final class FeedRoutes implements AutoCloseable {
         throw new GoneResponse(reason);
       }
       if (feed.isReleased()) {
-        throw createLossError(getOwnClip(context).name());
+        throw createLossError(name);
       }
       throw e;
     }
@@ -145,7 +145,9 @@ final class FeedRoutes implements AutoCloseable {
     return feed;
   }
 
-  private static HttpResponseException createLossError(String name) {
+  /** A transcoder also disappears when its feed ends, which may be since the request began. */
+  private HttpResponseException createLossError(String name) {
+    checkOpenFeed(replica.queryMatch(match -> match.getCatalogue().getClip(name)));
     return new HttpResponseException(
         HttpStatus.PRECONDITION_FAILED.getCode(),
         "the transcoder of feed \"%s\" was lost; resume it within %d s, and send a new recording"
