@@ -33,7 +33,7 @@ final class ReplayQueue {
 
   private static final int PUSH_PHONE_ID = -1;
 
-  /** A generation is not sent again within this time; phones repair small deficits by feedback. */
+  /** A request within this time of a generation's release does not count its frames yet. */
   private static final long HOLDOFF_US = 2_000_000;
 
   /** The other heads report their caches within this time of the first. */
@@ -52,6 +52,9 @@ final class ReplayQueue {
   /** A request for this few generations fills a gap, and does not yield. */
   private static final int MAX_GAP_GENERATION_COUNT = 2;
 
+  /** Recovery yields one start delay per earlier round of its segment, up to this many. */
+  private static final int MAX_YIELDED_ROUND_COUNT = 3;
+
   /**
    * A generation that is due, the symbols that its requesters lack, whether a head said that it
    * holds it, and which said not.
@@ -61,24 +64,34 @@ final class ReplayQueue {
 
   private static final class Request {
     final long deadlineUs;
+    final History history;
     Part part;
     final Map<Integer, Long> cachedMaskByPhoneId = new HashMap<>();
     long readyAtUs = Long.MAX_VALUE;
     long blockedSinceUs = Long.MAX_VALUE;
     long expiresAtUs = Long.MAX_VALUE;
 
-    Request(Part part, long deadlineUs) {
+    Request(Part part, long deadlineUs, History history) {
+      this.history = history;
       this.part = part;
       this.deadlineUs = deadlineUs;
     }
   }
 
+  /** What is remembered of a recently requested segment. */
+  private static final class History {
+    /** When it would play if its clip had started at the request. */
+    long playTimeUs;
+
+    /** How often all that was requested of it has been released. */
+    int roundCount;
+
+    final Map<Integer, Long> releasedAtUsByIndex = new HashMap<>();
+  }
+
   private final ContentCatalogue catalogue;
   private final Map<SegmentId, Request> requests = new LinkedHashMap<>();
-  private final Map<Long, Long> sentAtUsByGenerationId = new HashMap<>();
-
-  /** When each recently requested segment would play if its clip had started at the request. */
-  private final Map<SegmentId, Long> playTimesUs = new LinkedHashMap<>();
+  private final Map<SegmentId, History> histories = new LinkedHashMap<>();
 
   ReplayQueue(ContentCatalogue catalogue) {
     this.catalogue = catalogue;
@@ -89,7 +102,7 @@ final class ReplayQueue {
   }
 
   void addRequest(long nowUs, int phoneId, UplinkMessage.StripeRequest message) {
-    Part part = message.part();
+    Part part = removeReleasedGenerations(nowUs, message.part());
     if (requests.size() < MAX_REQUEST_COUNT || requests.containsKey(part.segment())) {
       Request request =
           requests.computeIfAbsent(part.segment(), unused -> createRequest(nowUs, part));
@@ -101,29 +114,41 @@ final class ReplayQueue {
     }
   }
 
+  private Part removeReleasedGenerations(long nowUs, Part part) {
+    History history = histories.get(part.segment());
+    return history == null
+        ? part
+        : part.filterGenerations(
+            index ->
+                nowUs - history.releasedAtUsByIndex.getOrDefault(index, Times.NEVER_US)
+                    > HOLDOFF_US);
+  }
+
   private Request createRequest(long nowUs, Part part) {
     SegmentId segment = part.segment();
-    long previousUs =
-        playTimesUs.getOrDefault(segment.withNumber(segment.number() - 1), Times.NEVER_US);
+    History previous = histories.get(segment.withNumber(segment.number() - 1));
+    long previousUs = previous == null ? Times.NEVER_US : previous.playTimeUs;
     Manifest manifest = catalogue.findManifestFor(segment);
     long playTimeUs =
         Math.max(
             nowUs,
             previousUs
                 + 1000L * (manifest == null ? StreamFormat.MAX_SEGMENT_MS : manifest.durationMs()));
-    playTimesUs.put(segment, playTimeUs);
-    if (playTimesUs.size() > 4 * MAX_REQUEST_COUNT) {
-      playTimesUs.remove(playTimesUs.keySet().iterator().next());
+    History history = histories.computeIfAbsent(segment, unused -> new History());
+    history.playTimeUs = playTimeUs;
+    if (histories.size() > 4 * MAX_REQUEST_COUNT) {
+      histories.remove(histories.keySet().iterator().next());
     }
     boolean gap = part.countGenerations() <= MAX_GAP_GENERATION_COUNT;
-    return new Request(part, gap ? playTimeUs : Math.max(playTimeUs, nowUs + START_DELAY_US));
+    return new Request(
+        part, gap ? playTimeUs : Math.max(playTimeUs, nowUs + START_DELAY_US), history);
   }
 
   /** Queues the segments of a popular clip that nobody in range has asked for yet. */
   void pushClip(long nowUs, ClipEntry clip, int rendition) {
     for (int index = 0; index < clip.getSegmentCount(); index++) {
       SegmentId segment = clip.getSegment(index).withRendition(rendition);
-      if (!playTimesUs.containsKey(segment)) {
+      if (!histories.containsKey(segment)) {
         addRequest(
             nowUs, PUSH_PHONE_ID, new UplinkMessage.StripeRequest(Part.ofSegment(segment), 0));
       }
@@ -135,7 +160,7 @@ final class ReplayQueue {
     requests
         .values()
         .removeIf(request -> request.part.countGenerations() == 0 || request.expiresAtUs < nowUs);
-    for (SegmentId segment : listSegmentsInOrder()) {
+    for (SegmentId segment : listSegmentsInOrder(nowUs)) {
       Request request = Objects.requireNonNull(requests.get(segment));
       Item item =
           catalogue.isDistributable(segment.streamId()) ? takeItem(nowUs, segment, request) : null;
@@ -154,17 +179,20 @@ final class ReplayQueue {
 
   /**
    * Orders segments by deadline. One that plays before another of its stream and rendition is due
-   * no later than that.
+   * no later than that. Repeated recovery yields, or the weakest phone would hold up all others.
    */
-  private List<SegmentId> listSegmentsInOrder() {
+  private List<SegmentId> listSegmentsInOrder(long nowUs) {
     List<SegmentId> segments = new ArrayList<>(requests.keySet());
     segments.sort(Comparator.comparingInt(SegmentId::number).reversed());
     Map<SegmentId, Long> deadlinesUs = new HashMap<>();
     Map<SegmentId, Long> laterDeadlinesUs = new HashMap<>();
     for (SegmentId segment : segments) {
-      long deadlineUs = Objects.requireNonNull(requests.get(segment)).deadlineUs;
+      Request request = Objects.requireNonNull(requests.get(segment));
+      int roundCount = catalogue.isRecovery(nowUs, segment) ? request.history.roundCount : 0;
       deadlinesUs.put(
-          segment, laterDeadlinesUs.merge(segment.withNumber(0), deadlineUs, Math::min));
+          segment,
+          laterDeadlinesUs.merge(segment.withNumber(0), request.deadlineUs, Math::min)
+              + START_DELAY_US * Math.min(MAX_YIELDED_ROUND_COUNT, roundCount));
     }
     segments.sort(
         Comparator.<SegmentId>comparingLong(
@@ -178,12 +206,11 @@ final class ReplayQueue {
     if (record == null || nowUs < request.readyAtUs) {
       return null;
     }
-    sentAtUsByGenerationId.values().removeIf(sentAtUs -> nowUs - sentAtUs > HOLDOFF_US);
     List<GenerationInfo> generations = ((Manifest) record.getBody()).generations();
     for (GenerationInfo generation : generations) {
       long bit = 1L << generation.index();
       int deficit = request.part.getDeficit(generation.index());
-      if (deficit > 0 && !sentAtUsByGenerationId.containsKey(generation.id())) {
+      if (deficit > 0) {
         ContentCatalogue.Entry entry = catalogue.loadGeneration(nowUs, segment, generation.id());
         if (entry == null) {
           return null;
@@ -191,7 +218,8 @@ final class ReplayQueue {
         request.part =
             request.part.filterGenerations(
                 index -> index > generation.index() && index < generations.size());
-        sentAtUsByGenerationId.put(generation.id(), nowUs);
+        request.history.releasedAtUsByIndex.put(generation.index(), nowUs);
+        request.history.roundCount += request.part.countGenerations() == 0 ? 1 : 0;
         Set<Integer> lackingIds = new HashSet<>(request.cachedMaskByPhoneId.keySet());
         boolean cached =
             lackingIds.removeIf(

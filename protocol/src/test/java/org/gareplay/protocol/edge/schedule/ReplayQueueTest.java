@@ -78,6 +78,28 @@ class ReplayQueueTest {
         .containsExactly(cut.getGeneration(0).getSymbolCount(), 2);
   }
 
+  @Test
+  void shouldDropRequestThatPredatesTheFramesHoweverLongItWaits() {
+    requestSegment(0, cut, ALL_GENERATIONS);
+    assertSentSegments(SECOND_US, List.of(cut));
+    requestSegment(5 * SECOND_US / 2, cut, ALL_GENERATIONS);
+
+    assertSentSegments(4 * SECOND_US, List.of());
+  }
+
+  @Test
+  void shouldSendFirstCopyOfMissedVideoBeforeRepeatOfEarlierSegment() {
+    catalogue.addRecord(network.origin.publishDirectory(false));
+    TestSegment later = storeSegment(LIVE_ID);
+    long startUs = 1000 * later.getManifest().deadlineMs() + 10 * SECOND_US;
+    requestSegment(startUs, cut, ALL_GENERATIONS);
+    assertSentSegments(startUs + SECOND_US, List.of(cut));
+    requestSegment(startUs + 4 * SECOND_US, cut, ALL_GENERATIONS);
+    requestSegment(startUs + 4 * SECOND_US, later, ALL_GENERATIONS);
+
+    assertSentSegments(startUs + 5 * SECOND_US, List.of(later, cut));
+  }
+
   private TestSegment storeSegment(int streamId) {
     TestSegment segment = network.origin.captureSegment(streamId, 12_000, false);
     catalogue.addRecord(segment.record());
