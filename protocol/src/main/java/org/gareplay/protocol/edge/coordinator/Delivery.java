@@ -60,6 +60,17 @@ public record Delivery(
         reports.stream().mapToInt(BlockReport::usablePercent).average().orElse(100) / 100);
   }
 
+  /** Returns the delivery if only {@code factor} of the frames can still be heard. */
+  Delivery scaleShares(double factor) {
+    return new Delivery(
+        factor * recentShare,
+        factor * weakShare,
+        factor * quartileShare,
+        factor * medianShare,
+        factor * blockShare,
+        usableShare);
+  }
+
   static Delivery readFrom(WireReader reader) {
     return new Delivery(
         reader.readFloat32(),

@@ -46,6 +46,9 @@ final class LoadPlanner {
    */
   private static final int MIN_CONTENTION_PERCENT = 10;
 
+  /** Below this margin, top-ups have failed to replace feedback even under spatial reuse. */
+  private static final double MIN_TOPPED_UP_MARGIN = 0.5;
+
   /** Supply beyond the needed one stays within this share of the tower, so it builds no queue. */
   private static final double SPARE_TOWER_SHARE = 0.5;
 
@@ -69,9 +72,8 @@ final class LoadPlanner {
     double airtimeKbps = getAirtimeKbps(previous.plan(), delivery, radio);
     double radioKbps =
         previous.controller().getLimitKbps(EFFICIENCY * delivery.recentShare() * airtimeKbps);
-    double liveKbps =
-        (1 - Math.min(MAX_REPLAY_SHARE, REPLAY_WEIGHT * audienceShare))
-            * Math.min(radioKbps, EFFICIENCY * towerKbps);
+    double replayShare = Math.min(MAX_REPLAY_SHARE, REPLAY_WEIGHT * audienceShare);
+    double liveKbps = (1 - replayShare) * Math.min(radioKbps, EFFICIENCY * towerKbps);
     double sheddingKbps = Math.min(towerKbps, EFFICIENCY * delivery.quartileShare() * airtimeKbps);
     StreamAllocator.Result live =
         StreamAllocator.allocateStreams(streams, rates, liveKbps, sheddingKbps, playoutDelayMs);
@@ -86,11 +88,13 @@ final class LoadPlanner {
     }
     double kbps = Math.max(1, live.kbps());
     boolean shared = delivery.medianShare() > SHARED_MEDIUM_SHARE;
-    // While layers are shed, more redundancy would only delay the key layers.
+    // While layers are shed, more redundancy would only delay the key layers. It also takes the
+    // airtime that the rendition has left to saved video.
+    double minMargin = Math.max(MIN_PROTECTED_MARGIN, replayShare / MAX_REPLAY_SHARE);
     double margin =
         Allocation.isAnyShed(live.allocations())
             ? 1
-            : Math.max(MIN_PROTECTED_MARGIN, previous.controller().margin());
+            : Math.max(minMargin, previous.controller().margin());
     // Frames beyond the airtime would only queue, and delay the following segments.
     double redundancy =
         Math.max(
@@ -102,8 +106,8 @@ final class LoadPlanner {
     // A frame outside the turns also destroys frames whose senders do not hear it.
     double spareShare = Math.max(0, 1 - neededShare / (shared ? 1 : delivery.medianShare()));
     int contentionPercent = 10 * (int) (10 * spareShare * spareShare);
-    contentionPercent =
-        Math.max(previous.hasSpatialReuse() ? 0 : MIN_CONTENTION_PERCENT, contentionPercent);
+    boolean toppedUp = previous.hasSpatialReuse() && margin >= MIN_TOPPED_UP_MARGIN;
+    contentionPercent = Math.max(toppedUp ? 0 : MIN_CONTENTION_PERCENT, contentionPercent);
     double topKbps = streams.stream().mapToDouble(stream -> rates.getKbps(stream, 0)).sum();
     // A full channel carries only the pushed clip. Where phones may ask, two clips share the air.
     double replayKbps =
@@ -124,7 +128,8 @@ final class LoadPlanner {
             Math.min(
                 1 / previous.controller().margin(),
                 Math.min(topKbps, SPARE_TOWER_SHARE * towerKbps) / kbps)),
-        1 - contentionPercent / 200.0,
+        // After misses, the idle turns are of more use to repair and member relays.
+        (1 - contentionPercent / 200.0) * previous.controller().margin(),
         new SpareAirtime(contentionPercent, roundDown(replayKbps)));
   }
 

@@ -75,6 +75,11 @@ public record RateController(
     return new RateController(0, margin, 0, kbps > 0 ? kbps : peakKbps, peakAtUs, failedAtUs);
   }
 
+  /** Returns the state with {@code factor} of the limit, from which it rises as usual. */
+  RateController scaleLimit(double factor) {
+    return new RateController(factor * kbps, margin, pressure, peakKbps, peakAtUs, failedAtUs);
+  }
+
   /** Returns the limit. That of an unmeasured plan is assumed, but never above the last one. */
   double getLimitKbps(double assumedKbps) {
     return kbps > 0 ? kbps : Math.min(margin * assumedKbps, peakKbps > 0 ? peakKbps : assumedKbps);

@@ -44,6 +44,9 @@ final class Topology {
    */
   private static final double ADJACENT_RANGE_SHARE = 0.25;
 
+  /** Each change of a zone is followed by unmeasured seconds, so a marginal link must not flap. */
+  private static final long LINK_LIFETIME_US = 30_000_000;
+
   private static final int SAMPLED_BLOCK_COUNT = 31;
 
   private final List<VenueMap.Block> blocks;
@@ -57,6 +60,10 @@ final class Topology {
   private final PeakCounts absentCounts;
   private final Map<Integer, List<Integer>> adjacentBlocks = new HashMap<>();
   private final Map<Integer, List<Integer>> blocksInRange = new HashMap<>();
+
+  /** For each block, when it last heard each other block well enough to share a zone. */
+  private final Map<Integer, Map<Integer, Long>> linksByBlock = new HashMap<>();
+
   private final double[] margins;
   private final int[] watchedMasks;
   private final UplinkMessage.@Nullable HearingReport[] hearings;
@@ -263,6 +270,7 @@ final class Topology {
     if (hearing == null) {
       return neighbours;
     }
+    Map<Integer, Long> links = linksByBlock.computeIfAbsent(block, unused -> new HashMap<>());
     for (UplinkMessage.HeardBlock heard : hearing.blocks()) {
       UplinkMessage.HearingReport source =
           heard.block() < hearings.length && isOccupied(nowUs, heard.block())
@@ -275,9 +283,15 @@ final class Topology {
                   * margins[block]
                   * source.sentFrameRate()
                   / (zoneIds[block] == zoneIds[heard.block()] ? 2 : 1)) {
-        neighbours.add(heard.block());
+        links.put(heard.block(), nowUs);
       }
     }
+    links
+        .entrySet()
+        .removeIf(
+            link ->
+                nowUs - link.getValue() > LINK_LIFETIME_US || !isOccupied(nowUs, link.getKey()));
+    neighbours.addAll(links.keySet());
     return neighbours;
   }
 

@@ -157,6 +157,12 @@ final class VenuePlanner {
             || plan.rate() != zone.plan().rate()
             || Math.abs(plan.slotCount() - zone.plan().slotCount()) > plan.slotCount() / 4;
     long measuredFromUs = changed ? nowUs + PLAN_CHANGE_US : zone.measuredFromUs();
+    if (blocks.size() > zone.blocks().size() && plan.slotCount() > zone.plan().slotCount()) {
+      // Until it is measured, the slots of the blocks that have joined may reach nobody here.
+      double keptShare = (double) zone.plan().slotCount() / plan.slotCount();
+      delivery = delivery.scaleShares(keptShare);
+      controller = controller.scaleLimit(keptShare);
+    }
     controller = replanned ? controller.forgetGoodput() : controller;
     if (controller.kbps() == 0) {
       delivery = Delivery.assumeDelivery(ZoneSchedule.hasSpatialReuse(plan, blocks));

@@ -88,6 +88,50 @@ class RateControlTest {
     assertThat(venue.runFor(SETTLED_US)).isSorted().endsWith(TOP_KBPS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, false", "0, true"})
+  void shouldFollowOnePhonesMissesOnlyIfTheTowerCannotServeIt(int slotCount, boolean lowered) {
+    List<BlockReport.Sample> samples = SyntheticVenue.createSamples(SUFFICIENT_SHARE).subList(0, 5);
+    venue.topUpSlotCount = slotCount;
+    venue.samples =
+        block ->
+            block > 0
+                ? samples
+                : List.of(SyntheticVenue.createSample(SUFFICIENT_SHARE, false, true, false));
+
+    venue.runFor(10 * SECOND_US);
+
+    assertThat(venue.getSchedule().getZone(0).controller().margin() < 1).isEqualTo(lowered);
+  }
+
+  @Test
+  void shouldReopenFeedbackAndCutOptionalFramesAfterLastingMissesUnderSpatialReuse() {
+    SyntheticVenue bowl = new SyntheticVenue(TestMaps.createGrid(40, 40, 7));
+    bowl.setDelivery(0.06);
+    bowl.runFor(SETTLED_US);
+    assertThat(bowl.getSchedule().getZone(0).load().spare().contentionPercent()).isZero();
+
+    bowl.setMisses(0.1);
+    bowl.runFor(SETTLED_US);
+
+    Load load = bowl.getSchedule().getZone(0).load();
+    assertThat(load.spare().contentionPercent()).isPositive();
+    assertThat(load.optionalShare()).isLessThan(0.5);
+  }
+
+  @Test
+  void shouldNotDoubleRedundancyWhileCrowdWaitsForSavedVideo() {
+    venue.setMisses(0.5);
+    venue.runFor(2 * SETTLED_US);
+    assertThat(venue.getSchedule().getZone(0).load().redundancy()).isGreaterThan(4);
+
+    setPhones(
+        SyntheticVenue.PHONES_PER_BLOCK, SyntheticVenue.createSample(0.5, false, true, true), 0.5);
+    venue.runFor(SECOND_US);
+
+    assertThat(venue.getSchedule().getZone(0).load().redundancy()).isLessThan(2.2);
+  }
+
   @Test
   void shouldReachLowestRenditionUnderLastingMissesOnRoomyChannel() {
     setPhones(10, SyntheticVenue.createSample(0.9, false, true, false), 0.9);

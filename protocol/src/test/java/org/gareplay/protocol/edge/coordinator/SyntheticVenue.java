@@ -55,6 +55,7 @@ public final class SyntheticVenue implements EdgeHost {
 
   IntPredicate remoteGroups = block -> false;
 
+  int topUpSlotCount = 3;
   IntUnaryOperator towerKbps = block -> 100_000;
 
   private final VenueMap venue;
@@ -162,7 +163,7 @@ public final class SyntheticVenue implements EdgeHost {
                     hearing == null ? null : createHearingReport(block),
                     100,
                     towerKbps.applyAsInt(block),
-                    3,
+                    topUpSlotCount,
                     remoteGroups.test(block),
                     List.of(),
                     samples.apply(block)))

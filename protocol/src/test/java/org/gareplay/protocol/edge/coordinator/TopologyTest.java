@@ -96,6 +96,35 @@ class TopologyTest {
   }
 
   @Test
+  void shouldNotRelyOnSlotsOfJoiningBlocksUntilTheyAreMeasured() {
+    SyntheticVenue venue = createVenue(20);
+    venue.hearing = TopologyTest::isSameStand;
+    venue.setDelivery(0.3);
+    venue.runFor(20 * SECOND_US);
+    ZoneSchedule previous = venue.getSchedule().getZone(0);
+
+    venue.samples = block -> List.of();
+    venue.hearing = (listener, sender) -> true;
+    venue.runFor(SECOND_US / 2);
+
+    ZoneSchedule merged = venue.getSchedule().getZone(0);
+    assertThat(merged.controller().kbps()).isBetween(1.0, 0.7 * previous.controller().kbps());
+    assertThat(merged.load().redundancy()).isGreaterThan(1.4 * previous.load().redundancy());
+  }
+
+  @Test
+  void shouldKeepZoneWhileLinkIsIntermittentAndSplitOnceItHasEnded() {
+    SyntheticVenue venue = createMeasuredVenue();
+    venue.hearing = TopologyTest::isSameStand;
+
+    venue.runFor(20 * SECOND_US);
+    assertThat(venue.listZones()).containsExactly(ALL_BLOCKS);
+
+    venue.runFor(20 * SECOND_US);
+    assertThat(venue.listZones()).containsExactly(FIRST_STAND, SECOND_STAND);
+  }
+
+  @Test
   void shouldKeepMeasuredZonesAcrossChangeOfCoordinator() {
     SyntheticVenue venue = createVenue(20);
     venue.hearing = TopologyTest::isSameStand;
