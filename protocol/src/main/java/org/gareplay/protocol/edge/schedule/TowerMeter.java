@@ -69,8 +69,9 @@ public final class TowerMeter {
             + Byte.SIZE * sentByteCount / AVERAGING_US;
     // A queue shows that the tower carries less than it is sent, before any stripe is confirmed.
     double boundMbps = Math.max(MIN_MBPS, sentMbps / servedShare);
+    boolean queued = Head.areMostQueued(heads, CONGESTED_LAG_US / 2);
     cautiousMbps =
-        Head.areMostQueued(heads, CONGESTED_LAG_US / 2)
+        queued
             ? Math.min(cautiousMbps, boundMbps)
             : cautiousMbps * StrictMath.pow(2, Math.min(1, 2 * elapsedUs / DOUBLING_US));
     mbps = Head.areMostQueued(heads, CONGESTED_LAG_US) ? Math.min(mbps, boundMbps) : mbps;
@@ -81,8 +82,8 @@ public final class TowerMeter {
       laggingSinceUs = nowUs;
       confirmedBytes = 0;
       mbps *= StrictMath.pow(2, Math.min(1, elapsedUs / DOUBLING_US));
-    } else if (congested && nowUs - confirmingSinceUs > CONGESTED_LAG_US / 2) {
-      // A stall confirms nothing until it ends, and its lag then vanishes at once.
+    } else if (congested && queued && nowUs - confirmingSinceUs > CONGESTED_LAG_US / 2) {
+      // Stalled heads lag without a queue, and the others then confirm only their own demand.
       mbps =
           Math.max(
               MIN_MBPS,
