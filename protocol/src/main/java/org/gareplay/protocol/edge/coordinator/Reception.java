@@ -28,9 +28,6 @@ final class Reception {
   /** The share of the phones that may miss a segment each second: half of the 1 % that fails. */
   private static final double TOLERABLE_MISSED_SHARE = 0.005;
 
-  /** Among this many top-up slots, a phone that misses segments usually finds a free one. */
-  private static final double SLOTS_PER_IGNORED_MISS = 3;
-
   /** The relative error of one phone's delivery as a forecast of the next seconds. */
   private static final double SAMPLE_ERROR = 0.6;
 
@@ -171,12 +168,8 @@ final class Reception {
     double missCount =
         samples.stream().filter(BlockReport.Sample::missed).count()
             + UNREACHED_WEIGHT * unreachedMissCount;
-    // One report may be false, and in a crowd one more phone may be faulty. With few slots,
-    // it is more likely that the tower has refused them.
-    double ignoredCount =
-        Math.min(
-            topUpSlotCount / SLOTS_PER_IGNORED_MISS, phoneCount > 20 ? 2 : phoneCount > 2 ? 1 : 0);
-    double excessCount = Math.max(0, missCount - ignoredCount);
+    // One report may be false, and in a crowd one more phone may be faulty.
+    double excessCount = Math.max(0, missCount - (phoneCount > 20 ? 2 : phoneCount > 2 ? 1 : 0));
     return Math.max(
         (getShare(BlockReport.Sample::toppedUp)
                 + Math.max(0, unreachedTopUpCount - 1.0) / Math.max(1, phoneCount))

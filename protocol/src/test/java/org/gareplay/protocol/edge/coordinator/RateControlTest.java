@@ -88,22 +88,6 @@ class RateControlTest {
     assertThat(venue.runFor(SETTLED_US)).isSorted().endsWith(TOP_KBPS);
   }
 
-  @ParameterizedTest
-  @CsvSource({"3, false", "0, true"})
-  void shouldFollowOnePhonesMissesOnlyIfTheTowerCannotServeIt(int slotCount, boolean lowered) {
-    List<BlockReport.Sample> samples = SyntheticVenue.createSamples(SUFFICIENT_SHARE).subList(0, 5);
-    venue.topUpSlotCount = slotCount;
-    venue.samples =
-        block ->
-            block > 0
-                ? samples
-                : List.of(SyntheticVenue.createSample(SUFFICIENT_SHARE, false, true, false));
-
-    venue.runFor(10 * SECOND_US);
-
-    assertThat(venue.getSchedule().getZone(0).controller().margin() < 1).isEqualTo(lowered);
-  }
-
   @Test
   void shouldReopenFeedbackAndCutOptionalFramesAfterLastingMissesUnderSpatialReuse() {
     SyntheticVenue bowl = new SyntheticVenue(TestMaps.createGrid(40, 40, 7));

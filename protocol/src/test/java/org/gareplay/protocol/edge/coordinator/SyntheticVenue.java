@@ -55,7 +55,6 @@ public final class SyntheticVenue implements EdgeHost {
 
   IntPredicate remoteGroups = block -> false;
 
-  int topUpSlotCount = 3;
   IntUnaryOperator towerKbps = block -> 100_000;
 
   private final VenueMap venue;
@@ -163,7 +162,7 @@ public final class SyntheticVenue implements EdgeHost {
                     hearing == null ? null : createHearingReport(block),
                     100,
                     towerKbps.applyAsInt(block),
-                    topUpSlotCount,
+                    3,
                     remoteGroups.test(block),
                     List.of(),
                     samples.apply(block)))
