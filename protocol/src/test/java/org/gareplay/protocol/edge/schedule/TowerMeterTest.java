@@ -98,6 +98,16 @@ class TowerMeterTest {
     assertThat(meter.getMbps(DECLARED_MBPS)).isEqualTo(DECLARED_MBPS);
   }
 
+  @Test
+  void shouldNotMeasureDemandOfRemainingHeadsWhileMostAreSilent() {
+    for (long endUs = nowUs + 2 * SECOND_US; nowUs < endUs; nowUs += TICK_US) {
+      meter.addSample(nowUs, toBytes(0.2), toBytes(0.5), heads, servedShare);
+    }
+
+    assertThat(meter.isCongested()).isTrue();
+    assertThat(meter.getMbps(DECLARED_MBPS)).isEqualTo(DECLARED_MBPS);
+  }
+
   /** The heads' first heartbeats after the stall arrive in different ticks, each with 50 kB. */
   @Test
   void shouldNotMeasureEndOfStallAsCapacity() {
