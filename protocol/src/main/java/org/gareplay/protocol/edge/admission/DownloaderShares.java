@@ -5,7 +5,6 @@ import java.util.Deque;
 import java.util.Map;
 import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.time.Times;
-import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 
 /**
  * Divides a sector's downloader slots among its blocks: one head for each that has phones, and the
@@ -15,14 +14,6 @@ import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 public final class DownloaderShares {
   /** Another edge learns of a schedule, and its downloads end, within this time. */
   private static final long HANDOVER_US = 3 * FailoverBudget.LIMIT_US;
-
-  /** Half of a block's slots stay free for replacements and direct downloads. */
-  private static final double HEAD_SHARE = 0.5;
-
-  /**
-   * A share moves with every census, so existing heads may take this much before one is dropped.
-   */
-  private static final double MAX_HEAD_SHARE = 0.75;
 
   private static final class Census {
     final Map<Integer, Integer> phoneCounts;
@@ -55,13 +46,6 @@ public final class DownloaderShares {
 
   public DownloaderShares(int blockCount) {
     this.blockCount = blockCount;
-  }
-
-  /** Returns the heads for a block with {@code slotCount} slots that has {@code currentCount}. */
-  public static int getHeadCount(double slotCount, int currentCount) {
-    double count =
-        Math.max(HEAD_SHARE * slotCount, Math.min(currentCount, MAX_HEAD_SHARE * slotCount));
-    return (int) Math.max(1, Math.min(HeadAssignment.MAX_HEAD_COUNT, count));
   }
 
   /** Sets the phone counts of the sector's blocks that have any. */

@@ -85,10 +85,6 @@ public final class HeadLeases {
     return table.findLease(session.phoneId) != null;
   }
 
-  public int getLeaseCount() {
-    return table.leases.size();
-  }
-
   public List<Integer> listHeadIds() {
     List<Integer> headIds = new ArrayList<>();
     table.heads.forEach(head -> headIds.add(head.session.phoneId));

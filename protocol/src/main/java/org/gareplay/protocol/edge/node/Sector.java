@@ -228,11 +228,15 @@ final class Sector {
     updateBudgets(nowUs);
     downloaders.expireDownloaders(nowUs);
     for (Map.Entry<Integer, Cluster> entry : clusters.entrySet()) {
-      Cluster cluster = entry.getValue();
-      cluster.updateHeads(
-          nowUs,
-          DownloaderShares.getHeadCount(
-              getDownloaderShare(entry.getKey()), cluster.leases.getLeaseCount()));
+      // Half of a share stays free for replacements and direct downloads.
+      int headCount =
+          (int)
+              Math.max(
+                  1,
+                  Math.min(
+                      DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
+                      getDownloaderShare(entry.getKey()) / 2));
+      entry.getValue().updateHeads(nowUs, headCount);
     }
   }
 

@@ -32,13 +32,6 @@ class DownloaderSharesTest {
   }
 
   @Test
-  void shouldDropHeadsOnlyAfterLargeFallOfTheShare() {
-    assertThat(DownloaderShares.getHeadCount(7, 0)).isEqualTo(3);
-    assertThat(DownloaderShares.getHeadCount(7, 5)).isEqualTo(5);
-    assertThat(DownloaderShares.getHeadCount(5, 5)).isEqualTo(3);
-  }
-
-  @Test
   void shouldNotRaiseShareWhileAnotherEdgeMayStillUseItsSlots() {
     Map<Integer, Integer> before = Map.of(0, 10, 1, 90);
     Map<Integer, Integer> after = Map.of(0, 90, 1, 10);
