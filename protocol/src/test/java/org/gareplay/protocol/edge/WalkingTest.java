@@ -2,6 +2,7 @@ package org.gareplay.protocol.edge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,20 +20,29 @@ import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Phones move between sites that are out of each other's radio range. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class WalkingTest {
+  private static final int TOTAL_DOWNLOADER_LIMIT = 34;
   private static final int CONCOURSE = 2;
   private static final int SEGMENT_BYTES = 5 * UplinkMessage.SymbolRequest.MAX_LAYER_BYTES / 4;
 
-  private final TestNetwork network =
-      new TestNetwork(
-          new VenueMap(List.of(new VenueMap.Block(0, 0, 0), new VenueMap.Block(200, 0, 1)), 1));
+  private final TestNetwork network;
   private final Map<Integer, Integer> sitesByPhoneId = new HashMap<>();
-  private final List<TestPhone> homePhones = addViewers(0, 12);
+  private final List<TestPhone> homePhones;
+
+  WalkingTest(int sectorCount) {
+    List<VenueMap.Block> blocks =
+        List.of(new VenueMap.Block(0, 0, 0), new VenueMap.Block(200, 0, sectorCount - 1));
+    network = new TestNetwork(new VenueMap(blocks, 1));
+    homePhones = addViewers(0, 12);
+  }
 
   private List<TestPhone> addViewers(int block, int count) {
     List<TestPhone> phones =
@@ -100,7 +110,8 @@ class WalkingTest {
 
   @BeforeEach
   void startStream() {
-    network.edges.forEach(edge -> edge.setCapacity(TestNetwork.RADIO, 100, 17));
+    int downloaderLimit = TOTAL_DOWNLOADER_LIMIT / network.edges.size();
+    network.edges.forEach(edge -> edge.setCapacity(TestNetwork.RADIO, 100, downloaderLimit));
     addViewers(1, 8);
     network.runFor(SEGMENT_US);
     streamSegments(1);
@@ -130,6 +141,7 @@ class WalkingTest {
 
   @Test
   void shouldLeaveDownloaderSlotsToPhonesThatDownloadAtAnotherSectorsEdge() {
+    assumeTrue(network.edges.size() == 2, "requires two sectors");
     List<TestPhone> walkers = listHomePhones(false).subList(0, 5);
     walkers.forEach(phone -> reportDownlink(phone, 2500));
     movePhones(walkers, 1);

@@ -38,6 +38,17 @@ class DownloaderBudgetTest {
   }
 
   @Test
+  void shouldReleaseSlotAtMost400MsEarlyAfterSlowRoundTrips() {
+    long releaseTimeUs = ENDED_AT_US + 4 * SECOND_US - 400_000;
+    budget.endDownload(ENDED_AT_US, HEAD_ID);
+    assertThat(budget.recordContact(ENDED_AT_US + SECOND_US, HEAD_ID, ENDED_AT_US - 1)).isTrue();
+    assertThat(budget.recordContact(ENDED_AT_US + 3 * SECOND_US, HEAD_ID, ENDED_AT_US)).isFalse();
+
+    assertThat(isSlotFree(releaseTimeUs - 1)).isFalse();
+    assertThat(isSlotFree(releaseTimeUs)).isTrue();
+  }
+
+  @Test
   void shouldReleaseSlotOfSilentHeadOnlyAfterPromptRoundTrip() {
     long nowUs = ENDED_AT_US + 2 * SECOND_US;
     budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
