@@ -651,6 +651,37 @@ and `simulate` at the same time on 8 others; the peak load was 2.0 to 2.4 per co
 | `WalkingTest`, `TopUpTest` | Only new cases. |
 | `DirectDownloadsTest`, `ReplayQueueTest`, `ShareCutterTest`, `TowerMeterTest`, `TowerSearchTest`, `LostSubstituteTest`, the wire formats' tests | As strict. |
 
+## Review of changed tests, from 6be9f511 to 03d91a99
+
+The mutations and the old tests ran at dcddc279. The later commits change tests only by adding cases.
+
+| Change | Verdict |
+|---|---|
+| `MatchDayTest`, 18caa398 | A valid replacement: looser on motion, but it detects more (below). **Its limit of 0.9 is fitted:** correct code exceeds it on two of nine new seeds. The count's limit holds on all nine. |
+| `RenditionSimulationTest`, d0ce6d68 | As strict on the edges, and looser in one valid case: a fallback in segments 6 to 9 now counts as a skip, where it failed the test. Both versions pass. With the fault at 13.1 s, both fail if one block gets another rendition of segment 12, or the lowest of segment 7, or if the rendition never falls. |
+| `DownloaderBudgetTest` | **Was weaker.** The earlier release is intended, but no case bounded it after slow round trips: all passed with `MAX_CREDIT_US` at 1 s. A new case with the old inputs fails on that mutation. |
+| `WalkingTest` | **Was weaker.** All cases had moved from one sector to two. The 11 old cases pass unchanged, and the class now runs both layouts. |
+| `EnvelopeTest` | Unchanged, as are the campaign, the scenarios and this check. It still requires recovery of no seed. |
+| `scripts/test-hwsim` | Stricter: both heads must send, and scoring starts at the cut. The warm-up is 15 segments instead of 11, all before the cut. Read, not run. |
+| The edge benchmark | Restored: p50, p99 and the maximum cover all stripes. `input` still excludes optional ones. Read, not run. |
+| The planner's samples | Stricter: top-ups are weighted, heads are unscored, and tower figures need every seat. They still miss the target of 10 % ([figures](venue-planner.md#weighted-samples)). `SampleFilter` lacks the edge's earlier release of a slot. The comparisons were not repeated. |
+| `RunBudgetTest`, `PlanCommandTest` | As strict. The deleted case required half of the seats for the tower search; a new one requires all. The minimum sample rose from 4 to 10. |
+| `MessageBatcherTest`, `GenerationCutterTest`, `CoordinatorTest`, the fixtures | As strict. The other tests only gained cases. |
+
+`MatchDayTest` with mutations of `SampleFilter`, on its own seed 1 and on 7,001 to 7,009:
+
+| Mutation | `motion_share` | Members with top-ups | Old test: seed 1, failures of 10 | New test |
+|---|---|---|---|---|
+| None | 0.49 to 0.91 | 2 to 3 | **Fails**, 7 | Passes, 2 |
+| No filter | 0.98 to 1 | 15 to 22 | Fails, 10 | Fails, 10 |
+| No slot limit | 0.14 to 1 | 12 to 15 | **Passes**, 6 | Fails, 10 |
+| Twice the slots | 0.53 to 0.90 | 4 to 5 | **Passes**, 2 | Fails, 8 |
+| No top-ups | 0.15 to 0.91 | 0 | **Passes**, 6 | Fails, 10 |
+| Unweighted bytes | 0.49 to 0.91 | 2 to 3 | Fails, 7 | Passes, 2 |
+| All delivery reports pass | 0.58 to 0.93 | 2 to 3 | Fails, 7 | Passes, 1 |
+
+Neither version distinguishes the last two from correct code; `SampleFilterTest` has a case for each.
+
 ## Not checked
 
 - No scenario of this check has a radio without signal strengths or rate control, or an origin of one replica.
