@@ -72,4 +72,29 @@ The scenarios' rates exclude none of the remaining misses:
 | 80283 | 235 phones lack 62 Mbit and a clip for 36 s: 2.2 Mbit/s | The radio runs at 36 Mbit/s | Four heads of each block walk away. 27 phones are late, and the three read got nothing for 23 s. |
 
 The tower cannot replace the radio for a crowd: 80367 would need 9.7 Gbit in 33 s from 100 Mbit/s. The guess is that repair for the weakest phones takes the turns that first
-copies need. Giving first copies priority is untried. In runs of 100 s all three complete; the slowest requests take 50, 49 and 64 s, in the table's order.
+copies need. In runs of 100 s all three complete; the slowest requests take 50, 49 and 64 s, in the table's order.
+
+## First copies before repeats
+
+A log of the generations that the edge released showed three losses:
+
+- **Generations went twice.** The holdoff applied when a request reached the front of the queue. On a slow channel, one that predated the frames
+  had waited it out by then. It now applies on arrival.
+- **Repeats went first,** because an earlier segment inherits a later one's deadline. In 80283, 702 of 966 generations came from the heads' caches. A recovered segment now yields 4 s per earlier round.
+- **Live video took half of the channel** at 0.4 Mbit/s, because a low margin had doubled its redundancy to 5.7. The doubling now shrinks as the share of waiting phones grows.
+
+Late requests, one run each with `--payload count`:
+
+| Variant | 80283 | 80367 | 80918 | 80938 | 90465 | 90595 | 90817 |
+|---|---|---|---|---|---|---|---|
+| `634eae3b` | 827 | 601 | 4 | 276 | 6,185 | 6,360 | 563 |
+| Only the holdoff on arrival | 829 | 605 | 1 | 291 | 6,032 | 6,444 | 378 |
+| Only strict priority of first copies | 430 | 600 | 4 | 257 | 5,109 | 6,110 | 416 |
+| The holdoff, and yielding 4 s per round | 369 | 586 | 2 | 221 | 5,970 | 6,120 | 379 |
+| The same with less doubling, **kept** | 407 | 450 | 2 | 219 | 4,927 | 5,487 | 372 |
+
+Strict priority could starve a repeat behind clips. Less doubling costs live motion: 1 became 0.989 in 90465 and 0.996 in 90595.
+
+**No seed went from missing to holding.** The capacities above were too generous: in 80367 the weakest 2 % of the phones receive 25 to 45 % of the frames, not 70 %, and a generation now
+takes about 3.6 frames per symbol. 90465 and 90595 ask for 48 and 70 Mbit over radios of 6 and 9 Mbit/s. In 90817 and 80809, phones that are alone in their blocks
+need 70 and 40 Mbit over downlinks of 1 to 3 Mbit/s.
