@@ -2,7 +2,7 @@
 
 ## Problem
 
-At `634eae3b`, 11 of about 135 campaign seeds with 101 to 450 phones did not recover. Seeds from 90,001, which the last campaign had
+At `634eae3b`, 11 of 127 campaign seeds with 101 to 452 phones did not recover. Seeds from 90,001, which the last campaign had
 measured, became tuning seeds. Every figure is one run with `--payload count`; "motion" is the share in the last 20 s. The schedule was logged beside each miss.
 
 ## Causes and changes
@@ -42,7 +42,7 @@ failover went from 2 to 4. **That is within the noise:** a seed near the limit m
 ## What remains
 
 - Of those 117 false takeovers, 52 follow the crash of 111 heads by 1.3 to 2.6 s. Their timing fits deputies that took over while the edge's appointment was in flight, and were dismissed a second later.
-  Removing either would weaken the failover. About 40 are other planned removals without a started successor, and 21 are unplanned removals.
+  Removing either would weaken the failover. 41 are other planned removals without a started successor, and 22 are unplanned removals.
 - Seed 90382 reaches 0.90: its 6 Mbit/s radio delivers 18 % to the weakest phones, and nine of ten top-ups are refused.
 - One slow downlink can still pass for the sector's capacity at an edge with one or two heads (90825).
 - Link times are not in the schedule, so a new coordinator may split a marginal zone after 3.2 s.
