@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +29,11 @@ final class LiveScorer implements Scorer {
   private final Map<String, OutcomeCounts> countsByStream = new TreeMap<>();
   private final Map<Long, OutcomeCounts> countsByCaptureEndUs = new TreeMap<>();
   private final Durations waits = new Durations();
-  private final Map<Integer, Double> playedMbpsSumsByCluster = new HashMap<>();
+
+  /** By cluster and capture time. A key segment is larger, so its phone count must not weigh. */
+  private final Map<Integer, Map<Long, DoubleSummaryStatistics>> playedMbpsByCluster =
+      new HashMap<>();
+
   private double playedMbpsSum;
 
   LiveScorer() {
@@ -95,7 +100,10 @@ final class LiveScorer implements Scorer {
     OutcomeCounts counts = countsByCluster.getOrDefault(cluster, new OutcomeCounts());
     return new ClusterScore(
         counts.getScoredCount(),
-        playedMbpsSumsByCluster.getOrDefault(cluster, 0.0) / Math.max(1, counts.getScoredCount()),
+        playedMbpsByCluster.getOrDefault(cluster, Map.of()).values().stream()
+            .mapToDouble(DoubleSummaryStatistics::getAverage)
+            .average()
+            .orElse(0),
         Objects.requireNonNullElse(counts.getMotionShare(), 0.0));
   }
 
@@ -121,16 +129,20 @@ final class LiveScorer implements Scorer {
     countsByCaptureEndUs
         .computeIfAbsent(captured.timeUs(), key -> new OutcomeCounts())
         .addOutcome(outcome);
+    double playedMbps = 0;
     if (played != null && outcome.isWhole()) {
       waits.addDuration(played.timeUs() - captured.timeUs());
-      double playedMbps =
+      playedMbps =
           Ratios.getMbps(
               captured.renditions().get(played.rendition()).byteCount(), captured.durationMs());
       playedMbpsSum += playedMbps;
-      playedMbpsSumsByCluster.merge(scored.cluster(), playedMbps, Double::sum);
     } else {
       waits.addInfinite();
     }
+    playedMbpsByCluster
+        .computeIfAbsent(scored.cluster(), key -> new TreeMap<>())
+        .computeIfAbsent(captured.timeUs(), key -> new DoubleSummaryStatistics())
+        .accept(playedMbps);
   }
 
   private static boolean hasWrongHash(Played played, Captured captured) {
