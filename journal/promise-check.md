@@ -682,6 +682,18 @@ The mutations and the old tests ran at dcddc279. The later commits change tests 
 
 Neither version distinguishes the last two from correct code; `SampleFilterTest` has a case for each.
 
+## The whole check at 03d91a99
+
+The real-time parts passed, and `simulate` passed **119 of 123** ([results and gaps](promise-check-03d91a99.md)). This table supersedes the states above.
+
+| Finding | Status at 03d91a99 |
+|---|---|
+| 32 | **Open again**, in all three formats of `congested-edge-crash`: one failover of 3.5 s, and four heads never replaced. |
+| 34 | **Open again**: two phones skip one segment each in `low-battery:short`. |
+| 38 | Fixed by ea7a05d2, in [the edge, not the clock](failover-clock.md#more-losses-than-leases). The scenario no longer loses six heads; `LostSubstituteTest`. |
+| 43 | Fixed: at most 1,451 ms. |
+| 44 | Fixed: no `steady-state` violation, and `motion_share` is 0.91. |
+
 ## Not checked
 
 - No scenario of this check has a radio without signal strengths or rate control, or an origin of one replica.
