@@ -126,3 +126,24 @@ The last 14 seeds had no result after 15 minutes, and ran from their start on an
 
 Eight full-size runs of match-day and arena-20mhz (seeds 301 to 303) were lost unfinished when the machine time ran out, partly because finished machines were
 not released. Those scenarios thus have no figures at this commit.
+
+## Seeds 100,001 to 100,150
+
+`03d91a99` ran 150 unseen seeds on one machine; no machine time remained for 1,000. All ran to their end. 143 hold and 143 recover, at a mean of 2.01 Mbit/s.
+Five miss failover (26 of 2,586 losses), one durability, and none integrity or playout; none collapses the tower. Seven failures in 150 are compatible with 2 to 9 %,
+so the gain over `6be9f51` (9 and 12 %) is likely only for recovery. **Idle load rose** from 6 % of the seeds to 11 %. In six tuning seeds it was 10 to 15 % of the airtime, mostly not control frames. None of these was traced.
+
+Full size at the same commit, seed 401, one run each:
+
+| Scenario | Segments | Mbit/s | Motion; worst cluster | Copies | False takeovers |
+|---|---|---|---|---|---|
+| match-day | 2 s | 3.16 | 0.9988; 0.943 | 0.32 | 163 |
+| match-day | 200 ms | 2.50 | 0.9989; 0.987 | 0.58 | 163 |
+| arena-20mhz | 2 s | 3.22 | 0.9998; 0.992 | 0.10 | 12 |
+| arena-20mhz | 200 ms | 2.83 | 0.9981; 0.983 | 0.24 | 21 |
+
+With 200 ms segments, match day rose to 3.2 Mbit/s at 14 s, missed 5,800 outcomes in 4 s, and stayed at 2.4 for the rest of the run.
+
+**congested-edge-crash misses failover in all three formats.** In the three clusters traced, the pause came while the cluster was moving between its two edges. Heads were
+appointed and released again within milliseconds, or the paused head had been released at one edge and was not yet known at the other. Earlier commits passed or failed
+depending on that timing. A cluster should not move while the tower, not its edge, is the cause of the delay; that is untried.
