@@ -142,7 +142,8 @@ Full size at the same commit, seed 401, one run each:
 | arena-20mhz | 2 s | 3.22 | 0.9998; 0.992 | 0.10 | 12 |
 | arena-20mhz | 200 ms | 2.83 | 0.9981; 0.983 | 0.24 | 21 |
 
-With 200 ms segments, match day rose to 3.2 Mbit/s at 14 s, missed 5,800 outcomes in 4 s, and stayed at 2.4 for the rest of the run.
+With 200 ms segments, match day rose to 3.2 Mbit/s at 14 s, missed 5,800 outcomes in 4 s, and stayed at 2.4 for the rest of the run. `634eae3b` chose the same renditions in the 28 s that it ran.
+Other seeds gave 3.19 to 3.24 at `594705f`; whether the seed or an earlier change explains the difference is unknown.
 
 **congested-edge-crash misses failover in all three formats.** In the three clusters traced, the pause came while the cluster was moving between its two edges. Heads were
 appointed and released again within milliseconds, or the paused head had been released at one edge and was not yet known at the other. Earlier commits passed or failed
