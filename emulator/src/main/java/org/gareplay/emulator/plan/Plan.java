@@ -46,7 +46,7 @@ public record Plan(
               result.total().playedMbps(),
               result.getWorstStandMbps(),
               result.total().motionShare(),
-              !isSampled(result.run().sampleSize())
+              !ground.isSampled(result.run().sampleSize())
                   ? String.format(Locale.ROOT, "tower peak %.1f Mbit/s, ", result.towerPeakMbps())
                   : "",
               result.violationCount()));
@@ -86,7 +86,9 @@ public record Plan(
         .put("phoneCount", countPhones(result))
         .put(
             "towerPeakMbps",
-            isSampled(result.run().sampleSize()) ? null : Double.valueOf(result.towerPeakMbps()))
+            ground.isSampled(result.run().sampleSize())
+                ? null
+                : Double.valueOf(result.towerPeakMbps()))
         .put("violationCount", result.violationCount());
     ArrayNode blockMbps = node.putArray("blockMbps");
     result
@@ -213,7 +215,7 @@ public record Plan(
             .formatted(tower.sufficientMbps(), tower.widthMhz())
         + (tower.insufficientMbps() == 0 ? "." : ", and " + tower.insufficientMbps() + " does not.")
         + (tower.complete() ? "" : " A smaller capacity may suffice.")
-        + (isSampled(tower.sampleSize())
+        + (ground.isSampled(tower.sampleSize())
             ? " This holds for a sample of %d phones; a full ground can need more."
                 .formatted(ground.countPhones(tower.sampleSize()))
             : "");
@@ -229,18 +231,14 @@ public record Plan(
                 durationS,
                 ground.listBlocks().size(),
                 ground.sectors().size())
-        + (isSampled(run.sampleSize())
+        + (ground.isSampled(run.sampleSize())
             ? " A sample can misjudge the bitrate by a rendition, and which stands freeze."
             : "")
         + (!tower.complete()
-                || (tower.sampleSize() > 0 && isSampled(tower.sampleSize()))
-                || results.stream().anyMatch(result -> isSampled(result.run().sampleSize()))
+                || (tower.sampleSize() > 0 && ground.isSampled(tower.sampleSize()))
+                || results.stream().anyMatch(result -> ground.isSampled(result.run().sampleSize()))
             ? " For a complete plan with every seat, use --time-limit-min %d without --sample."
                 .formatted(fullTimeLimitMin)
             : "");
-  }
-
-  private boolean isSampled(int sampleSize) {
-    return ground.isSampled(sampleSize);
   }
 }

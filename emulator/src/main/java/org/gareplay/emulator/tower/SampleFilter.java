@@ -5,8 +5,9 @@ import java.util.HashSet;
 import java.util.Set;
 import org.gareplay.emulator.scenario.TowerSettings;
 import org.gareplay.emulator.scenario.Venue;
-import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.edge.admission.DirectDownloads;
 import org.gareplay.protocol.edge.admission.DownloaderBudget;
+import org.gareplay.protocol.edge.admission.DownloaderShares;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -20,11 +21,8 @@ import org.gareplay.protocol.tower.UplinkMessage;
  * <p>A lower downloader limit cannot replace this, because an edge would then appoint fewer heads.
  */
 final class SampleFilter {
-  // These four equal the edge's constants in Sector and DirectDownloads.
-  private static final double USABLE_DOWNLOADER_SHARE = 0.75;
-  private static final double TOP_UP_BANDWIDTH_SHARE = 0.3;
-  private static final double TOP_UP_BYTES_PER_CLUSTER_SECOND = 420_000;
-  private static final double BURST_SECONDS = 0.7 * StreamFormat.MAX_SEGMENT_MS / 1000.0;
+  private static final double BURST_SECONDS =
+      DirectDownloads.PRIORITY_SHARE * DirectDownloads.BURST_SECONDS;
 
   private static final long DOWNLOADER_WINDOW_US = 1_000_000;
 
@@ -100,12 +98,13 @@ final class SampleFilter {
     int downloaderLimit = settings.getDownloaderLimit(venue.getSectorPhoneCount(sector));
     EdgeBudget budget = new EdgeBudget();
     budget.slotCount =
-        DownloaderBudget.getOptionalLimit(USABLE_DOWNLOADER_SHARE * downloaderLimit)
+        DownloaderBudget.getOptionalLimit(
+                DownloaderShares.USABLE_DOWNLOADER_SHARE * downloaderLimit)
             / settings.edgesPerSector();
     budget.bytesPerSecond =
         Math.min(
-                TOP_UP_BYTES_PER_CLUSTER_SECOND * clusterCount,
-                TOP_UP_BANDWIDTH_SHARE * settings.sectorMbps() * 1e6 / 8)
+                DirectDownloads.LIVE_BYTES_PER_SECOND * clusterCount,
+                DirectDownloads.DIRECT_BANDWIDTH_SHARE * settings.sectorMbps() * 1e6 / 8)
             / settings.edgesPerSector();
     return budget;
   }

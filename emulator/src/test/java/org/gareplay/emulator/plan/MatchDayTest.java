@@ -3,26 +3,20 @@ package org.gareplay.emulator.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.gareplay.emulator.harness.ProtocolPlugins;
-import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.report.Report;
-import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioParser;
 import org.gareplay.emulator.scenario.Venue;
+import org.gareplay.emulator.simulate.InterceptingPlugin;
 import org.gareplay.emulator.simulate.Simulation;
 import org.gareplay.emulator.simulate.SimulationOptions;
 import org.gareplay.protocol.content.ContentEngine;
-import org.gareplay.protocol.edge.EdgeConfig;
-import org.gareplay.protocol.edge.EdgeHost;
-import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.phone.ContentStore;
 import org.gareplay.protocol.phone.PhoneConfig;
 import org.gareplay.protocol.phone.PhoneHost;
@@ -65,13 +59,12 @@ class MatchDayTest {
   }
 
   /** GaReplay, with a count of the phones that get top-ups and no stripes for others. */
-  private static final class TopUpCounter implements ProtocolPlugin {
+  private static final class TopUpCounter extends InterceptingPlugin {
     private static final long WINDOW_US = 1_000_000;
 
     /** At each top-up, the number of members that have had one within {@link #WINDOW_US}. */
     final List<Integer> memberCounts = new ArrayList<>();
 
-    private final ProtocolPlugin delegate = ProtocolPlugins.getPlugin(ProtocolKind.GAREPLAY);
     private final Map<Integer, Long> stripeTimesUs = new HashMap<>();
     private final Map<Integer, Long> topUpTimesUs = new HashMap<>();
 
@@ -82,19 +75,16 @@ class MatchDayTest {
         PhoneListener listener,
         ContentStore store,
         ContentEngine engine) {
-      PhoneNode phone = delegate.createPhone(config, host, listener, store, engine);
-      return (PhoneNode)
-          Proxy.newProxyInstance(
-              getClass().getClassLoader(),
-              new Class<?>[] {PhoneNode.class},
-              (proxy, method, arguments) -> {
-                if (method.getName().equals("onTowerMessage")
-                    && DownlinkMessage.parseMessage((byte[]) arguments[2])
-                        instanceof DownlinkMessage.Stripe stripe) {
-                  countStripe(config.ticket().phoneId(), stripe);
-                }
-                return method.invoke(phone, arguments);
-              });
+      return observeCalls(
+          PhoneNode.class,
+          super.createPhone(config, host, listener, store, engine),
+          (method, arguments) -> {
+            if (method.getName().equals("onTowerMessage")
+                && DownlinkMessage.parseMessage((byte[]) arguments[2])
+                    instanceof DownlinkMessage.Stripe stripe) {
+              countStripe(config.ticket().phoneId(), stripe);
+            }
+          });
     }
 
     private void countStripe(int phoneId, DownlinkMessage.Stripe stripe) {
@@ -108,11 +98,6 @@ class MatchDayTest {
         topUpTimesUs.put(phoneId, nowUs);
         memberCounts.add(topUpTimesUs.size());
       }
-    }
-
-    @Override
-    public EdgeNode createEdge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
-      return delegate.createEdge(config, host, engine);
     }
   }
 

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.content.ContentEngine;
@@ -133,17 +131,5 @@ class EavesdropperTest extends SimulationFixture {
       }
     }
     return count;
-  }
-
-  private static <T> T observeCalls(
-      Class<T> type, T target, BiConsumer<Method, Object[]> observer) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (proxy, method, arguments) -> {
-              observer.accept(method, arguments);
-              return method.invoke(target, arguments);
-            }));
   }
 }

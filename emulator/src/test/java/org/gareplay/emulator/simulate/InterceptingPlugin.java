@@ -1,7 +1,9 @@
 package org.gareplay.emulator.simulate;
 
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.gareplay.emulator.harness.ProtocolPlugins;
 import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.scenario.ProtocolKind;
@@ -16,7 +18,7 @@ import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneNode;
 
 /** GaReplay, with hooks on the configuration and the inputs of phone {@link #VICTIM}. */
-class InterceptingPlugin implements ProtocolPlugin {
+public class InterceptingPlugin implements ProtocolPlugin {
   static final int VICTIM = 0;
 
   private final ProtocolPlugin delegate = ProtocolPlugins.getPlugin(ProtocolKind.GAREPLAY);
@@ -72,5 +74,17 @@ class InterceptingPlugin implements ProtocolPlugin {
   @Override
   public EdgeNode createEdge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
     return delegate.createEdge(config, host, engine);
+  }
+
+  protected static <T> T observeCalls(
+      Class<T> type, T target, BiConsumer<Method, Object[]> observer) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) -> {
+              observer.accept(method, arguments);
+              return method.invoke(target, arguments);
+            }));
   }
 }

@@ -1,10 +1,9 @@
 package org.gareplay.emulator.simulate;
 
-import java.lang.reflect.Proxy;
+import java.lang.reflect.Method;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.EdgeConfig;
 import org.gareplay.protocol.edge.EdgeHost;
@@ -22,9 +21,9 @@ final class RenditionRecorder extends InterceptingPlugin {
 
   @Override
   public EdgeNode createEdge(EdgeConfig config, EdgeHost host, ContentEngine engine) {
-    EdgeHost observedHost = observeArguments(EdgeHost.class, host, this::recordArgument);
-    return observeArguments(
-        EdgeNode.class, super.createEdge(config, observedHost, engine), this::recordArgument);
+    EdgeHost observedHost = observeCalls(EdgeHost.class, host, this::recordCall);
+    return observeCalls(
+        EdgeNode.class, super.createEdge(config, observedHost, engine), this::recordCall);
   }
 
   private void recordArgument(Object argument) {
@@ -37,16 +36,9 @@ final class RenditionRecorder extends InterceptingPlugin {
     }
   }
 
-  private static <T> T observeArguments(Class<T> type, T target, Consumer<Object> observer) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (proxy, method, arguments) -> {
-              for (int index = 0; index < method.getParameterCount(); index++) {
-                observer.accept(arguments[index]);
-              }
-              return method.invoke(target, arguments);
-            }));
+  private void recordCall(Method method, Object[] arguments) {
+    for (int index = 0; index < method.getParameterCount(); index++) {
+      recordArgument(arguments[index]);
+    }
   }
 }

@@ -25,13 +25,13 @@ import org.gareplay.protocol.wire.Counters;
  */
 public final class DirectDownloads {
   /** Live video gets less than a copy of a 4 Mbit/s stream per cluster, however idle the tower. */
-  private static final double LIVE_BYTES_PER_SECOND = 420_000;
+  public static final double LIVE_BYTES_PER_SECOND = 420_000;
 
   /** Phones ask shortly before a deadline, so a burst is the budget of the longest segment. */
-  private static final double BURST_SECONDS = StreamFormat.MAX_SEGMENT_MS / 1000.0;
+  public static final double BURST_SECONDS = StreamFormat.MAX_SEGMENT_MS / 1000.0;
 
   /** Each priority may use this share of the burst of the one above, which thus finds budget. */
-  private static final double PRIORITY_SHARE = 0.7;
+  public static final double PRIORITY_SHARE = 0.7;
 
   /** Visitors may load a sector whose edges do not count them, so they get few downloads. */
   private static final double VISITOR_DOWNLOADS_PER_SECOND = 1.5;
@@ -40,6 +40,8 @@ public final class DirectDownloads {
   private static final long MAX_WAIT_US = 250_000;
 
   private static final int MAX_WAITING_COUNT = 256;
+
+  public static final double DIRECT_BANDWIDTH_SHARE = 0.3;
 
   private record Request(
       long receivedAtUs,

@@ -15,6 +15,9 @@ public final class DownloaderShares {
   /** Another edge learns of a schedule, and its downloads end, within this time. */
   private static final long HANDOVER_US = 3 * FailoverBudget.LIMIT_US;
 
+  /** The declared downloader limit may be 1.3 times the true one. */
+  public static final double USABLE_DOWNLOADER_SHARE = 0.75;
+
   private static final class Census {
     final Map<Integer, Integer> phoneCounts;
     final double totalCount;

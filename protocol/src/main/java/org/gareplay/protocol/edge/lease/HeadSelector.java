@@ -177,7 +177,6 @@ final class HeadSelector {
    */
   private void checkSubstitute(long nowUs, long readUpToUs, Lease lease, Candidate substitute) {
     if (monitor.isLost(readUpToUs, substitute)) {
-
       table.releaseSubstitute(nowUs, substitute);
       return;
     } else if (substitute.getAudibleUs() < monitor.getFrameGapUs()

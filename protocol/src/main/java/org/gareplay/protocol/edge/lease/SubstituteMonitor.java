@@ -42,6 +42,11 @@ final class SubstituteMonitor {
       appointed = candidate.isAppointedDeputy();
     }
 
+    /** Returns whether this is a term of {@code phone} whose end it has not confirmed. */
+    private boolean isOpenFor(Candidate phone) {
+      return candidate == phone && (endUs == Times.FOREVER_US || phone.isDismissalPending());
+    }
+
     private void markLost(long nowUs) {
       lostAtUs = Math.min(lostAtUs, nowUs);
       candidate.session.dutyRecord.setReplacementPending(true);
@@ -83,9 +88,7 @@ final class SubstituteMonitor {
    */
   void onPromotion(long nowUs, Candidate candidate, long servedAtUs) {
     for (Term term : terms) {
-      if (term.candidate == candidate
-          && (term.endUs == Times.FOREVER_US || candidate.isDismissalPending())
-          && term.startUs < servedAtUs + SILENCE_US) {
+      if (term.isOpenFor(candidate) && term.startUs < servedAtUs + SILENCE_US) {
         term.markLost(nowUs);
       }
     }
@@ -95,8 +98,7 @@ final class SubstituteMonitor {
   /** Notes a new process. It may answer its dismissal before the crash shows as a silence. */
   void onRestart(long nowUs, Candidate candidate) {
     for (Term term : terms) {
-      if (term.candidate == candidate
-          && (term.endUs == Times.FOREVER_US || candidate.isDismissalPending())) {
+      if (term.isOpenFor(candidate)) {
         term.markLost(nowUs);
       }
     }

@@ -34,11 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class Sector {
   private static final long SESSION_TIMEOUT_US = 30_000_000;
 
-  /** The declared downloader limit may be 1.3 times the true one. */
-  private static final double USABLE_DOWNLOADER_SHARE = 0.75;
-
-  private static final double DIRECT_BANDWIDTH_SHARE = 0.3;
-
   private final EdgeHost host;
   private final ContentCatalogue catalogue;
   private final Downlink downlink;
@@ -217,7 +212,7 @@ final class Sector {
     downloaders.setTotalLimit(totalLimit);
     directDownloads.setBudget(
         clusters.size(),
-        DIRECT_BANDWIDTH_SHARE
+        DirectDownloads.DIRECT_BANDWIDTH_SHARE
             * getServedShare()
             * Math.min(cautiousMbps, capacity.get().sectorMbps()));
   }
@@ -246,7 +241,8 @@ final class Sector {
    * here can use, because that edge may still serve the rest.
    */
   private double getDownloaderShare(int block) {
-    double usableCount = USABLE_DOWNLOADER_SHARE * capacity.get().sectorDownloaderLimit();
+    double usableCount =
+        DownloaderShares.USABLE_DOWNLOADER_SHARE * capacity.get().sectorDownloaderLimit();
     // A phone that has enrolled in another sector may still be attached to this one.
     double slotCount = Math.max(usableCount / 2, usableCount - scheduler.getAbsentCount());
     return isPreferredEdge(block)

@@ -271,7 +271,6 @@ final class SendQueue {
     for (int count = 0; count < radio.getAggregation(); count++) {
       FrameBody.Data data = pollFrame(probe);
       if (data != null) {
-
         psduBytes += data.length() + Frame.OVERHEAD_BYTES;
         sender.sendFrame(data, asHead, rate, powerDbm);
       }
