@@ -2,16 +2,12 @@ package org.gareplay.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.api.ReleaseFixture.downloadLiveHashes;
-import static org.gareplay.server.api.ReleaseFixture.readClipHashes;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.gareplay.protocol.record.Manifest;
-import org.gareplay.server.backup.Backups;
 import org.gareplay.server.ingest.BuiltInCamera;
-import org.gareplay.server.storage.Directories;
-import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.VenueFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,13 +40,7 @@ class Release81c4eb3FixtureTest {
 
   @Test
   void shouldRestoreTheBackup() throws Exception {
-    for (int id = 0; id < 3; id++) {
-      Directories.deleteRecursively(directory.resolve("origin-" + id));
-    }
-    Backups backups = new Backups(new KeyDirectory(directory.resolve("keys")).readSigningKey());
-    Path backup = directory.resolve("backup");
-    assertThat(backups.verifyBackup(backup).segmentCount()).isEqualTo(23);
-    backups.restoreBackup(backup, directory.resolve("origin-1"));
+    fixture.restoreBackup(23);
     assertServesStoredMatch();
   }
 
@@ -80,23 +70,7 @@ class Release81c4eb3FixtureTest {
   private void assertServesStoredMatch() throws Exception {
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       for (int id = 0; id < 3; id++) {
-        fixture.assertContainsFields(origins.requestAsOperator(id, "GET streams"), "streams");
-        fixture.assertContainsFields(origins.requestAsOperator(id, "GET clips"), "clips");
-        for (int rendition = 0; rendition < 2; rendition++) {
-          String expectedName = "segments-" + rendition;
-          fixture.assertContainsFields(
-              origins.requestAsOperator(id, "GET streams/live/segments?rendition=" + rendition),
-              expectedName);
-          assertThat(downloadLiveHashes(origins, id, rendition))
-              .isEqualTo(fixture.readExpected(expectedName).findValuesAsText("sha256"));
-        }
-        assertThat(readClipHashes(origins, id, "cut"))
-            .isEqualTo(downloadLiveHashes(origins, id, 0).subList(0, 8));
-        assertThat(readClipHashes(origins, id, "upload"))
-            .hasSize(1)
-            .isEqualTo(readClipHashes(origins, id, "upload-84a6fd9efe"));
-        assertThat(readClipHashes(origins, id, "feed-cut")).hasSize(1);
-        assertThat(origins.requestAsOperator(id, "GET status").path("key_index").asInt()).isOne();
+        fixture.assertServesMatch(origins, id, "upload-84a6fd9efe");
       }
       assertThat(
               origins

@@ -13,7 +13,9 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.gareplay.protocol.record.Sha256;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.backup.Backups;
 import org.gareplay.server.runtime.OriginReplica;
+import org.gareplay.server.storage.Directories;
 import org.gareplay.server.transport.Address;
 import org.gareplay.server.transport.HttpService;
 import org.gareplay.server.transport.Json;
@@ -103,5 +105,37 @@ final class ReleaseFixture {
             replica.queryMatch(match -> match.getCatalogue().getClip(name).listSegments()),
             source -> hashes.add(Sha256.hashBytes(source).toString()));
     return hashes;
+  }
+
+  /** Asserts that replica {@code id} serves the match of {@code fixture-match.bash}. */
+  void assertServesMatch(LoopbackOrigins origins, int id, String pendingUpload) throws Exception {
+    assertContainsFields(origins.requestAsOperator(id, "GET streams"), "streams");
+    assertContainsFields(origins.requestAsOperator(id, "GET clips"), "clips");
+    for (int rendition = 0; rendition < 2; rendition++) {
+      String expectedName = "segments-" + rendition;
+      assertContainsFields(
+          origins.requestAsOperator(id, "GET streams/live/segments?rendition=" + rendition),
+          expectedName);
+      assertThat(downloadLiveHashes(origins, id, rendition))
+          .isEqualTo(readExpected(expectedName).findValuesAsText("sha256"));
+    }
+    assertThat(readClipHashes(origins, id, "cut"))
+        .isEqualTo(downloadLiveHashes(origins, id, 0).subList(0, 8));
+    assertThat(readClipHashes(origins, id, "upload"))
+        .hasSize(1)
+        .isEqualTo(readClipHashes(origins, id, pendingUpload));
+    assertThat(readClipHashes(origins, id, "feed-cut")).hasSize(1);
+    assertThat(origins.requestAsOperator(id, "GET status").path("key_index").asInt()).isOne();
+  }
+
+  /** Replaces the data directories by the backup. */
+  void restoreBackup(int expectedSegmentCount) throws IOException {
+    for (int id = 0; id < 3; id++) {
+      Directories.deleteRecursively(directory.resolve("origin-" + id));
+    }
+    Backups backups = new Backups(new KeyDirectory(directory.resolve("keys")).readSigningKey());
+    Path backup = directory.resolve("backup");
+    assertThat(backups.verifyBackup(backup).segmentCount()).isEqualTo(expectedSegmentCount);
+    backups.restoreBackup(backup, directory.resolve("origin-1"));
   }
 }

@@ -1,0 +1,77 @@
+package org.gareplay.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.server.api.ReleaseFixture.downloadLiveHashes;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.transport.VenueFile;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the files that release 1b9a51d0 wrote, which has encrypted segments and match tickets. */
+class Release1b9a51d0FixtureTest {
+  @TempDir Path directory;
+  private ReleaseFixture fixture;
+
+  @BeforeEach
+  void extractFixture() throws IOException {
+    fixture = ReleaseFixture.extractFixture("1b9a51d0", directory);
+  }
+
+  @Test
+  void shouldReadTheVenueFileAndTheKeyDirectory() throws IOException {
+    assertThat(VenueFile.readFile(directory.resolve("venue.json")).origins()).hasSize(3);
+    fixture.assertKeysAreUsable();
+  }
+
+  @Test
+  void shouldServeTheStoredMatchFromEveryReplica() throws Exception {
+    assertServesStoredMatch();
+  }
+
+  @Test
+  void shouldRestoreTheBackup() throws Exception {
+    fixture.restoreBackup(23);
+    assertServesStoredMatch();
+  }
+
+  @Test
+  void shouldPublishTheSpoolAndContinueTheMatch() throws Exception {
+    List<String> expectedHashes = fixture.readExpected("segments-0").findValuesAsText("sha256");
+    expectedHashes.addAll(fixture.readSpooledHashes());
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      List<Manifest> manifests =
+          origins.publishRecording(
+              "live", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1));
+      expectedHashes.add(manifests.get(manifests.size() - 1).sha256().toString());
+    }
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      for (int id = 0; id < 3; id++) {
+        assertThat(downloadLiveHashes(origins, id, 0)).hasSize(21).isEqualTo(expectedHashes);
+      }
+    }
+  }
+
+  private void assertServesStoredMatch() throws Exception {
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      for (int id = 0; id < 3; id++) {
+        fixture.assertServesMatch(origins, id, "upload-296d7e0159");
+      }
+      // The second ticket of each file is revoked.
+      for (String file : List.of("tickets.csv", "expected/match-tickets.csv")) {
+        List<Integer> statusCodes = new ArrayList<>();
+        for (String row : Files.readAllLines(directory.resolve(file)).subList(1, 3)) {
+          statusCodes.add(origins.sendRequest(0, row.split(",", 3)[2], "GET clips").statusCode());
+        }
+        assertThat(statusCodes).as(file).containsExactly(200, 401);
+      }
+    }
+  }
+}
