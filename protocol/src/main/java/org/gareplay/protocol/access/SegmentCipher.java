@@ -53,7 +53,9 @@ public final class SegmentCipher {
     if (encryption.keyEpoch() == 0) {
       return layers;
     }
-    SegmentCipher cipher = new SegmentCipher(key, manifest.segment(), encryption.nonce());
+    SegmentCipher cipher =
+        new SegmentCipher(
+            KeyWrapper.unwrapKey(manifest, key), manifest.segment(), encryption.nonce());
     try {
       // Android's providers may withhold a partial block until doFinal.
       return new LayerChunk(

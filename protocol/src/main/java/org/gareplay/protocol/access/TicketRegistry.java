@@ -32,7 +32,7 @@ public final class TicketRegistry {
   /** Returns this registry with the update added, or a new one if that is of another match. */
   public TicketRegistry applyUpdate(AccessUpdate update) {
     TicketRegistry registry =
-        update.matchId() == matchId ? this : new TicketRegistry(update.matchId());
+        update.ticketMatchId() == matchId ? this : new TicketRegistry(update.ticketMatchId());
     registry.addRevocations(update.revocations());
     return registry;
   }

@@ -160,6 +160,23 @@ public record ClipEntry(
         "index is " + index + ", but the clip has " + getSegmentCount() + " segments");
   }
 
+  public ClipEntry withMatchId(long newMatchId) {
+    return new ClipEntry(
+        newMatchId,
+        sequence,
+        name,
+        title,
+        withdrawn,
+        durationMs,
+        format,
+        streamId,
+        runs,
+        inMs,
+        outMs,
+        rank,
+        ordinal);
+  }
+
   static ClipEntry readFrom(WireReader reader, long matchId) {
     ClipEntry entry =
         new ClipEntry(

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The list of live streams, most important first.
  *
  * @param version increases with each change, also between matches: {@code max(previous + 1, now)}
- * @param matchId random identifier of the origin's data set; scopes the clip catalogue
+ * @param matchId random for each match, and again for each restore of it; scopes all names, numbers
+ *     and keys
  */
 public record Directory(long version, long matchId, int playoutDelayMs, List<Entry> streams)
     implements RecordBody {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes one rendition of a saved segment. Times are match time. The manifests of a segment's
@@ -37,15 +38,26 @@ public record Manifest(
 
   private static final int LAST_FLAG = 1;
   private static final int KEY_FRAME_FLAG = 2;
+  private static final int WRAPPED_KEY_FLAG = 4;
 
   /**
    * How the generations are encrypted.
    *
    * @param keyEpoch the content key, or 0 for a segment that an earlier release stored unencrypted
    * @param nonce 48 random bits; after a failover, other bytes may get the same segment number
+   * @param wrappedKey for video from before a restore, its content key under the current one of
+   *     {@code keyEpoch}
    */
-  public record Encryption(int keyEpoch, long nonce) {
+  public record Encryption(int keyEpoch, long nonce, @Nullable WrappedKey wrappedKey) {
     public static final Encryption NONE = new Encryption(0, 0);
+
+    public Encryption(int keyEpoch, long nonce) {
+      this(keyEpoch, nonce, null);
+    }
+
+    public Encryption withWrappedKey(WrappedKey key) {
+      return new Encryption(keyEpoch, nonce, key);
+    }
 
     public static Encryption readFrom(WireReader reader) {
       return new Encryption(reader.readUint16(), reader.readInt48());
@@ -55,6 +67,9 @@ public record Manifest(
       writer.writeInt16(keyEpoch).writeInt48(nonce);
     }
   }
+
+  /** The 128 encrypted bits of a content key. */
+  public record WrappedKey(long highBits, long lowBits) {}
 
   /** Describes an unencrypted segment that has a key frame and follows the previous number. */
   public Manifest(
@@ -97,6 +112,11 @@ public record Manifest(
     long deadlineMs = reader.readInt48();
     Sha256 sha256 = Sha256.readFrom(reader);
     Sha256 keySha256 = Sha256.readFrom(reader);
+    Encryption encryption = Encryption.readFrom(reader);
+    if ((flags & WRAPPED_KEY_FLAG) != 0) {
+      encryption =
+          encryption.withWrappedKey(new WrappedKey(reader.readInt64(), reader.readInt64()));
+    }
 
     return new Manifest(
         segment,
@@ -108,7 +128,22 @@ public record Manifest(
         (flags & LAST_FLAG) != 0,
         sha256,
         keySha256,
-        Encryption.readFrom(reader),
+        encryption,
+        generations);
+  }
+
+  public Manifest withEncryption(Encryption newEncryption) {
+    return new Manifest(
+        segment,
+        previousNumber,
+        keyFrame,
+        durationMs,
+        capturedAtMs,
+        deadlineMs,
+        last,
+        sha256,
+        keySha256,
+        newEncryption,
         generations);
   }
 
@@ -136,12 +171,19 @@ public record Manifest(
 
   @Override
   public void writeTo(WireWriter writer) {
+    WrappedKey wrappedKey = encryption.wrappedKey;
     writeGenerations(segment.writeTo(writer), generations)
         .writeInt32(previousNumber)
-        .writeInt8((last ? LAST_FLAG : 0) | (keyFrame ? KEY_FRAME_FLAG : 0))
+        .writeInt8(
+            (last ? LAST_FLAG : 0)
+                | (keyFrame ? KEY_FRAME_FLAG : 0)
+                | (wrappedKey != null ? WRAPPED_KEY_FLAG : 0))
         .writeInt16(durationMs)
         .writeInt48(capturedAtMs)
         .writeInt48(deadlineMs);
     encryption.writeTo(keySha256.writeTo(sha256.writeTo(writer)));
+    if (wrappedKey != null) {
+      writer.writeInt64(wrappedKey.highBits).writeInt64(wrappedKey.lowBits);
+    }
   }
 }

@@ -73,7 +73,8 @@ public final class SignedRecord {
     return (namesMatch() ? message : message.writeInt64(expectedMatchId)).toByteArray();
   }
 
-  private static long getNamedMatchId(RecordBody body, long defaultMatchId) {
+  /** Returns the match id in {@code body}, or {@code defaultMatchId} if it has none. */
+  public static long getNamedMatchId(RecordBody body, long defaultMatchId) {
     if (body instanceof Directory directory) {
       return directory.matchId();
     }

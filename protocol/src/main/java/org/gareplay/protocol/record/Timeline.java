@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 public record Timeline(long timeMs, int playoutDelayMs, List<Stream> streams, int keyEpoch)
     implements RecordBody {
   public static final int INTERVAL_MS = 100;
+
+  /**
+   * A phone follows a schedule for this long after its last confirmation, which exceeds a match.
+   */
+  public static final int MAX_AGE_MS = 12 * 3_600_000;
+
   static final int TYPE_CODE = 6;
 
   /** What a node assumes until it has received a timeline. */

@@ -65,6 +65,7 @@ public final class TestOrigin {
   private int gopStartNumber;
   private Directory directory = Directory.EMPTY;
   private long matchId = 1;
+  private long ticketMatchId = 1;
   private int clipSequence;
   private int keyIndex;
   private final KeyRing contentKeys = new KeyRing();
@@ -127,7 +128,8 @@ public final class TestOrigin {
   /** Passes the newest content key and {@code revocations} to the edges. */
   public void publishAccess(Revocation... revocations) {
     AccessUpdate update =
-        new AccessUpdate(matchId, contentKeys.deriveKey(releasedEpoch), List.of(revocations));
+        new AccessUpdate(
+            matchId, ticketMatchId, contentKeys.deriveKey(releasedEpoch), List.of(revocations));
     listConnectedEdges().forEach(edge -> edge.node.onAccessUpdate(network.getNowUs(), update));
   }
 
@@ -171,7 +173,7 @@ public final class TestOrigin {
 
   /** Starts a match with an empty clip catalogue. */
   public void publishNextMatch() {
-    matchId++;
+    ticketMatchId = ++matchId;
     keyIndex = 0;
     clipSequence = 0;
     publishDirectory(false);
@@ -278,6 +280,21 @@ public final class TestOrigin {
   public void publishRestoredMatch() {
     directory = Directory.EMPTY;
     publishNextMatch();
+  }
+
+  /** Restores a backup without video: tickets and stream ids stay, and all numbers repeat. */
+  public void restoreEmptyBackup() {
+    matchId++;
+    keyIndex = 0;
+    clipSequence = 0;
+    gopStartNumber = 0;
+    segments.clear();
+    schedules.clear();
+    publishedNumbers.clear();
+    contentKeys.clear();
+    contentKeys.addKey(new ContentKey(LAST_EPOCH, matchId, 2));
+    listConnectedEdges().forEach(TestEdge::restartNode);
+    publishDirectory(false);
   }
 
   /** Stores the segments of an uploaded clip, which edges fetch on demand. */

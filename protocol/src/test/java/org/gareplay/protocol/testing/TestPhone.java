@@ -352,6 +352,10 @@ public final class TestPhone implements PhoneHost, RenditionListener {
 
   @Override
   public void onDirectoryChanged(Directory directory) {
+    if (!directories.isEmpty()
+        && directories.get(directories.size() - 1).matchId() != directory.matchId()) {
+      lastSegments.clear();
+    }
     directories.add(directory);
   }
 

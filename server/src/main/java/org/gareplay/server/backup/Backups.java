@@ -165,7 +165,7 @@ public final class Backups {
   }
 
   private static String formatMatchId(StoredMatch match) {
-    return HexFormat.of().toHexDigits(match.getState().getDirectory().matchId());
+    return HexFormat.of().toHexDigits(match.getState().getMatchId());
   }
 
   private static String computeLogHash(Path directory) throws IOException {

@@ -53,7 +53,7 @@ public final class OriginFeed {
   private volatile TicketRegistry tickets = new TicketRegistry(0);
   private long malformedMessageCount;
 
-  /** {@code edgeFactory} is called again if match time steps back, which an edge cannot follow. */
+  /** {@code edgeFactory} is called again if the match changes or its time steps back. */
   public OriginFeed(
       int edgeId, int replicaCount, OriginTransport transport, Supplier<EdgeNode> edgeFactory) {
     this.edgeId = edgeId;
@@ -111,7 +111,8 @@ public final class OriginFeed {
       sendSubscription(nowUs, replicaId);
     } else if (message instanceof OriginMessage.Generation generation) {
       edge.onGeneration(clock.toMatchUs(nowUs), generation.announcement(), generation.content());
-    } else if (message instanceof OriginMessage.StoredSegment segment) {
+    } else if (message instanceof OriginMessage.StoredSegment segment
+        && segment.matchId() == matchId) {
       edge.onStoredSegment(clock.toMatchUs(nowUs), segment.manifest(), segment.contents());
     } else if (message instanceof OriginMessage.Records records) {
       onRecords(nowUs, replicaId, records);
@@ -125,19 +126,32 @@ public final class OriginFeed {
     int stepCount = clock.getBackwardStepCount();
     link.onReply(nowUs, replicaId, reply);
     connectedUntilUs = nowUs + CONNECTION_TIMEOUT_US;
-    boolean stepped = clock.getBackwardStepCount() != stepCount;
-    if (stepped) {
-      edge = edgeFactory.get();
-      matchId = 0;
-      tickets = new TicketRegistry(0);
+    if (clock.getBackwardStepCount() != stepCount) {
+      replaceEdge(nowUs);
+    } else if (!wasRunning) {
+      applyCapacity(nowUs);
     }
-    if ((stepped || !wasRunning) && capacity != null) {
+  }
+
+  /** Discards all soft state; phones enrol again. */
+  private void replaceEdge(long nowUs) {
+    edge = edgeFactory.get();
+    matchId = 0;
+    tickets = new TicketRegistry(0);
+    applyCapacity(nowUs);
+  }
+
+  private void applyCapacity(long nowUs) {
+    if (capacity != null) {
       setCapacity(nowUs, capacity);
     }
   }
 
   private void onRecords(long nowUs, int replicaId, OriginMessage.Records message) {
     if (message.matchId() != matchId) {
+      if (matchId != 0) {
+        replaceEdge(nowUs);
+      }
       matchId = message.matchId();
       keyIndex = 0;
       position = 0;

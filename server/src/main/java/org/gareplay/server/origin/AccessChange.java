@@ -8,7 +8,8 @@ import org.gareplay.protocol.wire.WireWriter;
 /**
  * A log entry's change to who may watch.
  *
- * @param secret the source of all content keys in the match's first such change, otherwise empty
+ * @param secret the source of all content keys if the match starts or has been restored, otherwise
+ *     empty
  * @param releasedEpoch the newest content key that edges may hand out
  */
 @SuppressWarnings("ArrayRecordComponent") // The array keeps the secret out of toString.

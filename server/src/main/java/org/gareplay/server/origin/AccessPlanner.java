@@ -37,6 +37,11 @@ final class AccessPlanner {
     return access.hasKeys() ? null : new AccessChange(host.drawSecret(), 1, List.of());
   }
 
+  /** Replaces all content keys: phones may hold later ones than a restored log has released. */
+  AccessChange planNewKeys() {
+    return new AccessChange(host.drawSecret(), Math.max(1, access.getReleasedEpoch()), List.of());
+  }
+
   boolean isReleaseDue() {
     return access.isReleaseDue(time.getNowMs());
   }

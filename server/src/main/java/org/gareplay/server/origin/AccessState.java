@@ -8,13 +8,18 @@ import org.gareplay.protocol.access.AccessUpdate;
 import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.access.KeyRing;
 import org.gareplay.protocol.access.KeySchedule;
+import org.gareplay.protocol.access.KeyWrapper;
 import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.access.TicketRegistry;
+import org.gareplay.protocol.record.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /** The committed content keys and revocations of the match. */
 public final class AccessState {
-  private final KeyRing keys = new KeyRing();
+  /** The first chain of content keys, and a further one from each restore. */
+  private final NavigableMap<Integer, KeyRing> keysByLogIndex = new TreeMap<>();
+
+  private KeyRing keys = new KeyRing();
   private final NavigableMap<Integer, List<Revocation>> revocationsByLogIndex = new TreeMap<>();
   private volatile TicketRegistry tickets = new TicketRegistry(0);
   private int revocationCount;
@@ -35,10 +40,14 @@ public final class AccessState {
     if (change == null) {
       return;
     }
-    if (!hasKeys()) {
+    if (change.secret().length > 0) {
+      keys = new KeyRing();
+      keysByLogIndex.put(logIndex, keys);
       keys.addKey(ContentKey.createLastKey(change.secret()));
       // Hashing the whole chain takes up to 100 ms, which must not add to a failover.
       keys.deriveKey(1);
+    }
+    if (!hasKeys()) {
       tickets = new TicketRegistry(matchId);
     }
     if (change.releasedEpoch() > releasedEpoch) {
@@ -74,6 +83,17 @@ public final class AccessState {
     return Objects.requireNonNull(keys.deriveKey(epoch));
   }
 
+  /** Adds the original key to the manifest of a segment that was saved before a restore. */
+  Manifest addWrappedKey(int logIndex, Manifest manifest) {
+    int epoch = manifest.encryption().keyEpoch();
+    if (epoch == 0 || keysByLogIndex.higherKey(logIndex) == null) {
+      return manifest;
+    }
+    KeyRing originalKeys = Objects.requireNonNull(keysByLogIndex.floorEntry(logIndex)).getValue();
+    return KeyWrapper.wrapKey(
+        manifest, Objects.requireNonNull(originalKeys.deriveKey(epoch)), getKey(epoch));
+  }
+
   /** Returns the key for a segment that starts at {@code nowMs}. */
   ContentKey getActiveKey(long nowMs) {
     if (!hasKeys()) {
@@ -94,11 +114,12 @@ public final class AccessState {
   }
 
   /** Returns what an edge at log index {@code position} lacks, or null if nothing. */
-  @Nullable AccessUpdate findUpdateAfter(int position) {
+  @Nullable AccessUpdate findUpdateAfter(int position, long incarnationId) {
     if (revocationsByLogIndex.higherKey(position) == null) {
       return null;
     }
     return new AccessUpdate(
+        incarnationId,
         tickets.getMatchId(),
         getKey(releasedEpoch),
         revocationsByLogIndex.tailMap(position, false).values().stream()

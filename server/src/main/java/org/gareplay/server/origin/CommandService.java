@@ -202,6 +202,12 @@ final class CommandService {
   }
 
   private void executeRequests() {
+    long restoreId = log.findPendingRestoreId();
+    if (committingRequestId == 0 && restoreId != 0 && log.findSpaceProblem(false) == null) {
+      proposeChange(
+          new Change(restoreId, streams.signNewIncarnation(), null)
+              .withAccess(access.planNewKeys()));
+    }
     if (committingRequestId == 0
         && (streams.isDirectoryOutdated() || access.needsDirectory())
         && log.findSpaceProblem(false) == null) {

@@ -49,7 +49,8 @@ final class EntryWriter {
       batch.add(deadlines.remove());
     }
     lastProposalMs = time.getNowMs();
-    log.proposeEntry(new MatchEntry(lastProposalMs, change, batch).toBytes(), blob);
+    log.proposeEntry(
+        new MatchEntry(lastProposalMs, time.getWallOffsetMs(), change, batch).toBytes(), blob);
   }
 
   /** The leader's pings provide the timer for this. */

@@ -101,7 +101,7 @@ final class FeedService {
             pushedPosition,
             position,
             records,
-            state.getAccess().findUpdateAfter(pushedPosition)));
+            state.getAccess().findUpdateAfter(pushedPosition, state.getDirectory().matchId())));
     pushedPosition = position;
   }
 
@@ -136,7 +136,7 @@ final class FeedService {
             0,
             complete ? position : 0,
             records,
-            state.getAccess().findUpdateAfter(sameMatch ? subscription.position() : 0)));
+            state.getAccess().findUpdateAfter(sameMatch ? subscription.position() : 0, matchId)));
   }
 
   /**

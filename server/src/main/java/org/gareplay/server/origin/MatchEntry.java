@@ -9,13 +9,22 @@ import org.gareplay.protocol.wire.WireWriter;
  * The payload of one log entry.
  *
  * @param timeMs the match time at which the leader proposed it
+ * @param wallOffsetMs the median replica's wall-clock time minus match time, or {@link
+ *     #UNKNOWN_WALL_OFFSET_MS}
  * @param deadlines the deadlines of live segments that were published since the previous entry
  */
-record MatchEntry(long timeMs, Change change, List<Deadline> deadlines) {
+record MatchEntry(long timeMs, long wallOffsetMs, Change change, List<Deadline> deadlines) {
   static final int MAX_DEADLINE_COUNT = 64;
 
   /** Follows the first eight bytes, where version 1 has a boolean. */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
+
+  /** The offset in entries before version 4. It maps every wall-clock time into the past. */
+  static final long UNKNOWN_WALL_OFFSET_MS = Long.MAX_VALUE / 2;
+
+  MatchEntry(long timeMs, Change change, List<Deadline> deadlines) {
+    this(timeMs, UNKNOWN_WALL_OFFSET_MS, change, deadlines);
+  }
 
   /** The deadline that a leader signed for a live segment. */
   record Deadline(SegmentId segment, long deadlineMs) {
@@ -37,11 +46,15 @@ record MatchEntry(long timeMs, Change change, List<Deadline> deadlines) {
       return LegacyEntries.parseEntry(new WireReader(bytes), signer);
     }
     return new MatchEntry(
-        timeMs, Change.readFrom(in, version), in.readList(MAX_DEADLINE_COUNT, Deadline::readFrom));
+        timeMs,
+        version >= 4 ? in.readInt64() : UNKNOWN_WALL_OFFSET_MS,
+        Change.readFrom(in, version),
+        in.readList(MAX_DEADLINE_COUNT, Deadline::readFrom));
   }
 
   byte[] toBytes() {
-    WireWriter out = new WireWriter().writeInt64(timeMs).writeInt8(VERSION);
+    WireWriter out =
+        new WireWriter().writeInt64(timeMs).writeInt8(VERSION).writeInt64(wallOffsetMs);
     change.writeTo(out);
     return out.writeList(deadlines, Deadline::writeDeadline).toByteArray();
   }

@@ -45,8 +45,10 @@ public final class MatchState {
 
   private final Map<Manifest, SignedRecord> signedManifests = new LinkedHashMap<>();
   private @Nullable SignedRecord directoryRecord;
+  private long matchId;
   private int segmentCount;
   private long lastEntryTimeMs;
+  private long lastWallOffsetMs;
 
   MatchState(ReplicatedLog log, Signer signer) {
     this.log = log;
@@ -55,18 +57,19 @@ public final class MatchState {
 
   void applyEntry(int logIndex, MatchEntry entry) {
     lastEntryTimeMs = Math.max(lastEntryTimeMs, entry.timeMs());
+    lastWallOffsetMs = entry.wallOffsetMs();
     Change change = entry.change();
     SignedRecord record = change.record();
     if (record != null) {
       if (record.getBody() instanceof Directory directory) {
-        applyDirectory(record, directory);
+        applyDirectory(change.requestId(), record, directory);
       } else if (record.getBody() instanceof ClipEntry clipEntry) {
         catalogue.addEntry(logIndex, clipEntry);
       } else {
         signer.addKey(record, change.privateKey());
       }
     }
-    access.applyEntry(logIndex, entry, getDirectory().matchId());
+    access.applyEntry(logIndex, entry, matchId);
     if (change.clip() != null) {
       applyClip(change.clip());
     }
@@ -76,10 +79,15 @@ public final class MatchState {
     entry.deadlines().forEach(this::applyDeadline);
   }
 
-  private void applyDirectory(SignedRecord record, Directory directory) {
-    if (directoryRecord == null) {
+  private void applyDirectory(long requestId, SignedRecord record, Directory directory) {
+    if (directoryRecord == null || directory.matchId() != getDirectory().matchId()) {
       signer.startMatch(record);
-      log.setDataSetId(directory.matchId());
+      signedManifests.clear();
+      log.markRestoreApplied(requestId);
+    }
+    if (directoryRecord == null) {
+      matchId = directory.matchId();
+      log.setDataSetId(matchId);
     }
     if (directoryRecord != null && record.getKeyIndex() > directoryRecord.getKeyIndex()) {
       signer.retireKeysBefore(record.getKeyIndex());
@@ -152,6 +160,11 @@ public final class MatchState {
         : (Directory) directoryRecord.getBody();
   }
 
+  /** Returns the id of tickets and backups. Each restore gives the directory another one. */
+  public long getMatchId() {
+    return matchId;
+  }
+
   public Directory.Entry getStream(String name) {
     Directory.Entry entry = getDirectory().findStream(Names.checkStreamName(name));
     if (entry == null) {
@@ -214,7 +227,8 @@ public final class MatchState {
     if (segment.live() && deadlineMs == 0) {
       deadlineMs = entry.timeMs() + getDirectory().playoutDelayMs();
     }
-    return segment.createManifest(rendition, deadlineMs);
+    return access.addWrappedKey(
+        getLogIndex(segment.getId()), segment.createManifest(rendition, deadlineMs));
   }
 
   /** Returns the manifest of each rendition. Every replica produces the same bytes. */
@@ -242,7 +256,8 @@ public final class MatchState {
     List<byte[]> contents = readContents(segment, entry);
     return contents == null
         ? null
-        : new OriginMessage.StoredSegment(signManifest(entry, segment.rendition()), contents);
+        : new OriginMessage.StoredSegment(
+            getDirectory().matchId(), signManifest(entry, segment.rendition()), contents);
   }
 
   /**
@@ -275,6 +290,10 @@ public final class MatchState {
 
   long getLastEntryTimeMs() {
     return lastEntryTimeMs;
+  }
+
+  long getLastWallOffsetMs() {
+    return lastWallOffsetMs;
   }
 
   Signer getSigner() {

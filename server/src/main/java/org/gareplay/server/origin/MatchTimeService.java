@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * <p>Match time starts at the first leader's wall-clock time and then follows only monotonic
  * clocks. Followers, edges and publishers track the leader's. A replica that restarts takes it from
  * any of these witnesses. If none is left, the leader resumes at the horizon: {@link #HORIZON_MS}
- * after the last log entry, which no signed time has exceeded.
+ * after the last log entry, which no signed time has exceeded. After a longer outage it resumes
+ * where the wall clocks put the time, because phones have skipped that far.
  */
 final class MatchTimeService {
   /** Exceeds a host's reboot, so that the time does not fall behind the clocks of the phones. */
@@ -55,6 +56,12 @@ final class MatchTimeService {
 
   private long correctionEndUs = Long.MAX_VALUE;
   private long nextPingUs;
+
+  /**
+   * How far the latest wall clock of a follower was ahead, while no replica knew the match time.
+   */
+  private long followerWallLeadMs;
+
   private long pingCount;
 
   /** Earlier pings belong to another term or carry a time that has been corrected since. */
@@ -89,6 +96,10 @@ final class MatchTimeService {
     return clock.isRunning() ? getWallClockMs() - getNowMs() - referenceWallOffsetMs : 0;
   }
 
+  long getWallOffsetMs() {
+    return referenceWallOffsetMs;
+  }
+
   /** Returns whether this replica leads and knows the time, so that it may append to the log. */
   boolean canPropose() {
     return log.isLeader() && clock.isRunning();
@@ -98,6 +109,7 @@ final class MatchTimeService {
   boolean isServing() {
     return canPropose()
         && state.getDirectoryRecord() != null
+        && log.findPendingRestoreId() == 0
         && context.getNowUs() - confirmedAtUs < CONFIRMATION_TIMEOUT_US
         && getNowMs() < state.getLastEntryTimeMs() + HORIZON_MS;
   }
@@ -202,7 +214,15 @@ final class MatchTimeService {
       stepClock(context.getNowUs() + host.getWallClockOffsetUs());
     } else if (clock.isRunning() || pingCount > WITNESS_PING_COUNT) {
       logger.info("No running server knows the match time; resuming after the last log entry");
-      stepClock(lastEntryUs + 1000 * HORIZON_MS);
+      // Resuming too late costs only unused segment numbers, so the latest wall clock counts.
+      long outageMs =
+          getWallClockMs()
+              + followerWallLeadMs
+              - state.getLastWallOffsetMs()
+              - state.getLastEntryTimeMs();
+      stepClock(
+          lastEntryUs
+              + 1000 * Math.max(HORIZON_MS, Math.min(outageMs, HORIZON_MS + Timeline.MAX_AGE_MS)));
     }
   }
 
@@ -241,6 +261,9 @@ final class MatchTimeService {
     onWitness(witnessUs);
     if (witnessUs != MatchClock.UNKNOWN) {
       updateWallOffset(replicaId, wallOffsetMs);
+    } else if (!clock.isRunning()) {
+      followerWallLeadMs =
+          Math.max(followerWallLeadMs, pongSentUs / 1000 + wallOffsetMs - getWallClockMs());
     }
     confirmLeadership(pingSentUs, pingTimeMs);
     if (isServing()) {

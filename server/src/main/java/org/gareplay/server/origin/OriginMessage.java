@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A message between an origin replica and a publisher or an edge: version, type code, fields. */
 @SuppressWarnings("ArrayRecordComponent") // Buffers are passed without copying and never compared.
 public sealed interface OriginMessage {
-  int VERSION = 3;
+  int VERSION = 4;
 
   /** A publisher has at most this many segments on their way to the log. */
   int MAX_WINDOW_SEGMENT_COUNT = 32;
@@ -82,6 +82,7 @@ public sealed interface OriginMessage {
       case 9 -> new Fetch(SegmentId.readFrom(in));
       case 10 ->
           new StoredSegment(
+              in.readInt64(),
               readRecord(in, Manifest.class),
               in.readList(Manifest.MAX_GENERATION_COUNT, WireReader::readBlob));
       case 11 -> new EdgeMessage(in.readInt32(), in.readBlob());
@@ -324,7 +325,8 @@ public sealed interface OriginMessage {
   }
 
   /** A saved segment: the content of each of the manifest's generations. */
-  record StoredSegment(SignedRecord manifest, List<byte[]> contents) implements OriginMessage {
+  record StoredSegment(long matchId, SignedRecord manifest, List<byte[]> contents)
+      implements OriginMessage {
     public StoredSegment {
       int count = ((Manifest) manifest.getBody()).generations().size();
       WireReader.checkRange("content count", contents.size(), count, count);
@@ -334,6 +336,7 @@ public sealed interface OriginMessage {
     public void writeTo(WireWriter writer) {
       writer
           .writeInt8(10)
+          .writeInt64(matchId)
           .writeBlob(manifest.getBytes())
           .writeList(contents, WireWriter::writeBlob);
     }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
-import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.KeyChain;
 import org.gareplay.protocol.record.KeyRotation;
 import org.gareplay.protocol.record.RecordBody;
@@ -47,11 +47,14 @@ final class Signer {
     return keyIndex;
   }
 
-  /** Returns a stored record under a key that phones still accept. */
+  /** Returns a stored record under a key and a match id that phones still accept. */
   SignedRecord renewRecord(SignedRecord record) {
-    return record.getKeyIndex() >= oldestIndex
-        ? record
-        : signRecord(record.getBody(), record.getSignedAtMs());
+    if (record.getKeyIndex() >= oldestIndex && !record.namesOtherMatch(matchId)) {
+      return record;
+    }
+    RecordBody body = record.getBody();
+    return signRecord(
+        body instanceof ClipEntry clip ? clip.withMatchId(matchId) : body, record.getSignedAtMs());
   }
 
   /** Stops using the keys before {@code keyIndex}, also for records with an earlier date. */
@@ -62,7 +65,7 @@ final class Signer {
   SignedRecord signWithKey(RecordBody body, long signedAtMs, int keyIndex) {
     return SignedRecord.signRecord(
         body,
-        body instanceof Directory directory ? directory.matchId() : matchId,
+        SignedRecord.getNamedMatchId(body, matchId),
         signedAtMs,
         keyIndex,
         privateKeys.get(WireReader.checkRange("key index", keyIndex, 0, rotations.size())));
@@ -84,9 +87,13 @@ final class Signer {
     privateKeys.add(privateKey);
   }
 
+  /** Signs for the match id of {@code firstDirectory} from now on, also the earlier rotations. */
   void startMatch(SignedRecord firstDirectory) {
     checkFirstKey(key -> firstDirectory.isSignedBy(firstDirectory.getMatchId(), key));
     matchId = firstDirectory.getMatchId();
+    rotations.replaceAll(
+        rotation ->
+            signWithKey(rotation.getBody(), rotation.getSignedAtMs(), rotation.getKeyIndex()));
   }
 
   /** Checks the signature of the log's first record. Does nothing for later records. */

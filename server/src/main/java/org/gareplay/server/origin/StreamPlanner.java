@@ -148,13 +148,24 @@ final class StreamPlanner {
           "the streams' names and titles would have %d bytes, limit is %d"
               .formatted(textBytes, MAX_TEXT_BYTES));
     }
-    Directory previous = state.getDirectory();
-    long matchId =
-        previous.matchId() != 0 ? previous.matchId() : random.nextLong(1, Long.MAX_VALUE);
-    long version = Math.max(previous.version() + 1, time.getWallClockMs());
+    long matchId = state.getDirectory().matchId();
+    return signDirectory(matchId != 0 ? matchId : drawMatchId(), streams);
+  }
+
+  private SignedRecord signDirectory(long matchId, List<Directory.Entry> streams) {
+    long version = Math.max(state.getDirectory().version() + 1, time.getWallClockMs());
     return state
         .getSigner()
         .signRecord(new Directory(version, matchId, playoutDelayMs, streams), time.getNowMs());
+  }
+
+  /** Signs the current streams under a new match id, which voids all earlier records. */
+  SignedRecord signNewIncarnation() {
+    return signDirectory(drawMatchId(), copyStreams());
+  }
+
+  private long drawMatchId() {
+    return random.nextLong(1, Long.MAX_VALUE);
   }
 
   private static int countTextBytes(Directory.Entry entry) {

@@ -1,10 +1,12 @@
 package org.gareplay.server.replication;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.Disk;
 
@@ -16,7 +18,10 @@ public final class DirectoryMarkers {
   /** Holds the id of the data set that the directory must not copy from a peer. */
   public static final String RETIRED_FILE = "new-match";
 
-  /** Overrules the peers' {@link #RETIRED_FILE} until they have copied this data set. */
+  /**
+   * Holds the random id of a restore. Overrules the peers' {@link #RETIRED_FILE} until they have
+   * copied this data set.
+   */
   static final String RESTORED_FILE = "restored";
 
   private DirectoryMarkers() {}
@@ -35,7 +40,9 @@ public final class DirectoryMarkers {
   }
 
   public static void writeRestoredMarker(Path directory) throws IOException {
-    writeFile(directory.resolve(RESTORED_FILE), new byte[] {1});
+    writeFile(
+        directory.resolve(RESTORED_FILE),
+        ByteBuffer.allocate(Long.BYTES).putLong(new SecureRandom().nextLong() | 1).array());
   }
 
   private static void writeFile(Path file, byte[] content) throws IOException {
@@ -43,7 +50,9 @@ public final class DirectoryMarkers {
     Directories.syncPath(file.resolveSibling(""));
   }
 
-  static boolean isRestored(Disk disk) {
-    return disk.getSize(RESTORED_FILE) > 0;
+  /** Returns 0 without a marker. That of 1b9a51d0 has a single byte. */
+  static long readRestoreId(Disk disk) {
+    int size = (int) Math.min(Long.BYTES, disk.getSize(RESTORED_FILE));
+    return size == 0 ? 0 : new BigInteger(disk.readBytes(RESTORED_FILE, 0, size)).longValue();
   }
 }

@@ -1,6 +1,7 @@
 package org.gareplay.server.replication;
 
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,7 +64,8 @@ final class PeerMonitor {
   private final long startUs;
   private long nextStatusUs;
   private long retiredDataSetId;
-  private boolean restored;
+  private final Set<Long> appliedRestoreIds = new HashSet<>();
+  private long restoreId;
   private boolean declaredCurrent;
   private boolean joined;
   private boolean caughtUp;
@@ -78,7 +80,7 @@ final class PeerMonitor {
     nextStatusUs = startUs;
     context.getConfig().getPeerIds().forEach(id -> peers.put(id, new Peer()));
     retiredDataSetId = DirectoryMarkers.readRetiredId(context.getDisk());
-    restored = DirectoryMarkers.isRestored(context.getDisk());
+    restoreId = DirectoryMarkers.readRestoreId(context.getDisk());
     declaredCurrent = context.getConfig().startMode() != StartMode.NORMAL;
   }
 
@@ -102,6 +104,7 @@ final class PeerMonitor {
         new PeerStatus(
             incarnation,
             store.getDataSetId(),
+            restoreId,
             peer.incarnation,
             store.getTerm(),
             store.getLastPosition(),
@@ -129,7 +132,7 @@ final class PeerMonitor {
           !caughtUp
               && store.isTrusted()
               && context.getConfig().startMode() == StartMode.CURRENT_DISK;
-      case RESTORED -> restored;
+      case RESTORED -> restoreId != 0;
       case STOPPED -> stopped;
     };
   }
@@ -188,9 +191,28 @@ final class PeerMonitor {
     }
   }
 
+  long findPendingRestoreId() {
+    for (Peer peer : peers.values()) {
+      if (peer.status != null && isPendingRestore(peer.status.restoreId())) {
+        return peer.status.restoreId();
+      }
+    }
+    return isPendingRestore(restoreId) ? restoreId : 0;
+  }
+
+  private boolean isPendingRestore(long id) {
+    return id != 0 && !appliedRestoreIds.contains(id);
+  }
+
+  void markRestoreApplied(long id) {
+    appliedRestoreIds.add(id);
+  }
+
   private void deleteRestoredMarker() {
-    if (restored && peers.values().stream().allMatch(peer -> peer.hasFlag(Flag.CAUGHT_UP))) {
-      restored = false;
+    if (restoreId != 0
+        && !isPendingRestore(restoreId)
+        && peers.values().stream().allMatch(peer -> peer.hasFlag(Flag.CAUGHT_UP))) {
+      restoreId = 0;
       context.getDisk().deleteFile(DirectoryMarkers.RESTORED_FILE);
     }
   }

@@ -8,6 +8,7 @@ import org.gareplay.protocol.wire.WireWriter;
 /**
  * What a replica tells a peer ten times a second.
  *
+ * @param restoreId the id in the sender's restored marker, or 0
  * @param echoedIncarnation the receiver's incarnation, as far as the sender knows it
  * @param durableBytes the size of the sender's durable log, or 0 while it does not vote
  * @param witnessedBytes the latest {@code durableBytes} that the sender heard from the receiver
@@ -18,6 +19,7 @@ import org.gareplay.protocol.wire.WireWriter;
 record PeerStatus(
     long incarnation,
     long dataSetId,
+    long restoreId,
     long echoedIncarnation,
     int term,
     LogPosition position,
@@ -48,6 +50,7 @@ record PeerStatus(
         in.readInt64(),
         in.readInt64(),
         in.readInt64(),
+        in.readInt64(),
         RaftCodec.readTerm(in),
         LogPosition.readFrom(in),
         in.readInt64(),
@@ -65,7 +68,10 @@ record PeerStatus(
 
   byte[] toMessage() {
     WireWriter out = PeerMessageType.STATUS.startMessage();
-    out.writeInt64(incarnation).writeInt64(dataSetId).writeInt64(echoedIncarnation);
+    out.writeInt64(incarnation)
+        .writeInt64(dataSetId)
+        .writeInt64(restoreId)
+        .writeInt64(echoedIncarnation);
     position.writeTo(out.writeInt32(term)).writeInt64(durableBytes).writeInt64(witnessedBytes);
     out.writeInt8(excludedId).writeInt8(lostId);
     EnumSet.allOf(Flag.class).forEach(flag -> out.writeBoolean(flags.contains(flag)));

@@ -303,6 +303,15 @@ public final class ReplicatedLog {
     store.setDataSetId(dataSetId);
   }
 
+  /** Returns the id of a restore, here or on a peer, that no applied entry records, or 0. */
+  public long findPendingRestoreId() {
+    return peers.findPendingRestoreId();
+  }
+
+  public void markRestoreApplied(long restoreId) {
+    peers.markRestoreApplied(restoreId);
+  }
+
   public void sendPeerMessage(int replicaId, Consumer<WireWriter> messageWriter) {
     context.sendToReplica(replicaId, createPeerMessage(messageWriter));
   }

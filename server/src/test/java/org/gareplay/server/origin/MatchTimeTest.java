@@ -8,6 +8,7 @@ import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
 import java.util.stream.IntStream;
 import org.gareplay.emulator.disk.SimulatedDisk;
 import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,6 +114,7 @@ class MatchTimeTest extends ShortSegmentFixture {
     cluster.advanceMs(idleMs);
     cluster.crashNode(EDGE);
     restartReplicas(60_000);
+    cluster.nodes.forEach(node -> node.wallClockOffsetUs = -node.clockOffsetUs);
     cluster.startNode(PUBLISHER);
     cluster.startNode(EDGE);
     cluster.advanceMs(5000);
@@ -127,6 +129,38 @@ class MatchTimeTest extends ShortSegmentFixture {
                     .orElseThrow()
                 - cluster.getMatchTimeMs())
         .isBetween(PLAYOUT_DELAY_MS - 200L, (long) PLAYOUT_DELAY_MS);
+    cluster.assertConverged();
+  }
+
+  /** Replica {@code wrongId} has lost its wall clock too. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldResumeAtTrueTimeAfterAnOutageBeyondTheHorizon(int wrongId) {
+    cluster.crashNode(PUBLISHER);
+    cluster.crashNode(EDGE);
+    restartReplicas(1_800_000);
+    cluster.nodes.forEach(node -> node.wallClockOffsetUs = -node.clockOffsetUs);
+    cluster.nodes.get(wrongId).wallClockOffsetUs -= cluster.nowUs;
+    cluster.startNode(PUBLISHER);
+    cluster.startNode(EDGE);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.getMatchTimeMs() - cluster.nowUs / 1000).isBetween(-10L, 10L);
+    cluster.assertConverged();
+  }
+
+  @Test
+  void shouldLimitTheJumpThatWrongWallClocksCause() {
+    cluster.crashNode(PUBLISHER);
+    cluster.crashNode(EDGE);
+    restartReplicas(60_000);
+    cluster.nodes.forEach(node -> node.wallClockOffsetUs = 1000 * STEP_US);
+    cluster.startNode(PUBLISHER);
+    cluster.startNode(EDGE);
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.getMatchTimeMs() - cluster.nowUs / 1000 - Timeline.MAX_AGE_MS)
+        .isBetween(400_000L, MatchTimeService.HORIZON_MS);
     cluster.assertConverged();
   }
 

@@ -3,6 +3,7 @@ package org.gareplay.server.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -143,7 +144,7 @@ final class VirtualCluster implements AutoCloseable {
 
     @Override
     public byte[] drawSecret() {
-      return new byte[32];
+      return ByteBuffer.allocate(32).putInt(secretCount++).array();
     }
 
     @Override
@@ -278,6 +279,7 @@ final class VirtualCluster implements AutoCloseable {
           Comparator.comparingLong(Event::timeUs).thenComparingLong(Event::sequence));
   private final List<ByteArrayOutputStream> openRenditions = new ArrayList<>();
   private long nextSequence;
+  private int secretCount;
   private int chunkIndex;
   private int captureNumber;
 

@@ -22,6 +22,7 @@ public final class KeyService {
   private final Supplier<KeyChain.Fingerprint> signingKeys;
   private TicketRegistry tickets = new TicketRegistry(0);
   private ContentKey key = ContentKey.NONE;
+  private long keyMatchId;
 
   public KeyService(byte[] ticketSecret, Supplier<KeyChain.Fingerprint> signingKeys) {
     this.ticketSecret = ticketSecret;
@@ -30,9 +31,10 @@ public final class KeyService {
 
   /** Returns a test for the phone identifiers whose tickets may have become invalid. */
   public IntPredicate applyUpdate(AccessUpdate update) {
-    boolean otherMatch = update.matchId() != tickets.getMatchId();
+    boolean otherMatch = update.matchId() != keyMatchId;
     if (otherMatch || update.key().epoch() > key.epoch()) {
       key = update.key();
+      keyMatchId = update.matchId();
     }
     tickets = tickets.applyUpdate(update);
     Set<Integer> revokedIds =
@@ -52,7 +54,7 @@ public final class KeyService {
   /** Returns the newest key for a phone that holds {@code keyEpoch}, or null if it has that key. */
   public DownlinkMessage.@Nullable KeyDelivery createDelivery(
       int phoneId, int ticketBlock, long matchId, int keyEpoch) {
-    if (key.epoch() <= (matchId == tickets.getMatchId() ? keyEpoch : 0)) {
+    if (key.epoch() <= (matchId == keyMatchId ? keyEpoch : 0)) {
       return null;
     }
     Ticket ticket = tickets.issueTicket(ticketSecret, phoneId, ticketBlock);
@@ -74,6 +76,6 @@ public final class KeyService {
   }
 
   private KeyGrant createGrant() {
-    return new KeyGrant(tickets.getMatchId(), key, signingKeys.get());
+    return new KeyGrant(keyMatchId, key, signingKeys.get());
   }
 }

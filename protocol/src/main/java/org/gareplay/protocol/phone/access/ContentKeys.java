@@ -31,6 +31,9 @@ public final class ContentKeys {
   /** The newest epoch that a verified record has named. */
   private int requiredEpoch;
 
+  /** Whether records have suggested another match, and none of this match has followed. */
+  private boolean matchUncertain;
+
   private long dueUs = Times.FOREVER_US;
   private long statusDueUs = Times.FOREVER_US;
   private long retryUs = FIRST_RETRY_US;
@@ -77,6 +80,7 @@ public final class ContentKeys {
 
   /** Notes the key that a verified record of the current match announces or uses. */
   public void onRecord(SignedRecord record) {
+    matchUncertain = false;
     if (record.getBody() instanceof Timeline timeline) {
       int epoch = timeline.keyEpoch();
       // The key before the announced one is in use already.
@@ -100,6 +104,7 @@ public final class ContentKeys {
   public void requestGrant() {
     if (timer.getNowUs() - suggestedAtUs >= SPREAD_US) {
       suggestedAtUs = timer.getNowUs();
+      matchUncertain = matchId != 0;
       scheduleRequest(0);
     }
   }
@@ -122,7 +127,7 @@ public final class ContentKeys {
   /** Returns whether a phone with a tower link should send a status now, to get a key. */
   public boolean pollStatusRequest() {
     if (statusDueUs == Times.FOREVER_US
-        || requiredEpoch <= ring.getNewestEpoch()
+        || (requiredEpoch <= ring.getNewestEpoch() && !matchUncertain)
         || !timer.pollDeadline(statusDueUs)) {
       return false;
     }

@@ -144,6 +144,20 @@ public final class RecordStore {
     return directory.matchId() == keys.getMatchId();
   }
 
+  /** Returns whether the phone has the keys of a new match, but the records of the previous one. */
+  private boolean isChangingMatch() {
+    return directory.matchId() != 0 && !hasCurrentMatch();
+  }
+
+  /** A restored match uses the same stream ids, numbers and sequences for other content. */
+  private void clearMatch() {
+    clock.reset();
+    timelineRecord = null;
+    catalogue.clear();
+    latestManifests.clear();
+    cache.clear();
+  }
+
   /** Every overheard copy of a record is compared with these fields, and most need no more. */
   private void updateVersions() {
     hasRevokedKeys = keys.hasRevokedKeys();
@@ -245,8 +259,8 @@ public final class RecordStore {
     }
     acceptedAtUs = timer.getNowUs();
     contentKeys.onRecord(record);
-    if (body instanceof Directory && directory.matchId() != 0 && !hasCurrentMatch()) {
-      clock.reset();
+    if (body instanceof Directory && isChangingMatch()) {
+      clearMatch();
     }
     if (body instanceof Directory || hasCurrentMatch()) {
       clock.addSignedTime(timer.getNowUs(), record.getSignedAtMs(), body instanceof Timeline);
@@ -265,10 +279,7 @@ public final class RecordStore {
     } else if (body instanceof Timeline) {
       timelineRecord = record;
     } else if (body instanceof Directory update) {
-      if (update.matchId() != directory.matchId()) {
-        timelineRecord = null;
-        catalogue.clear();
-      }
+
       directory = update;
       clock.setPlayoutDelayMs(update.playoutDelayMs());
       directoryRecord = record;
@@ -301,6 +312,9 @@ public final class RecordStore {
 
   private boolean isNew(SignedRecord record, boolean fromEdge) {
     RecordBody body = record.getBody();
+    if (isChangingMatch() && !record.namesMatch()) {
+      return false;
+    }
     if (body instanceof GenerationAnnouncement announcement) {
       return cache.findGeneration(announcement.generation().id()) == null
           && findManifest(announcement.generation().segment()) == null;

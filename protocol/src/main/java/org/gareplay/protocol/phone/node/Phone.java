@@ -337,7 +337,12 @@ public final class Phone implements PhoneNode {
   }
 
   private void onRecord(SignedRecord record, boolean fromEdge) {
+    long previousMatchId = records.getDirectory().matchId();
     if (records.acceptRecord(record, fromEdge)) {
+      if (previousMatchId != 0 && previousMatchId != records.getDirectory().matchId()) {
+        // The answer brings the new match's time.
+        reporter.requestStatus();
+      }
       live.onRecord(record);
       replays.onProgress();
       relay.advertiseRecord(record);

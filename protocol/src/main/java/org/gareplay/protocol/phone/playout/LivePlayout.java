@@ -38,6 +38,7 @@ public final class LivePlayout {
   private final Map<Integer, Integer> resumeNumbers = new HashMap<>();
 
   private @Nullable String streamName;
+  private long matchId;
   private long watchedSinceUs;
   private long informedAtUs = Times.FOREVER_US;
   private long clockOffsetUs;
@@ -101,7 +102,20 @@ public final class LivePlayout {
     resolveStream();
   }
 
+  /** Numbers and times of another match, or from before a restore, say nothing about this one. */
+  private void selectMatch(Directory directory) {
+    if (matchId != 0 && matchId != directory.matchId()) {
+      cursor = null;
+      resumeNumbers.clear();
+      informedAtUs = Times.FOREVER_US;
+      jumped = false;
+      watchedSinceUs = timer.getNowUs() - 1000L * directory.playoutDelayMs();
+    }
+    matchId = directory.matchId();
+  }
+
   private void resolveStream() {
+    selectMatch(records.getDirectory());
     Directory.Entry stream =
         streamName == null ? null : records.getDirectory().findStream(streamName);
     stopped = stream != null && stream.stopped();

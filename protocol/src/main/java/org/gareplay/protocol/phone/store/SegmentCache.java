@@ -254,6 +254,11 @@ public final class SegmentCache {
         .putSegment(segment);
   }
 
+  /** Removes all known segments with their content. */
+  public void clear() {
+    new ArrayList<>(sortedSegments.values()).forEach(this::removeSegment);
+  }
+
   public void removeSegment(SegmentState segment) {
     segment.generations.forEach(this::removeGeneration);
     segments.remove(segment.id);

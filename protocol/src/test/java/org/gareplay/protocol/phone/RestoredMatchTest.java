@@ -1,0 +1,42 @@
+package org.gareplay.protocol.phone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A running phone drops what it holds when a restore makes the origin use numbers again. */
+class RestoredMatchTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestOrigin origin = network.origin;
+
+  /** {@link TestPhone} compares each delivery with the origin's current segment. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldPlayTheRestoredVideoAndCatalogue(boolean towerConnected) {
+    TestPhone phone = network.addMember();
+    phone.towerConnected = towerConnected;
+    network.enrolViewers(6);
+    origin.publishRotation();
+    origin.publishDirectory(false);
+    origin.publishClip("lost", network.streamSegments(12));
+    network.runFor(SECOND_US);
+
+    origin.restoreEmptyBackup();
+    List<TestSegment> segments = network.streamSegments(3);
+    phone.playouts.clear();
+    origin.publishClip("goal", segments);
+    phone.requestClip("goal");
+    network.streamSegments(4);
+
+    assertThat(phone.listOutcomes()).hasSize(4).containsOnly(Outcome.FULL);
+    assertThat(phone.fetchedClipIndexes).containsExactly(0, 1, 2);
+    assertThat(phone.failures).isEmpty();
+  }
+}

@@ -1,0 +1,75 @@
+package org.gareplay.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gareplay.emulator.disk.SimulatedDisk;
+import org.gareplay.protocol.access.ContentKey;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.protocol.record.Sha256;
+import org.junit.jupiter.api.Test;
+
+/** Each restore gives the match a new id in its records, and new content keys. */
+class IncarnationTest extends ShortSegmentFixture {
+  @Test
+  void shouldReplaceRecordsAndKeysButKeepTicketsAndVideo() {
+    executeCommand(new Command.CutClip("goal", "", "live", 0, 0));
+    executeCommand(new Command.RotateKey(Sha256.createDigest().digest()));
+    cluster.advanceMs(11_000);
+    long ticketMatchId = cluster.edge.tickets.getMatchId();
+    List<Long> matchIds = new ArrayList<>(List.of(cluster.edge.directory.matchId()));
+    List<ContentKey> keys = new ArrayList<>(List.of(cluster.edge.contentKeys.deriveKey(1)));
+    List<Manifest> saved = new ArrayList<>();
+
+    for (int restoreId = 1; restoreId <= 2; restoreId++) {
+      saved.add(cluster.acknowledged.get(cluster.acknowledged.size() - 2));
+      restoreBackup(cluster.copyDisk(0), restoreId);
+      matchIds.add(cluster.edge.directory.matchId());
+      keys.add(cluster.edge.contentKeys.deriveKey(1));
+
+      assertThat(matchIds).doesNotHaveDuplicates();
+      assertThat(keys).doesNotHaveDuplicates();
+      assertThat(cluster.edge.tickets.getMatchId()).isEqualTo(ticketMatchId);
+      assertThat(cluster.edge.findClip("goal").matchId()).isEqualTo(matchIds.get(restoreId));
+      assertThat(cluster.edge.lastKeyIndex).isOne();
+      for (Manifest manifest : saved) {
+        cluster.feed.fetchSegment(manifest.segment());
+        cluster.advanceMs(10);
+        assertThat(cluster.edge.fetchedHashes).containsEntry(manifest.segment(), manifest.sha256());
+      }
+    }
+  }
+
+  @Test
+  void shouldDifferBetweenRestoresOfOneBackupButNotBetweenRestarts() {
+    SimulatedDisk secondCopy = cluster.copyDisk(0);
+    restoreBackup(cluster.copyDisk(0), 1);
+    long firstId = cluster.edge.directory.matchId();
+    restoreBackup(secondCopy, 1);
+    long secondId = cluster.edge.directory.matchId();
+
+    IntStream.range(0, 3).forEach(cluster::crashNode);
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.advanceMs(5000);
+
+    assertThat(secondId).isNotEqualTo(firstId);
+    assertThat(cluster.getOrigin(1).getMatch().getDirectory().matchId()).isEqualTo(secondId);
+  }
+
+  private void executeCommand(Command command) {
+    cluster.executeCommand(cluster.getLeaderId(), command).requireOk();
+  }
+
+  /** The edge and the publisher keep running. */
+  private void restoreBackup(SimulatedDisk backup, int restoreId) {
+    backup.appendBytes("restored", new byte[] {(byte) restoreId});
+    for (int id = 0; id < 3; id++) {
+      cluster.replaceDisk(id, id == 0 ? backup : new SimulatedDisk());
+    }
+    cluster.published.clear();
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.advanceMs(6000);
+  }
+}
