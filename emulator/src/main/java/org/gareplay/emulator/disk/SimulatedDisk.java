@@ -5,6 +5,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,8 +18,8 @@ import org.gareplay.server.storage.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Disk} that can lose power or fill up. The content lives in one unlinked temporary file,
- * so the heap stays flat in long simulations. Not thread-safe.
+ * A {@link Disk} that can lose power, fill up or fail. The content lives in one unlinked temporary
+ * file, so the heap stays flat in long simulations. Not thread-safe.
  */
 public final class SimulatedDisk implements Disk {
   /** One append. Extents are immutable, so a file's last extent is a snapshot of the file. */
@@ -40,6 +41,12 @@ public final class SimulatedDisk implements Disk {
   private final Map<String, Extent> durableFiles = new TreeMap<>();
   private final Set<String> modifiedNames = new TreeSet<>();
   private final Map<String, Optional<Extent>> syncingFiles = new TreeMap<>();
+  private final Set<String> unreadableNames = new TreeSet<>();
+
+  /** The extents of failed syncs, which only the page cache holds. */
+  private final List<Extent> unwrittenExtents = new ArrayList<>();
+
+  private boolean nextSyncFailing;
   private long backingBytes;
   private long freeBytes = Long.MAX_VALUE / 2;
 
@@ -55,6 +62,15 @@ public final class SimulatedDisk implements Disk {
 
   /** Loses every write that is not durable. */
   public void cutPower() {
+    try {
+      for (Extent extent : unwrittenExtents) {
+        backingFile.seek(extent.backingOffset);
+        backingFile.write(new byte[(int) (extent.end - extent.start)]);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    unwrittenExtents.clear();
     files.clear();
     files.putAll(durableFiles);
     modifiedNames.clear();
@@ -92,6 +108,16 @@ public final class SimulatedDisk implements Disk {
     cutPower();
   }
 
+  /** As on Linux, the writes of the failed sync stay readable until a power loss zeroes them. */
+  public void failNextSync() {
+    nextSyncFailing = true;
+  }
+
+  /** Makes every read of the file fail until it is deleted or replaced. */
+  public void failReads(String name) {
+    unreadableNames.add(name);
+  }
+
   public void setFreeBytes(long freeBytes) {
     this.freeBytes = freeBytes;
   }
@@ -112,6 +138,9 @@ public final class SimulatedDisk implements Disk {
     Objects.checkFromIndexSize(offset, length, getSize(name));
     byte[] bytes = new byte[length];
     try {
+      if (unreadableNames.contains(name)) {
+        throw new IOException("Input/output error");
+      }
       for (Extent extent = files.get(name);
           extent != null && extent.end > offset;
           extent = extent.previous) {
@@ -160,7 +189,31 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void rewriteFile(String name, long offset) {
+    byte[] tail = readBytes(name, offset, (int) (getSize(name) - offset));
+    truncateFile(name, offset);
+    appendBytes(name, tail);
+  }
+
+  @Override
+  public void renameFile(String name, String newName) {
+    files.put(newName, Objects.requireNonNull(files.remove(name), name));
+    Extent durable = durableFiles.remove(name);
+    durableFiles.compute(newName, (key, previous) -> durable);
+    boolean modified = modifiedNames.remove(name);
+    syncingFiles.remove(newName);
+    if (syncingFiles.remove(name) != null || modified) {
+      modifiedNames.add(newName);
+    }
+    unreadableNames.remove(newName);
+    if (unreadableNames.remove(name)) {
+      unreadableNames.add(newName);
+    }
+  }
+
+  @Override
   public void deleteFile(String name) {
+    unreadableNames.remove(name);
     freeBytes += getSize(name);
     files.remove(name);
     modifiedNames.add(name);
@@ -179,9 +232,24 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void completeSync() {
+    if (nextSyncFailing) {
+      nextSyncFailing = false;
+      syncingFiles.forEach((name, last) -> addUnwrittenExtents(name, last.orElse(null)));
+      syncingFiles.clear();
+      throw new UncheckedIOException(new IOException("Input/output error"));
+    }
     syncingFiles.forEach(
         (name, last) -> durableFiles.compute(name, (key, previous) -> last.orElse(null)));
     syncingFiles.clear();
+  }
+
+  private void addUnwrittenExtents(String name, @Nullable Extent last) {
+    Extent durable = durableFiles.get(name);
+    for (Extent extent = last;
+        extent != null && (durable == null || extent.start >= durable.end);
+        extent = extent.previous) {
+      unwrittenExtents.add(extent);
+    }
   }
 
   @Override

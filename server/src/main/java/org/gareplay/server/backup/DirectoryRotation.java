@@ -43,13 +43,13 @@ public final class DirectoryRotation {
         }
       }
       for (Path source : sources) {
-        long retiredId = findRetiredId(source);
+        List<Long> retiredIds = listRetiredIds(source);
         Path target = Files.move(source, Path.of(source + suffix), StandardCopyOption.ATOMIC_MOVE);
         listener.accept(source, target);
         // Copies the owner and the mode, but no entry.
         Files.copy(target, source, StandardCopyOption.COPY_ATTRIBUTES);
-        if (retiredId != 0) {
-          DirectoryMarkers.writeRetiredMarker(source, retiredId);
+        if (!retiredIds.isEmpty()) {
+          DirectoryMarkers.writeRetiredMarker(source, retiredIds);
         }
         Directories.syncPath(source.resolveSibling(""));
       }
@@ -63,12 +63,15 @@ public final class DirectoryRotation {
     return Arrays.equals(directory.toFile().list(), new String[] {DirectoryMarkers.RETIRED_FILE});
   }
 
-  /** Returns the match that the next replica in {@code directory} must not copy, or 0. */
-  private static long findRetiredId(Path directory) {
+  /** Returns the matches that the next replica in {@code directory} must not copy. */
+  private static List<Long> listRetiredIds(Path directory) {
     ReadOnlyDisk disk = new ReadOnlyDisk(directory);
-    long dataSetId =
-        disk.getSize(StoredLog.FILE_NAME) == 0 ? 0 : StoredLog.readReplicatedDataSetId(disk);
-    return dataSetId != 0 ? dataSetId : DirectoryMarkers.readRetiredId(disk);
+    List<Long> retiredIds = new ArrayList<>(DirectoryMarkers.readRetiredIds(disk));
+    long dataSetId = StoredLog.readReplicatedDataSetId(disk);
+    if (dataSetId != 0) {
+      retiredIds.add(dataSetId);
+    }
+    return retiredIds;
   }
 
   private static void checkDirectory(Path source, Path target) throws IOException {

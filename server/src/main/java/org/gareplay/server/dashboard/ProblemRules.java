@@ -237,6 +237,11 @@ final class ProblemRules {
     if (origin.problem() != null) {
       problems.add(origin.problem());
     }
+    if (origin.replica().missingFileCount() > 0) {
+      problems.add(
+          origin.replica().missingFileCount()
+              + " segment file(s) are missing or corrupt; keep the other replicas' disks");
+    }
     problems.addAll(listClockProblems(origin.clockSkewMs()));
     return problems;
   }

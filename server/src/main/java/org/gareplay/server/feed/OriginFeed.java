@@ -1,5 +1,7 @@
 package org.gareplay.server.feed;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.gareplay.protocol.access.AccessUpdate;
@@ -9,6 +11,7 @@ import org.gareplay.protocol.edge.EdgeNode;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -32,6 +35,12 @@ public final class OriginFeed {
   /** Covers the usual election of a new leader. */
   private static final long CONNECTION_TIMEOUT_US = 1_000_000;
 
+  /** A fetch of the same segment within this time shows that the previous one got no answer. */
+  private static final long FETCH_REPEAT_WINDOW_US = 5_000_000;
+
+  private record UnansweredFetch(int replicaId, long sentUs) {}
+
+  private final Map<SegmentId, UnansweredFetch> unansweredFetches = new HashMap<>();
   private final int edgeId;
   private final int replicaCount;
   private final OriginTransport transport;
@@ -63,10 +72,19 @@ public final class OriginFeed {
     edge = edgeFactory.get();
   }
 
-  /** Implements {@code EdgeHost.fetchSegment}. Without a leader it asks every replica. */
+  /**
+   * Implements {@code EdgeHost.fetchSegment}. Without a leader it asks every replica. A repeated
+   * fetch goes to the next replica, because the leader may lack the file.
+   */
   public void fetchSegment(SegmentId segment) {
     byte[] request = new OriginMessage.Fetch(segment).toBytes();
     int preferredId = link.getReplicaId(eventUs);
+    if (preferredId >= 0) {
+      unansweredFetches.values().removeIf(fetch -> eventUs - fetch.sentUs > FETCH_REPEAT_WINDOW_US);
+      UnansweredFetch previous = unansweredFetches.get(segment);
+      preferredId = previous == null ? preferredId : (previous.replicaId + 1) % replicaCount;
+      unansweredFetches.put(segment, new UnansweredFetch(preferredId, eventUs));
+    }
     for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
       if (preferredId < 0 || replicaId == preferredId) {
         transport.sendToOrigin(replicaId, request);
@@ -113,6 +131,7 @@ public final class OriginFeed {
       edge.onGeneration(clock.toMatchUs(nowUs), generation.announcement(), generation.content());
     } else if (message instanceof OriginMessage.StoredSegment segment
         && segment.matchId() == matchId) {
+      unansweredFetches.remove(((Manifest) segment.manifest().getBody()).segment());
       edge.onStoredSegment(clock.toMatchUs(nowUs), segment.manifest(), segment.contents());
     } else if (message instanceof OriginMessage.Records records) {
       onRecords(nowUs, replicaId, records);

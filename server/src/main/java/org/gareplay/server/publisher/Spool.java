@@ -114,7 +114,11 @@ final class Spool {
     }
     if (file == null) {
       disk.deleteFile(name);
-    } else if (!file.complete) {
+      return;
+    }
+    // The previous run may have ended with a failed sync.
+    disk.rewriteFile(name, 0);
+    if (!file.complete) {
       disk.truncateFile(name, file.getSize());
       LayerChunk end = new LayerChunk(new byte[0], new byte[0], 0, true);
       List<LayerChunk> renditions =

@@ -17,6 +17,6 @@ public record BlobId(long hash, int fileBytes) {
   }
 
   String getFileName() {
-    return BlobStore.FILE_PREFIX + HexFormat.of().toHexDigits(hash);
+    return BlobFiles.FILE_PREFIX + HexFormat.of().toHexDigits(hash);
   }
 }

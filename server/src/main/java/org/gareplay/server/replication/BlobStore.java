@@ -1,5 +1,6 @@
 package org.gareplay.server.replication;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,19 +10,14 @@ import java.util.Map;
 import java.util.Set;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
-import org.gareplay.protocol.wire.WireWriter;
-import org.gareplay.server.storage.Disk;
-import org.gareplay.server.storage.Frames;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one checksummed file per blob, and fetches missing or corrupt ones from the peers. */
+/** Sends new blobs to the peers, and fetches missing or corrupt ones from them. */
 final class BlobStore {
-  static final String FILE_PREFIX = "segment-";
 
   private static final Logger logger = LoggerFactory.getLogger(BlobStore.class);
-  private static final int FORMAT_VERSION = 1;
 
   /** Few, so that repair never delays a new blob on the same connection by much. */
   private static final int MAX_REPAIR_REQUEST_COUNT = 2;
@@ -29,8 +25,15 @@ final class BlobStore {
   private static final long REQUEST_TIMEOUT_US = 500_000;
   private static final long RETRY_INTERVAL_US = 10_000_000;
 
+  /** More than one, because a slow link would otherwise carry each file from both peers. */
+  private static final int TIMEOUT_COUNT_TO_CHANGE_PEER = 3;
+
+  /** The first of {@code peerIds} has been asked. The others follow if it lacks the blob. */
+  private record Request(long deadlineUs, List<Integer> peerIds) {}
+
   private final ReplicaContext context;
-  private final Disk disk;
+  private final LogStore store;
+  private final BlobFiles files;
   private final PeerMonitor peers;
 
   /** Whether each blob whose entry is not applied yet has been synced. */
@@ -44,27 +47,33 @@ final class BlobStore {
   /** For each missing or unavailable blob, the peers that have answered that they lack it. */
   private final Map<BlobId, Set<Integer>> absentPeerIds = new HashMap<>();
 
-  private final Map<BlobId, Long> requestDeadlinesUs = new LinkedHashMap<>();
+  private final Map<BlobId, Request> requests = new LinkedHashMap<>();
+
+  /** For each peer, the requests that have timed out since its last answer. */
+  private final Map<Integer, Integer> timeoutCounts = new HashMap<>();
+
+  /** The blob without which the log cannot commit, so that it may use the reserved space. */
+  private @Nullable BlobId requiredBlob;
+
   private long nextRetryUs;
 
-  BlobStore(ReplicaContext context, PeerMonitor peers) {
+  BlobStore(ReplicaContext context, LogStore store, PeerMonitor peers) {
     this.context = context;
+    this.store = store;
     this.peers = peers;
-    disk = context.getDisk();
+    files = new BlobFiles(context);
   }
 
   /** Writes a new blob here and sends it to the peers. */
   BlobId replicateBlob(long hash, List<byte[]> parts) {
-    WireWriter payload = new WireWriter(9 + parts.stream().mapToInt(part -> part.length).sum());
-    parts.forEach(payload.writeInt8(FORMAT_VERSION).writeInt64(hash)::writeBytes);
-    byte[] file = Frames.encodeFrame(payload.toByteArray());
+    byte[] file = BlobFiles.encodeFile(hash, parts);
     BlobId id = new BlobId(hash, file.length);
     byte[] message = createBlobMessage(id, file);
     context
         .getConfig()
         .getPeerIds()
         .forEach(peerId -> context.getDataChannel(peerId).sendUnlessQueued(id, () -> message));
-    writeFile(id, file);
+    files.writeFile(id, file);
     stageBlob(id);
     return id;
   }
@@ -73,73 +82,84 @@ final class BlobStore {
     return id.writeTo(PeerMessageType.BLOB.startMessage()).writeBytes(file).toByteArray();
   }
 
-  /** Never replaces a valid file, because it may be a copy that this replica has confirmed. */
-  private void writeFile(BlobId id, byte[] file) {
-    if (readValidFile(id) == null) {
-      disk.deleteFile(id.getFileName());
-      disk.appendBytes(id.getFileName(), file);
-    }
-  }
-
   private void stageBlob(BlobId id) {
-    disk.appendBytes(id.getFileName(), new byte[0]);
     stagedBlobs.putIfAbsent(id, false);
     context.runAfterSync(() -> stagedBlobs.replace(id, true));
   }
 
-  /** Returns whether the blob is durable here. If not, starts to sync or fetch it. */
-  boolean ensureDurable(BlobId id) {
-    if (!stagedBlobs.containsKey(id) && !requestDeadlinesUs.containsKey(id)) {
-      if (readValidFile(id) != null) {
+  /**
+   * Returns whether the blob is durable here. If not, starts to sync or fetch it.
+   *
+   * @param required whether the leader cannot commit without this replica
+   */
+  boolean ensureDurable(BlobId id, boolean required) {
+    if (!stagedBlobs.containsKey(id) && !requests.containsKey(id)) {
+      requiredBlob = required ? id : null;
+      if (files.rewriteIfValid(id)) {
         stageBlob(id);
-      } else if (hasSpace()) {
-        requestFromNextPeer(id, -1);
+      } else if (hasSpaceFor(id)) {
+        requestBlob(id);
       }
     }
     return stagedBlobs.getOrDefault(id, false);
   }
 
+  boolean hasValidFile(BlobId id) {
+    return files.readContent(id) != null;
+  }
+
   void onEntryApplied(BlobId id) {
     stagedBlobs.remove(id);
-    if (disk.getSize(id.getFileName()) != id.fileBytes()) {
+    if (files.getSize(id) != id.fileBytes()) {
       missingBlobs.add(id);
     }
   }
 
   /** Returns the content, or null if the file is missing or corrupt, which starts its repair. */
   @Nullable WireReader readBlob(BlobId id) {
-    WireReader content = openContent(id, readFile(id));
-    if (content == null && !unavailableBlobs.contains(id)) {
-      if (missingBlobs.add(id)) {
-        logger.warn("File {} is missing or corrupt", id.getFileName());
-      }
-      if (!requestDeadlinesUs.containsKey(id)) {
-        requestFromNextPeer(id, -1);
-      }
+    WireReader content = files.readContent(id);
+    if (content == null) {
+      startRepair(id);
+    } else {
+      endRepair(id);
     }
     return content;
   }
 
-  void deleteBlob(BlobId id) {
-    disk.deleteFile(id.getFileName());
-    missingBlobs.remove(id);
-    unavailableBlobs.remove(id);
-    absentPeerIds.remove(id);
+  private void startRepair(BlobId id) {
+    if (!unavailableBlobs.contains(id)) {
+      if (missingBlobs.add(id)) {
+        logger.warn("File {} is missing or corrupt", id.getFileName());
+      }
+      if (!requests.containsKey(id) && hasSpaceFor(id)) {
+        requestBlob(id);
+      }
+    }
   }
 
-  void onBlob(WireReader reader) {
+  /** Returns whether the blob was being repaired. */
+  private boolean endRepair(BlobId id) {
+    absentPeerIds.remove(id);
+    return missingBlobs.remove(id) || unavailableBlobs.remove(id);
+  }
+
+  void deleteBlob(BlobId id) {
+    files.deleteFile(id);
+    endRepair(id);
+  }
+
+  void onBlob(int replicaId, WireReader reader) {
     BlobId id = BlobId.readFrom(reader);
     byte[] file = reader.readBytes(id.fileBytes());
-    if (openContent(id, file) == null) {
+    if (BlobFiles.openContent(id, file) == null) {
       throw new MalformedMessageException("checksum mismatch in " + id.getFileName());
     }
-    if (hasSpace()) {
-      requestDeadlinesUs.remove(id);
-      absentPeerIds.remove(id);
-      writeFile(id, file);
-      if (missingBlobs.remove(id) || unavailableBlobs.remove(id)) {
-        context.runAfterSync(() -> {});
-      } else {
+    if (hasSpaceFor(id)) {
+      if (requests.remove(id) != null) {
+        timeoutCounts.remove(replicaId);
+      }
+      files.writeFile(id, file);
+      if (!endRepair(id)) {
         stageBlob(id);
       }
     }
@@ -151,61 +171,98 @@ final class BlobStore {
   }
 
   private byte[] createAnswer(BlobId id) {
-    byte[] file = readValidFile(id);
-    return file != null
-        ? createBlobMessage(id, file)
-        : id.writeTo(PeerMessageType.BLOB_ABSENT.startMessage()).toByteArray();
+    byte[] file = files.readValidFile(id);
+    if (file != null) {
+      return createBlobMessage(id, file);
+    }
+    if (files.getSize(id) > 0
+        && !missingBlobs.contains(id)
+        && !unavailableBlobs.contains(id)
+        && store.hasCommittedEntry(id)) {
+      startRepair(id);
+    }
+    return id.writeTo(PeerMessageType.BLOB_ABSENT.startMessage()).toByteArray();
   }
 
   void onBlobAbsent(int replicaId, WireReader reader) {
     BlobId id = BlobId.readFrom(reader);
+    timeoutCounts.remove(replicaId);
     if (missingBlobs.contains(id)) {
       absentPeerIds.computeIfAbsent(id, key -> new HashSet<>()).add(replicaId);
     }
-    if (requestDeadlinesUs.containsKey(id)
-        && !requestFromNextPeer(id, replicaId)
-        && missingBlobs.remove(id)) {
-      requestDeadlinesUs.remove(id);
+    Request request = requests.get(id);
+    if (request != null
+        && request.peerIds.get(0) == replicaId
+        && !sendRequest(id, request.peerIds.subList(1, request.peerIds.size()))) {
+      postponeRepair(id);
+    }
+  }
+
+  private void postponeRepair(BlobId id) {
+    if (missingBlobs.remove(id)) {
+      requests.remove(id);
       unavailableBlobs.add(id);
       nextRetryUs =
           context.getNowUs() + (isAbsentEverywhere(id) ? RETRY_INTERVAL_US : REQUEST_TIMEOUT_US);
     }
   }
 
-  private boolean requestFromNextPeer(BlobId id, int previousPeerId) {
-    for (int peerId : peers.getReachablePeerIds()) {
-      if (peerId > previousPeerId) {
-        requestDeadlinesUs.put(id, context.getNowUs() + REQUEST_TIMEOUT_US);
-        context.sendToReplica(
-            peerId, id.writeTo(PeerMessageType.BLOB_REQUEST.startMessage()).toByteArray());
-        return true;
-      }
+  /** Returns false if no peer is reachable. */
+  private boolean requestBlob(BlobId id) {
+    return sendRequest(
+        id,
+        peers.getReachablePeerIds().stream()
+            .sorted(
+                Comparator.comparingInt(
+                    peerId -> timeoutCounts.getOrDefault(peerId, 0) / TIMEOUT_COUNT_TO_CHANGE_PEER))
+            .toList());
+  }
+
+  private boolean sendRequest(BlobId id, List<Integer> peerIds) {
+    if (peerIds.isEmpty()) {
+      return false;
     }
-    return false;
+    requests.put(id, new Request(context.getNowUs() + REQUEST_TIMEOUT_US, peerIds));
+    context.sendToReplica(
+        peerIds.get(0), id.writeTo(PeerMessageType.BLOB_REQUEST.startMessage()).toByteArray());
+    return true;
   }
 
   void continueRepair() {
-    requestDeadlinesUs.values().removeIf(deadlineUs -> deadlineUs <= context.getNowUs());
+    List.copyOf(requests.keySet()).forEach(this::expireRequest);
     if (missingBlobs.isEmpty() && context.getNowUs() >= nextRetryUs) {
       missingBlobs.addAll(unavailableBlobs);
       unavailableBlobs.clear();
     }
     for (BlobId id : missingBlobs) {
-      if (requestDeadlinesUs.size() >= MAX_REPAIR_REQUEST_COUNT
-          || !hasSpace()
-          || !(requestDeadlinesUs.containsKey(id) || requestFromNextPeer(id, -1))) {
+      if (requests.size() >= MAX_REPAIR_REQUEST_COUNT
+          || !hasSpaceFor(id)
+          || !(requests.containsKey(id) || requestBlob(id))) {
         return;
       }
     }
   }
 
-  /**
-   * Returns whether every blob is here, except those that no peer has either. An unreachable peer
-   * may hold the last copy, unless the operator has declared that this replica lost nothing.
-   */
+  private void expireRequest(BlobId id) {
+    Request request = requests.get(id);
+    if (request != null && request.deadlineUs <= context.getNowUs()) {
+      requests.remove(id);
+      timeoutCounts.merge(request.peerIds.get(0), 1, Integer::sum);
+      // A blob that only a silent peer can have must not delay the repair of the others.
+      if (absentPeerIds.containsKey(id)) {
+        postponeRepair(id);
+      }
+    }
+  }
+
+  /** Returns whether a reachable peer may have a blob that is missing here. */
+  boolean isFetching() {
+    return !missingBlobs.isEmpty();
+  }
+
+  /** Returns whether every blob is here, except those that both peers have said they lack. */
   boolean isRepaired() {
-    return missingBlobs.isEmpty()
-        && (peers.isDiskCurrent() || unavailableBlobs.stream().allMatch(this::isAbsentEverywhere));
+    return !isFetching() && unavailableBlobs.stream().allMatch(this::isAbsentEverywhere);
   }
 
   private boolean isAbsentEverywhere(BlobId id) {
@@ -216,29 +273,10 @@ final class BlobStore {
     return missingBlobs.size() + unavailableBlobs.size();
   }
 
-  private boolean hasSpace() {
-    return disk.getFreeBytes() >= PeerMonitor.RESERVED_BYTES;
-  }
-
-  private byte[] readFile(BlobId id) {
-    String name = id.getFileName();
-    return disk.getSize(name) == id.fileBytes()
-        ? disk.readBytes(name, 0, id.fileBytes())
-        : new byte[0];
-  }
-
-  private byte @Nullable [] readValidFile(BlobId id) {
-    byte[] file = readFile(id);
-    return openContent(id, file) == null ? null : file;
-  }
-
-  private static @Nullable WireReader openContent(BlobId id, byte[] file) {
-    WireReader reader = Frames.openFrame(file, 0, BlobId.MAX_FILE_BYTES);
-    boolean valid =
-        reader != null
-            && reader.getRemaining() >= 9
-            && reader.readUint8() == FORMAT_VERSION
-            && reader.readInt64() == id.hash();
-    return valid ? reader : null;
+  private boolean hasSpaceFor(BlobId id) {
+    return context.getDisk().getFreeBytes()
+        >= (id.equals(requiredBlob)
+            ? RaftDriver.MIN_FREE_BYTES + id.fileBytes()
+            : PeerMonitor.RESERVED_BYTES);
   }
 }

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.stream.Stream;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.Disk;
 
@@ -15,8 +17,11 @@ import org.gareplay.server.storage.Disk;
  * directory beside a full one would always mean a lost disk, and be filled with the old match.
  */
 public final class DirectoryMarkers {
-  /** Holds the id of the data set that the directory must not copy from a peer. */
+  /** Lists the retired matches, oldest first, until the replica has joined the next one. */
   public static final String RETIRED_FILE = "new-match";
+
+  /** The name of {@link #RETIRED_FILE} afterwards, so that the next list extends this one. */
+  static final String HISTORY_FILE = "retired-matches";
 
   /**
    * Holds the random id of a restore. Overrules the peers' {@link #RETIRED_FILE} until they have
@@ -26,17 +31,21 @@ public final class DirectoryMarkers {
 
   private DirectoryMarkers() {}
 
-  public static void writeRetiredMarker(Path directory, long dataSetId) throws IOException {
-    writeFile(
-        directory.resolve(RETIRED_FILE),
-        ByteBuffer.allocate(Long.BYTES).putLong(dataSetId).array());
+  public static void writeRetiredMarker(Path directory, List<Long> retiredIds) throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(Long.BYTES * retiredIds.size());
+    retiredIds.forEach(content::putLong);
+    writeFile(directory.resolve(RETIRED_FILE), content.array());
   }
 
-  /** Returns 0 if no data set is retired. */
-  public static long readRetiredId(Disk disk) {
-    return disk.getSize(RETIRED_FILE) == Long.BYTES
-        ? ByteBuffer.wrap(disk.readBytes(RETIRED_FILE, 0, Long.BYTES)).getLong()
-        : 0;
+  /** Returns the matches that were retired in this directory's place, oldest first. */
+  public static List<Long> readRetiredIds(Disk disk) {
+    String name = disk.getSize(RETIRED_FILE) > 0 ? RETIRED_FILE : HISTORY_FILE;
+    int count = (int) (disk.getSize(name) / Long.BYTES);
+    if (count == 0) {
+      return List.of();
+    }
+    ByteBuffer content = ByteBuffer.wrap(disk.readBytes(name, 0, Long.BYTES * count));
+    return Stream.generate(content::getLong).limit(count).toList();
   }
 
   public static void writeRestoredMarker(Path directory) throws IOException {

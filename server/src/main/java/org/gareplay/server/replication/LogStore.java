@@ -1,5 +1,11 @@
 package org.gareplay.server.replication;
 
+import static org.gareplay.server.replication.LogReader.COMMIT_RECORD;
+import static org.gareplay.server.replication.LogReader.ENTRY_RECORD;
+import static org.gareplay.server.replication.LogReader.FORMAT_VERSION;
+import static org.gareplay.server.replication.LogReader.SEAL_RECORD;
+import static org.gareplay.server.replication.LogReader.STATE_RECORD;
+
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -15,6 +21,7 @@ import java.util.zip.CRC32C;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.replication.LogReader.LogRecord;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.StorageFormatException;
@@ -30,13 +37,6 @@ final class LogStore implements RaftStore {
   static final String FILE_NAME = "log";
 
   private static final Logger logger = LoggerFactory.getLogger(LogStore.class);
-  private static final int FORMAT_VERSION = 1;
-  private static final int STATE_RECORD = 1;
-  private static final int ENTRY_RECORD = 2;
-  private static final int COMMIT_RECORD = 3;
-  private static final int SEAL_RECORD = 4;
-  private static final int MAX_RECORD_BYTES = Operation.MAX_PAYLOAD_BYTES + 96;
-  private static final int READ_WINDOW_BYTES = 1 << 20;
 
   private record DeferredAction(long requiredBytes, Runnable action) {}
 
@@ -60,6 +60,7 @@ final class LogStore implements RaftStore {
   private long dataSetId;
   private boolean trusted;
   private boolean loadedSealed;
+  private LogDamage damage = LogDamage.NONE;
 
   LogStore(ReplicaContext context) {
     this.context = context;
@@ -70,6 +71,9 @@ final class LogStore implements RaftStore {
       if (!loadRecords()) {
         quarantineDamagedLog();
       }
+      if (!trusted && config.replicaCount() > 1) {
+        loadDamage();
+      }
     } catch (MalformedMessageException e) {
       throw new StorageFormatException(
           "origin log has a malformed record at byte " + writtenBytes + ": " + e.getMessage());
@@ -77,76 +81,69 @@ final class LogStore implements RaftStore {
     trusted |= config.replicaCount() == 1;
     loadedBytes = writtenBytes;
     disk.truncateFile(FILE_NAME, writtenBytes);
-    // After a process crash the file may be only in the page cache, so sync before relying on it.
+    // Makes the next sync cover the directory, whose last sync may have failed.
     disk.appendBytes(FILE_NAME, new byte[0]);
     writeState();
   }
 
   /** Loads the valid prefix, and returns false if data that was once durable is missing from it. */
   private boolean loadRecords() {
-    long size = disk.getSize(FILE_NAME);
-    byte[] window = new byte[0];
-    long windowStart = 0;
-    long offset = 0;
-    while (offset < size) {
-      if (Math.min(size, offset + 2 * MAX_RECORD_BYTES) > windowStart + window.length) {
-        windowStart = offset;
-        window =
-            disk.readBytes(FILE_NAME, offset, (int) Math.min(READ_WINDOW_BYTES, size - offset));
-      }
-      WireReader record = Frames.openFrame(window, (int) (offset - windowStart), MAX_RECORD_BYTES);
-      if (record == null) {
-        offset++;
-        continue;
-      }
-      int frameBytes = Frames.HEADER_BYTES + record.getRemaining();
-      long previouslyDurableBytes = readRecordHeader(record);
-      if (offset == writtenBytes) {
-        loadRecord(record, frameBytes);
-      } else if (previouslyDurableBytes > writtenBytes) {
+    LogReader reader = new LogReader(disk, FILE_NAME);
+    long provenBytes = 0;
+    LogRecord record;
+    while ((record = reader.readNextRecord()) != null) {
+      provenBytes = Math.max(provenBytes, record.durableBytes());
+      if (provenBytes > writtenBytes) {
         return false;
       }
-      offset += frameBytes;
+      if (record.offset() == writtenBytes) {
+        loadRecord(record);
+      }
     }
-    return writtenBytes > 0
-        || disk.listFiles().stream().noneMatch(name -> name.startsWith(BlobStore.FILE_PREFIX));
+    if (reader.hasReadFailed() || (writtenBytes == 0 && hasSegmentFiles())) {
+      return false;
+    }
+    if (provenBytes < writtenBytes) {
+      disk.rewriteFile(FILE_NAME, provenBytes);
+    }
+    return true;
   }
 
-  /** Returns the size of the log that was durable when the record was written. */
-  private static long readRecordHeader(WireReader record) {
-    int version = record.readUint8();
-    if (version != FORMAT_VERSION) {
-      throw new StorageFormatException(
-          "origin log has format version " + version + ", expected " + FORMAT_VERSION);
-    }
-    return record.readInt64();
+  private boolean hasSegmentFiles() {
+    return disk.listFiles().stream().anyMatch(name -> name.startsWith(BlobFiles.FILE_PREFIX));
   }
 
-  private void loadRecord(WireReader record, int frameBytes) {
-    int type = record.readUint8();
-    loadedSealed = type == SEAL_RECORD;
-    if (type == ENTRY_RECORD) {
-      LogEntry entry = RaftCodec.readEntry(record);
+  private void loadRecord(LogRecord record) {
+    WireReader fields = record.fields();
+    loadedSealed = record.type() == SEAL_RECORD;
+    if (record.type() == ENTRY_RECORD) {
+      LogEntry entry = RaftCodec.readEntry(fields);
       // Release 0.1.0 could replace committed entries.
       commitIndex = Math.min(commitIndex, entry.getIndex() - 1);
-      addEntry(entry, writtenBytes, frameBytes);
-    } else if (type == COMMIT_RECORD) {
-      commitIndex = Math.max(commitIndex, record.readInt32("commit index", 0, entries.size()));
-    } else if (type != SEAL_RECORD) {
-      int replicaId = record.readUint8();
-      int replicaCount = record.readUint8();
-      ReplicaConfig config = context.getConfig();
-      if (replicaId != config.replicaId() || replicaCount != config.replicaCount()) {
-        throw new StorageFormatException(
-            "data directory belongs to replica %d of %d, not to replica %d of %d"
-                .formatted(replicaId, replicaCount, config.replicaId(), config.replicaCount()));
-      }
-      term = WireReader.checkRange("term", RaftCodec.readTerm(record), term, Integer.MAX_VALUE);
-      votedReplicaId = record.readInt8();
-      dataSetId = record.readInt64();
-      trusted = record.readBoolean();
+      addEntry(entry, writtenBytes, record.frameBytes());
+    } else if (record.type() == COMMIT_RECORD) {
+      commitIndex = Math.max(commitIndex, fields.readInt32("commit index", 0, entries.size()));
+    } else if (record.type() != SEAL_RECORD) {
+      loadState(LogReader.State.readFrom(fields));
     }
-    writtenBytes += frameBytes;
+    writtenBytes += record.frameBytes();
+  }
+
+  private void loadState(LogReader.State state) {
+    ReplicaConfig config = context.getConfig();
+    if (state.replicaId() != config.replicaId() || state.replicaCount() != config.replicaCount()) {
+      throw new StorageFormatException(
+          "data directory belongs to replica %d of %d, not to replica %d of %d"
+              .formatted(
+                  state.replicaId(),
+                  state.replicaCount(),
+                  config.replicaId(),
+                  config.replicaCount()));
+    }
+    term = WireReader.checkRange("term", state.term(), term, Integer.MAX_VALUE);
+    votedReplicaId = state.votedId();
+    dataSetId = state.dataSetId();
+    trusted = state.trusted();
   }
 
   private void quarantineDamagedLog() {
@@ -157,19 +154,30 @@ final class LogStore implements RaftStore {
               + " and there is no other replica; restore the file \"log\" or use a new data directory");
     }
     logger.warn(
-        "Log is damaged at byte {}; recovering the rest from the other replicas", writtenBytes);
+        "Log is damaged at byte {}; it needs an intact copy of another replica", writtenBytes);
     // A crash must not leave a shorter log that looks trusted, so nothing of it stays in use.
-    long size = disk.getSize(FILE_NAME);
-    for (long offset = 0; offset < size; offset += READ_WINDOW_BYTES) {
-      disk.appendBytes(
-          FILE_NAME + ".damaged",
-          disk.readBytes(FILE_NAME, offset, (int) Math.min(READ_WINDOW_BYTES, size - offset)));
+    if (disk.getSize(FILE_NAME) > 0) {
+      DamagedLog.quarantineLog(disk);
     }
     entries.clear();
     exclusions.truncateFrom(1);
     commitIndex = 0;
     writtenBytes = 0;
     trusted = false;
+  }
+
+  private void loadDamage() {
+    if (hasSegmentFiles()) {
+      damage = LogDamage.MISSING_LOG;
+    }
+    for (DamagedLog log : DamagedLog.readQuarantinedLogs(disk)) {
+      if (dataSetId == 0) {
+        dataSetId = log.getDataSetId();
+      }
+      if (log.getDataSetId() == 0 || log.getDataSetId() == dataSetId) {
+        damage = damage.mergeWith(log.getDamage());
+      }
+    }
   }
 
   /** Adds {@code entry}, replacing the entry with the same index and all later ones. */
@@ -211,6 +219,7 @@ final class LogStore implements RaftStore {
     requiredBytes = endOffset;
     context.runAfterSync(
         () -> {
+          checkFileSize();
           durableBytes = endOffset;
           while (!deferredActions.isEmpty()
               && deferredActions.element().requiredBytes <= durableBytes) {
@@ -220,16 +229,22 @@ final class LogStore implements RaftStore {
     return frameBytes;
   }
 
+  /** A sync proves nothing if another process has deleted or truncated the file. */
+  private void checkFileSize() {
+    long size = disk.getSize(FILE_NAME);
+    if (size != writtenBytes) {
+      throw new StorageFormatException(
+          "origin log has %d bytes, expected %d; restart the replica to repair it"
+              .formatted(size, writtenBytes));
+    }
+  }
+
   private void writeState() {
     ReplicaConfig config = context.getConfig();
     writeRecord(
-        startRecord(STATE_RECORD)
-            .writeInt8(config.replicaId())
-            .writeInt8(config.replicaCount())
-            .writeInt32(term)
-            .writeInt8(votedReplicaId)
-            .writeInt64(dataSetId)
-            .writeBoolean(trusted));
+        new LogReader.State(
+                config.replicaId(), config.replicaCount(), term, votedReplicaId, dataSetId, trusted)
+            .writeTo(startRecord(STATE_RECORD)));
   }
 
   boolean isDurable() {
@@ -330,20 +345,31 @@ final class LogStore implements RaftStore {
 
   byte[] readPayload(LogEntry entry) {
     Operation operation = Operation.fromEntry(entry);
-    WireReader record =
-        Frames.openFrame(
+    LogRecord record =
+        LogReader.parseRecord(
             disk.readBytes(FILE_NAME, operation.frameOffset, operation.frameBytes),
-            0,
-            MAX_RECORD_BYTES);
+            operation.frameOffset,
+            operation.frameOffset);
     if (record == null) {
       throw new StorageFormatException(
           "origin log is damaged at byte "
               + operation.frameOffset
               + "; restart the replica to repair it");
     }
-    readRecordHeader(record);
-    record.skipBytes(1);
-    return Objects.requireNonNull(Operation.fromEntry(RaftCodec.readEntry(record)).payload);
+    return Objects.requireNonNull(
+        Operation.fromEntry(RaftCodec.readEntry(record.fields())).payload);
+  }
+
+  /** Searches the whole log. */
+  boolean hasCommittedEntry(BlobId blob) {
+    return entries.stream()
+        .limit(commitIndex)
+        .anyMatch(entry -> blob.equals(Operation.fromEntry(entry).blob));
+  }
+
+  boolean containsEntry(LogEntry entry) {
+    return entry.getIndex() <= entries.size()
+        && getPosition(entry.getIndex()).term() == entry.getTerm();
   }
 
   int getTerm() {
@@ -374,6 +400,11 @@ final class LogStore implements RaftStore {
   /** Returns false from the evidence that this replica lost data until it has caught up. */
   boolean isTrusted() {
     return trusted;
+  }
+
+  /** Returns what this replica is known to have lost, until it has caught up. */
+  LogDamage getDamage() {
+    return trusted ? LogDamage.NONE : damage;
   }
 
   void setTrusted(boolean newTrusted) {

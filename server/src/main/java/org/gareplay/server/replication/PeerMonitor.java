@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.gareplay.protocol.wire.MalformedMessageException;
@@ -29,7 +30,6 @@ final class PeerMonitor {
   private static final Logger logger = LoggerFactory.getLogger(PeerMonitor.class);
   private static final long STATUS_INTERVAL_US = 100_000;
   private static final long PEER_TIMEOUT_US = 1_000_000;
-  private static final long STALLED_SYNC_US = 1_000_000;
 
   /**
    * A silent peer may be only paused or cut off. Its exclusion keeps it from standing in for a
@@ -52,6 +52,14 @@ final class PeerMonitor {
 
     boolean foreign;
 
+    /** Whether the peer is foreign because its match was retired in this replica's directory. */
+    boolean retired;
+
+    /** Whether the peer ignores this replica, and whether it has retired this replica's match. */
+    boolean ignoring;
+
+    boolean retiring;
+
     boolean hasFlag(Flag flag) {
       return status != null && status.flags().contains(flag);
     }
@@ -60,17 +68,18 @@ final class PeerMonitor {
   private final ReplicaContext context;
   private final LogStore store;
   private final Map<Integer, Peer> peers = new TreeMap<>();
+  private final MatchRetirement retirement;
+  private final Declarations declarations;
   private final long incarnation;
   private final long startUs;
   private long nextStatusUs;
-  private long retiredDataSetId;
   private final Set<Long> appliedRestoreIds = new HashSet<>();
   private long restoreId;
   private boolean declaredCurrent;
   private boolean joined;
   private boolean caughtUp;
   private boolean stopped;
-  private boolean diskFull;
+  private long freeBytes = Long.MAX_VALUE;
 
   PeerMonitor(ReplicaContext context, LogStore store) {
     this.context = context;
@@ -79,9 +88,10 @@ final class PeerMonitor {
     startUs = context.getNowUs();
     nextStatusUs = startUs;
     context.getConfig().getPeerIds().forEach(id -> peers.put(id, new Peer()));
-    retiredDataSetId = DirectoryMarkers.readRetiredId(context.getDisk());
+    retirement = new MatchRetirement(context.getDisk(), store);
+    declarations = new Declarations(context);
     restoreId = DirectoryMarkers.readRestoreId(context.getDisk());
-    declaredCurrent = context.getConfig().startMode() != StartMode.NORMAL;
+    declaredCurrent = context.getConfig().startMode() == StartMode.NEW_CLUSTER;
   }
 
   long getNextTimerUs() {
@@ -91,8 +101,10 @@ final class PeerMonitor {
   void sendDueStatus() {
     if (context.getNowUs() >= nextStatusUs) {
       nextStatusUs = context.getNowUs() + STATUS_INTERVAL_US;
-      diskFull = context.getDisk().getFreeBytes() < RESERVED_BYTES;
+      freeBytes = context.getDisk().getFreeBytes();
       applyDeclaration();
+      declarations.updateMarker(
+          context.getConfig().replicaId(), isStartedWithDeclaration(), caughtUp);
       deleteRestoredMarker();
       peers.forEach(this::sendStatus);
     }
@@ -112,29 +124,55 @@ final class PeerMonitor {
             peer.witnessedBytes,
             store.findProvenExcludedId(),
             isLost(thirdId) ? thirdId : Exclusions.NONE,
-            listOwnFlags());
+            store.getDamage(),
+            retirement.getLastRetiredId(),
+            listOwnFlags(replicaId));
     context.sendControlToReplica(replicaId, status.toMessage());
   }
 
-  private Set<Flag> listOwnFlags() {
+  private Set<Flag> listOwnFlags(int receiverId) {
     Set<Flag> flags = EnumSet.allOf(Flag.class);
-    flags.removeIf(flag -> !hasOwnFlag(flag));
+    flags.removeIf(flag -> !hasOwnFlag(flag, receiverId));
     return flags;
   }
 
-  private boolean hasOwnFlag(Flag flag) {
+  private boolean hasOwnFlag(Flag flag, int receiverId) {
     return switch (flag) {
-      case DISK_FULL -> diskFull;
+      case DISK_FULL -> freeBytes < RESERVED_BYTES;
       case HEALTHY -> isVoting() && coversPeerLogs(store.getLastPosition()) && !isDiskDegraded();
       case TRUSTED -> store.isTrusted();
       case CAUGHT_UP -> caughtUp;
-      case DECLARED_CURRENT ->
-          !caughtUp
-              && store.isTrusted()
-              && context.getConfig().startMode() == StartMode.CURRENT_DISK;
+      case DECLARED_CURRENT -> isDeclarationInForce();
       case RESTORED -> restoreId != 0;
       case STOPPED -> stopped;
+      case STARTED_WITH_DECLARATION -> isStartedWithDeclaration();
+      case RECEIVER_DECLARATION_USED -> declarations.isUsed(receiverId);
+      case ACCEPTS_ENTRIES ->
+          joined
+              && !stopped
+              && !context.isSyncStalled()
+              && freeBytes >= 2 * RaftDriver.VOTE_RESERVED_BYTES;
+      case THIRD_HEALTHY -> isHeardWith(getThirdId(receiverId), Flag.HEALTHY);
+      case THIRD_ACCEPTS_BLOBS -> acceptsBlobs(getThirdId(receiverId));
+      case RECEIVER_FOREIGN -> getPeer(receiverId).foreign;
+      case RECEIVER_RETIRED -> getPeer(receiverId).retired;
     };
+  }
+
+  private boolean isStartedWithDeclaration() {
+    return context.getConfig().startMode() == StartMode.CURRENT_DISK;
+  }
+
+  /** Returns whether this start repeats a declaration that an earlier one has used. */
+  boolean isDeclarationUsed() {
+    return isStartedWithDeclaration()
+        && (declarations.isUsed(context.getConfig().replicaId())
+            || peers.values().stream()
+                .anyMatch(peer -> peer.hasFlag(Flag.RECEIVER_DECLARATION_USED)));
+  }
+
+  private boolean isDeclarationInForce() {
+    return isStartedWithDeclaration() && !caughtUp && store.isTrusted() && !isDeclarationUsed();
   }
 
   private boolean isVoting() {
@@ -144,15 +182,24 @@ final class PeerMonitor {
   void onStatus(int replicaId, WireReader reader) {
     Peer peer = getPeer(replicaId);
     PeerStatus status = PeerStatus.readFrom(reader);
+    updateForeign(replicaId, peer, status);
     if (status.incarnation() != peer.incarnation) {
       peer.incarnation = status.incarnation();
       sendStatus(replicaId, peer);
     }
-    updateForeign(replicaId, peer, status);
     // Only a status that echoes this incarnation is known to be newer than the restart.
-    if (peer.foreign || status.echoedIncarnation() != incarnation) {
+    if (status.echoedIncarnation() != incarnation) {
       return;
     }
+    peer.ignoring = status.flags().contains(Flag.RECEIVER_FOREIGN);
+    peer.retiring = status.flags().contains(Flag.RECEIVER_RETIRED);
+    if (peer.foreign || peer.ignoring) {
+      return;
+    }
+    declarations.updateMarker(
+        replicaId,
+        status.flags().contains(Flag.STARTED_WITH_DECLARATION),
+        status.flags().contains(Flag.CAUGHT_UP));
     peer.heardAtUs = context.getNowUs();
     peer.status = status;
     if (peer.position == null || peer.position.isAtLeast(status.position())) {
@@ -165,19 +212,12 @@ final class PeerMonitor {
   }
 
   private void updateForeign(int replicaId, Peer peer, PeerStatus status) {
-    long dataSetId = status.dataSetId();
-    if (status.flags().contains(Flag.RESTORED) && dataSetId == retiredDataSetId) {
-      retiredDataSetId = 0;
-    }
-    boolean foreign =
-        dataSetId != 0
-            && (store.getDataSetId() == 0
-                ? dataSetId == retiredDataSetId
-                : dataSetId != store.getDataSetId());
+    boolean foreign = retirement.checkForeign(status);
     if (foreign && !peer.foreign) {
       logger.error("Ignoring replica {}: its data directory holds a different match", replicaId);
     }
     peer.foreign = foreign;
+    peer.retired = foreign && retirement.isRetired(status);
   }
 
   private void checkOwnLogSize(int witnessId, long witnessedBytes) {
@@ -222,8 +262,9 @@ final class PeerMonitor {
     List<Integer> reachableIds = getReachablePeerIds();
     if (reachableIds.size() == 1
         && context.getNowUs() >= startUs + PEER_TIMEOUT_US
-        && (hasOwnFlag(Flag.DECLARED_CURRENT)
-            || getPeer(reachableIds.get(0)).hasFlag(Flag.DECLARED_CURRENT))) {
+        && (isDeclarationInForce()
+            || (getPeer(reachableIds.get(0)).hasFlag(Flag.DECLARED_CURRENT)
+                && !declarations.isUsed(reachableIds.get(0))))) {
       declaredCurrent = true;
       if (store.findBlockedId() == reachableIds.get(0)) {
         store.overruleExclusions();
@@ -233,7 +274,7 @@ final class PeerMonitor {
 
   /** Returns true once, when this replica knows enough about its peers to take part in Raft. */
   boolean tryJoin() {
-    if (joined || stopped || !store.isDurable()) {
+    if (joined || stopped || !store.isDurable() || !listRetiringPeerIds().isEmpty()) {
       return false;
     }
     List<Integer> silentIds = listUnansweredPeerIds();
@@ -264,23 +305,32 @@ final class PeerMonitor {
   /**
    * Returns whether a log that is current still excludes {@code silentId}. The other peer's log is
    * current if it has caught up. If it restarted too, one of the two disks is.
+   *
+   * <p>This replica's own log must be intact and agree: after a declaration, it may have committed
+   * entries with {@code silentId}, and the witness never learns that.
    */
   private boolean isProvenOutdated(int silentId) {
     Peer witness = getPeer(getThirdId(silentId));
-    return witness.status != null
-        && witness.status.excludedId() == silentId
-        && (witness.hasFlag(Flag.CAUGHT_UP)
-            || (witness.hasFlag(Flag.TRUSTED)
-                && store.isTrusted()
-                && store.findProvenExcludedId() == silentId));
+    if (witness.status == null || witness.status.excludedId() != silentId || !store.isTrusted()) {
+      return false;
+    }
+    if (witness.hasFlag(Flag.CAUGHT_UP)) {
+      return store.findBlockedId() == silentId;
+    }
+    // If the excluded replica runs, it gets the time to report that the match is retired.
+    return witness.hasFlag(Flag.TRUSTED)
+        && store.findProvenExcludedId() == silentId
+        && (isLost(silentId) || context.getNowUs() >= startUs + PEER_TIMEOUT_US);
   }
 
   void markCaughtUp() {
+    declaredCurrent = isDiskCurrent();
     caughtUp = true;
-    context.getDisk().deleteFile(DirectoryMarkers.RETIRED_FILE);
+    nextStatusUs = context.getNowUs();
+    retirement.onCaughtUp();
   }
 
-  /** Returns whether the replica has all that its peers had when it started. */
+  /** Returns whether the replica's log has all that its peers had when it started. */
   boolean isCaughtUp() {
     return caughtUp;
   }
@@ -306,8 +356,8 @@ final class PeerMonitor {
   }
 
   /** Returns whether the operator declared the disk current, and no evidence contradicts that. */
-  boolean isDiskCurrent() {
-    return store.isTrusted() && declaredCurrent;
+  private boolean isDiskCurrent() {
+    return store.isTrusted() && (declaredCurrent || isDeclarationInForce());
   }
 
   /** Returns the replica that this one and the other peer both consider lost, or none. */
@@ -315,7 +365,8 @@ final class PeerMonitor {
     for (int replicaId : getReachablePeerIds()) {
       Peer partner = getPeer(replicaId);
       int thirdId = getThirdId(replicaId);
-      if (partner.hasFlag(Flag.HEALTHY)
+      if (partner.hasFlag(Flag.CAUGHT_UP)
+          && partner.hasFlag(Flag.ACCEPTS_ENTRIES)
           && partner.status != null
           && partner.status.lostId() == thirdId
           && isLost(thirdId)) {
@@ -348,33 +399,120 @@ final class PeerMonitor {
     return peers.keySet().stream().filter(id -> getPeer(id).position == null).toList();
   }
 
+  /** Returns the peers that this replica ignores, or that ignore it, because of their matches. */
   List<Integer> listForeignPeerIds() {
-    return peers.keySet().stream().filter(this::isForeign).toList();
+    return peers.keySet().stream().filter(id -> isForeign(id) || getPeer(id).ignoring).toList();
+  }
+
+  /** Returns the peers in whose directories the operator has retired this replica's match. */
+  List<Integer> listRetiringPeerIds() {
+    return peers.keySet().stream().filter(id -> getPeer(id).retiring).toList();
   }
 
   /**
-   * Returns whether a log that ends at {@code position} has all that the peers had at the restart.
+   * Returns whether a log that ends at {@code position} has all that the peers had at the restart,
+   * and all that damaged logs show.
    */
   boolean coversPeerLogs(LogPosition position) {
-    for (Peer peer : peers.values()) {
-      boolean relevant = !isDiskCurrent() || isReachable(peer);
-      if (relevant && peer.position != null && !position.isAtLeast(peer.position)) {
-        return false;
-      }
+    return peers.values().stream().noneMatch(peer -> hadLaterEntries(peer, position))
+        && listUncoveredDamagedIds(position).isEmpty();
+  }
+
+  private boolean hadLaterEntries(Peer peer, LogPosition position) {
+    return peer.position != null
+        && !position.isAtLeast(peer.position)
+        && (isReachable(peer) || !isDiskCurrent());
+  }
+
+  /**
+   * Returns the replicas whose damaged logs show entries that a log ending at {@code position}
+   * lacks. If only one replica lost data, the other two show whether its last entries committed.
+   */
+  List<Integer> listUncoveredDamagedIds(LogPosition position) {
+    Map<Integer, LogDamage> damages = new TreeMap<>();
+    if (!store.isTrusted()) {
+      damages.put(context.getConfig().replicaId(), store.getDamage());
     }
-    return true;
+    peers.forEach(
+        (id, peer) -> {
+          if (peer.status != null && !peer.hasFlag(Flag.TRUSTED)) {
+            damages.put(id, peer.status.damage());
+          }
+        });
+    boolean majorityLostData = damages.size() > 1;
+    damages
+        .values()
+        .removeIf(
+            damage ->
+                damage.isCommitCoveredBy(position)
+                    && (!majorityLostData || position.isAtLeast(damage.end())));
+    return List.copyOf(damages.keySet());
+  }
+
+  /** Returns the end of the newest log among this replica and its reachable peers. */
+  LogPosition findNewestPosition() {
+    return getReachablePeerIds().stream()
+        .map(id -> Objects.requireNonNull(getPeer(id).status).position())
+        .reduce(
+            store.getLastPosition(), (first, second) -> first.isAtLeast(second) ? first : second);
+  }
+
+  /** Returns an unreachable peer without which the other two cannot continue, or none. */
+  int findRequiredAbsentId() {
+    List<Integer> reachableIds = getReachablePeerIds();
+    if (reachableIds.size() != 1) {
+      return Exclusions.NONE;
+    }
+    int absentId = getThirdId(reachableIds.get(0));
+    return store.findBlockedId() == reachableIds.get(0)
+            || hadLaterEntries(getPeer(absentId), findNewestPosition())
+        ? absentId
+        : Exclusions.NONE;
+  }
+
+  /** Returns whether both peers have intact logs that lack {@code entry}. */
+  boolean isLackedByAll(LogPosition entry) {
+    return !peers.isEmpty() && peers.keySet().stream().allMatch(id -> isLackedBy(id, entry));
+  }
+
+  /** A status of an earlier term may be outdated, unless no leader sends entries to that peer. */
+  private boolean isLackedBy(int replicaId, LogPosition entry) {
+    PeerStatus status = getPeer(replicaId).status;
+    return status != null
+        && isHeardWith(replicaId, Flag.TRUSTED)
+        && (status.term() == store.getTerm() || replicaId == store.findBlockedId())
+        && !status.position().isAtLeast(entry);
+  }
+
+  /** Returns whether no peer can store a blob, but a full one can store entries without. */
+  boolean acceptsOnlyEntries() {
+    return peers.keySet().stream().noneMatch(this::acceptsBlobs)
+        && peers.keySet().stream()
+            .anyMatch(
+                id -> isHeardWith(id, Flag.DISK_FULL) && isHeardWith(id, Flag.ACCEPTS_ENTRIES));
+  }
+
+  /** Returns whether the peer is reachable, and its latest status has {@code flag}. */
+  boolean isHeardWith(int replicaId, Flag flag) {
+    return isReachable(getPeer(replicaId)) && getPeer(replicaId).hasFlag(flag);
+  }
+
+  private boolean acceptsBlobs(int replicaId) {
+    return isHeardWith(replicaId, Flag.ACCEPTS_ENTRIES)
+        && !isHeardWith(replicaId, Flag.DISK_FULL)
+        && replicaId != store.findBlockedId();
   }
 
   /** Returns whether the local disk is full or stalled while the peers can do without it. */
   boolean shouldAvoidLeadership() {
     return isDiskDegraded()
-        && !peers.isEmpty()
-        && peers.values().stream()
-            .allMatch(peer -> isReachable(peer) && peer.hasFlag(Flag.HEALTHY));
+        && peers.keySet().stream()
+            .anyMatch(id -> isHeardWith(id, Flag.HEALTHY) && isHeardWith(id, Flag.THIRD_HEALTHY));
   }
 
   private boolean isDiskDegraded() {
-    return diskFull || context.getSyncDurationUs() > STALLED_SYNC_US;
+    return freeBytes < RESERVED_BYTES
+        || context.getSyncDurationUs() > ReplicaContext.STALLED_SYNC_US;
   }
 
   /** Returns the replicas whose full disks keep this one from storing a blob on a majority. */
@@ -382,10 +520,9 @@ final class PeerMonitor {
     if (context.getDisk().getFreeBytes() < RESERVED_BYTES) {
       return List.of(context.getConfig().replicaId());
     }
-    List<Integer> reachableIds = getReachablePeerIds();
-    return reachableIds.stream().allMatch(id -> getPeer(id).hasFlag(Flag.DISK_FULL))
-        ? reachableIds
-        : List.of();
+    return peers.keySet().stream().anyMatch(this::acceptsBlobs)
+        ? List.of()
+        : peers.keySet().stream().filter(id -> isHeardWith(id, Flag.DISK_FULL)).toList();
   }
 
   List<Integer> getReachablePeerIds() {

@@ -14,6 +14,8 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param witnessedBytes the latest {@code durableBytes} that the sender heard from the receiver
  * @param excludedId the result of {@link Exclusions#findProvenId} on the sender
  * @param lostId the third replica if the sender considers it lost, or {@link Exclusions#NONE}
+ * @param damage see {@link LogStore#getDamage}
+ * @param retiredId see {@link MatchRetirement#getLastRetiredId}
  * @param flags the sender's {@link Flag}s
  */
 record PeerStatus(
@@ -27,6 +29,8 @@ record PeerStatus(
     long witnessedBytes,
     int excludedId,
     int lostId,
+    LogDamage damage,
+    long retiredId,
     Set<Flag> flags) {
   /** The wire code of a flag is its position in this list. */
   enum Flag {
@@ -35,14 +39,28 @@ record PeerStatus(
     HEALTHY,
     /** No evidence shows that its disk lost data. */
     TRUSTED,
-    /** It has all that it had before its restart, whatever its disk held. */
+    /** Its log has all that it had before its restart, whatever its disk held. */
     CAUGHT_UP,
-    /** It has not caught up, and the operator started it with {@link StartMode#CURRENT_DISK}. */
+    /** It has not caught up, and its {@linkplain Declarations declaration} is in force. */
     DECLARED_CURRENT,
     /** Its data comes from a backup that the peers are meant to copy. */
     RESTORED,
     /** This incarnation has left Raft, so {@code position} is final. */
-    STOPPED
+    STOPPED,
+    /** It was started with {@link StartMode#CURRENT_DISK}, whether or not that has an effect. */
+    STARTED_WITH_DECLARATION,
+    /** It has seen the receiver use its declaration, and no start without one since. */
+    RECEIVER_DECLARATION_USED,
+    /** It takes part in Raft, and its disk can store a log entry now. */
+    ACCEPTS_ENTRIES,
+    /** It hears the third replica, which is {@link #HEALTHY}. */
+    THIRD_HEALTHY,
+    /** As the leader, it could commit a blob with the third replica. */
+    THIRD_ACCEPTS_BLOBS,
+    /** It ignores the receiver because of its match. */
+    RECEIVER_FOREIGN,
+    /** It waits for a new match, and the operator has retired that of the receiver. */
+    RECEIVER_RETIRED
   }
 
   static PeerStatus readFrom(WireReader in) {
@@ -57,6 +75,8 @@ record PeerStatus(
         in.readInt64(),
         in.readInt8(),
         in.readInt8(),
+        LogDamage.readFrom(in),
+        in.readInt64(),
         readFlags(in));
   }
 
@@ -73,7 +93,7 @@ record PeerStatus(
         .writeInt64(restoreId)
         .writeInt64(echoedIncarnation);
     position.writeTo(out.writeInt32(term)).writeInt64(durableBytes).writeInt64(witnessedBytes);
-    out.writeInt8(excludedId).writeInt8(lostId);
+    damage.writeTo(out.writeInt8(excludedId).writeInt8(lostId)).writeInt64(retiredId);
     EnumSet.allOf(Flag.class).forEach(flag -> out.writeBoolean(flags.contains(flag)));
     return out.toByteArray();
   }

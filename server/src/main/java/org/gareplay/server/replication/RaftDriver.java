@@ -43,8 +43,11 @@ final class RaftDriver implements Transport, StateMachine {
   /** MicroRaft allocates its log in advance. One stream takes 48 days to fill it. */
   static final int LOG_CAPACITY = 1 << 21;
 
-  /** Below this free space the log accepts no entries, so that votes can still be written. */
+  /** Below this free space the log accepts only the entries that let other replicas continue. */
   static final long MIN_FREE_BYTES = 4 << 20;
+
+  /** Below this free space the log accepts no entries, so that votes can still be written. */
+  static final long VOTE_RESERVED_BYTES = 64 << 10;
 
   private static final long HEARTBEAT_INTERVAL_MS = 100;
   private static final long LEADER_TIMEOUT_MS = 500;
@@ -168,7 +171,7 @@ final class RaftDriver implements Transport, StateMachine {
   void proposeDueExclusion() {
     Integer excludedId = store.findSettledExcludedId();
     int lostId = peers.findLostId();
-    if (excludedId == null || context.getDisk().getFreeBytes() < MIN_FREE_BYTES) {
+    if (excludedId == null || context.getDisk().getFreeBytes() < VOTE_RESERVED_BYTES) {
       return;
     }
     if (excludedId == Exclusions.NONE
@@ -291,16 +294,31 @@ final class RaftDriver implements Transport, StateMachine {
     scheduler.runDueTasks();
   }
 
+  /** A follower uses its reserved space only if the leader cannot commit with the other one. */
   private int countAcceptableEntries(AppendEntriesRequest request) {
+    if (request.getLogEntries().isEmpty()) {
+      return 0;
+    }
+    boolean required =
+        !peers.isHeardWith(
+            ReplicaEndpoint.getReplicaId(request.getSender()), PeerStatus.Flag.THIRD_ACCEPTS_BLOBS);
+    long spareBytes =
+        context.getDisk().getFreeBytes() - (required ? VOTE_RESERVED_BYTES : MIN_FREE_BYTES);
     int count = 0;
     for (LogEntry entry : request.getLogEntries()) {
-      BlobId blob = Operation.fromEntry(entry).blob;
-      if (blob != null && entry.getIndex() > leaderCommitIndex && !blobs.ensureDurable(blob)) {
-        break;
+      if (!store.containsEntry(entry)) {
+        BlobId blob = Operation.fromEntry(entry).blob;
+        spareBytes -= LogReader.MAX_RECORD_BYTES;
+        if (spareBytes < 0
+            || (blob != null
+                && entry.getIndex() > leaderCommitIndex
+                && !blobs.ensureDurable(blob, required))) {
+          break;
+        }
       }
       count++;
     }
-    return count > 0 && context.getDisk().getFreeBytes() < MIN_FREE_BYTES ? 0 : count;
+    return count;
   }
 
   /**

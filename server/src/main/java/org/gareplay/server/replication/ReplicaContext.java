@@ -8,6 +8,8 @@ import org.gareplay.server.storage.SyncQueue;
 
 /** The injected clock, disk, transport and randomness that the parts of one replica share. */
 public final class ReplicaContext {
+  static final long STALLED_SYNC_US = 1_000_000;
+
   private final ReplicaConfig config;
   private final Disk disk;
   private final SyncQueue syncQueue;
@@ -51,6 +53,11 @@ public final class ReplicaContext {
 
   public long getSyncDurationUs() {
     return syncQueue.getSyncDurationUs(nowUs);
+  }
+
+  /** Returns whether the running sync has exceeded {@link #STALLED_SYNC_US}. */
+  boolean isSyncStalled() {
+    return syncQueue.getRunningSyncDurationUs(nowUs) > STALLED_SYNC_US;
   }
 
   /** See {@link SyncQueue#estimateSyncDurationUs}. */

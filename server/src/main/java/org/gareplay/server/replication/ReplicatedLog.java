@@ -42,11 +42,19 @@ public final class ReplicatedLog {
   private final LogStore store;
   private final PeerMonitor peers;
   private final BlobStore blobs;
+  private final PendingEntries pending;
+  private final ReplicaProblems problems;
   private @Nullable RaftDriver raft;
   private int appliedIndex;
   private boolean stopped;
   private boolean sealed;
   private long nextWaitWarningUs;
+
+  /** Whether the replica has once had every file that a reachable peer has. */
+  private boolean filesCopied;
+
+  /** Whether the replica has once had every file that any peer has. */
+  private boolean filesRepaired;
 
   /** The term in which this replica leads and has applied all earlier entries, or 0. */
   private int leaderTerm;
@@ -55,7 +63,9 @@ public final class ReplicatedLog {
     this.context = context;
     store = new LogStore(context);
     peers = new PeerMonitor(context, store);
-    blobs = new BlobStore(context, peers);
+    blobs = new BlobStore(context, store, peers);
+    pending = new PendingEntries(context, store, peers, blobs);
+    problems = new ReplicaProblems(context, store, peers, pending);
     nextWaitWarningUs = context.getNowUs() + WAIT_WARNING_INTERVAL_US;
   }
 
@@ -64,11 +74,13 @@ public final class ReplicatedLog {
     PeerMessageType type = PeerMessageType.readFrom(reader);
     if (type == PeerMessageType.STATUS) {
       peers.onStatus(replicaId, reader);
-    } else if (raft != null && !peers.isForeign(replicaId)) {
+    } else if (type == PeerMessageType.BLOB_REQUEST && !peers.isForeign(replicaId)) {
+      // A file has its own checksum, so even a replica that waits for its peers can serve it.
+      blobs.onBlobRequest(replicaId, reader);
+    } else if (raft != null && !peers.isForeign(replicaId) && !isRetired()) {
       switch (type) {
         case RAFT -> raft.onMessage(replicaId, reader);
-        case BLOB -> blobs.onBlob(reader);
-        case BLOB_REQUEST -> blobs.onBlobRequest(replicaId, reader);
+        case BLOB -> blobs.onBlob(replicaId, reader);
         case BLOB_ABSENT -> blobs.onBlobAbsent(replicaId, reader);
         default -> listener.onPeerMessage(replicaId, reader);
       }
@@ -81,7 +93,7 @@ public final class ReplicatedLog {
       sealFinalLog();
       return;
     }
-    if (peers.tryJoin()) {
+    if (peers.tryJoin() || pending.dropBlockingEntries(raft != null && raft.isLeader())) {
       raft = new RaftDriver(context, store, peers, blobs);
     }
     RaftDriver driver = raft;
@@ -149,16 +161,17 @@ public final class ReplicatedLog {
   }
 
   private void updateRecovery() {
-    if (peers.isCaughtUp() || !peers.coversPeerLogs(store.getPosition(appliedIndex))) {
-      return;
-    }
-    if (blobs.isRepaired() || context.getConfig().replicaCount() == 1) {
+    if (!peers.isCaughtUp() && peers.coversPeerLogs(store.getPosition(appliedIndex))) {
       if (!store.isTrusted()) {
         store.setTrusted(true);
       }
       if (appliedIndex > 0) {
         peers.markCaughtUp();
       }
+    }
+    if (peers.isCaughtUp() && !filesRepaired) {
+      filesRepaired = blobs.isRepaired() || context.getConfig().replicaCount() == 1;
+      filesCopied |= filesRepaired || !blobs.isFetching();
     }
   }
 
@@ -194,9 +207,16 @@ public final class ReplicatedLog {
     return raft == null ? -1 : raft.getLeaderId();
   }
 
-  /** Returns whether the replica has all that its peers had when it started. */
+  /**
+   * Returns whether the replica has applied all that its peers had when it started, and its match
+   * is not retired. It may still be copying blobs.
+   */
   public boolean isCaughtUp() {
-    return peers.isCaughtUp();
+    return peers.isCaughtUp() && !isRetired();
+  }
+
+  private boolean isRetired() {
+    return !peers.listRetiringPeerIds().isEmpty();
   }
 
   public int getAppliedIndex() {
@@ -208,39 +228,15 @@ public final class ReplicatedLog {
     if (stopped) {
       return "stopping";
     }
-    if (raft == null) {
-      return "waiting for replicas " + peers.listUnansweredPeerIds() + explainWait(startCommand);
-    }
-    int blockedId = store.findBlockedId();
-    if (peers.getReachablePeerIds().equals(List.of(blockedId))) {
-      return "no leader: replica %d shares the latest data; %s"
-          .formatted(peers.getThirdId(blockedId), describeOverride(startCommand));
+    String waitReason = problems.findWaitReason(raft != null, startCommand);
+    if (waitReason != null) {
+      return waitReason;
     }
     if (getLeaderId() < 0) {
       return "no leader: a majority of the replicas must be reachable";
     }
     String spaceProblem = findSpaceProblem(true);
-    return spaceProblem != null || peers.isCaughtUp() ? spaceProblem : "catching up";
-  }
-
-  private String explainWait(String startCommand) {
-    List<Integer> foreignIds = peers.listForeignPeerIds();
-    if (!foreignIds.isEmpty()) {
-      return "; replicas "
-          + foreignIds
-          + " hold another match: stop those that hold the old one, run 'gareplay match new' on their data directories, and start them again";
-    }
-    if (!store.isTrusted()) {
-      return ", because the data directory is new, damaged or outdated; start a replica that is lost for good on an empty one";
-    }
-    return ", which may hold newer data; "
-        + (peers.getReachablePeerIds().isEmpty() ? "start them" : describeOverride(startCommand));
-  }
-
-  private static String describeOverride(String startCommand) {
-    return "start it, or if it is lost for good, stop this replica and run once: "
-        + startCommand
-        + " --disk-is-current";
+    return spaceProblem != null || filesCopied ? spaceProblem : "catching up";
   }
 
   /** Returns why the leader has no space for another entry, or null if it has. */
@@ -351,6 +347,6 @@ public final class ReplicatedLog {
     if (isLeader()) {
       return ReplicaStatus.Role.LEADER;
     }
-    return peers.isCaughtUp() ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.CATCHING_UP;
+    return filesRepaired ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.CATCHING_UP;
   }
 }

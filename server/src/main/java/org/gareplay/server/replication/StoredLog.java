@@ -4,6 +4,7 @@ import io.microraft.model.log.LogEntry;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.ReadOnlyDisk;
@@ -48,12 +49,8 @@ public record StoredLog(
       }
     }
     int entryCount = store.getEntries().size();
-    int excludedId = store.findProvenExcludedId();
-    // While one replica is excluded, nothing is committed without each of the other two.
-    boolean complete =
-        config.replicaCount() == 1
-            || store.wasSealed()
-            || (excludedId != Exclusions.NONE && excludedId != config.replicaId());
+    // An exclusion proves nothing: after --disk-is-current, the other two commit without this log.
+    boolean complete = config.replicaCount() == 1 || store.wasSealed();
     return new StoredLog(
         config,
         new ReplicatedLog(context),
@@ -66,9 +63,9 @@ public record StoredLog(
   /** Returns the data set that peers could copy to this replica, or 0 if the log shows none. */
   public static long readReplicatedDataSetId(ReadOnlyDisk disk) {
     try {
-      ReplicaContext context = createContext(disk);
-      return context.getConfig().replicaCount() == 1 ? 0 : new LogStore(context).getDataSetId();
-    } catch (IllegalArgumentException unreadable) {
+      LogReader.State state = new DamagedLog(disk, FILE_NAME).getState();
+      return state == null || state.replicaCount() == 1 ? 0 : state.dataSetId();
+    } catch (MalformedMessageException | StorageFormatException unreadable) {
       return 0;
     }
   }

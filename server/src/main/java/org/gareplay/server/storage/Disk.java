@@ -20,7 +20,16 @@ public interface Disk extends AutoCloseable {
    */
   void appendBytes(String name, byte[] bytes);
 
+  /**
+   * Writes the file's content from {@code offset} to its end again, in place. Linux marks pages as
+   * clean when their write-back fails, so they stay readable, but no later sync stores them.
+   */
+  void rewriteFile(String name, long offset);
+
   void truncateFile(String name, long size);
+
+  /** Replaces {@code newName}. After a power loss, the file has exactly one of the two names. */
+  void renameFile(String name, String newName);
 
   /** Does nothing if the file does not exist. */
   void deleteFile(String name);

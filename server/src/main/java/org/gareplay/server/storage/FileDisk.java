@@ -6,9 +6,11 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashSet;
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
 /** A {@link Disk} in a directory that only one process at a time, and only its owner, may use. */
 public final class FileDisk implements Disk {
   private static final String LOCK_FILE = "lock";
+  private static final int REWRITE_CHUNK_BYTES = 1 << 20;
 
   private interface FileOperation<T> {
     T run() throws IOException;
@@ -84,15 +87,15 @@ public final class FileDisk implements Disk {
 
   @Override
   public byte[] readBytes(String name, long offset, int length) {
-    return runOperation(
-        name,
-        () -> {
-          try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
-            byte[] bytes = new byte[length];
-            readFully(channel, offset, ByteBuffer.wrap(bytes));
-            return bytes;
-          }
-        });
+    return runOperation(name, () -> readRange(directory.resolve(name), offset, length));
+  }
+
+  static byte[] readRange(Path file, long offset, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      byte[] bytes = new byte[length];
+      readFully(channel, offset, ByteBuffer.wrap(bytes));
+      return bytes;
+    }
   }
 
   @Override
@@ -109,6 +112,38 @@ public final class FileDisk implements Disk {
             return true;
           }
         });
+  }
+
+  @Override
+  public void rewriteFile(String name, long offset) {
+    Path file = directory.resolve(name);
+    modifiedPaths.add(file);
+    modifiedPaths.add(directory);
+    runOperation(
+        name,
+        () -> {
+          try (FileChannel channel =
+              FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            long size = channel.size();
+            for (long start = offset; start < size; start += REWRITE_CHUNK_BYTES) {
+              ByteBuffer chunk =
+                  ByteBuffer.allocate((int) Math.min(REWRITE_CHUNK_BYTES, size - start));
+              readFully(channel, start, chunk);
+              writeFully(channel.position(start), chunk.flip());
+            }
+            return true;
+          }
+        });
+  }
+
+  @Override
+  public void renameFile(String name, String newName) {
+    Path source = directory.resolve(name);
+    Path target = directory.resolve(newName);
+    runOperation(name, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+    if (modifiedPaths.remove(source)) {
+      modifiedPaths.add(target);
+    }
   }
 
   @Override
@@ -168,9 +203,14 @@ public final class FileDisk implements Disk {
     try {
       return operation.run();
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          "I/O error on " + directory.resolve(name) + ": " + e.getMessage(), e);
+      throw wrapFailure(directory.resolve(name), e);
     }
+  }
+
+  static UncheckedIOException wrapFailure(Path file, IOException failure) {
+    String reason =
+        failure instanceof AccessDeniedException ? "permission denied" : failure.getMessage();
+    return new UncheckedIOException("I/O error on " + file + ": " + reason, failure);
   }
 
   private static void readFully(FileChannel channel, long offset, ByteBuffer buffer)

@@ -1,8 +1,6 @@
 package org.gareplay.server.storage;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -36,14 +34,10 @@ public final class ReadOnlyDisk implements Disk {
 
   @Override
   public byte[] readBytes(String name, long offset, int length) {
-    try (RandomAccessFile file = new RandomAccessFile(directory.resolve(name).toFile(), "r")) {
-      byte[] bytes = new byte[length];
-      file.seek(offset);
-      file.readFully(bytes);
-      return bytes;
+    try {
+      return FileDisk.readRange(directory.resolve(name), offset, length);
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          "I/O error on " + directory.resolve(name) + ": " + e.getMessage(), e);
+      throw FileDisk.wrapFailure(directory.resolve(name), e);
     }
   }
 
@@ -51,7 +45,13 @@ public final class ReadOnlyDisk implements Disk {
   public void appendBytes(String name, byte[] bytes) {}
 
   @Override
+  public void rewriteFile(String name, long offset) {}
+
+  @Override
   public void truncateFile(String name, long size) {}
+
+  @Override
+  public void renameFile(String name, String newName) {}
 
   @Override
   public void deleteFile(String name) {

@@ -52,7 +52,12 @@ public final class SyncQueue {
 
   /** Returns the duration of the last sync, or of the running one if that is longer. */
   public long getSyncDurationUs(long nowUs) {
-    return Math.max(lastDurationUs, runningSyncActions == null ? 0 : nowUs - syncStartUs);
+    return Math.max(lastDurationUs, getRunningSyncDurationUs(nowUs));
+  }
+
+  /** Returns 0 if no sync is running. */
+  public long getRunningSyncDurationUs(long nowUs) {
+    return runningSyncActions == null ? 0 : nowUs - syncStartUs;
   }
 
   /**

@@ -4,60 +4,111 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.gareplay.emulator.disk.SimulatedDisk;
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.replication.ReplicaStatus.Role;
 import org.gareplay.server.replication.StartMode;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica is lost, and then a second one restarts. */
-class LostReplicaTest {
-  private final VirtualCluster cluster = new VirtualCluster(3, 1, VirtualCluster.SHORT_FORMAT);
-  private int leaderId;
-  private int followerId;
-  private int lostId;
+class LostReplicaTest extends ThreeReplicaFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"leader", "follower", "both"})
+  void shouldResumeUnaidedAndLoseNothing(String restarted) {
+    int restartedId = restarted.equals("leader") ? leaderId : followerId;
+    loseReplica();
+    cluster.crashNode(restartedId);
+    if (restarted.equals("both")) {
+      restartNode(leaderId);
+    }
+    cluster.advanceMs(20_000);
+    cluster.startNode(restartedId);
 
-  @BeforeEach
-  void electLeader() {
-    cluster.advanceMs(3000);
-    leaderId = cluster.getLeaderId();
-    followerId = (leaderId + 1) % 3;
-    lostId = (leaderId + 2) % 3;
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
+    assertPublishes();
+    assertKeepsEverySegment(lostId);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "leader, current", "leader, old", "leader, empty",
-    "follower, current", "follower, old", "follower, empty",
-    "both, current"
-  })
-  void shouldResumeUnaidedAndLoseNothing(String restarted, String disk) {
+  @CsvSource({"leader, old", "leader, empty", "follower, old", "follower, empty"})
+  void shouldWaitForAReplacementIfASurvivorLosesDataToo(String restarted, String disk) {
     int restartedId = restarted.equals("leader") ? leaderId : followerId;
-    try (SimulatedDisk oldDisk = cluster.copyDisk(restartedId)) {
-      loseReplica();
-      switch (disk) {
-        case "old" -> cluster.replaceDisk(restartedId, oldDisk);
-        case "empty" -> cluster.replaceDisk(restartedId, new SimulatedDisk());
-        default -> cluster.crashNode(restartedId);
-      }
-      if (restarted.equals("both")) {
-        restartNode(leaderId);
-      }
-      cluster.advanceMs(20_000);
-      cluster.startNode(restartedId);
+    SimulatedDisk nextDisk =
+        disk.equals("old") ? cluster.copyDisk(restartedId) : new SimulatedDisk();
+    loseReplica();
+    cluster.replaceDisk(restartedId, nextDisk);
+    cluster.startNode(restartedId);
+    cluster.assertPublishesNothing();
+    assertThat(cluster.getProblem(restartedId)).contains("empty directory");
 
-      assertPublishes();
-      assertKeepsEverySegment(lostId);
-    }
+    cluster.replaceDisk(lostId, new SimulatedDisk());
+    cluster.startNode(lostId);
+    assertPublishes();
+    assertKeepsEverySegment();
+  }
+
+  @Test
+  void shouldNotLetAnEmptyReplicaTrustAnOverruledExclusion() {
+    loseReplica();
+    cluster.setIsolated(followerId, true);
+    cluster.startNode(lostId, StartMode.CURRENT_DISK);
+    assertPublishes();
+    cluster.crashNode(lostId);
+    cluster.replaceDisk(leaderId, new SimulatedDisk());
+    cluster.setIsolated(followerId, false);
+    cluster.startNode(leaderId);
+
+    cluster.assertPublishesNothing();
+    assertKeepsEverySegment(lostId);
+  }
+
+  /** The old disk predates the first start with the flag, so only the peer remembers that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldIgnoreAFlagThatStaysInTheStartCommand(boolean usesOldDisk) {
+    SimulatedDisk oldDisk = cluster.copyDisk(followerId);
+    cluster.restartNode(followerId, StartMode.CURRENT_DISK);
+    assertPublishes();
+    cluster.crashNode(lostId);
+    assertPublishes();
+    cluster.crashNode(leaderId);
+    cluster.replaceDisk(followerId, usesOldDisk ? oldDisk : cluster.copyDisk(followerId));
+    cluster.startNode(followerId, StartMode.CURRENT_DISK);
+    cluster.startNode(lostId);
+
+    cluster.assertPublishesNothing();
+    assertThat(cluster.getProblem(followerId)).contains("--disk-is-current is ignored");
+    assertKeepsEverySegment(leaderId);
+    oldDisk.close();
+  }
+
+  @Test
+  void shouldAcceptTheFlagAgainAfterAStartWithoutIt() {
+    cluster.restartNode(followerId, StartMode.CURRENT_DISK);
+    assertPublishes();
+    cluster.crashNode(leaderId);
+    restartNode(followerId);
+    cluster.assertPublishesNothing();
+    cluster.restartNode(followerId, StartMode.CURRENT_DISK);
+    assertPublishes();
+  }
+
+  @Test
+  void shouldNameTheAbsentReplicaWhoseLastEntryNoOtherHas() {
+    cluster.setIsolated(lostId, true);
+    cluster.crashNode(followerId);
+    cluster.advanceMs(1000);
+    cluster.startNode(followerId);
+    cluster.advanceMs(200);
+    cluster.crashNode(leaderId);
+    cluster.setIsolated(lostId, false);
+    cluster.assertPublishesNothing();
+
+    assertThat(cluster.getProblem(followerId))
+        .containsSubsequence(
+            "replica " + leaderId, "empty directory", "loses acknowledged", "--disk-is-current");
+    cluster.restartNode(followerId, StartMode.CURRENT_DISK);
+    assertPublishes();
   }
 
   @Test
@@ -105,7 +156,7 @@ class LostReplicaTest {
     cluster.setIsolated(followerId, false);
     cluster.startNode(leaderId);
 
-    assertPublishesNothing();
+    cluster.assertPublishesNothing();
     assertThat(cluster.getRole(leaderId)).isEqualTo(Role.WAITING_FOR_PEERS);
     assertThat(cluster.getRole(followerId))
         .isEqualTo(peerRestarts ? Role.WAITING_FOR_PEERS : Role.FOLLOWER);
@@ -120,7 +171,7 @@ class LostReplicaTest {
     SimulatedDisk oldDisk = cluster.copyDisk(leaderId);
     cluster.setIsolated(lostId, false);
     cluster.setIsolated(followerId, true);
-    assertPublishesNothing();
+    cluster.assertPublishesNothing();
     assertThat(cluster.getOrigin(leaderId).getStatus().problem())
         .contains("replica " + followerId, "gareplay origin --disk-is-current");
 
@@ -138,10 +189,11 @@ class LostReplicaTest {
     cluster.crashNode(lostId);
     restartNode(leaderId);
     restartNode(followerId);
-    assertPublishesNothing();
+    cluster.assertPublishesNothing();
     int flaggedId = flagsLeader ? leaderId : followerId;
     assertThat(cluster.getOrigin(flaggedId).getStatus().problem())
         .startsWith("waiting for replicas [" + lostId + "]")
+        .containsSubsequence("empty directory", "loses acknowledged data")
         .endsWith("run once: gareplay origin --disk-is-current");
 
     cluster.crashNode(flaggedId);
@@ -156,41 +208,12 @@ class LostReplicaTest {
     loseReplica();
     cluster.crashNode(followerId);
     cluster.startNode(lostId);
-    assertPublishesNothing();
+    cluster.assertPublishesNothing();
 
     int flaggedId = flagsExcludedReplica ? lostId : leaderId;
     cluster.crashNode(flaggedId);
     cluster.startNode(flaggedId, StartMode.CURRENT_DISK);
     assertPublishes();
     assertKeepsEverySegment(followerId);
-  }
-
-  private void loseReplica() {
-    cluster.crashNode(lostId);
-    cluster.advanceMs(6000);
-  }
-
-  private void restartNode(int id) {
-    cluster.crashNode(id);
-    cluster.startNode(id);
-  }
-
-  private void assertPublishes() {
-    int capturedCount = cluster.capturedHashes.size();
-    cluster.advanceMs(3000);
-    assertThat(cluster.acknowledged).hasSizeGreaterThan(capturedCount);
-  }
-
-  private void assertPublishesNothing() {
-    cluster.advanceMs(100);
-    int acknowledgedCount = cluster.acknowledged.size();
-    cluster.advanceMs(10_000);
-    assertThat(cluster.acknowledged).hasSize(acknowledgedCount);
-  }
-
-  private void assertKeepsEverySegment(int returningId) {
-    cluster.startNode(returningId);
-    cluster.assertConverged();
-    assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
   }
 }

@@ -3,6 +3,7 @@ package org.gareplay.server.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -54,6 +56,7 @@ final class VirtualCluster implements AutoCloseable {
     SimulatedDisk disk = new SimulatedDisk();
     Origin origin;
     long fsyncUs = 5000;
+    boolean syncHanging;
     long sendDelayUs = 1000;
     long pausedUntilUs;
 
@@ -152,6 +155,10 @@ final class VirtualCluster implements AutoCloseable {
       scheduleCall(
           nowUs + fsyncUs,
           () -> {
+            if (syncHanging) {
+              requestDiskSync();
+              return;
+            }
             disk.completeSync();
             if (id == PUBLISHER) {
               publisher.onDiskSynced(getLocalUs());
@@ -201,8 +208,15 @@ final class VirtualCluster implements AutoCloseable {
               scheduleCall(pausedUntilUs, call);
               return;
             }
-            call.run();
-            scheduleTimer();
+            try {
+              call.run();
+              scheduleTimer();
+            } catch (UncheckedIOException e) {
+              if (!expectingDiskErrors) {
+                throw e;
+              }
+              running = false;
+            }
           });
     }
 
@@ -253,6 +267,10 @@ final class VirtualCluster implements AutoCloseable {
   OriginFeed feed;
   Publisher publisher;
   Consumer<byte[]> messageObserver = message -> {};
+
+  /** Receives the receiver's id and the message, and returns whether it is delivered. */
+  BiPredicate<Integer, byte[]> messageFilter = (receiverId, message) -> true;
+
   double lossShare;
 
   /** The capacity of each data channel between replicas, or 0 for no limit. */
@@ -260,6 +278,9 @@ final class VirtualCluster implements AutoCloseable {
 
   /** Whether a crashed or cut-off node's port refuses connections, instead of being silent. */
   boolean refusingConnections;
+
+  /** Whether an I/O error ends the node's process, which keeps the page cache, or the test. */
+  boolean expectingDiskErrors;
 
   int maxMessageBytes = Integer.MAX_VALUE;
   int chunkBytes = 2000;
@@ -351,10 +372,13 @@ final class VirtualCluster implements AutoCloseable {
   SimulatedDisk copyDisk(int id) {
     SimulatedDisk source = nodes.get(id).disk;
     SimulatedDisk copy = new SimulatedDisk();
-    source
-        .listFiles()
-        .forEach(
-            name -> copy.appendBytes(name, source.readBytes(name, 0, (int) source.getSize(name))));
+    for (String name : source.listFiles()) {
+      try {
+        copy.appendBytes(name, source.readBytes(name, 0, (int) source.getSize(name)));
+      } catch (UncheckedIOException ignored) {
+        // The copy lacks an unreadable file.
+      }
+    }
     copy.beginSync();
     copy.completeSync();
     return copy;
@@ -366,6 +390,29 @@ final class VirtualCluster implements AutoCloseable {
     bytes[offset] ^= 1;
     disk.deleteFile(name);
     disk.appendBytes(name, bytes);
+  }
+
+  void restartNode(int id, StartMode mode) {
+    crashNode(id);
+    startNode(id, mode);
+  }
+
+  String getProblem(int id) {
+    return getOrigin(id).getStatus().problem();
+  }
+
+  /** Asserts that video which is captured from now on is acknowledged within {@code timeoutMs}. */
+  void assertPublishesWithin(long timeoutMs) {
+    int capturedCount = capturedHashes.size();
+    advanceMs(timeoutMs);
+    assertThat(acknowledged.size()).as("acknowledged segments").isGreaterThan(capturedCount);
+  }
+
+  void assertPublishesNothing() {
+    advanceMs(100);
+    int acknowledgedCount = acknowledged.size();
+    advanceMs(10_000);
+    assertThat(acknowledged.size()).as("acknowledged segments").isEqualTo(acknowledgedCount);
   }
 
   List<String> listSegmentFiles(int id) {
@@ -540,6 +587,7 @@ final class VirtualCluster implements AutoCloseable {
     messageObserver.accept(message);
     if (cutLinks[sender.id][receiver.id]
         || message.length > maxMessageBytes
+        || !messageFilter.test(receiver.id, message)
         || (lossShare > 0 && random.nextDouble() < lossShare)) {
       return;
     }

@@ -1,0 +1,122 @@
+package org.gareplay.server.replication;
+
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.storage.Disk;
+import org.gareplay.server.storage.Frames;
+import org.gareplay.server.storage.StorageFormatException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the valid records of a log file in order, and skips the bytes between them. */
+final class LogReader {
+  static final int FORMAT_VERSION = 1;
+  static final int STATE_RECORD = 1;
+  static final int ENTRY_RECORD = 2;
+  static final int COMMIT_RECORD = 3;
+  static final int SEAL_RECORD = 4;
+
+  static final int MAX_RECORD_BYTES = Operation.MAX_PAYLOAD_BYTES + 96;
+  private static final int WINDOW_BYTES = 1 << 20;
+  private static final int PAGE_BYTES = 4096;
+
+  /**
+   * A record at {@code offset} of its file.
+   *
+   * @param durableBytes the size of the log that was durable when the record was written
+   */
+  record LogRecord(long offset, int frameBytes, long durableBytes, int type, WireReader fields) {}
+
+  /** The fields of a state record. */
+  record State(
+      int replicaId, int replicaCount, int term, int votedId, long dataSetId, boolean trusted) {
+    static State readFrom(WireReader in) {
+      return new State(
+          in.readUint8(),
+          in.readUint8(),
+          RaftCodec.readTerm(in),
+          in.readInt8(),
+          in.readInt64(),
+          in.readBoolean());
+    }
+
+    WireWriter writeTo(WireWriter out) {
+      out.writeInt8(replicaId).writeInt8(replicaCount).writeInt32(term).writeInt8(votedId);
+      return out.writeInt64(dataSetId).writeBoolean(trusted);
+    }
+  }
+
+  private final Disk disk;
+  private final String name;
+  private final long size;
+  private byte[] window = new byte[0];
+  private long windowStart;
+  private long offset;
+  private boolean readFailed;
+
+  LogReader(Disk disk, String name) {
+    this.disk = disk;
+    this.name = name;
+    size = disk.getSize(name);
+  }
+
+  /** Returns null at the end of the file. */
+  @Nullable LogRecord readNextRecord() {
+    for (; offset < size; offset++) {
+      if (Math.min(size, offset + 2 * MAX_RECORD_BYTES) > windowStart + window.length) {
+        windowStart = offset;
+        window = readRange(offset, (int) Math.min(WINDOW_BYTES, size - offset));
+      }
+      LogRecord record = parseRecord(window, windowStart, offset);
+      if (record != null) {
+        offset += record.frameBytes;
+        return record;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a part of the file was unreadable. */
+  boolean hasReadFailed() {
+    return readFailed;
+  }
+
+  /**
+   * Returns zeros for unreadable pages. A file that cannot be opened is not damaged, and throws.
+   */
+  private byte[] readRange(long start, int length) {
+    try {
+      return disk.readBytes(name, start, length);
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof FileSystemException) {
+        throw e;
+      }
+      if (length <= PAGE_BYTES) {
+        readFailed = true;
+        return new byte[length];
+      }
+      int half = length / 2;
+      return ByteBuffer.allocate(length)
+          .put(readRange(start, half))
+          .put(readRange(start + half, length - half))
+          .array();
+    }
+  }
+
+  /** Returns null if the frame is invalid. {@code bytes} begin at the file offset {@code start}. */
+  static @Nullable LogRecord parseRecord(byte[] bytes, long start, long offset) {
+    WireReader in = Frames.openFrame(bytes, (int) (offset - start), MAX_RECORD_BYTES);
+    if (in == null) {
+      return null;
+    }
+    int frameBytes = Frames.HEADER_BYTES + in.getRemaining();
+    int version = in.readUint8();
+    if (version != FORMAT_VERSION) {
+      throw new StorageFormatException(
+          "origin log has format version " + version + ", expected " + FORMAT_VERSION);
+    }
+    return new LogRecord(offset, frameBytes, in.readInt64(), in.readUint8(), in);
+  }
+}
