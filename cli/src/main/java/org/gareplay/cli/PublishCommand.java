@@ -1,5 +1,8 @@
 package org.gareplay.cli;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,6 +78,9 @@ final class PublishCommand implements Callable<Integer> {
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopping;
 
+  /** Keeps a reader of standard output that has stopped from blocking the publisher's event loop. */
+  private final ExecutorService printer = Executors.newSingleThreadExecutor();
+
   @Override
   public Integer call() throws IOException {
     checkOptions();
@@ -104,7 +110,8 @@ final class PublishCommand implements Callable<Integer> {
                 + " for 'publish --drain'");
       }
     } finally {
-      finished.countDown();
+ CompletableFuture.runAsync(printer::shutdown, printer).join();
+ finished.countDown();
     }
     return 0;
   }
@@ -128,7 +135,7 @@ final class PublishCommand implements Callable<Integer> {
         segmentCount++;
         last = stopping || segmentCount == maxSegmentCount;
       }
-      publisher.addChunk(chunk, last || (chunk.getDurationMs() == 0 && !camera.canResume()));
+      publisher.addChunk(chunk, last || camera.hasEnded() || (chunk.getDurationMs() == 0 && !camera.canResume()));
     }
   }
 
@@ -149,8 +156,7 @@ final class PublishCommand implements Callable<Integer> {
   }
 
   private void printSegment(Manifest manifest) {
-    spec.commandLine()
-        .getOut()
-        .println(Json.MAPPER.valueToTree(SegmentView.describeSegment(stream, manifest)).toString());
+    String line = Json.MAPPER.valueToTree(SegmentView.describeSegment(stream, manifest)).toString();
+ printer.execute(() -> spec.commandLine().getOut().println(line));
   }
 }

@@ -105,6 +105,17 @@ class ExportCommandTest {
     assertThat(hashFrames(file)).isEqualTo(hashFrames(match).subList(69, 87));
   }
 
+  @ParameterizedTest
+  @CsvSource({"2310, 2890", "2333, 2850", "2310, 2320"})
+  void shouldLastExactlyFromPointToPointBetweenFrames(int inMs, int outMs) throws Exception {
+    Path file = outputDirectory.resolve("trimmed.mp4");
+    deployment.runCommand("clip", "cut", "--name=to-" + outMs, "--in-ms=" + inMs, "--out-ms=" + outMs);
+    assertThat(deployment.runCommand("export", "--clip=to-" + outMs, file.toString()).error()).isEmpty();
+    assertThat(probeFile(file).path("streams"))
+        .hasSize(2)
+        .allSatisfy(track -> assertThat(1000 * track.path("duration").asDouble()).isCloseTo(outMs - inMs, within(1.1)));
+  }
+
   @Test
   void shouldListThePublishersTitle() {
     assertThat(deployment.runCommand("stream", "list").output()).contains("Main camera");

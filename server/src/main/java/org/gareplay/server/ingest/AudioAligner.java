@@ -38,8 +38,10 @@ final class AudioAligner {
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   private record Block(long timestampUs, long arrivalUs, byte[] samples) {}
 
-  private final long minTimeoutUs;
-  private final long maxTimeoutUs;
+  private final boolean live;
+ private final long minTimeoutUs;
+  private final long baseTimeoutUs;
+ private @Nullable FragmentTracker fragments;
   private final Deque<Block> pending = new ArrayDeque<>();
   private long nextTimestampUs;
   private long latestArrivalUs;
@@ -58,16 +60,44 @@ final class AudioAligner {
 
   /**
    * Video waits for absent audio for twice the longest interval between two arrivals, within these
-   * limits, before silence replaces it.
+   * limits, before silence replaces it. Only in a {@code live} source does silence catch up with the video, at the cost of the first packet of returning audio.
    */
-  AudioAligner(long minTimeoutUs, long maxTimeoutUs) {
+  AudioAligner(boolean live, long minTimeoutUs, long maxTimeoutUs) {
+ this.live = live;
     this.minTimeoutUs = minTimeoutUs;
-    this.maxTimeoutUs = maxTimeoutUs;
+    baseTimeoutUs = maxTimeoutUs;
   }
 
-  void addAudio(long timestampUs, byte[] samples, long videoEndUs) {
+  /** Extends each wait by a fragment's duration; see {@link FragmentTracker}. */
+  void expectFragments(long firstFragmentUs) {
+    fragments = new FragmentTracker(firstFragmentUs);
+  }
+
+  /** Reports that the source's next frame took {@code durationUs} of real time to arrive. */
+  void addWait(long durationUs, VideoTimeline video) {
+    if (fragments != null) {
+      fragments.addWait(durationUs, video.getEndUs() - Math.max(soundEndUs, latestArrivalUs));
+    }
+  }
+
+  /** Drops the sound of fragments whose pictures preceded the first published one. */
+  void discardEarlierFragments(long firstPictureUs) {
+    if (fragments != null) {
+      pending.removeIf(
+          block ->
+              block.timestampUs() < firstPictureUs - MAX_START_ERROR_US
+                  && block.timestampUs() > firstPictureUs - FragmentTracker.MAX_FRAGMENT_US);
+    }
+  }
+
+  /** {@code video} is null before the first picture. */
+ void addAudio(long timestampUs, byte[] samples, @Nullable VideoTimeline video) {
+ long videoEndUs = video == null ? 0 : video.getEndUs();
     if (timestampUs != DecoderLog.NO_TIMESTAMP) {
       nextTimestampUs = timestampUs;
+    }
+    if (fragments != null && video != null) {
+      fragments.addAudio(videoEndUs - latestArrivalUs, Math.abs(nextTimestampUs - video.getLatestTimestampUs()));
     }
     for (int start = 0; start < samples.length; start += MAX_BLOCK_BYTES) {
       int end = Math.min(samples.length, start + MAX_BLOCK_BYTES);
@@ -77,7 +107,7 @@ final class AudioAligner {
         pending.remove();
       }
     }
-    if (started && videoEndUs - latestArrivalUs < maxTimeoutUs) {
+    if (started && videoEndUs - latestArrivalUs < baseTimeoutUs) {
       longestIntervalUs = Math.max(longestIntervalUs, videoEndUs - latestArrivalUs);
     }
     latestArrivalUs = videoEndUs;
@@ -98,6 +128,11 @@ final class AudioAligner {
     return pending.isEmpty() ? defaultUs : pending.element().timestampUs();
   }
 
+  /** Returns the timestamp at which the unwritten audio ends, or {@code defaultUs}. */
+  long getPendingEndUs(long defaultUs) {
+    return pending.isEmpty() ? defaultUs : nextTimestampUs;
+  }
+
   /** Returns the duration of the unwritten audio between two source timestamps. */
   long getPendingDurationUs(long fromUs, long toUs) {
     return convertToUs(
@@ -107,10 +142,11 @@ final class AudioAligner {
             .sum());
   }
 
-  /** Afterwards, the output trails the video by at most the timeout plus {@link #MAX_SKEW_US}. */
+  /** Afterwards, the output trails the video by at most {@link Synchroniser#MAX_AUDIO_LAG_US}. */
   void writeAudio(VideoTimeline video, OutputStream output) throws IOException {
     writePendingBlocks(video, output);
     long endUs = video.getEndUs();
+ long maxTimeoutUs = baseTimeoutUs + (fragments == null ? 0 : fragments.getFragmentUs());
     while (!pending.isEmpty() && endUs - getWaitStartUs() > maxTimeoutUs) {
       Block block = pending.element();
       long blockUs = block.timestampUs() + getNearestOffsetUs(block, video);
@@ -123,9 +159,12 @@ final class AudioAligner {
         break;
       }
     }
-    writeSilence(
-        endUs - getWaitStartUs() > getSilenceTimeoutUs()
-            ? endUs + LOOKAHEAD_US
+    if (fragments != null) {
+      // Silence stays a fragment behind, because the next pictures may be followed by their sound.
+      writeSilence(endUs - (fragments.isAudioAbsent() ? maxTimeoutUs : FragmentTracker.MAX_FRAGMENT_US), output);
+      return;
+    }
+    writeSilence(live && endUs - getWaitStartUs() > getSilenceTimeoutUs() ? endUs + LOOKAHEAD_US
             : endUs - maxTimeoutUs - MAX_SKEW_US,
         output);
   }
@@ -199,8 +238,7 @@ final class AudioAligner {
 
   private long getSilenceTimeoutUs() {
     return pending.isEmpty() && longestIntervalUs > 0
-        ? Math.max(minTimeoutUs, Math.min(maxTimeoutUs, 2 * longestIntervalUs))
-        : maxTimeoutUs;
+        ? Math.max(minTimeoutUs, Math.min(baseTimeoutUs, 2 * longestIntervalUs)) : baseTimeoutUs;
   }
 
   private boolean isCurrentOffset(long offsetUs) {

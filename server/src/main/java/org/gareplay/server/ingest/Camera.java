@@ -20,6 +20,11 @@ public interface Camera extends Closeable {
     return false;
   }
 
+  /** Returns whether the chunk that {@link #readChunk} has just returned is known to be the last. */
+  default boolean hasEnded() throws IOException {
+    return false;
+  }
+
   /**
    * Blocks until the next chunk has been captured. If the source ends or is interrupted within a
    * segment, an empty chunk closes that segment. After an interruption, the next segment starts

@@ -1,5 +1,6 @@
 package org.gareplay.server.ingest;
 
+import java.util.Objects;
 import static org.gareplay.server.ingest.FfmpegProcess.formatArguments;
 
 import java.io.IOException;
@@ -22,7 +23,7 @@ final class Decoder implements AutoCloseable {
   static final String REJECTED_PASSPHRASE = " rejected the passphrase, or its absence";
 
   /** Covers connecting, and the wait for a key frame at x264's default interval of 250 frames. */
-  private static final Duration FIRST_PICTURE_TIMEOUT = Duration.ofSeconds(15);
+  static final Duration FIRST_PICTURE_TIMEOUT = Duration.ofSeconds(15);
 
   /** A segmented source pauses between segments, which rarely last more than 10 s. */
   private static final Duration MIN_SEGMENTED_TIMEOUT = Duration.ofSeconds(20);
@@ -30,14 +31,17 @@ final class Decoder implements AutoCloseable {
   /** Bounds memory. Resampling gives longer blocks if an input declares a rate of a few Hz. */
   private static final int MAX_BLOCK_SAMPLE_COUNT = 60 * Packager.SAMPLE_RATE;
 
+  /** A recording's frames span its declared duration within this error. */
+  private static final long MAX_DURATION_ERROR_US = 1_000_000;
+
   private static final int PICTURE_QUEUE_LENGTH = 4;
 
   /** Large, because a full queue of events or audio could hold back an awaited picture. */
   private static final int AUDIO_QUEUE_LENGTH = 8192;
 
-  /** A picture or some audio, with the event that announced it. */
+  /** A picture or some audio, with the event that announced it after a wait of {@code waitedUs}. */
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
-  record Frame(DecoderLog.Event event, byte[] bytes) {}
+  record Frame(DecoderLog.Event event, byte[] bytes, long waitedUs) {}
 
   private final Input input;
   private final AudioSocket socket = new AudioSocket();
@@ -48,13 +52,18 @@ final class Decoder implements AutoCloseable {
   private @Nullable ByteBuffer unreadAudio = ByteBuffer.allocate(0);
   private @Nullable Duration timeout;
   private long waitedNs;
-  private boolean audioDecoded;
+  private long frameWaitNs;
+  private final TrackMonitor tracks;
+  private long earliestTimestampUs = Long.MAX_VALUE;
+  private volatile long decodedUs;
+  private volatile boolean ended;
   private @Nullable Duration stallTimeout;
-  private volatile DecoderLog.@Nullable Opened opened;
+  private volatile SourceDescription source = SourceDescription.UNKNOWN;
 
   Decoder(Input input, VideoFormat format) throws IOException {
     this.input = input;
     stallTimeout = input.stallTimeout();
+ tracks = new TrackMonitor(input.audioStream() != null);
     timeout = input.stallTimeout() == null || input.listening() ? null : FIRST_PICTURE_TIMEOUT;
     DecoderLog log = new DecoderLog(events::addItem);
     List<String> arguments = buildArguments(input, format, log, socket.getUrl());
@@ -80,19 +89,35 @@ final class Decoder implements AutoCloseable {
   }
 
   boolean isOpened() {
-    return opened != null;
+    return !source.format().isEmpty();
   }
 
-  /** Returns whether the input is an HTTP URL that has turned out to name a recording. */
+  /** Returns whether {@link #readFrame} has returned the last frame. */
+  boolean hasEnded() {
+    return ended;
+  }
+
+  SourceDescription getSource() {
+    return source;
+  }
+
+  /** Returns the longest wait between two pictures, once the input is open; unlimited if null. */
+  @Nullable Duration getStallTimeout() {
+    return stallTimeout;
+  }
+
+  /**
+   * Returns whether the input is an HTTP URL that names a recording, as far as is known. Live
+   * streams declare durations too, so without a size the frames must bear the duration out.
+   */
   boolean isFinite() {
-    DecoderLog.Opened source = opened;
-    return source != null && source.finite() && input.url().startsWith("http");
-  }
-
-  /** Returns whether the input has turned out to arrive in segments of several seconds. */
-  boolean isSegmented() {
-    DecoderLog.Opened source = opened;
-    return source != null && source.segmented();
+    if (!input.url().startsWith("http") || source.durationUs() == 0) {
+      return false;
+    }
+    long excessUs = decodedUs - source.durationUs();
+    return source.sizeKnown()
+        || source.isSegmented()
+        || (!source.fragmentBrand() && (ended ? Math.abs(excessUs) : excessUs) <= MAX_DURATION_ERROR_US);
   }
 
   /**
@@ -101,13 +126,20 @@ final class Decoder implements AutoCloseable {
    * @throws InvalidVideoException if the input fails or stalls
    */
   @Nullable Frame readFrame() throws IOException {
-    for (DecoderLog.Event event = takeEvent(); event != null; event = takeEvent()) {
-      byte[] bytes = handleEvent(event);
-      if (bytes != null) {
-        return new Frame(event, bytes);
+ frameWaitNs = 0;
+    try {
+      for (DecoderLog.Event event = takeEvent(); event != null; event = takeEvent()) {
+        byte[] bytes = handleEvent(event);
+        if (bytes != null) {
+          return new Frame(event, bytes, frameWaitNs / 1000);
+        }
       }
+    } catch (IOException e) {
+      ended = true;
+      throw e;
     }
-    process.checkExit(input);
+    ended = true;
+ process.checkExit(input);
     return null;
   }
 
@@ -121,24 +153,28 @@ final class Decoder implements AutoCloseable {
   }
 
   private DecoderLog.@Nullable Event takeEvent() throws IOException {
-    Duration limit = timeout;
-    if (limit == null) {
-      return events.takeItem();
-    }
-    long startNs = System.nanoTime();
+    Duration limit = Objects.requireNonNullElse(timeout, Duration.ofNanos(Long.MAX_VALUE));
+ long startNs = System.nanoTime();
     try {
       return events.takeItem(limit.toNanos() - waitedNs);
     } catch (TimeoutException e) {
       throw new InvalidVideoException(
           input.name() + " sent no picture for " + limit.toMillis() / 1000.0 + " s");
     } finally {
-      waitedNs += System.nanoTime() - startNs;
+      long elapsedNs = System.nanoTime() - startNs;
+ waitedNs += elapsedNs;
+ frameWaitNs += elapsedNs;
     }
   }
 
   /** Returns the frame that {@code event} announces, if any. */
   private byte @Nullable [] handleEvent(DecoderLog.Event event) throws IOException {
-    if (event instanceof DecoderLog.Picture) {
+    String problem = stallTimeout == null || isFinite() ? null : tracks.findProblem(event);
+    if (problem != null) {
+      throw new InvalidVideoException(input.name() + problem);
+    }
+    if (event instanceof DecoderLog.Picture picture) {
+      recordTimestamp(picture.timestampUs());
       timeout = stallTimeout;
       waitedNs = 0;
       return pictures.takeItem();
@@ -147,14 +183,15 @@ final class Decoder implements AutoCloseable {
       if (sound.sampleCount() > MAX_BLOCK_SAMPLE_COUNT) {
         throw new InvalidVideoException(input.name() + " has an audio frame of over 60 s");
       }
-      audioDecoded = true;
+      recordTimestamp(sound.timestampUs());
       return takeAudio(sound.sampleCount() * BYTES_PER_SAMPLE);
     }
-    if (event instanceof DecoderLog.Opened source) {
-      opened = source;
+    if (event instanceof DecoderLog.Opened opened) {
+ source = opened.source();
       if (stallTimeout != null) {
         timeout = FIRST_PICTURE_TIMEOUT;
-        if (source.segmented() && stallTimeout.compareTo(MIN_SEGMENTED_TIMEOUT) < 0) {
+        stallTimeout = stallTimeout.plusNanos(isFinite() ? 0 : 1000 * source.getFragmentUs());
+ if (source.isSegmented() && stallTimeout.compareTo(MIN_SEGMENTED_TIMEOUT) < 0) {
           stallTimeout = MIN_SEGMENTED_TIMEOUT;
         }
       }
@@ -162,13 +199,18 @@ final class Decoder implements AutoCloseable {
       throw new InvalidVideoException(input.name() + REJECTED_PASSPHRASE);
     } else if (event instanceof DecoderLog.Forgery) {
       throw new InvalidVideoException("the metadata of " + input.name() + " imitates ffmpeg's log");
-    } else if (event instanceof DecoderLog.UndeclaredAudio
-        && input.stallTimeout() != null
-        && input.audioStream() != null
-        && !audioDecoded) {
-      throw new InvalidVideoException(input.name() + " has added an audio track");
     }
     return null;
+  }
+
+  private void recordTimestamp(long timestampUs) {
+    if (timestampUs != DecoderLog.NO_TIMESTAMP) {
+      earliestTimestampUs = Math.min(earliestTimestampUs, timestampUs);
+      long spanUs = timestampUs - earliestTimestampUs;
+      if (spanUs > decodedUs) {
+        decodedUs = spanUs;
+      }
+    }
   }
 
   private byte @Nullable [] takeAudio(int byteCount) throws IOException {
@@ -195,7 +237,9 @@ final class Decoder implements AutoCloseable {
     List<String> arguments = input.toArguments();
     // -copyts turns off ffmpeg's own repair of timestamps, which only some containers get.
     arguments.addAll(0, formatArguments("-nostdin -nostats -copyts -filter_threads 2"));
-    // An output needs a stream, so ffmpeg selects this empty one if the input has no audio.
+    // Only this level reports a change of an MPEG-TS program.
+ arguments.addAll(0, formatArguments("-loglevel repeat+level+verbose"));
+ // An output needs a stream, so ffmpeg selects this empty one if the input has no audio.
     arguments.addAll(List.of("-f", "lavfi", "-i", log.getSecondInput()));
     arguments.addAll(
         formatArguments(

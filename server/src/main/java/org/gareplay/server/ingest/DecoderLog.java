@@ -34,8 +34,17 @@ final class DecoderLog {
               + "|color_primaries:(?<primaries>[\\w-]+)"
               + "|color_trc:(?<transfer>arib-std-b67|smpte2084|\\w)"
               + "|config in time_base: [\\d/]+, frame_rate: (?<frames>\\d{1,9})/(?<seconds>\\d{1,9})");
-  private static final Pattern NEW_AUDIO =
-      Pattern.compile(FfmpegProcess.LOG_CONTEXT + "\\[warning] New audio stream");
+  private static final String NEW_AUDIO = "New audio stream ";
+
+  /** The wordings of ffmpeg 5 and of ffmpeg 6.1 and later. */
+  private static final Pattern DECODING_ERROR =
+      Pattern.compile(
+          "\\[error] Error while decoding stream #0:(\\d{1,4})"
+              + "|\\[[av]ist#0:(\\d{1,4})[^\\]]{0,80}] "
+              + FfmpegProcess.LOG_CONTEXT
+              + "\\[error] (?:Error submitting packet to decoder|Decoding error)");
+
+  private static final String PROGRAM_CHANGE = "detected PMT change (";
 
   /** libsrt writes to standard error itself. */
   private static final Pattern SRT_REJECTION =
@@ -44,8 +53,14 @@ final class DecoderLog {
   /** Something that the decoder has reported. */
   sealed interface Event {}
 
-  /** The input is open. It has a duration if {@code finite}; HLS and DASH are {@code segmented}. */
-  record Opened(boolean finite, boolean segmented) implements Event {}
+  /** The input is open. */
+  record Opened(SourceDescription source) implements Event {}
+
+  /** A decoder has refused a packet. */
+  record DecodingError(boolean audio) implements Event {}
+
+  /** MPEG-TS has a new version of its list of tracks. */
+ record ProgramChange() implements Event {}
 
   /** The next raw picture; {@code framesPerSecond} is the nominal rate, or 0. */
   record Picture(long timestampUs, ColourSpace colours, double framesPerSecond) implements Event {}
@@ -64,8 +79,7 @@ final class DecoderLog {
 
   private final String nonce = Integer.toString(RANDOM.nextInt(1 << 30, Integer.MAX_VALUE));
   private final Consumer<Event> listener;
-  private @Nullable String firstInputLine;
-  private boolean durationUnknown;
+  private SourceDescription source = SourceDescription.UNKNOWN;
   private boolean opened;
   private int wrongNonceCount;
   private double framesPerSecond;
@@ -99,29 +113,31 @@ final class DecoderLog {
   void parseLine(String line) {
     if (!opened) {
       parseDescription(line);
-    } else if (NEW_AUDIO.matcher(line).lookingAt()) {
-      listener.accept(new UndeclaredAudio());
-    } else {
-      for (Matcher token = TOKEN.matcher(line); token.find(); ) {
-        parseToken(token);
-      }
+      return;
     }
+    Matcher error = DECODING_ERROR.matcher(line);
+    if (line.contains(NEW_AUDIO)) {
+      listener.accept(new UndeclaredAudio());
+    } else if (error.lookingAt()) {
+      int streamIndex = Integer.parseInt(error.group(error.group(1) == null ? 2 : 1));
+      listener.accept(new DecodingError(source.audioIndexes().contains(streamIndex)));
+    } else if (line.contains(PROGRAM_CHANGE)) {
+ listener.accept(new ProgramChange());
+    }
+ for (Matcher token = TOKEN.matcher(line); token.find(); ) {
+ parseToken(token);
+ }
   }
 
   /** Reads the lines up to the second input. The input's metadata follows its first line. */
   private void parseDescription(String line) {
-    if (firstInputLine == null) {
-      if (line.startsWith("[info] Input #0, ")) {
-        firstInputLine = line;
-      } else if (SRT_REJECTION.matcher(line).find()) {
-        listener.accept(new WrongPassphrase());
-      }
-    } else if (line.contains(getSecondInput())) {
+    if (source.format().isEmpty() && SRT_REJECTION.matcher(line).find()) {
+      listener.accept(new WrongPassphrase());
+    } else if (!source.format().isEmpty() && line.contains(getSecondInput())) {
       opened = true;
-      listener.accept(
-          new Opened(!durationUnknown, firstInputLine.matches(".info. Input #0, (hls|dash),.*")));
-    } else if (line.startsWith("[info]   Duration: N/A")) {
-      durationUnknown = true;
+      listener.accept(new Opened(source));
+    } else {
+      source = source.withLine(line);
     }
   }
 

@@ -30,6 +30,9 @@ final class Encoder implements FrameSource, AutoCloseable {
 
   private static final int MAX_THREAD_COUNT = 8;
 
+ /** 8 s of AAC frames. */
+ private static final int FRAGMENTED_AUDIO_QUEUE_LENGTH = 375;
+
   private final FfmpegProcess process;
   private final DataInputStream output;
   private final Channel<byte[]> frames;
@@ -48,7 +51,7 @@ final class Encoder implements FrameSource, AutoCloseable {
   }
 
   /** Takes 4:2:0 pictures of the format's size. A live encoder has no lookahead. */
-  static Encoder startVideo(VideoFormat format, int rendition, int framesPerSecond, boolean live)
+  static Encoder startVideo(VideoFormat format, int rendition, int framesPerSecond, boolean live, boolean fragmented)
       throws IOException {
     int width = format.getWidth(rendition);
     int height = format.getHeight(rendition);
@@ -75,18 +78,18 @@ final class Encoder implements FrameSource, AutoCloseable {
             kbps / 4));
     arguments.addAll(live ? List.of("-tune", "zerolatency") : List.of());
     // The queue outlasts any wait for audio. Once it is full, a slow consumer stops the decoder.
-    long queueSeconds = Synchroniser.MAX_AUDIO_LAG_US / 1_000_000 + 2;
+    long queueSeconds = (fragmented ? Synchroniser.MAX_AUDIO_LAG_US : Synchroniser.MAX_INTERLEAVED_AUDIO_LAG_US) / 1_000_000 + 2;
     return new Encoder(arguments, (int) queueSeconds * framesPerSecond);
   }
 
-  /** Takes the {@link Decoder}'s PCM. The raw demuxer would wait for up to 100 ms of it. */
-  static Encoder startAudio() throws IOException {
+  /** Takes the {@link Decoder}'s PCM. The raw demuxer would wait for up to 100 ms of it. A {@code fragmented} source has long video queues, so this queue stops its decoder instead. */
+ static Encoder startAudio(boolean fragmented) throws IOException {
     Encoder encoder =
         new Encoder(
             formatArguments(
                 "-f wav -ignore_length 1 -max_size 1024 -i pipe:0 -c:a aac -b:a %dk",
                 VideoFormat.AUDIO_KBPS),
-            Integer.MAX_VALUE);
+            fragmented ? FRAGMENTED_AUDIO_QUEUE_LENGTH : Integer.MAX_VALUE);
     ByteBuffer header = ByteBuffer.allocate(44).order(ByteOrder.LITTLE_ENDIAN);
     header.put("RIFF\0\0\0\0WAVEfmt ".getBytes(StandardCharsets.US_ASCII)).putInt(16);
     header.putShort((short) 1).putShort((short) 2).putInt(Packager.SAMPLE_RATE);

@@ -23,13 +23,13 @@ final class EncoderLadder implements AutoCloseable {
   private final List<Channel<byte[]>> pictureQueues = new ArrayList<>();
   private @Nullable Packager packager;
 
-  EncoderLadder(VideoFormat format, int framesPerSecond, boolean live) throws IOException {
+  EncoderLadder(VideoFormat format, int framesPerSecond, boolean live, boolean fragmented) throws IOException {
     this.format = format;
     this.framesPerSecond = framesPerSecond;
     try {
-      encoders.add(Encoder.startAudio());
+      encoders.add(Encoder.startAudio(fragmented));
       for (int index = 0; index < format.stream().getRenditionCount(); index++) {
-        Encoder encoder = Encoder.startVideo(format, index, framesPerSecond, live);
+        Encoder encoder = Encoder.startVideo(format, index, framesPerSecond, live, fragmented);
         encoders.add(encoder);
         Channel<byte[]> queue = new Channel<>(PICTURE_QUEUE_LENGTH);
         pictureQueues.add(queue);

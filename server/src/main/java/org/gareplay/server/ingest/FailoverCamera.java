@@ -22,7 +22,7 @@ public final class FailoverCamera implements Camera {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverCamera.class);
   private static final int QUEUE_LENGTH = 16;
 
-  private record Delivery(Camera source, CaptureChunk chunk, boolean startsGroup) {}
+  private record Delivery(Camera source, CaptureChunk chunk, boolean startsGroup, boolean last) {}
 
   private final Camera primary;
   private final Opener backupOpener;
@@ -31,6 +31,7 @@ public final class FailoverCamera implements Camera {
   private volatile @Nullable IOException primaryFailure;
   private volatile @Nullable Camera backup;
   private boolean closed;
+ private boolean lastDelivered;
 
   /** The last returned chunk, unless it closed its segment. */
   private @Nullable CaptureChunk openChunk;
@@ -57,7 +58,12 @@ public final class FailoverCamera implements Camera {
   }
 
   @Override
-  public @Nullable CaptureChunk readChunk() throws IOException {
+ public boolean hasEnded() {
+ return lastDelivered && deferredChunk == null;
+ }
+
+ @Override
+ public @Nullable CaptureChunk readChunk() throws IOException {
     CaptureChunk chunk = deferredChunk;
     deferredChunk = null;
     if (chunk == null) {
@@ -95,7 +101,8 @@ public final class FailoverCamera implements Camera {
       if (delivery == null) {
         return openChunk == null ? null : Packager.createClosingChunk(openChunk);
       }
-      if (delivery.source() == active) {
+      lastDelivered = delivery.source() == primary && delivery.last();
+ if (delivery.source() == active) {
         return delivery.chunk();
       }
       if (delivery.source() == primary && delivery.startsGroup()) {
@@ -138,7 +145,7 @@ public final class FailoverCamera implements Camera {
       for (CaptureChunk chunk = source.readChunk(); chunk != null; chunk = source.readChunk()) {
         boolean startsGroup = segmentStart && chunk.keyFrame();
         deliveries.addItem(
-            new Delivery(source, chunk, startsGroup && chunk.getDurationMs() == fullChunkMs));
+            new Delivery(source, chunk, startsGroup && chunk.getDurationMs() == fullChunkMs, source.hasEnded()));
         segmentStart = chunk.isEndOfSegment();
       }
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package org.gareplay.server.ingest;
 
+import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -15,6 +16,14 @@ import org.slf4j.LoggerFactory;
  * opened again whenever it ends, fails or stalls, until the camera is closed.
  */
 public final class FfmpegCamera implements Camera {
+  /** When a recording is opened again. */
+  private enum Repetition {
+    NEVER,
+    /** ffmpeg cannot loop a format without an index, such as raw H.264. */
+    AFTER_END,
+    AFTER_END_OR_FAILURE
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FfmpegCamera.class);
   private static final Duration MIN_RETRY_INTERVAL = Duration.ofMillis(500);
 
@@ -30,7 +39,19 @@ public final class FfmpegCamera implements Camera {
           "Protocol not found|Unknown input format|Option .*not found|"
               + Decoder.REJECTED_PASSPHRASE);
 
+  /** The probe ended before one of the source's tracks began. */
+  private static final Pattern LATE_TRACK = Pattern.compile("matches no streams|" + TrackMonitor.ADDED_AUDIO);
+
+  /** Finds a track that starts late on every connection. */
+  private static final List<String> LONG_PROBE_OPTIONS = List.of("-analyzeduration", "10M", "-probesize", "50M");
+
+  private static final Pattern MISSING_DECODER = Pattern.compile("Decoder .*not found|no decoder found");
+
+  /** Longer fragments are buffered like segments, so that their pauses start no backup. */
+  private static final long MAX_UNBUFFERED_FRAGMENT_US = 1_200_000;
+
   private final Input input;
+  private final Repetition repetition;
   private final VideoFormat format;
   private final @Nullable RtmpListener listener;
   private final RepeatFilter repeatFilter = new RepeatFilter();
@@ -39,19 +60,22 @@ public final class FfmpegCamera implements Camera {
   private long openedNs = System.nanoTime();
   private @Nullable String reportedProblem;
   private boolean everOpened;
+ private int lateTrackCount;
+ private boolean muted;
   private volatile boolean knownLive;
   private boolean closed;
 
-  private FfmpegCamera(Input input, @Nullable InputUrl rtmpUrl, VideoFormat format)
+  private FfmpegCamera(Input input, @Nullable InputUrl rtmpUrl, VideoFormat format, Repetition repetition)
       throws IOException {
     this.input = input;
     this.format = format;
+ this.repetition = repetition;
     listener =
         rtmpUrl == null
             ? null
             : RtmpListener.startListener(rtmpUrl, Objects.requireNonNull(input.stallTimeout()));
     try {
-      pipeline = startPipeline();
+      pipeline = startPipeline(input);
     } catch (IOException e) {
       closeListener();
       throw e;
@@ -64,8 +88,17 @@ public final class FfmpegCamera implements Camera {
    * @throws InvalidVideoException if the input is a missing file or one without video
    */
   public static Opener prepareInput(CameraInput input, VideoFormat format) throws IOException {
+    return prepareInput(input, format, input.loop() ? Repetition.AFTER_END : Repetition.NEVER);
+  }
+
+  private static Opener prepareInput(CameraInput input, VideoFormat format, Repetition repetition) throws IOException {
     Input resolved = input.resolveInput();
-    return () -> new FfmpegCamera(resolved, input.findRtmpListenerUrl(), format);
+    return () -> new FfmpegCamera(resolved, input.findRtmpListenerUrl(), format, repetition);
+  }
+
+  /** Like {@link #prepareInput}, for a camera that never ends: a recording repeats, and a failure is silence. */
+  public static Opener prepareBackup(CameraInput input, VideoFormat format) throws IOException {
+    return prepareInput(input, format, Repetition.AFTER_END_OR_FAILURE);
   }
 
   /**
@@ -79,7 +112,14 @@ public final class FfmpegCamera implements Camera {
 
   @Override
   public boolean canResume() {
-    return !isFinite();
+    return repetition != Repetition.NEVER || !isFinite();
+  }
+
+  @Override
+  public boolean hasEnded() throws IOException {
+    // A look at the next chunk would delay a source that runs in real time.
+    Decoder decoder = pipeline.getDecoder();
+    return !canResume() && (!input.live() || decoder.isFinite() || decoder.hasEnded()) && pipeline.peekChunk() == null;
   }
 
   @Override
@@ -97,27 +137,28 @@ public final class FfmpegCamera implements Camera {
         everOpened |= decoder.isOpened();
         knownLive |= decoder.isOpened() && !decoder.isFinite();
         // The playlist of a live stream that has ended is a recording, which would start again.
-        if (chunk != null && !(knownLive && decoder.isFinite() && decoder.isSegmented())) {
+        if (chunk != null && !(knownLive && decoder.isFinite() && decoder.getSource().isSegmented())) {
           reportRecovery();
-          // The backlog of a segmented source is its jitter buffer.
-          boolean buffered = isFinite() || decoder.isSegmented();
-          return pacer.awaitCapture(chunk, buffered ? Duration.ZERO : MAX_LIVE_LEAD);
+          return paceChunk(chunk, decoder);
         }
         if (isFinite()) {
-          return null;
+          if (repetition == Repetition.NEVER || !reopenInput(input)) {
+            return null;
+          }
+          continue;
         }
         problem = input.name() + " has ended";
       } catch (InvalidVideoException e) {
         problem = String.valueOf(e.getMessage());
         everOpened |= pipeline.getDecoder().isOpened();
-        if (input.stallTimeout() == null
-            || (!everOpened && PERMANENT_ERROR.matcher(problem).find())) {
+        if (repetition != Repetition.AFTER_END_OR_FAILURE && (input.stallTimeout() == null || (!everOpened && PERMANENT_ERROR.matcher(problem).find()))) {
           throw e;
         }
       }
-      if (!reopenInput(problem)) {
-        return null;
-      }
+      if (!reopenInput(adaptInput(problem))) {
+ return null;
+ }
+ reportProblem(problem);
     }
   }
 
@@ -134,8 +175,30 @@ public final class FfmpegCamera implements Camera {
     }
   }
 
-  private Pipeline startPipeline() throws IOException {
-    Pipeline started = new Pipeline(input, format, repeatFilter);
+  private @Nullable CaptureChunk paceChunk(CaptureChunk chunk, Decoder decoder) throws IOException {
+    // The backlog of a segmented source is its jitter buffer.
+    SourceDescription source = decoder.getSource();
+    boolean buffered = source.isSegmented() || source.getFragmentUs() > MAX_UNBUFFERED_FRAGMENT_US;
+    if (buffered && !isFinite() && !decoder.hasEnded()) {
+      Pacer.sleepUntil(pacer.scheduleChunk(System.nanoTime(), chunk.getDurationMs(), buffered));
+ return chunk;
+    }
+    return pacer.awaitCapture(chunk, buffered || isFinite() ? Duration.ZERO : MAX_LIVE_LEAD);
+  }
+
+  /** Returns the input of the next connection, changed so that {@code problem} does not recur. */
+  private Input adaptInput(String problem) {
+    boolean early = System.nanoTime() - openedNs < Decoder.FIRST_PICTURE_TIMEOUT.toNanos();
+    lateTrackCount = early && LATE_TRACK.matcher(problem).find() ? lateTrackCount + 1 : 0;
+    if (lateTrackCount > 1) {
+      return input.withOptions(LONG_PROBE_OPTIONS);
+    }
+    return MISSING_DECODER.matcher(problem).find() ? input.withAudio(null, input.audioChannels()) : input;
+  }
+
+  private Pipeline startPipeline(Input connection) throws IOException {
+    Pipeline started = new Pipeline(connection, format, repeatFilter, () -> false);
+    muted = connection.audioStream() == null && input.audioStream() != null;
     if (listener != null) {
       listener.setOutput(started.getDecoder().getStandardInput());
     }
@@ -147,28 +210,32 @@ public final class FfmpegCamera implements Camera {
   }
 
   /** Returns false if the camera has been closed. */
-  private boolean reopenInput(String problem) throws IOException {
+  private boolean reopenInput(Input connection) throws IOException {
     pipeline.close();
     Pacer.sleepUntil(openedNs + MIN_RETRY_INTERVAL.toNanos());
     synchronized (this) {
       if (closed) {
         return false;
       }
-      pipeline = startPipeline();
+      pipeline = startPipeline(connection);
     }
     openedNs = System.nanoTime();
     pacer = new Pacer();
-    if (!problem.equals(reportedProblem)) {
+ return true;
+ }
+
+ private void reportProblem(String problem) {
+ if (!problem.equals(reportedProblem)) {
       reportedProblem = problem;
       LOGGER.atWarn().addKeyValue("reason", problem).log("no video; opening the input again");
-    }
-    return true;
+ }
   }
 
   private void reportRecovery() {
     if (reportedProblem != null) {
       reportedProblem = null;
-      LOGGER.atInfo().addKeyValue("input", input.name()).log("video resumed");
+      (muted ? LOGGER.atWarn() : LOGGER.atInfo()).addKeyValue("input", input.name())
+          .log(muted ? "video resumed without sound; ffmpeg has no decoder for it" : "video resumed");
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.gareplay.server.ingest;
 
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,6 +25,12 @@ final class Pipeline implements AutoCloseable {
   /** A short probe may not find the frame rate, which these pictures' timestamps then give. */
   private static final int RATE_SAMPLE_PICTURE_COUNT = 5;
 
+  /** A longer wait for a segment or a fragment means that no backlog is left. */
+  private static final long MIN_SEGMENT_WAIT_US = 500_000;
+
+  /** The same for a source without timestamps, whose frame rate may fall at any time. */
+  private static final long MIN_UNTIMED_WAIT_US = 20_000;
+
   @SuppressWarnings("ArrayRecordComponent") // Buffers are never compared.
   private record HeldPicture(DecoderLog.Picture event, byte[] bytes) {}
 
@@ -31,7 +39,10 @@ final class Pipeline implements AutoCloseable {
   private final Decoder decoder;
   private final RepeatFilter repeatFilter;
   private final Synchroniser synchroniser;
-  private final @Nullable OverloadGuard overloadGuard;
+  private final BooleanSupplier audioAnnounced;
+ private final ArrivalClock arrivalClock = new ArrivalClock();
+ private @Nullable OverloadGuard overloadGuard;
+ private long untimedPictureCount;
   private final Map<ColourSpace, ColourConverter> converters = new HashMap<>();
   private final Deque<HeldPicture> pictures = new ArrayDeque<>();
 
@@ -40,19 +51,25 @@ final class Pipeline implements AutoCloseable {
 
   private final CompletableFuture<@Nullable IOException> failure = new CompletableFuture<>();
   private volatile boolean closed;
+ private @Nullable CaptureChunk nextChunk;
 
   Pipeline(Input input, VideoFormat format) throws IOException {
-    this(input, format, new RepeatFilter());
-  }
+    this(input, format, new RepeatFilter(), () -> false);
+ }
 
-  /** {@code repeatFilter} holds the pictures of the input's earlier connections. */
-  Pipeline(Input input, VideoFormat format, RepeatFilter repeatFilter) throws IOException {
+  /**
+   * Starts the decoder.
+   *
+   * @param repeatFilter holds the pictures of the input's earlier connections
+   * @param audioAnnounced whether the MP4 fragment that is arriving is known to have audio
+   */
+  Pipeline(Input input, VideoFormat format, RepeatFilter repeatFilter, BooleanSupplier audioAnnounced) throws IOException {
     this.repeatFilter = repeatFilter;
     repeatFilter.startConnection();
     this.input = input;
     this.format = format;
     synchroniser = new Synchroniser(input.live());
-    overloadGuard = input.stallTimeout() == null ? null : new OverloadGuard(input.stallTimeout());
+    this.audioAnnounced = audioAnnounced;
     decoder = new Decoder(input, format);
     Thread thread = new Thread(this::runPipeline, "pipeline");
     thread.setDaemon(true);
@@ -70,8 +87,8 @@ final class Pipeline implements AutoCloseable {
    * @throws InvalidVideoException if the input has failed or has no picture
    */
   @Nullable CaptureChunk readChunk() throws IOException {
-    EncoderLadder encoders = ladder.join();
-    CaptureChunk chunk = encoders == null ? null : encoders.readChunk();
+    CaptureChunk chunk = peekChunk();
+ nextChunk = null;
     if (chunk == null) {
       IOException cause = failure.join();
       if (cause != null && !closed) {
@@ -79,6 +96,15 @@ final class Pipeline implements AutoCloseable {
       }
     }
     return chunk;
+  }
+
+  /** Waits for the chunk that {@link #readChunk} returns next. */
+  @Nullable CaptureChunk peekChunk() throws IOException {
+    EncoderLadder encoders = ladder.join();
+    if (nextChunk == null && encoders != null) {
+      nextChunk = encoders.readChunk();
+    }
+    return nextChunk;
   }
 
   @Override
@@ -117,23 +143,64 @@ final class Pipeline implements AutoCloseable {
   }
 
   private void copyFrames() throws IOException {
-    for (Decoder.Frame frame = decoder.readFrame(); frame != null; frame = decoder.readFrame()) {
+    Decoder.Frame frame = decoder.readFrame();
+    if (hasFragmentedAudio()) {
+      synchroniser.expectFragments(decoder.getSource().getFragmentUs());
+    }
+    for (; frame != null; frame = decoder.readFrame()) {
+      handleWait(frame.waitedUs());
       if (frame.event() instanceof DecoderLog.Picture picture) {
-        addPicture(picture, frame.bytes());
+        if (isUntimed()) {
+          addUntimedPicture(picture.colours(), frame.bytes());
+        } else if (!decoder.getSource().isSegmented() || repeatFilter.admitPicture(picture.timestampUs(), frame.bytes())) {
+          addPicture(picture, frame.bytes(), picture.timestampUs());
+        }
       } else if (frame.event() instanceof DecoderLog.Sound sound) {
         synchroniser.addAudio(sound.timestampUs(), frame.bytes());
       }
     }
   }
 
-  private void addPicture(DecoderLog.Picture picture, byte[] bytes) throws IOException {
-    if (decoder.isSegmented()) {
-      if (!repeatFilter.admitPicture(picture.timestampUs(), bytes)) {
-        return;
-      }
-    } else if (overloadGuard != null
-        && !decoder.isFinite()
-        && !overloadGuard.admitPicture(System.nanoTime() / 1000, picture.timestampUs())) {
+  private boolean hasFragmentedAudio() {
+    SourceDescription source = decoder.getSource();
+    return input.live() && source.mp4() && input.audioStream() != null && !source.audioIndexes().isEmpty();
+  }
+
+  private boolean isUntimed() {
+    return input.stallTimeout() != null && decoder.getSource().isUntimed();
+  }
+
+  private void handleWait(long waitedUs) {
+    synchroniser.addWait(audioAnnounced.getAsBoolean() ? 0 : waitedUs);
+    SourceDescription source = decoder.getSource();
+    if (isUntimed() ? waitedUs > MIN_UNTIMED_WAIT_US : (source.isSegmented() || source.mp4()) && waitedUs > MIN_SEGMENT_WAIT_US) {
+      overloadGuard = null;
+      repeatFilter.onSourceAwaited();
+    }
+  }
+
+  private void addUntimedPicture(ColourSpace colours, byte[] bytes) throws IOException {
+    long timestampUs = arrivalClock.addPicture(System.nanoTime() / 1000);
+    long rate = arrivalClock.getFramesPerSecond();
+    if (rate > 0) {
+      addPicture(new DecoderLog.Picture(timestampUs, colours, (double) rate), bytes, untimedPictureCount++ * 1_000_000 / rate);
+    }
+  }
+
+  private boolean isOverloaded(long sourceTimeUs) {
+    Duration maxLag = decoder.getStallTimeout();
+    if (maxLag == null || decoder.isFinite()) {
+      return false;
+    }
+    if (overloadGuard == null) {
+      overloadGuard = new OverloadGuard(maxLag);
+    }
+    return !overloadGuard.admitPicture(System.nanoTime() / 1000, sourceTimeUs);
+  }
+
+  /** {@code sourceTimeUs} is the picture's time on a clock that this host's speed does not affect. */
+  private void addPicture(DecoderLog.Picture picture, byte[] bytes, long sourceTimeUs) throws IOException {
+    if (isOverloaded(sourceTimeUs)) {
       if (synchroniser.skipPicture()) {
         LOGGER
             .atWarn()
@@ -156,7 +223,7 @@ final class Pipeline implements AutoCloseable {
   private void writePictures() throws IOException {
     if (!ladder.isDone() && !pictures.isEmpty()) {
       int framesPerSecond = findDeclaredRate().orElseGet(this::measureRate);
-      EncoderLadder encoders = new EncoderLadder(format, framesPerSecond, input.live());
+      EncoderLadder encoders = new EncoderLadder(format, framesPerSecond, input.live(), hasFragmentedAudio());
       ladder.complete(encoders);
       synchroniser.startOutput(framesPerSecond, encoders::writePicture, encoders.getAudioInput());
     }

@@ -22,6 +22,9 @@ public final class Remuxer {
   /** The video track's sample entry precedes the first large table. */
   private static final int HEADER_BYTES = 2048;
 
+  /** Points are whole milliseconds, so a frame that overlaps a range by less is outside it. */
+  private static final double ROUNDING_SECONDS = 0.0009;
+
   /** Produces fragmented MP4. */
   public interface Source {
     void writeVideo(OutputStream output) throws IOException;
@@ -38,10 +41,7 @@ public final class Remuxer {
   public static void writeMp4(Source source, @Nullable Range range, Path file) throws IOException {
     List<String> arguments = new ArrayList<>(formatArguments("-nostats -xerror -f mov"));
     arguments.addAll(
-        range == null
-            ? List.of("-i", "pipe:0")
-            : formatArguments(
-                "-itsoffset %dms -i pipe:0 -t %dms", -range.inMs(), range.outMs() - range.inMs()));
+        range == null ? List.of("-i", "pipe:0") : buildTrimArguments(range));
     arguments.addAll(formatArguments("-c copy -movflags faststart -f mp4"));
     arguments.add("file:" + file.toAbsolutePath());
     // The second output has the checksum of each key frame's parameter sets.
@@ -59,6 +59,17 @@ public final class Remuxer {
         declareInBandParameterSets(file);
       }
     }
+  }
+
+  /** ffmpeg copies only whole frames, so the frames that span either point are shortened. */
+  private static List<String> buildTrimArguments(Range range) {
+    double seconds = (range.outMs() - range.inMs()) / 1000.0;
+    return formatArguments(
+        "-itsoffset %1$dms -i pipe:0 -t %3$f"
+            + " -bsf:v setts=duration='if(gte((TS+DURATION)*TB,%3$f),%2$f/TB-max(0,TS),DURATION)'"
+            + ":ts='if(lt(TS*TB,%4$f)*gte((TS+DURATION)*TB,%4$f),0,TS)'"
+            + " -bsf:a setts=duration='if(gte((TS+DURATION)*TB,%3$f),%2$f/TB-TS,DURATION)'",
+        -range.inMs(), seconds, seconds - ROUNDING_SECONDS, ROUNDING_SECONDS);
   }
 
   /** A line has the stream, two timestamps, the duration, the size and the checksum. */

@@ -1,11 +1,11 @@
 package org.gareplay.server.ingest;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.zip.CRC32C;
-
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 /**
- * Recognises the pictures that a segmented source repeats after a reconnection, which starts three
+ * Drops the pictures that precede the last published one when a segmented source reconnects, three
  * segments before the playlist's end. Timestamps alone would also match a restarted source.
  */
 final class RepeatFilter {
@@ -15,26 +15,76 @@ final class RepeatFilter {
   /** The deinterlacer's first pictures differ from those of an earlier connection. */
   private static final int RESUME_PICTURE_COUNT = 3;
 
+  /** A longer step between two published pictures is a segment that could not be fetched. */
+  private static final long MIN_GAP_US = 300_000;
+
   private record Fingerprint(long timestampUs, long checksum) {}
 
   private final Set<Fingerprint> fingerprints = new LinkedHashSet<>();
+  private Fingerprint lastPublished = new Fingerprint(0, 0);
+
+  /** This connection's latest picture that an earlier one had too. */
+  private @Nullable Fingerprint lastMatch;
+
+  private boolean onlyStillPictures;
   private int awaitedPictureCount;
 
   synchronized void startConnection() {
     awaitedPictureCount = fingerprints.isEmpty() ? 0 : RESUME_PICTURE_COUNT;
+    lastMatch = null;
+    onlyStillPictures = true;
+  }
+
+  /**
+   * Reports a wait for the source's next segment. Repeated segments need none, so a still picture
+   * that goes on matching comes from an encoder that has restarted.
+   */
+  synchronized void onSourceAwaited() {
+    if (lastMatch != null && onlyStillPictures) {
+      awaitedPictureCount = 0;
+    }
   }
 
   /** Records the source's next picture, and returns whether to encode it. */
   synchronized boolean admitPicture(long timestampUs, byte[] picture) {
     CRC32C checksum = new CRC32C();
     checksum.update(picture);
-    boolean unseen = fingerprints.add(new Fingerprint(timestampUs, checksum.getValue()));
+    Fingerprint fingerprint = new Fingerprint(timestampUs, checksum.getValue());
+    if (awaitedPictureCount > 0 && isOld(fingerprint)) {
+      return false;
+    }
+    awaitedPictureCount = 0;
+    lastPublished = fingerprint;
+    fingerprints.add(fingerprint);
     if (fingerprints.size() > MAX_FINGERPRINT_COUNT) {
       fingerprints.remove(fingerprints.iterator().next());
     }
-    if (unseen && awaitedPictureCount > 0) {
-      awaitedPictureCount--;
+    return true;
+  }
+
+  private boolean isOld(Fingerprint picture) {
+    Fingerprint previous = lastMatch;
+    if (fingerprints.contains(picture)) {
+      onlyStillPictures &= previous == null || previous.checksum() == picture.checksum();
+      lastMatch = picture;
+      awaitedPictureCount = picture.equals(lastPublished) ? 0 : RESUME_PICTURE_COUNT;
+      return true;
     }
-    return awaitedPictureCount == 0;
+    long timestampUs = picture.timestampUs();
+    boolean afterMatch = previous != null && timestampUs > previous.timestampUs();
+    return (timestampUs <= lastPublished.timestampUs() && (afterMatch || isInGap(timestampUs)))
+        || --awaitedPictureCount > 0;
+  }
+
+  private boolean isInGap(long timestampUs) {
+    long previousUs = Long.MAX_VALUE;
+    for (Fingerprint published : fingerprints) {
+      if (previousUs < timestampUs && timestampUs < published.timestampUs()) {
+        long gapUs = published.timestampUs() - previousUs;
+        return gapUs > MIN_GAP_US && gapUs < FragmentTracker.MAX_FRAGMENT_US;
+      }
+      previousUs = published.timestampUs();
+    }
+    return false;
   }
 }

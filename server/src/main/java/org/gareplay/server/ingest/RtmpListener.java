@@ -1,5 +1,7 @@
 package org.gareplay.server.ingest;
 
+import org.gareplay.server.ingest.RtmpChunkStream.Message;
+import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -38,7 +40,8 @@ final class RtmpListener implements AutoCloseable {
   private final String streamKey;
   private final Duration stallTimeout;
   private final Deque<Socket> pendingSockets = new ArrayDeque<>();
-  private @Nullable Socket activeSocket;
+  private final AtomicReference<RtmpChunkStream.@Nullable Message> lateAudio = new AtomicReference<>();
+ private @Nullable Socket activeSocket;
   private @Nullable OutputStream freeOutput;
   private long nextWarningNs = System.nanoTime();
 
@@ -102,9 +105,9 @@ final class RtmpListener implements AutoCloseable {
         session.refuseStream();
         return;
       }
-      try (output) {
+      try (FlvWriter flv = new FlvWriter(output, lateAudio)) {
         socket.setSoTimeout((int) stallTimeout.toMillis());
-        session.copyMedia(output);
+        session.copyMedia(flv);
       }
     } catch (ProtocolException e) {
       reportRefusal(socket, String.valueOf(e.getMessage()));

@@ -12,10 +12,9 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import org.gareplay.server.ingest.RtmpChunkStream.Message;
 
-/** One sender's commands (RTMP specification 1.0, section 7), and its media as FLV. */
+/** One sender's commands (RTMP specification 1.0, section 7). */
 final class RtmpSession {
-  private static final int AUDIO = 8;
-  private static final int VIDEO = 9;
+  
   private static final int COMMAND = 20;
 
   private static final int AMF_NUMBER = 0;
@@ -27,10 +26,7 @@ final class RtmpSession {
   private static final int MAX_COMMAND_BYTES = 8192;
   private static final int MAX_SETUP_MESSAGE_COUNT = 64;
   private static final int MEDIA_STREAM_ID = 1;
-  private static final int FLV_TAG_HEADER_BYTES = 11;
-
-  /** Version 1 with audio and video, then the size of the previous tag. */
-  private static final byte[] FLV_HEADER = {'F', 'L', 'V', 1, 5, 0, 0, 0, 9, 0, 0, 0, 0};
+  
 
   private final RtmpChunkStream chunks;
 
@@ -43,7 +39,7 @@ final class RtmpSession {
     chunks.acceptHandshake();
     for (int count = 0; count < MAX_SETUP_MESSAGE_COUNT; count++) {
       Message message = chunks.readMessage(MAX_COMMAND_BYTES);
-      if (message.type() == AUDIO || message.type() == VIDEO) {
+      if (message.type() == FlvWriter.AUDIO || message.type() == FlvWriter.VIDEO) {
         break;
       }
       if (message.type() != COMMAND) {
@@ -68,22 +64,13 @@ final class RtmpSession {
   }
 
   /** Accepts the stream, and copies its audio and video until the connection fails or ends. */
-  void copyMedia(OutputStream flv) throws IOException {
+  void copyMedia(FlvWriter flv) throws IOException {
     writeStatus("onStatus", 0, "status", "NetStream.Publish.Start");
-    flv.write(FLV_HEADER);
+    long startNs = System.nanoTime();
     while (true) {
-      Message message = chunks.readMessage(Integer.MAX_VALUE);
-      if (message.type() == AUDIO || message.type() == VIDEO) {
-        int tagBytes = FLV_TAG_HEADER_BYTES + message.body().length;
-        flv.write(
-            ByteBuffer.allocate(tagBytes + Integer.BYTES)
-                .putInt(message.type() << 24 | message.body().length)
-                .putInt(Integer.rotateLeft(message.timestampMs(), 8))
-                .position(FLV_TAG_HEADER_BYTES)
-                .put(message.body())
-                .putInt(tagBytes)
-                .array());
-        flv.flush();
+      flv.writeMessage(chunks.readMessage(Integer.MAX_VALUE));
+      if (!flv.hasStarted() && System.nanoTime() - startNs > Decoder.FIRST_PICTURE_TIMEOUT.toNanos()) {
+        throw new ProtocolException("it sent no video for " + Decoder.FIRST_PICTURE_TIMEOUT.toSeconds() + " s");
       }
     }
   }

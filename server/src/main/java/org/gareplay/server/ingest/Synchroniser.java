@@ -21,8 +21,10 @@ final class Synchroniser {
   /** Files interleave their tracks in pieces of about a second, and a wait costs nothing. */
   private static final long RECORDED_AUDIO_TIMEOUT_US = 3_000_000;
 
-  /** The most that the audio output trails the pictures. */
-  static final long MAX_AUDIO_LAG_US = RECORDED_AUDIO_TIMEOUT_US + AudioAligner.MAX_SKEW_US;
+  /** The most that the audio output trails the pictures, unless the source has fragments. */
+  static final long MAX_INTERLEAVED_AUDIO_LAG_US = RECORDED_AUDIO_TIMEOUT_US + AudioAligner.MAX_SKEW_US;
+
+  static final long MAX_AUDIO_LAG_US = FragmentTracker.MAX_FRAGMENT_US + MAX_LIVE_AUDIO_TIMEOUT_US;
 
   /** Admits sources down to one frame per second. */
   private static final long MAX_GAP_US = 1_500_000;
@@ -30,7 +32,7 @@ final class Synchroniser {
   /** Without sound, a still picture in a screen recording cannot be told from a jump. */
   private static final long MAX_SILENT_RECORDING_GAP_US = 10_000_000;
 
-  /** Audio that starts less than this before the video is only an encoder's priming. */
+  /** Audio that starts less than this before the video, or ends so after it, is only an encoder's padding. */
   private static final long MIN_AUDIO_LEAD_US = 100_000;
 
   /** Receives raw pictures. */
@@ -50,8 +52,20 @@ final class Synchroniser {
     this.live = live;
     audio =
         live
-            ? new AudioAligner(MIN_LIVE_AUDIO_TIMEOUT_US, MAX_LIVE_AUDIO_TIMEOUT_US)
-            : new AudioAligner(RECORDED_AUDIO_TIMEOUT_US, RECORDED_AUDIO_TIMEOUT_US);
+            ? new AudioAligner(live, MIN_LIVE_AUDIO_TIMEOUT_US, MAX_LIVE_AUDIO_TIMEOUT_US)
+            : new AudioAligner(live, RECORDED_AUDIO_TIMEOUT_US, RECORDED_AUDIO_TIMEOUT_US);
+  }
+
+  /** Declares a live MP4 source. Must precede the first frame. */
+  void expectFragments(long firstFragmentUs) {
+    audio.expectFragments(firstFragmentUs);
+  }
+
+  /** Reports that the source's next frame took {@code durationUs} of real time to arrive. */
+  void addWait(long durationUs) {
+    if (output != null) {
+      audio.addWait(durationUs, output.timeline());
+    }
   }
 
   /** Must precede the first picture; audio may come earlier. */
@@ -62,7 +76,7 @@ final class Synchroniser {
   void addAudio(long timestampUs, byte[] samples) throws IOException {
     Output started = previousPicture == null ? null : output;
     boolean waiting = audio.hasPendingAudio();
-    audio.addAudio(timestampUs, samples, started == null ? 0 : started.timeline().getEndUs());
+    audio.addAudio(timestampUs, samples, started == null ? null : started.timeline());
     if (started != null && !waiting) {
       audio.writeAudio(started.timeline(), started.audio());
       started.audio().flush();
@@ -102,7 +116,11 @@ final class Synchroniser {
     if (output == null || previousPicture == null) {
       return;
     }
-    int repeatCount = output.timeline().finishPictures();
+    long lastPictureUs = output.timeline().getLatestTimestampUs();
+    long soundUs =
+        Math.min(audio.getPendingEndUs(lastPictureUs) - lastPictureUs,
+            MAX_SILENT_RECORDING_GAP_US + audio.getPendingDurationUs(lastPictureUs, Long.MAX_VALUE));
+    int repeatCount = output.timeline().finishPictures(!live && soundUs > 2 * MIN_AUDIO_LEAD_US ? soundUs : 0);
     audio.finishAudio(output.timeline(), output.audio());
     output.audio().flush();
     for (int count = 0; count < repeatCount; count++) {

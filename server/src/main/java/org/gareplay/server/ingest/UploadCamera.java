@@ -1,5 +1,6 @@
 package org.gareplay.server.ingest;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -20,25 +21,33 @@ public final class UploadCamera implements Camera {
   /** Lets a feed catch up on the pieces that arrived while ffmpeg started. */
   private static final Duration MAX_LEAD = Duration.ofSeconds(2);
 
-  private final Pipeline pipeline;
+  /** Keeps the scanner near the position that ffmpeg has reached. */
+ private static final int WRITE_BYTES = 1 << 16;
+
+ private final Pipeline pipeline;
   private final OutputStream inputStream;
   private final Pacer pacer = new Pacer();
+ private final FragmentScanner fragments = new FragmentScanner();
 
-  private UploadCamera(Pipeline pipeline) {
-    this.pipeline = pipeline;
+  private UploadCamera(Input input) throws IOException {
+    pipeline = new Pipeline(input, FORMAT, new RepeatFilter(), fragments::hasMultipleTracks);
     inputStream = pipeline.getDecoder().getStandardInput();
   }
 
   public static UploadCamera open() throws IOException {
     List<String> options = UploadNormaliser.restrictInput(UploadNormaliser.MAX_PIXEL_COUNT);
     Input input = Input.ofStream(INPUT_NAME, false, options, "pipe:0");
-    return new UploadCamera(new Pipeline(input.withOptions(Input.LOW_DELAY_OPTIONS), FORMAT));
+    return new UploadCamera(input.withOptions(Input.LOW_DELAY_OPTIONS));
   }
 
   /** Appends to the input. Blocks while the input is far ahead of {@link #readChunk}. */
   public void writeInput(byte[] bytes) throws IOException {
     try {
-      inputStream.write(bytes);
+      for (int start = 0; start < bytes.length; start += WRITE_BYTES) {
+        byte[] part = Arrays.copyOfRange(bytes, start, Math.min(bytes.length, start + WRITE_BYTES));
+        fragments.scanBytes(part);
+        inputStream.write(part);
+      }
       inputStream.flush();
     } catch (IOException brokenPipe) {
       throw new InvalidVideoException(INPUT_NAME + " has ended or is not a WebM or MP4 stream");

@@ -29,28 +29,40 @@ record VideoProbe(
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** Reads as much as the largest upload, and keeps none of it in memory. */
+  private static final List<String> DEEP_PROBE_OPTIONS =
+      FfmpegProcess.formatArguments("-fflags nobuffer -analyzeduration 3600M -probesize %d", UploadNormaliser.MAX_UPLOAD_BYTES);
+
   static VideoProbe probeInput(Input input) throws IOException {
+    JsonNode result = runProbe(input);
+    if (result.findValuesAsText("codec_type").contains("audio") && chooseAudio(result.path("streams")).isMissingNode()) {
+      // The track may start after the default probe's 5 s.
+      result = runProbe(input.withOptions(DEEP_PROBE_OPTIONS));
+    }
+    // The tty demuxer renders any text file as a video.
+    if (!result.at("/format/format_name").asText().equals("tty")) {
+      for (JsonNode stream : result.path("streams")) {
+        if (stream.path("codec_type").asText().equals("video")
+            && stream.at("/disposition/attached_pic").asInt() == 0) {
+          return describeVideo(stream, chooseAudio(result.path("streams")));
+        }
+      }
+    }
+    throw new InvalidVideoException(input.name() + " has no video stream");
+  }
+
+  private static JsonNode runProbe(Input input) throws IOException {
     List<String> arguments = input.toArguments();
     arguments.addAll(
         FfmpegProcess.formatArguments(
             "-of json -show_entries stream=index,codec_type,width,height,sample_aspect_ratio"
-                + ",duration,nb_frames,r_frame_rate,sample_fmt,codec_name,channel_layout"
+                + ",duration,nb_frames,r_frame_rate,sample_fmt,channels,codec_name,channel_layout"
                 + ":stream_side_data=rotation"
                 + ":stream_disposition=default,attached_pic:format=format_name"));
     try (FfmpegProcess process = new FfmpegProcess("ffprobe", arguments).setTimeout(TIMEOUT)) {
       byte[] output = process.getStandardOutput().readAllBytes();
       process.checkExit(input);
-      JsonNode result = JSON.readTree(output);
-      // The tty demuxer renders any text file as a video.
-      if (!result.at("/format/format_name").asText().equals("tty")) {
-        for (JsonNode stream : result.path("streams")) {
-          if (stream.path("codec_type").asText().equals("video")
-              && stream.at("/disposition/attached_pic").asInt() == 0) {
-            return describeVideo(stream, chooseAudio(result.path("streams")));
-          }
-        }
-      }
-      throw new InvalidVideoException(input.name() + " has no video stream");
+      return JSON.readTree(output);
     }
   }
 
@@ -82,7 +94,7 @@ record VideoProbe(
   private static JsonNode chooseAudio(JsonNode streams) {
     JsonNode choice = MissingNode.getInstance();
     for (JsonNode stream : streams) {
-      if (stream.has("sample_fmt")) {
+      if (stream.has("sample_fmt") && stream.path("channels").asInt() > 0) {
         if (stream.at("/disposition/default").asInt() == 1) {
           return stream;
         }

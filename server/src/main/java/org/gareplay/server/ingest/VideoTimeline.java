@@ -68,8 +68,9 @@ final class VideoTimeline {
     return placement;
   }
 
-  /** Returns how often to repeat the last picture so that it lasts as long as the one before. */
-  int finishPictures() {
+  /** Returns how often to repeat the last picture so that it lasts as long as the one before, or {@code minDurationUs}. */
+  int finishPictures(long minDurationUs) {
+    intervalUs = Math.max(intervalUs, minDurationUs);
     int repeatCount = (int) Math.round(countFramesUntil(getSourceEndUs()));
     frameCount += repeatCount;
     return repeatCount;

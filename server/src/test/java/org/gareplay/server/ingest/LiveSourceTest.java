@@ -202,7 +202,7 @@ class LiveSourceTest {
     return TestVideos.readPixel(TestVideos.saveRecording(directory, recording), 0.5, 0.5)[0] > 128;
   }
 
-  private static Camera openListener(String url) throws IOException {
+  static Camera openListener(String url) throws IOException {
     return FfmpegCamera.open(
         new CameraInput(
             url,

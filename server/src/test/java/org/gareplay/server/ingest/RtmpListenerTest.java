@@ -123,7 +123,7 @@ class RtmpListenerTest {
     }
   }
 
-  private static void writePublishCommand(OutputStream output, String key) throws IOException {
+  static void writePublishCommand(OutputStream output, String key) throws IOException {
     DataOutputStream fields = new DataOutputStream(output);
     fields.write(parseHex("03 000000 %06x 14 01000000 02".formatted(23 + key.length())));
     fields.writeUTF("publish");

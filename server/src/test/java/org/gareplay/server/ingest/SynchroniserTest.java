@@ -32,6 +32,7 @@ class SynchroniserTest {
   private LongUnaryOperator audioClock = timeUs -> timeUs;
   private LongPredicate audioPresent = timeUs -> true;
   private long audioDelayUs;
+ private boolean fragmented;
   private LongPredicate pictureSkipped = timeUs -> false;
   private int picturesPerAudioPacket = 1;
   private ByteBuffer audioOutput = ByteBuffer.allocate(0);
@@ -100,6 +101,22 @@ class SynchroniserTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 60, 180})
+  void fragmentsKeepTheirSoundAndBoundTheDelayOfAbsentAudio(int picturesPerFragment) throws IOException {
+    fragmented = true;
+    picturesPerAudioPacket = picturesPerFragment;
+    audioPresent = timeUs -> timeUs < 6 * SECOND_US || timeUs >= 20 * SECOND_US;
+    playSource();
+    assertEveryPictureOnce();
+    assertThat(audioLagsMs).allMatch(lagMs -> lagMs < picturesPerFragment * 1000 / 30 + 550);
+    for (long timeMs = 250; timeMs < 24_000; timeMs += 500) {
+      if (audioPresent.test(timeMs * 1000)) {
+        assertSoundInSync(timeMs, 15);
+      }
+    }
+  }
+
   @Test
   void skippedPicturesTakeTheirSoundWithThem() throws IOException {
     pictureSkipped = timeUs -> timeUs >= 10 * SECOND_US && timeUs < 11 * SECOND_US;
@@ -126,7 +143,10 @@ class SynchroniserTest {
     Synchroniser synchroniser = new Synchroniser(/* live= */ true);
     synchroniser.startOutput(
         30, picture -> pictureIndices.add(ByteBuffer.wrap(picture).getInt()), audio);
-    long sampleCount = 0;
+    if (fragmented) {
+ synchroniser.expectFragments(0);
+ }
+ long sampleCount = 0;
     for (int index = 0; index < FRAME_COUNT; index++) {
       long nowUs = index * SECOND_US / 30;
       long blockUs;
@@ -137,7 +157,10 @@ class SynchroniserTest {
         }
         sampleCount += SAMPLES_PER_BLOCK;
       }
-      if (pictureSkipped.test(nowUs)) {
+      if (index % picturesPerAudioPacket == 0) {
+ synchroniser.addWait(picturesPerAudioPacket * SECOND_US / 40);
+ }
+ if (pictureSkipped.test(nowUs)) {
         synchroniser.skipPicture();
         continue;
       }

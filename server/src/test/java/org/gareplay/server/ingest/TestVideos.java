@@ -24,6 +24,10 @@ final class TestVideos {
     return file;
   }
 
+  static Recording normaliseUpload(Path file) throws IOException {
+    return UploadNormaliser.normaliseUpload(file);
+  }
+
   static Path saveRecording(Path directory, Recording recording) throws IOException {
     return Files.write(directory.resolve("output.mp4"), recording.toMp4());
   }

@@ -33,7 +33,7 @@ class UploadNormaliserTest {
       strings = {
         "-f mp4",
         "-f lavfi -i sine=d=0.2 -c:a pcm_s16le -f mov",
-        "-f lavfi -i sine=d=3 -f mp4",
+        "-f lavfi -i sine=d=0.6 -f mp4",
         "-f lavfi -i sine=d=0.5 -live 1 -f webm",
         "-f mpegts"
       })

@@ -1,0 +1,103 @@
+package org.gareplay.cli;
+import org.junit.jupiter.api.BeforeEach;
+import java.io.IOException;
+import java.io.PrintWriter;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Timeout;
+import java.nio.file.Files;
+import java.util.stream.Stream;
+import java.nio.file.Path;
+import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.transport.Json;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.net.InetAddress;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import java.io.StringWriter;
+import java.net.InetSocketAddress;
+import com.sun.net.httpserver.HttpServer;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PublishSourceTest {
+  @TempDir Path directory;
+  private TestDeployment deployment;
+  private OriginServer server;
+  private Path video;
+
+  @BeforeEach
+  void startOrigin() throws Exception {
+    deployment = new TestDeployment(directory);
+    server = deployment.startOrigin(directory.resolve("data"));
+    video = Files.write(directory.resolve("video.mp4"), BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 1).toMp4());
+  }
+
+  @AfterEach
+  void stopOrigin() {
+    server.close();
+  }
+
+  @Test
+  void shouldMarkTheEndOfAFileThatFillsItsLastSegment() throws IOException {
+    List<String> lines = TestDeployment.runPlainCommand(listArguments(video.toString())).output().lines().toList();
+    assertThat(lines).hasSize(10);
+    assertThat(Json.MAPPER.readTree(lines.get(9)).path("last").asBoolean()).isTrue();
+  }
+
+  @Test
+  void shouldPublishWhileStandardOutputIsBlocked() throws Exception {
+    CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
+    StringWriter output =
+        new StringWriter() {
+          @Override
+          public void write(String text, int offset, int length) {
+            unblocked.join();
+            super.write(text, offset, length);
+          }
+        };
+    FutureTask<Integer> exitCode =
+        new FutureTask<>(() -> Main.createCommandLine().setOut(new PrintWriter(output)).execute(listArguments(video.toString())));
+    new Thread(exitCode).start();
+    try {
+      while (server.getReplica().getStatus().segmentCount() < 10) {
+        Thread.sleep(20);
+      }
+    } finally {
+      unblocked.complete(true);
+    }
+    assertThat(exitCode.get()).isZero();
+    assertThat(output.toString()).hasLineCount(10);
+  }
+
+  @Test
+  void shouldContinueAfterABackupUrlEnds() throws IOException {
+    HttpServer web = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    web.createContext(
+        "/backup",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, Files.size(video));
+            Files.copy(video, exchange.getResponseBody());
+          }
+        });
+    web.start();
+    try {
+      String url = "http://127.0.0.1:" + web.getAddress().getPort();
+      assertThat(TestDeployment.runPlainCommand(listArguments(url + "/absent", "--backup=" + url + "/backup", "--segments=15")).output())
+          .hasLineCount(15);
+    } finally {
+      web.stop(0);
+    }
+  }
+
+  private String[] listArguments(String... source) {
+    return Stream.concat(
+            Stream.of("publish", "--width=160", "--height=90", "--mbps=0.3", "--spool=" + directory.resolve("spool"),
+                "--venue=" + directory.resolve("venue.json"), "--keys=" + directory.resolve("keys")),
+            Stream.of(source))
+        .toArray(String[]::new);
+  }
+}

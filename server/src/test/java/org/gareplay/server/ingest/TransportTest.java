@@ -1,0 +1,162 @@
+package org.gareplay.server.ingest;
+
+import java.util.ArrayList;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.DataOutputStream;
+import java.nio.ByteBuffer;
+import java.util.concurrent.FutureTask;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Timeout;
+import java.net.InetAddress;
+import org.junit.jupiter.api.io.TempDir;
+/** Sends a {@link NumberedVideo} through each container and transport, and checks its first 6 s. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TransportTest {
+  private static final String FRAGMENTS = "mp4 -movflags empty_moov+default_base_moof -frag_duration ";
+  private static final String HLS = "hls -hls_list_size 0 -hls_flags omit_endlist -hls_time ";
+  private static final String UNEVEN_FRAGMENTS =
+      "mp4 -g 999 -force_key_frames 0.2,0.4,5,5.2 -movflags empty_moov+frag_keyframe";
+
+  enum Transport { FILE, UPLOAD, TCP, HTTP, FEED, RTMP, RTMP_AGGREGATE }
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "FILE|0|mp4",
+        "FILE|2|mpegts",
+        "UPLOAD|0|mov",
+        "UPLOAD|0|avi -c:a pcm_s16le",
+        "UPLOAD|2|matroska",
+        "UPLOAD|0|" + FRAGMENTS + "5M",
+        "TCP|0|mpegts",
+        "TCP|2|mpegts",
+        "TCP|0|flv",
+        "HTTP|0|flv",
+        "HTTP|0|mp4 -movflags faststart",
+        "HTTP|0|" + FRAGMENTS + "200k",
+        "HTTP|0|" + FRAGMENTS + "5M",
+        "HTTP|0|" + HLS + "3",
+        "HTTP|0|" + HLS + "3 -hls_segment_type fmp4",
+        "HTTP|2|" + HLS + "4 -hls_segment_type fmp4",
+        "FEED|0|webm -c:v libvpx -c:a libopus",
+        "FEED|0|" + FRAGMENTS + "200k",
+        "FEED|0|" + FRAGMENTS + "2M",
+        "FEED|0|" + UNEVEN_FRAGMENTS,
+        "FEED|2|mp4 -movflags delay_moov+frag_keyframe",
+        "RTMP|0|flv",
+        "RTMP|0|flv -c:a libmp3lame -ar 44100",
+        "RTMP|2|flv -ar 44100",
+        "RTMP_AGGREGATE|0|flv"
+      })
+  void keepsEveryFrameAndTheTone(Transport transport, int audioStartSeconds, String muxer) throws Exception {
+    Path source = createSource(audioStartSeconds, muxer);
+    Path result = TestVideos.saveRecording(directory, transferVideo(transport, source));
+    assertThat(NumberedVideo.readFrameIndexes(result).subList(0, 180)).isEqualTo(IntStream.range(0, 180).boxed().toList());
+    // Interleaved live video does not wait for absent audio, so a late track's first packet may be late.
+    boolean undelayed = audioStartSeconds > 0 && List.of(Transport.TCP, Transport.RTMP).contains(transport);
+    assertThat(NumberedVideo.describeTone(result))
+        .matches("\\.{%d}%s#\\.{5}(#{5}\\.{5}){%d}.*".formatted(10 * audioStartSeconds, undelayed ? "...." : "####", 5 - audioStartSeconds));
+  }
+
+  @Test
+  void acceptsRtmpVideoThatStartsAfterItsAudio() throws Exception {
+    Path result = TestVideos.saveRecording(directory, transferVideo(Transport.RTMP, createSource(0, "flv -vf trim=1")));
+    assertThat(NumberedVideo.readFrameIndexes(result)).isEqualTo(IntStream.range(30, 210).boxed().toList());
+    assertThat(NumberedVideo.describeTone(result)).startsWith("#####.....".repeat(6));
+  }
+
+  private Path createSource(int audioStartSeconds, String muxer) throws IOException {
+    return TestVideos.createVideo(
+        directory.resolve(muxer.startsWith("hls") ? "source.m3u8" : "source"),
+        NumberedVideo.formatSource(9, audioStartSeconds) + "-f " + muxer);
+  }
+
+  private Recording transferVideo(Transport transport, Path source) throws Exception {
+    return switch (transport) {
+      case FILE -> readLocation(source.toString());
+      case UPLOAD -> TestVideos.normaliseUpload(source);
+      case TCP -> {
+        try (TestSender sender = new TestSender(Files.readAllBytes(source))) {
+          yield readLocation(sender.getUrl());
+        }
+      }
+      case HTTP -> {
+        try (TestWebServer server = new TestWebServer(true, name -> Files.readAllBytes(directory.resolve(name)))) {
+          yield readLocation(server.getUrl(source.getFileName().toString()));
+        }
+      }
+      case FEED -> readFeed(Files.readAllBytes(source));
+      case RTMP, RTMP_AGGREGATE -> readRtmp(Files.readAllBytes(source), transport != Transport.RTMP);
+    };
+  }
+
+  /** Omits the camera's pacing, so that a case takes less than its video's duration. */
+  private static Recording readLocation(String location) throws IOException {
+    try (Pipeline pipeline = new Pipeline(new CameraInput(location, null, false).resolveInput(), TestVideos.SMALL_FORMAT)) {
+      return Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 3);
+    }
+  }
+
+  private static Recording readFeed(byte[] bytes) throws Exception {
+    try (UploadCamera camera = UploadCamera.open()) {
+      new Thread(new FutureTask<>(() -> { camera.writeInput(bytes); return null; })).start();
+      return Recording.readSegments(camera.getFormat(), camera::readChunk, 3);
+    }
+  }
+
+  private static Recording readRtmp(byte[] flv, boolean aggregate) throws IOException {
+    int port = LiveSourceTest.findFreePort();
+    try (Camera camera = LiveSourceTest.openListener("rtmp://127.0.0.1:" + port + "/live/key");
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.write(3);
+      output.write(new byte[2 * 1536]);
+      RtmpListenerTest.writePublishCommand(output, "key");
+      writeMessage(output, 1, 0, new byte[] {0, 1, 0, 0}); // Chunks of 64 KiB.
+      for (byte[] tag : listTags(flv)) {
+        int timestampMs = ByteBuffer.wrap(tag).getInt(4) >>> 8;
+        writeMessage(output, aggregate ? 22 : tag[0], timestampMs, aggregate ? tag : Arrays.copyOfRange(tag, 11, tag.length - 4));
+      }
+      return Recording.readSegments(camera.getFormat(), camera::readChunk, 3);
+    }
+  }
+
+  /** Moves each track's sequence header to its first frame, as a live encoder sends it. */
+  private static List<byte[]> listTags(byte[] flv) {
+    List<byte[]> tags = new ArrayList<>();
+    Map<Byte, byte[]> headersByType = new HashMap<>();
+    for (int offset = 13; offset < flv.length; ) {
+      byte[] tag = Arrays.copyOfRange(flv, offset, offset + 15 + (ByteBuffer.wrap(flv).getInt(offset) & 0xffffff));
+      offset += tag.length;
+      if (tag[12] == 0) {
+        headersByType.put(tag[0], tag);
+      } else {
+        Optional.ofNullable(headersByType.remove(tag[0])).ifPresent(tags::add);
+        tags.add(tag);
+      }
+    }
+    return tags;
+  }
+
+  private static void writeMessage(DataOutputStream output, int type, int timestampMs, byte[] body) throws IOException {
+    output.writeInt(4 << 24 | timestampMs);
+    output.writeInt(body.length << 8 | type);
+    output.writeInt(1 << 24);
+    output.write(body);
+  }
+}
