@@ -174,16 +174,24 @@ final class CameraOptions {
               backup, null, /* loop= */ file, false, null, AudioChannels.FIRST_PAIR, timeout));
     }
     VideoFormat format = new VideoFormat(width, height, stream, maxFramesPerSecond);
-    return addBackups(FfmpegCamera.prepareInput(inputs.get(0), format), inputs.subList(1, inputs.size()), format).openCamera();
+    return addBackups(
+            FfmpegCamera.prepareInput(inputs.get(0), format),
+            inputs.subList(1, inputs.size()),
+            format)
+        .openCamera();
   }
 
   /** Checks every input now, so that a missing backup is not discovered during a match. */
-  private static Camera.Opener addBackups(Camera.Opener primary, List<CameraInput> inputs, VideoFormat format)
-      throws IOException {
+  private static Camera.Opener addBackups(
+      Camera.Opener primary, List<CameraInput> inputs, VideoFormat format) throws IOException {
     if (inputs.isEmpty()) {
       return primary;
     }
-    Camera.Opener backup = addBackups(FfmpegCamera.prepareBackup(inputs.get(0), format), inputs.subList(1, inputs.size()), format);
+    Camera.Opener backup =
+        addBackups(
+            FfmpegCamera.prepareBackup(inputs.get(0), format),
+            inputs.subList(1, inputs.size()),
+            format);
     return () -> new FailoverCamera(primary.openCamera(), backup, FailoverCamera.DEFAULT_TIMEOUT);
   }
 

@@ -1,14 +1,14 @@
 package org.gareplay.cli;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.Packager;
@@ -78,7 +78,9 @@ final class PublishCommand implements Callable<Integer> {
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopping;
 
-  /** Keeps a reader of standard output that has stopped from blocking the publisher's event loop. */
+  /**
+   * Keeps a reader of standard output that has stopped from blocking the publisher's event loop.
+   */
   private final ExecutorService printer = Executors.newSingleThreadExecutor();
 
   @Override
@@ -110,8 +112,8 @@ final class PublishCommand implements Callable<Integer> {
                 + " for 'publish --drain'");
       }
     } finally {
- CompletableFuture.runAsync(printer::shutdown, printer).join();
- finished.countDown();
+      CompletableFuture.runAsync(printer::shutdown, printer).join();
+      finished.countDown();
     }
     return 0;
   }
@@ -135,7 +137,8 @@ final class PublishCommand implements Callable<Integer> {
         segmentCount++;
         last = stopping || segmentCount == maxSegmentCount;
       }
-      publisher.addChunk(chunk, last || camera.hasEnded() || (chunk.getDurationMs() == 0 && !camera.canResume()));
+      publisher.addChunk(
+          chunk, last || camera.hasEnded() || (chunk.getDurationMs() == 0 && !camera.canResume()));
     }
   }
 
@@ -157,6 +160,6 @@ final class PublishCommand implements Callable<Integer> {
 
   private void printSegment(Manifest manifest) {
     String line = Json.MAPPER.valueToTree(SegmentView.describeSegment(stream, manifest)).toString();
- printer.execute(() -> spec.commandLine().getOut().println(line));
+    printer.execute(() -> spec.commandLine().getOut().println(line));
   }
 }

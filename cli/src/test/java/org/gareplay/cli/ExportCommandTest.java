@@ -109,11 +109,16 @@ class ExportCommandTest {
   @CsvSource({"2310, 2890", "2333, 2850", "2310, 2320"})
   void shouldLastExactlyFromPointToPointBetweenFrames(int inMs, int outMs) throws Exception {
     Path file = outputDirectory.resolve("trimmed.mp4");
-    deployment.runCommand("clip", "cut", "--name=to-" + outMs, "--in-ms=" + inMs, "--out-ms=" + outMs);
-    assertThat(deployment.runCommand("export", "--clip=to-" + outMs, file.toString()).error()).isEmpty();
+    deployment.runCommand(
+        "clip", "cut", "--name=to-" + outMs, "--in-ms=" + inMs, "--out-ms=" + outMs);
+    assertThat(deployment.runCommand("export", "--clip=to-" + outMs, file.toString()).error())
+        .isEmpty();
     assertThat(probeFile(file).path("streams"))
         .hasSize(2)
-        .allSatisfy(track -> assertThat(1000 * track.path("duration").asDouble()).isCloseTo(outMs - inMs, within(1.1)));
+        .allSatisfy(
+            track ->
+                assertThat(1000 * track.path("duration").asDouble())
+                    .isCloseTo(outMs - inMs, within(1.1)));
   }
 
   @Test

@@ -1,25 +1,27 @@
 package org.gareplay.cli;
-import org.junit.jupiter.api.BeforeEach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Timeout;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import org.gareplay.server.ingest.BuiltInCamera;
-import org.gareplay.server.api.OriginServer;
-import org.gareplay.server.transport.Json;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.concurrent.FutureTask;
-import java.net.InetAddress;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
 import java.io.StringWriter;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import com.sun.net.httpserver.HttpServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.gareplay.protocol.record.Manifest;
+import org.gareplay.server.api.OriginServer;
+import org.gareplay.server.ingest.BuiltInCamera;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PublishSourceTest {
@@ -32,7 +34,10 @@ class PublishSourceTest {
   void startOrigin() throws Exception {
     deployment = new TestDeployment(directory);
     server = deployment.startOrigin(directory.resolve("data"));
-    video = Files.write(directory.resolve("video.mp4"), BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 1).toMp4());
+    video =
+        Files.write(
+            directory.resolve("video.mp4"),
+            BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 1).toMp4());
   }
 
   @AfterEach
@@ -42,9 +47,17 @@ class PublishSourceTest {
 
   @Test
   void shouldMarkTheEndOfAFileThatFillsItsLastSegment() throws IOException {
-    List<String> lines = TestDeployment.runPlainCommand(listArguments(video.toString())).output().lines().toList();
+    List<String> lines =
+        TestDeployment.runPlainCommand(listArguments(video.toString())).output().lines().toList();
     assertThat(lines).hasSize(10);
-    assertThat(Json.MAPPER.readTree(lines.get(9)).path("last").asBoolean()).isTrue();
+    Manifest manifest =
+        server
+            .getReplica()
+            .queryMatch(
+                match ->
+                    match.readManifest(
+                        match.listSegments(match.getStream("live").streamId(), 0, 10).get(9)));
+    assertThat(manifest.last()).isTrue();
   }
 
   @Test
@@ -59,7 +72,11 @@ class PublishSourceTest {
           }
         };
     FutureTask<Integer> exitCode =
-        new FutureTask<>(() -> Main.createCommandLine().setOut(new PrintWriter(output)).execute(listArguments(video.toString())));
+        new FutureTask<>(
+            () ->
+                Main.createCommandLine()
+                    .setOut(new PrintWriter(output))
+                    .execute(listArguments(video.toString())));
     new Thread(exitCode).start();
     try {
       while (server.getReplica().getStatus().segmentCount() < 10) {
@@ -74,7 +91,8 @@ class PublishSourceTest {
 
   @Test
   void shouldContinueAfterABackupUrlEnds() throws IOException {
-    HttpServer web = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer web =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     web.createContext(
         "/backup",
         exchange -> {
@@ -86,7 +104,11 @@ class PublishSourceTest {
     web.start();
     try {
       String url = "http://127.0.0.1:" + web.getAddress().getPort();
-      assertThat(TestDeployment.runPlainCommand(listArguments(url + "/absent", "--backup=" + url + "/backup", "--segments=15")).output())
+      assertThat(
+              TestDeployment.runPlainCommand(
+                      listArguments(
+                          url + "/absent", "--backup=" + url + "/backup", "--segments=15"))
+                  .output())
           .hasLineCount(15);
     } finally {
       web.stop(0);
@@ -95,8 +117,14 @@ class PublishSourceTest {
 
   private String[] listArguments(String... source) {
     return Stream.concat(
-            Stream.of("publish", "--width=160", "--height=90", "--mbps=0.3", "--spool=" + directory.resolve("spool"),
-                "--venue=" + directory.resolve("venue.json"), "--keys=" + directory.resolve("keys")),
+            Stream.of(
+                "publish",
+                "--width=160",
+                "--height=90",
+                "--mbps=0.3",
+                "--spool=" + directory.resolve("spool"),
+                "--venue=" + directory.resolve("venue.json"),
+                "--keys=" + directory.resolve("keys")),
             Stream.of(source))
         .toArray(String[]::new);
   }

@@ -29,7 +29,10 @@ final class ArrivalClock {
   long addPicture(long arrivalUs) {
     if (framesPerSecond > 0) {
       long evenUs = timestampUs + 1_000_000 / framesPerSecond;
-      timestampUs = Math.max(timestampUs + 1, Math.max(arrivalUs - MAX_LAG_US, Math.min(arrivalUs + MAX_LEAD_US, evenUs)));
+      timestampUs =
+          Math.max(
+              timestampUs + 1,
+              Math.max(arrivalUs - MAX_LAG_US, Math.min(arrivalUs + MAX_LEAD_US, evenUs)));
       return timestampUs;
     }
     if (firstArrivalUs == DecoderLog.NO_TIMESTAMP) {
@@ -38,7 +41,8 @@ final class ArrivalClock {
       if (measuredPictureCount == 0) {
         measurementStartUs = arrivalUs;
       } else if (arrivalUs - measurementStartUs >= MEASUREMENT_US) {
-        framesPerSecond = Math.max(1, Math.round(measuredPictureCount * 1e6 / (arrivalUs - measurementStartUs)));
+        framesPerSecond =
+            Math.max(1, Math.round(measuredPictureCount * 1e6 / (arrivalUs - measurementStartUs)));
       }
       measuredPictureCount++;
     }

@@ -39,9 +39,9 @@ final class AudioAligner {
   private record Block(long timestampUs, long arrivalUs, byte[] samples) {}
 
   private final boolean live;
- private final long minTimeoutUs;
+  private final long minTimeoutUs;
   private final long baseTimeoutUs;
- private @Nullable FragmentTracker fragments;
+  private @Nullable FragmentTracker fragments;
   private final Deque<Block> pending = new ArrayDeque<>();
   private long nextTimestampUs;
   private long latestArrivalUs;
@@ -60,10 +60,11 @@ final class AudioAligner {
 
   /**
    * Video waits for absent audio for twice the longest interval between two arrivals, within these
-   * limits, before silence replaces it. Only in a {@code live} source does silence catch up with the video, at the cost of the first packet of returning audio.
+   * limits, before silence replaces it. Only in a {@code live} source does silence catch up with
+   * the video, at the cost of the first packet of returning audio.
    */
   AudioAligner(boolean live, long minTimeoutUs, long maxTimeoutUs) {
- this.live = live;
+    this.live = live;
     this.minTimeoutUs = minTimeoutUs;
     baseTimeoutUs = maxTimeoutUs;
   }
@@ -91,13 +92,14 @@ final class AudioAligner {
   }
 
   /** {@code video} is null before the first picture. */
- void addAudio(long timestampUs, byte[] samples, @Nullable VideoTimeline video) {
- long videoEndUs = video == null ? 0 : video.getEndUs();
+  void addAudio(long timestampUs, byte[] samples, @Nullable VideoTimeline video) {
+    long videoEndUs = video == null ? 0 : video.getEndUs();
     if (timestampUs != DecoderLog.NO_TIMESTAMP) {
       nextTimestampUs = timestampUs;
     }
     if (fragments != null && video != null) {
-      fragments.addAudio(videoEndUs - latestArrivalUs, Math.abs(nextTimestampUs - video.getLatestTimestampUs()));
+      fragments.addAudio(
+          videoEndUs - latestArrivalUs, Math.abs(nextTimestampUs - video.getLatestTimestampUs()));
     }
     for (int start = 0; start < samples.length; start += MAX_BLOCK_BYTES) {
       int end = Math.min(samples.length, start + MAX_BLOCK_BYTES);
@@ -146,7 +148,7 @@ final class AudioAligner {
   void writeAudio(VideoTimeline video, OutputStream output) throws IOException {
     writePendingBlocks(video, output);
     long endUs = video.getEndUs();
- long maxTimeoutUs = baseTimeoutUs + (fragments == null ? 0 : fragments.getFragmentUs());
+    long maxTimeoutUs = baseTimeoutUs + (fragments == null ? 0 : fragments.getFragmentUs());
     while (!pending.isEmpty() && endUs - getWaitStartUs() > maxTimeoutUs) {
       Block block = pending.element();
       long blockUs = block.timestampUs() + getNearestOffsetUs(block, video);
@@ -161,10 +163,14 @@ final class AudioAligner {
     }
     if (fragments != null) {
       // Silence stays a fragment behind, because the next pictures may be followed by their sound.
-      writeSilence(endUs - (fragments.isAudioAbsent() ? maxTimeoutUs : FragmentTracker.MAX_FRAGMENT_US), output);
+      writeSilence(
+          endUs - (fragments.isAudioAbsent() ? maxTimeoutUs : FragmentTracker.MAX_FRAGMENT_US),
+          output);
       return;
     }
-    writeSilence(live && endUs - getWaitStartUs() > getSilenceTimeoutUs() ? endUs + LOOKAHEAD_US
+    writeSilence(
+        live && endUs - getWaitStartUs() > getSilenceTimeoutUs()
+            ? endUs + LOOKAHEAD_US
             : endUs - maxTimeoutUs - MAX_SKEW_US,
         output);
   }
@@ -238,7 +244,8 @@ final class AudioAligner {
 
   private long getSilenceTimeoutUs() {
     return pending.isEmpty() && longestIntervalUs > 0
-        ? Math.max(minTimeoutUs, Math.min(baseTimeoutUs, 2 * longestIntervalUs)) : baseTimeoutUs;
+        ? Math.max(minTimeoutUs, Math.min(baseTimeoutUs, 2 * longestIntervalUs))
+        : baseTimeoutUs;
   }
 
   private boolean isCurrentOffset(long offsetUs) {

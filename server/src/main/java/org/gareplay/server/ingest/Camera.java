@@ -20,7 +20,9 @@ public interface Camera extends Closeable {
     return false;
   }
 
-  /** Returns whether the chunk that {@link #readChunk} has just returned is known to be the last. */
+  /**
+   * Returns whether the chunk that {@link #readChunk} has just returned is known to be the last.
+   */
   default boolean hasEnded() throws IOException {
     return false;
   }

@@ -67,9 +67,12 @@ public record CameraInput(
     List<String> options = ffmpegFormat == null ? List.of() : List.of("-f", ffmpegFormat);
     File file = new File(location);
     Input input;
+    boolean seekable = true;
     if (file.isFile()) {
       input = Input.ofFile(location, true, options, Path.of(location));
-      input = input.withAudio(VideoProbe.probeInput(input).audioStream(), audioChannels);
+      VideoProbe probe = VideoProbe.probeInput(input);
+      seekable = probe.seekable();
+      input = input.withAudio(probe.audioStream(), audioChannels);
     } else if ("lavfi".equals(ffmpegFormat)) {
       input = Input.ofStream(location, true, options, location);
     } else if (url != null) {
@@ -90,7 +93,7 @@ public record CameraInput(
     }
     return input
         .withAudio(audioStream, audioChannels)
-        .withOptions(loop ? List.of("-stream_loop", "-1") : List.of());
+        .withOptions(loop && seekable ? List.of("-stream_loop", "-1") : List.of());
   }
 
   private Input resolveUrl(InputUrl url, List<String> formatOptions) throws InvalidVideoException {

@@ -1,6 +1,5 @@
 package org.gareplay.server.ingest;
 
-import java.util.Objects;
 import static org.gareplay.server.ingest.FfmpegProcess.formatArguments;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import org.gareplay.media.Packager;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,7 @@ final class Decoder implements AutoCloseable {
   Decoder(Input input, VideoFormat format) throws IOException {
     this.input = input;
     stallTimeout = input.stallTimeout();
- tracks = new TrackMonitor(input.audioStream() != null);
+    tracks = new TrackMonitor(input.audioStream() != null);
     timeout = input.stallTimeout() == null || input.listening() ? null : FIRST_PICTURE_TIMEOUT;
     DecoderLog log = new DecoderLog(events::addItem);
     List<String> arguments = buildArguments(input, format, log, socket.getUrl());
@@ -97,6 +97,11 @@ final class Decoder implements AutoCloseable {
     return ended;
   }
 
+  /** Returns the end that an intact MP4 file's index gives its last frame, or else 0. */
+  long getIndexedEndUs() {
+    return source.format().equals("mov") && !process.hasLoggedError() ? source.durationUs() : 0;
+  }
+
   SourceDescription getSource() {
     return source;
   }
@@ -117,7 +122,8 @@ final class Decoder implements AutoCloseable {
     long excessUs = decodedUs - source.durationUs();
     return source.sizeKnown()
         || source.isSegmented()
-        || (!source.fragmentBrand() && (ended ? Math.abs(excessUs) : excessUs) <= MAX_DURATION_ERROR_US);
+        || (!source.fragmentBrand()
+            && (ended ? Math.abs(excessUs) : excessUs) <= MAX_DURATION_ERROR_US);
   }
 
   /**
@@ -126,7 +132,7 @@ final class Decoder implements AutoCloseable {
    * @throws InvalidVideoException if the input fails or stalls
    */
   @Nullable Frame readFrame() throws IOException {
- frameWaitNs = 0;
+    frameWaitNs = 0;
     try {
       for (DecoderLog.Event event = takeEvent(); event != null; event = takeEvent()) {
         byte[] bytes = handleEvent(event);
@@ -139,7 +145,7 @@ final class Decoder implements AutoCloseable {
       throw e;
     }
     ended = true;
- process.checkExit(input);
+    process.checkExit(input);
     return null;
   }
 
@@ -154,7 +160,7 @@ final class Decoder implements AutoCloseable {
 
   private DecoderLog.@Nullable Event takeEvent() throws IOException {
     Duration limit = Objects.requireNonNullElse(timeout, Duration.ofNanos(Long.MAX_VALUE));
- long startNs = System.nanoTime();
+    long startNs = System.nanoTime();
     try {
       return events.takeItem(limit.toNanos() - waitedNs);
     } catch (TimeoutException e) {
@@ -162,8 +168,8 @@ final class Decoder implements AutoCloseable {
           input.name() + " sent no picture for " + limit.toMillis() / 1000.0 + " s");
     } finally {
       long elapsedNs = System.nanoTime() - startNs;
- waitedNs += elapsedNs;
- frameWaitNs += elapsedNs;
+      waitedNs += elapsedNs;
+      frameWaitNs += elapsedNs;
     }
   }
 
@@ -187,11 +193,11 @@ final class Decoder implements AutoCloseable {
       return takeAudio(sound.sampleCount() * BYTES_PER_SAMPLE);
     }
     if (event instanceof DecoderLog.Opened opened) {
- source = opened.source();
+      source = opened.source();
       if (stallTimeout != null) {
         timeout = FIRST_PICTURE_TIMEOUT;
         stallTimeout = stallTimeout.plusNanos(isFinite() ? 0 : 1000 * source.getFragmentUs());
- if (source.isSegmented() && stallTimeout.compareTo(MIN_SEGMENTED_TIMEOUT) < 0) {
+        if (source.isSegmented() && stallTimeout.compareTo(MIN_SEGMENTED_TIMEOUT) < 0) {
           stallTimeout = MIN_SEGMENTED_TIMEOUT;
         }
       }
@@ -238,8 +244,8 @@ final class Decoder implements AutoCloseable {
     // -copyts turns off ffmpeg's own repair of timestamps, which only some containers get.
     arguments.addAll(0, formatArguments("-nostdin -nostats -copyts -filter_threads 2"));
     // Only this level reports a change of an MPEG-TS program.
- arguments.addAll(0, formatArguments("-loglevel repeat+level+verbose"));
- // An output needs a stream, so ffmpeg selects this empty one if the input has no audio.
+    arguments.addAll(0, formatArguments("-loglevel repeat+level+verbose"));
+    // An output needs a stream, so ffmpeg selects this empty one if the input has no audio.
     arguments.addAll(List.of("-f", "lavfi", "-i", log.getSecondInput()));
     arguments.addAll(
         formatArguments(

@@ -60,7 +60,7 @@ final class DecoderLog {
   record DecodingError(boolean audio) implements Event {}
 
   /** MPEG-TS has a new version of its list of tracks. */
- record ProgramChange() implements Event {}
+  record ProgramChange() implements Event {}
 
   /** The next raw picture; {@code framesPerSecond} is the nominal rate, or 0. */
   record Picture(long timestampUs, ColourSpace colours, double framesPerSecond) implements Event {}
@@ -122,11 +122,11 @@ final class DecoderLog {
       int streamIndex = Integer.parseInt(error.group(error.group(1) == null ? 2 : 1));
       listener.accept(new DecodingError(source.audioIndexes().contains(streamIndex)));
     } else if (line.contains(PROGRAM_CHANGE)) {
- listener.accept(new ProgramChange());
+      listener.accept(new ProgramChange());
     }
- for (Matcher token = TOKEN.matcher(line); token.find(); ) {
- parseToken(token);
- }
+    for (Matcher token = TOKEN.matcher(line); token.find(); ) {
+      parseToken(token);
+    }
   }
 
   /** Reads the lines up to the second input. The input's metadata follows its first line. */

@@ -30,8 +30,8 @@ final class Encoder implements FrameSource, AutoCloseable {
 
   private static final int MAX_THREAD_COUNT = 8;
 
- /** 8 s of AAC frames. */
- private static final int FRAGMENTED_AUDIO_QUEUE_LENGTH = 375;
+  /** 8 s of AAC frames. */
+  private static final int FRAGMENTED_AUDIO_QUEUE_LENGTH = 375;
 
   private final FfmpegProcess process;
   private final DataInputStream output;
@@ -51,7 +51,8 @@ final class Encoder implements FrameSource, AutoCloseable {
   }
 
   /** Takes 4:2:0 pictures of the format's size. A live encoder has no lookahead. */
-  static Encoder startVideo(VideoFormat format, int rendition, int framesPerSecond, boolean live, boolean fragmented)
+  static Encoder startVideo(
+      VideoFormat format, int rendition, int framesPerSecond, boolean live, boolean fragmented)
       throws IOException {
     int width = format.getWidth(rendition);
     int height = format.getHeight(rendition);
@@ -78,12 +79,18 @@ final class Encoder implements FrameSource, AutoCloseable {
             kbps / 4));
     arguments.addAll(live ? List.of("-tune", "zerolatency") : List.of());
     // The queue outlasts any wait for audio. Once it is full, a slow consumer stops the decoder.
-    long queueSeconds = (fragmented ? Synchroniser.MAX_AUDIO_LAG_US : Synchroniser.MAX_INTERLEAVED_AUDIO_LAG_US) / 1_000_000 + 2;
+    long queueSeconds =
+        (fragmented ? Synchroniser.MAX_AUDIO_LAG_US : Synchroniser.MAX_INTERLEAVED_AUDIO_LAG_US)
+                / 1_000_000
+            + 2;
     return new Encoder(arguments, (int) queueSeconds * framesPerSecond);
   }
 
-  /** Takes the {@link Decoder}'s PCM. The raw demuxer would wait for up to 100 ms of it. A {@code fragmented} source has long video queues, so this queue stops its decoder instead. */
- static Encoder startAudio(boolean fragmented) throws IOException {
+  /**
+   * Takes the {@link Decoder}'s PCM. The raw demuxer would wait for up to 100 ms of it. A {@code
+   * fragmented} source has long video queues, so this queue stops its decoder instead.
+   */
+  static Encoder startAudio(boolean fragmented) throws IOException {
     Encoder encoder =
         new Encoder(
             formatArguments(

@@ -23,7 +23,8 @@ final class EncoderLadder implements AutoCloseable {
   private final List<Channel<byte[]>> pictureQueues = new ArrayList<>();
   private @Nullable Packager packager;
 
-  EncoderLadder(VideoFormat format, int framesPerSecond, boolean live, boolean fragmented) throws IOException {
+  EncoderLadder(VideoFormat format, int framesPerSecond, boolean live, boolean fragmented)
+      throws IOException {
     this.format = format;
     this.framesPerSecond = framesPerSecond;
     try {

@@ -31,7 +31,7 @@ public final class FailoverCamera implements Camera {
   private volatile @Nullable IOException primaryFailure;
   private volatile @Nullable Camera backup;
   private boolean closed;
- private boolean lastDelivered;
+  private boolean lastDelivered;
 
   /** The last returned chunk, unless it closed its segment. */
   private @Nullable CaptureChunk openChunk;
@@ -58,12 +58,12 @@ public final class FailoverCamera implements Camera {
   }
 
   @Override
- public boolean hasEnded() {
- return lastDelivered && deferredChunk == null;
- }
+  public boolean hasEnded() {
+    return lastDelivered && deferredChunk == null;
+  }
 
- @Override
- public @Nullable CaptureChunk readChunk() throws IOException {
+  @Override
+  public @Nullable CaptureChunk readChunk() throws IOException {
     CaptureChunk chunk = deferredChunk;
     deferredChunk = null;
     if (chunk == null) {
@@ -102,7 +102,7 @@ public final class FailoverCamera implements Camera {
         return openChunk == null ? null : Packager.createClosingChunk(openChunk);
       }
       lastDelivered = delivery.source() == primary && delivery.last();
- if (delivery.source() == active) {
+      if (delivery.source() == active) {
         return delivery.chunk();
       }
       if (delivery.source() == primary && delivery.startsGroup()) {
@@ -145,7 +145,11 @@ public final class FailoverCamera implements Camera {
       for (CaptureChunk chunk = source.readChunk(); chunk != null; chunk = source.readChunk()) {
         boolean startsGroup = segmentStart && chunk.keyFrame();
         deliveries.addItem(
-            new Delivery(source, chunk, startsGroup && chunk.getDurationMs() == fullChunkMs, source.hasEnded()));
+            new Delivery(
+                source,
+                chunk,
+                startsGroup && chunk.getDurationMs() == fullChunkMs,
+                source.hasEnded()));
         segmentStart = chunk.isEndOfSegment();
       }
     } catch (IOException e) {

@@ -1,8 +1,8 @@
 package org.gareplay.server.ingest;
 
-import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.gareplay.media.CaptureChunk;
@@ -40,12 +40,17 @@ public final class FfmpegCamera implements Camera {
               + Decoder.REJECTED_PASSPHRASE);
 
   /** The probe ended before one of the source's tracks began. */
-  private static final Pattern LATE_TRACK = Pattern.compile("matches no streams|" + TrackMonitor.ADDED_AUDIO);
+  private static final Pattern LATE_TRACK =
+      Pattern.compile("matches no streams|" + TrackMonitor.ADDED_AUDIO);
 
   /** Finds a track that starts late on every connection. */
-  private static final List<String> LONG_PROBE_OPTIONS = List.of("-analyzeduration", "10M", "-probesize", "50M");
+  private static final List<String> LONG_PROBE_OPTIONS =
+      List.of("-analyzeduration", "10M", "-probesize", "50M");
 
-  private static final Pattern MISSING_DECODER = Pattern.compile("Decoder .*not found|no decoder found");
+  /** The selected audio track or channel is absent, or has no decoder. */
+  private static final Pattern UNUSABLE_AUDIO =
+      Pattern.compile(
+          "Decoder .*not found|no decoder found|Stream map '(0:a|')|Error while processing the decoded data|Error reinitializing filters");
 
   /** Longer fragments are buffered like segments, so that their pauses start no backup. */
   private static final long MAX_UNBUFFERED_FRAGMENT_US = 1_200_000;
@@ -60,16 +65,17 @@ public final class FfmpegCamera implements Camera {
   private long openedNs = System.nanoTime();
   private @Nullable String reportedProblem;
   private boolean everOpened;
- private int lateTrackCount;
- private boolean muted;
+  private int lateTrackCount;
+  private boolean muted;
   private volatile boolean knownLive;
   private boolean closed;
 
-  private FfmpegCamera(Input input, @Nullable InputUrl rtmpUrl, VideoFormat format, Repetition repetition)
+  private FfmpegCamera(
+      Input input, @Nullable InputUrl rtmpUrl, VideoFormat format, Repetition repetition)
       throws IOException {
     this.input = input;
     this.format = format;
- this.repetition = repetition;
+    this.repetition = repetition;
     listener =
         rtmpUrl == null
             ? null
@@ -91,12 +97,16 @@ public final class FfmpegCamera implements Camera {
     return prepareInput(input, format, input.loop() ? Repetition.AFTER_END : Repetition.NEVER);
   }
 
-  private static Opener prepareInput(CameraInput input, VideoFormat format, Repetition repetition) throws IOException {
+  private static Opener prepareInput(CameraInput input, VideoFormat format, Repetition repetition)
+      throws IOException {
     Input resolved = input.resolveInput();
     return () -> new FfmpegCamera(resolved, input.findRtmpListenerUrl(), format, repetition);
   }
 
-  /** Like {@link #prepareInput}, for a camera that never ends: a recording repeats, and a failure is silence. */
+  /**
+   * Like {@link #prepareInput}, for a camera that never ends: a recording repeats, and a failure is
+   * silence.
+   */
   public static Opener prepareBackup(CameraInput input, VideoFormat format) throws IOException {
     return prepareInput(input, format, Repetition.AFTER_END_OR_FAILURE);
   }
@@ -119,7 +129,9 @@ public final class FfmpegCamera implements Camera {
   public boolean hasEnded() throws IOException {
     // A look at the next chunk would delay a source that runs in real time.
     Decoder decoder = pipeline.getDecoder();
-    return !canResume() && (!input.live() || decoder.isFinite() || decoder.hasEnded()) && pipeline.peekChunk() == null;
+    return !canResume()
+        && (!input.live() || decoder.isFinite() || decoder.hasEnded())
+        && pipeline.peekChunk() == null;
   }
 
   @Override
@@ -137,7 +149,8 @@ public final class FfmpegCamera implements Camera {
         everOpened |= decoder.isOpened();
         knownLive |= decoder.isOpened() && !decoder.isFinite();
         // The playlist of a live stream that has ended is a recording, which would start again.
-        if (chunk != null && !(knownLive && decoder.isFinite() && decoder.getSource().isSegmented())) {
+        if (chunk != null
+            && !(knownLive && decoder.isFinite() && decoder.getSource().isSegmented())) {
           reportRecovery();
           return paceChunk(chunk, decoder);
         }
@@ -151,14 +164,16 @@ public final class FfmpegCamera implements Camera {
       } catch (InvalidVideoException e) {
         problem = String.valueOf(e.getMessage());
         everOpened |= pipeline.getDecoder().isOpened();
-        if (repetition != Repetition.AFTER_END_OR_FAILURE && (input.stallTimeout() == null || (!everOpened && PERMANENT_ERROR.matcher(problem).find()))) {
+        if (repetition != Repetition.AFTER_END_OR_FAILURE
+            && (input.stallTimeout() == null
+                || (!everOpened && PERMANENT_ERROR.matcher(problem).find()))) {
           throw e;
         }
       }
       if (!reopenInput(adaptInput(problem))) {
- return null;
- }
- reportProblem(problem);
+        return null;
+      }
+      reportProblem(problem);
     }
   }
 
@@ -181,7 +196,7 @@ public final class FfmpegCamera implements Camera {
     boolean buffered = source.isSegmented() || source.getFragmentUs() > MAX_UNBUFFERED_FRAGMENT_US;
     if (buffered && !isFinite() && !decoder.hasEnded()) {
       Pacer.sleepUntil(pacer.scheduleChunk(System.nanoTime(), chunk.getDurationMs(), buffered));
- return chunk;
+      return chunk;
     }
     return pacer.awaitCapture(chunk, buffered || isFinite() ? Duration.ZERO : MAX_LIVE_LEAD);
   }
@@ -190,10 +205,10 @@ public final class FfmpegCamera implements Camera {
   private Input adaptInput(String problem) {
     boolean early = System.nanoTime() - openedNs < Decoder.FIRST_PICTURE_TIMEOUT.toNanos();
     lateTrackCount = early && LATE_TRACK.matcher(problem).find() ? lateTrackCount + 1 : 0;
-    if (lateTrackCount > 1) {
-      return input.withOptions(LONG_PROBE_OPTIONS);
+    if (UNUSABLE_AUDIO.matcher(problem).find() && !muted) {
+      return input.withAudio(null, AudioChannels.FIRST_PAIR);
     }
-    return MISSING_DECODER.matcher(problem).find() ? input.withAudio(null, input.audioChannels()) : input;
+    return lateTrackCount > 1 ? input.withOptions(LONG_PROBE_OPTIONS) : input;
   }
 
   private Pipeline startPipeline(Input connection) throws IOException {
@@ -221,21 +236,25 @@ public final class FfmpegCamera implements Camera {
     }
     openedNs = System.nanoTime();
     pacer = new Pacer();
- return true;
- }
+    return true;
+  }
 
- private void reportProblem(String problem) {
- if (!problem.equals(reportedProblem)) {
+  private void reportProblem(String problem) {
+    if (!problem.equals(reportedProblem)) {
       reportedProblem = problem;
       LOGGER.atWarn().addKeyValue("reason", problem).log("no video; opening the input again");
- }
+    }
   }
 
   private void reportRecovery() {
     if (reportedProblem != null) {
       reportedProblem = null;
-      (muted ? LOGGER.atWarn() : LOGGER.atInfo()).addKeyValue("input", input.name())
-          .log(muted ? "video resumed without sound; ffmpeg has no decoder for it" : "video resumed");
+      (muted ? LOGGER.atWarn() : LOGGER.atInfo())
+          .addKeyValue("input", input.name())
+          .log(
+              muted
+                  ? "video resumed without sound; the selected audio is absent or cannot be decoded"
+                  : "video resumed");
     }
   }
 }

@@ -4,6 +4,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class FfmpegProcess implements AutoCloseable {
   private static final Pattern LIBRARY_VERSION = Pattern.compile("libavformat +(\\d+)\\. *(\\d+)");
 
   private static final int MIN_LIBRARY_VERSION = 59_027;
+  private static final int MAX_LINE_LENGTH = 1 << 16;
   private static final Set<String> SUPPORTED_PROGRAMS = ConcurrentHashMap.newKeySet();
 
   private final Process process;
@@ -44,6 +46,7 @@ final class FfmpegProcess implements AutoCloseable {
   private final CompletableFuture<String> lastError = new CompletableFuture<>();
   private volatile @Nullable Duration expiredTimeout;
   private volatile boolean closed;
+  private volatile boolean errorLogged;
 
   FfmpegProcess(String program, List<String> arguments) throws IOException {
     this(program, arguments, line -> {}, () -> {});
@@ -96,6 +99,10 @@ final class FfmpegProcess implements AutoCloseable {
   /** Waits for the exit, and returns the error of a failure that {@link #close} did not cause. */
   @Nullable String awaitFailure() {
     return process.onExit().join().exitValue() != 0 && !closed ? lastError.join() : null;
+  }
+
+  boolean hasLoggedError() {
+    return errorLogged;
   }
 
   /** Waits for the exit, and blames a failure on {@code input}. */
@@ -164,14 +171,27 @@ final class FfmpegProcess implements AutoCloseable {
     return LOCATION.matcher(redacted).replaceAll("").strip();
   }
 
+  /** Truncates a long line, because an input's metadata can make one as large as the input. */
+  private static @Nullable String readLine(Reader reader) throws IOException {
+    StringBuilder line = new StringBuilder();
+    int character;
+    while ((character = reader.read()) >= 0 && character != '\n' && character != '\r') {
+      if (line.length() < MAX_LINE_LENGTH) {
+        line.append((char) character);
+      }
+    }
+    return character < 0 && line.isEmpty() ? null : line.toString();
+  }
+
   private void readLog(Consumer<String> logListener, Runnable endListener) {
     String error = "ffmpeg was terminated";
     boolean fatal = false;
     try (BufferedReader reader = process.errorReader(StandardCharsets.UTF_8)) {
-      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+      for (String line = readLine(reader); line != null; line = readLine(reader)) {
         Matcher errorLine = ERROR_LINE.matcher(line);
         // The first fatal error is the cause, and the later ones only name the step that failed.
         if (!fatal && errorLine.lookingAt()) {
+          errorLogged = true;
           fatal = errorLine.group(1).equals("fatal");
           error = removeSecrets(errorLine.group(2));
           LOGGER.debug("ffmpeg: {}", error);

@@ -1,16 +1,16 @@
 package org.gareplay.server.ingest;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.net.ProtocolException;
-import java.util.List;
-import java.io.Closeable;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.gareplay.server.ingest.RtmpChunkStream.Message;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one RTMP sender's media as FLV that starts with both tracks, because ffmpeg decodes only
@@ -44,7 +44,9 @@ final class FlvWriter implements Closeable {
   private @Nullable Message assumedAudio;
   private boolean started;
 
-  /** {@code lateAudio} keeps the first tag of a late track in another codec for the next connection. */
+  /**
+   * {@code lateAudio} keeps the first tag of a late track in another codec for the next connection.
+   */
   FlvWriter(OutputStream output, AtomicReference<@Nullable Message> lateAudio) {
     this.output = output;
     this.lateAudio = lateAudio;
@@ -75,7 +77,11 @@ final class FlvWriter implements Closeable {
         throw new ProtocolException("it sent a truncated aggregate message");
       }
       int delayMs = readTimestampMs(tags, offset) - readTimestampMs(tags, 0);
-      writeMedia(new Message(tags.get(offset), aggregate.timestampMs() + delayMs, Arrays.copyOfRange(aggregate.body(), start, end)));
+      writeMedia(
+          new Message(
+              tags.get(offset),
+              aggregate.timestampMs() + delayMs,
+              Arrays.copyOfRange(aggregate.body(), start, end)));
       offset = end + Integer.BYTES;
     }
   }
@@ -86,8 +92,13 @@ final class FlvWriter implements Closeable {
 
   private void writeMedia(Message message) throws IOException {
     // Some encoders announce AAC with an empty sequence header, which declares nothing.
-    int minBytes = message.body().length > 0 && message.type() == AUDIO && getAudioFormat(message) == AAC_FORMAT ? 3 : 1;
- if ((message.type() != AUDIO && message.type() != VIDEO) || message.body().length < minBytes) {
+    int minBytes =
+        message.body().length > 0
+                && message.type() == AUDIO
+                && getAudioFormat(message) == AAC_FORMAT
+            ? 3
+            : 1;
+    if ((message.type() != AUDIO && message.type() != VIDEO) || message.body().length < minBytes) {
       return;
     }
     if (!started) {
@@ -97,7 +108,8 @@ final class FlvWriter implements Closeable {
     if (message.type() == AUDIO && assumedAudio != null) {
       if (getAudioFormat(message) != getAudioFormat(assumedAudio)) {
         lateAudio.set(message);
-        throw new ProtocolException("its audio started late in an unexpected codec; it must connect once more");
+        throw new ProtocolException(
+            "its audio started late in an unexpected codec; it must connect once more");
       }
       assumedAudio = null;
     }
@@ -107,7 +119,11 @@ final class FlvWriter implements Closeable {
   private void holdMessage(Message message) throws IOException {
     heldMessages.add(message);
     if (firstPicture == null) {
-      heldMessages.removeIf(held -> message.type() == AUDIO && !isSequenceHeader(held) && message.timestampMs() - held.timestampMs() > MAX_START_OFFSET_MS);
+      heldMessages.removeIf(
+          held ->
+              message.type() == AUDIO
+                  && !isSequenceHeader(held)
+                  && message.timestampMs() - held.timestampMs() > MAX_START_OFFSET_MS);
       if (heldMessages.size() > MAX_HELD_COUNT) {
         heldMessages.remove(MAX_HELD_COUNT - 1);
       }
@@ -118,7 +134,8 @@ final class FlvWriter implements Closeable {
     }
     int startMs = firstPicture.timestampMs();
     if (heldMessages.stream().noneMatch(held -> held.type() == AUDIO)) {
-      if (message.timestampMs() - startMs < MAX_START_OFFSET_MS && heldMessages.size() < MAX_HELD_COUNT) {
+      if (message.timestampMs() - startMs < MAX_START_OFFSET_MS
+          && heldMessages.size() < MAX_HELD_COUNT) {
         return;
       }
       Message previous = lateAudio.get();
@@ -157,7 +174,9 @@ final class FlvWriter implements Closeable {
     if (audio ? getAudioFormat(message) == EXTENDED_AUDIO_FORMAT : message.body()[0] < 0) {
       return lowBits != 1 && lowBits != 3;
     }
-    return (audio ? getAudioFormat(message) == AAC_FORMAT : lowBits == AVC_CODEC) && message.body().length > 1 && message.body()[1] == 0;
+    return (audio ? getAudioFormat(message) == AAC_FORMAT : lowBits == AVC_CODEC)
+        && message.body().length > 1
+        && message.body()[1] == 0;
   }
 
   private void writeTag(Message message) throws IOException {

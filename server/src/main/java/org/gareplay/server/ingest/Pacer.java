@@ -25,14 +25,17 @@ final class Pacer {
   @Nullable CaptureChunk awaitCapture(@Nullable CaptureChunk chunk, Duration maxLead)
       throws InterruptedIOException {
     if (chunk != null) {
-      sleepUntil(scheduleChunk(System.nanoTime(), chunk.getDurationMs(), /* buffered= */ false) - maxLead.toNanos());
+      sleepUntil(
+          scheduleChunk(System.nanoTime(), chunk.getDurationMs(), /* buffered= */ false)
+              - maxLead.toNanos());
     }
     return chunk;
   }
 
   /**
-   * Returns when the next chunk is due. After a late chunk of a {@code buffered} source, real time restarts, because catching
-   * up would pass every later burst through, with the pauses between them.
+   * Returns when the next chunk is due. After a late chunk of a {@code buffered} source, real time
+   * restarts, because catching up would pass every later burst through, with the pauses between
+   * them.
    */
   long scheduleChunk(long nowNs, int durationMs, boolean buffered) {
     long durationNs = TimeUnit.MILLISECONDS.toNanos(durationMs);

@@ -1,14 +1,14 @@
 package org.gareplay.server.ingest;
 
-import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.gareplay.media.CaptureChunk;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,9 +40,10 @@ final class Pipeline implements AutoCloseable {
   private final RepeatFilter repeatFilter;
   private final Synchroniser synchroniser;
   private final BooleanSupplier audioAnnounced;
- private final ArrivalClock arrivalClock = new ArrivalClock();
- private @Nullable OverloadGuard overloadGuard;
- private long untimedPictureCount;
+  private final RewindFilter rewindFilter;
+  private final ArrivalClock arrivalClock = new ArrivalClock();
+  private @Nullable OverloadGuard overloadGuard;
+  private long untimedPictureCount;
   private final Map<ColourSpace, ColourConverter> converters = new HashMap<>();
   private final Deque<HeldPicture> pictures = new ArrayDeque<>();
 
@@ -51,11 +52,11 @@ final class Pipeline implements AutoCloseable {
 
   private final CompletableFuture<@Nullable IOException> failure = new CompletableFuture<>();
   private volatile boolean closed;
- private @Nullable CaptureChunk nextChunk;
+  private @Nullable CaptureChunk nextChunk;
 
   Pipeline(Input input, VideoFormat format) throws IOException {
     this(input, format, new RepeatFilter(), () -> false);
- }
+  }
 
   /**
    * Starts the decoder.
@@ -63,12 +64,15 @@ final class Pipeline implements AutoCloseable {
    * @param repeatFilter holds the pictures of the input's earlier connections
    * @param audioAnnounced whether the MP4 fragment that is arriving is known to have audio
    */
-  Pipeline(Input input, VideoFormat format, RepeatFilter repeatFilter, BooleanSupplier audioAnnounced) throws IOException {
+  Pipeline(
+      Input input, VideoFormat format, RepeatFilter repeatFilter, BooleanSupplier audioAnnounced)
+      throws IOException {
     this.repeatFilter = repeatFilter;
     repeatFilter.startConnection();
     this.input = input;
     this.format = format;
     synchroniser = new Synchroniser(input.live());
+    rewindFilter = new RewindFilter(input.name());
     this.audioAnnounced = audioAnnounced;
     decoder = new Decoder(input, format);
     Thread thread = new Thread(this::runPipeline, "pipeline");
@@ -88,7 +92,7 @@ final class Pipeline implements AutoCloseable {
    */
   @Nullable CaptureChunk readChunk() throws IOException {
     CaptureChunk chunk = peekChunk();
- nextChunk = null;
+    nextChunk = null;
     if (chunk == null) {
       IOException cause = failure.join();
       if (cause != null && !closed) {
@@ -123,7 +127,7 @@ final class Pipeline implements AutoCloseable {
         copyFrames();
       } finally {
         writePictures();
-        synchroniser.finishOutput();
+        synchroniser.finishOutput(decoder.getIndexedEndUs());
       }
       failure.complete(
           ladder.isDone()
@@ -147,12 +151,19 @@ final class Pipeline implements AutoCloseable {
     if (hasFragmentedAudio()) {
       synchroniser.expectFragments(decoder.getSource().getFragmentUs());
     }
+    if (decoder.getSource().isContinuous()) {
+      synchroniser.expectContinuousTimestamps();
+    }
     for (; frame != null; frame = decoder.readFrame()) {
       handleWait(frame.waitedUs());
+      if (decoder.getSource().format().equals("dash") && rewindFilter.isRepeated(frame.event())) {
+        continue;
+      }
       if (frame.event() instanceof DecoderLog.Picture picture) {
         if (isUntimed()) {
           addUntimedPicture(picture.colours(), frame.bytes());
-        } else if (!decoder.getSource().isSegmented() || repeatFilter.admitPicture(picture.timestampUs(), frame.bytes())) {
+        } else if (!decoder.getSource().isSegmented()
+            || repeatFilter.admitPicture(picture.timestampUs(), frame.bytes())) {
           addPicture(picture, frame.bytes(), picture.timestampUs());
         }
       } else if (frame.event() instanceof DecoderLog.Sound sound) {
@@ -163,7 +174,10 @@ final class Pipeline implements AutoCloseable {
 
   private boolean hasFragmentedAudio() {
     SourceDescription source = decoder.getSource();
-    return input.live() && source.mp4() && input.audioStream() != null && !source.audioIndexes().isEmpty();
+    return input.live()
+        && source.mp4()
+        && input.audioStream() != null
+        && !source.audioIndexes().isEmpty();
   }
 
   private boolean isUntimed() {
@@ -173,7 +187,9 @@ final class Pipeline implements AutoCloseable {
   private void handleWait(long waitedUs) {
     synchroniser.addWait(audioAnnounced.getAsBoolean() ? 0 : waitedUs);
     SourceDescription source = decoder.getSource();
-    if (isUntimed() ? waitedUs > MIN_UNTIMED_WAIT_US : (source.isSegmented() || source.mp4()) && waitedUs > MIN_SEGMENT_WAIT_US) {
+    if (isUntimed()
+        ? waitedUs > MIN_UNTIMED_WAIT_US
+        : (source.isSegmented() || source.mp4()) && waitedUs > MIN_SEGMENT_WAIT_US) {
       overloadGuard = null;
       repeatFilter.onSourceAwaited();
     }
@@ -183,7 +199,10 @@ final class Pipeline implements AutoCloseable {
     long timestampUs = arrivalClock.addPicture(System.nanoTime() / 1000);
     long rate = arrivalClock.getFramesPerSecond();
     if (rate > 0) {
-      addPicture(new DecoderLog.Picture(timestampUs, colours, (double) rate), bytes, untimedPictureCount++ * 1_000_000 / rate);
+      addPicture(
+          new DecoderLog.Picture(timestampUs, colours, (double) rate),
+          bytes,
+          untimedPictureCount++ * 1_000_000 / rate);
     }
   }
 
@@ -198,8 +217,11 @@ final class Pipeline implements AutoCloseable {
     return !overloadGuard.admitPicture(System.nanoTime() / 1000, sourceTimeUs);
   }
 
-  /** {@code sourceTimeUs} is the picture's time on a clock that this host's speed does not affect. */
-  private void addPicture(DecoderLog.Picture picture, byte[] bytes, long sourceTimeUs) throws IOException {
+  /**
+   * {@code sourceTimeUs} is the picture's time on a clock that this host's speed does not affect.
+   */
+  private void addPicture(DecoderLog.Picture picture, byte[] bytes, long sourceTimeUs)
+      throws IOException {
     if (isOverloaded(sourceTimeUs)) {
       if (synchroniser.skipPicture()) {
         LOGGER
@@ -223,7 +245,8 @@ final class Pipeline implements AutoCloseable {
   private void writePictures() throws IOException {
     if (!ladder.isDone() && !pictures.isEmpty()) {
       int framesPerSecond = findDeclaredRate().orElseGet(this::measureRate);
-      EncoderLadder encoders = new EncoderLadder(format, framesPerSecond, input.live(), hasFragmentedAudio());
+      EncoderLadder encoders =
+          new EncoderLadder(format, framesPerSecond, input.live(), hasFragmentedAudio());
       ladder.complete(encoders);
       synchroniser.startOutput(framesPerSecond, encoders::writePicture, encoders.getAudioInput());
     }

@@ -40,8 +40,7 @@ public final class Remuxer {
   /** Creates {@code file}, which is incomplete if this method fails. */
   public static void writeMp4(Source source, @Nullable Range range, Path file) throws IOException {
     List<String> arguments = new ArrayList<>(formatArguments("-nostats -xerror -f mov"));
-    arguments.addAll(
-        range == null ? List.of("-i", "pipe:0") : buildTrimArguments(range));
+    arguments.addAll(range == null ? List.of("-i", "pipe:0") : buildTrimArguments(range));
     arguments.addAll(formatArguments("-c copy -movflags faststart -f mp4"));
     arguments.add("file:" + file.toAbsolutePath());
     // The second output has the checksum of each key frame's parameter sets.

@@ -1,9 +1,10 @@
 package org.gareplay.server.ingest;
 
-import java.util.zip.CRC32C;
 import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Drops the pictures that precede the last published one when a segmented source reconnects, three
  * segments before the playlist's end. Timestamps alone would also match a restarted source.

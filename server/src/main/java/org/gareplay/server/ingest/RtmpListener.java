@@ -1,7 +1,5 @@
 package org.gareplay.server.ingest;
 
-import org.gareplay.server.ingest.RtmpChunkStream.Message;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -16,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +39,9 @@ final class RtmpListener implements AutoCloseable {
   private final String streamKey;
   private final Duration stallTimeout;
   private final Deque<Socket> pendingSockets = new ArrayDeque<>();
-  private final AtomicReference<RtmpChunkStream.@Nullable Message> lateAudio = new AtomicReference<>();
- private @Nullable Socket activeSocket;
+  private final AtomicReference<RtmpChunkStream.@Nullable Message> lateAudio =
+      new AtomicReference<>();
+  private @Nullable Socket activeSocket;
   private @Nullable OutputStream freeOutput;
   private long nextWarningNs = System.nanoTime();
 

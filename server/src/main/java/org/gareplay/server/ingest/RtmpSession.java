@@ -5,16 +5,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import org.gareplay.server.ingest.RtmpChunkStream.Message;
 
 /** One sender's commands (RTMP specification 1.0, section 7). */
 final class RtmpSession {
-  
+
   private static final int COMMAND = 20;
 
   private static final int AMF_NUMBER = 0;
@@ -26,7 +24,6 @@ final class RtmpSession {
   private static final int MAX_COMMAND_BYTES = 8192;
   private static final int MAX_SETUP_MESSAGE_COUNT = 64;
   private static final int MEDIA_STREAM_ID = 1;
-  
 
   private final RtmpChunkStream chunks;
 
@@ -69,8 +66,10 @@ final class RtmpSession {
     long startNs = System.nanoTime();
     while (true) {
       flv.writeMessage(chunks.readMessage(Integer.MAX_VALUE));
-      if (!flv.hasStarted() && System.nanoTime() - startNs > Decoder.FIRST_PICTURE_TIMEOUT.toNanos()) {
-        throw new ProtocolException("it sent no video for " + Decoder.FIRST_PICTURE_TIMEOUT.toSeconds() + " s");
+      if (!flv.hasStarted()
+          && System.nanoTime() - startNs > Decoder.FIRST_PICTURE_TIMEOUT.toNanos()) {
+        throw new ProtocolException(
+            "it sent no video for " + Decoder.FIRST_PICTURE_TIMEOUT.toSeconds() + " s");
       }
     }
   }

@@ -1,15 +1,17 @@
 package org.gareplay.server.ingest;
 
-import java.util.regex.Pattern;
 import java.util.LinkedHashSet;
-import java.util.regex.Matcher;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /**
  * What ffmpeg reports about an input that it has opened.
  *
  * @param format the first name of the demuxer
- * @param durationUs the declared duration, or 0. Fragmented MP4 declares that of its first fragments.
+ * @param durationUs the declared duration, or 0. Fragmented MP4 declares that of its first
+ *     fragments.
  * @param sizeKnown whether the input has a length in bytes, which a live stream lacks
  * @param mp4 whether the video is in MP4, also within HLS or DASH
  * @param fragmentBrand whether the MP4 brands announce fragments
@@ -27,24 +29,32 @@ record SourceDescription(
       Pattern.compile("\\[info]   Duration: (?:N/A|(\\d{1,6}):(\\d\\d):(\\d\\d\\.\\d\\d))");
   private static final Pattern STREAM =
       Pattern.compile("\\[info] +Stream #0:(\\d{1,4})\\S{0,40}: (Audio|Video): ");
-  private static final Pattern SAMPLE_ENTRY = Pattern.compile("\\((avc[13]|hvc1|hev1|av01|vp09|mp4v) / ");
+  private static final Pattern SAMPLE_ENTRY =
+      Pattern.compile("\\((avc[13]|hvc1|hev1|av01|vp09|mp4v) / ");
   private static final Pattern FRAGMENT_BRAND =
       Pattern.compile("\\[info] +compatible_brands: \\w{0,80}(iso[5-9]|dash|cmf|msdh|piff)");
 
-  static final SourceDescription UNKNOWN = new SourceDescription("", 0, false, false, false, List.of());
+  static final SourceDescription UNKNOWN =
+      new SourceDescription("", 0, false, false, false, List.of());
 
   /** Adds one line of the log. Metadata can imitate lines, but precedes the true duration. */
   SourceDescription withLine(String line) {
     if (format.isEmpty()) {
       Matcher name = FORMAT.matcher(line);
       return name.lookingAt()
-          ? new SourceDescription(name.group(1), 0, false, name.group(1).equals("mov"), false, List.of())
+          ? new SourceDescription(
+              name.group(1), 0, false, name.group(1).equals("mov"), false, List.of())
           : this;
     }
     Matcher duration = DURATION.matcher(line);
     if (duration.lookingAt()) {
       return new SourceDescription(
-          format, parseDurationUs(duration), line.endsWith(" kb/s"), mp4, fragmentBrand, audioIndexes);
+          format,
+          parseDurationUs(duration),
+          line.endsWith(" kb/s"),
+          mp4,
+          fragmentBrand,
+          audioIndexes);
     }
     Matcher stream = STREAM.matcher(line);
     boolean track = stream.lookingAt();
@@ -64,6 +74,11 @@ record SourceDescription(
   /** Returns whether the input arrives in segments of several seconds. */
   boolean isSegmented() {
     return format.equals("hls") || format.equals("dash");
+  }
+
+  /** Returns whether the container has one timeline, so that a gap is a still picture. */
+  boolean isContinuous() {
+    return List.of("mov", "matroska", "avi").contains(format);
   }
 
   /** Returns whether the format has no timestamps, so that ffmpeg assumes 25 frames per second. */

@@ -22,7 +22,8 @@ final class Synchroniser {
   private static final long RECORDED_AUDIO_TIMEOUT_US = 3_000_000;
 
   /** The most that the audio output trails the pictures, unless the source has fragments. */
-  static final long MAX_INTERLEAVED_AUDIO_LAG_US = RECORDED_AUDIO_TIMEOUT_US + AudioAligner.MAX_SKEW_US;
+  static final long MAX_INTERLEAVED_AUDIO_LAG_US =
+      RECORDED_AUDIO_TIMEOUT_US + AudioAligner.MAX_SKEW_US;
 
   static final long MAX_AUDIO_LAG_US = FragmentTracker.MAX_FRAGMENT_US + MAX_LIVE_AUDIO_TIMEOUT_US;
 
@@ -32,7 +33,13 @@ final class Synchroniser {
   /** Without sound, a still picture in a screen recording cannot be told from a jump. */
   private static final long MAX_SILENT_RECORDING_GAP_US = 10_000_000;
 
-  /** Audio that starts less than this before the video, or ends so after it, is only an encoder's padding. */
+  /** The longest still picture in a container that has one timeline. */
+  private static final long MAX_STILL_US = UploadNormaliser.MAX_DURATION_SECONDS * 1_000_000L;
+
+  /**
+   * Audio that starts less than this before the video, or ends so after it, is only an encoder's
+   * padding.
+   */
   private static final long MIN_AUDIO_LEAD_US = 100_000;
 
   /** Receives raw pictures. */
@@ -47,6 +54,7 @@ final class Synchroniser {
   private @Nullable Output output;
   private byte @Nullable [] previousPicture;
   private boolean skipping;
+  private long maxStillUs;
 
   Synchroniser(boolean live) {
     this.live = live;
@@ -54,6 +62,11 @@ final class Synchroniser {
         live
             ? new AudioAligner(live, MIN_LIVE_AUDIO_TIMEOUT_US, MAX_LIVE_AUDIO_TIMEOUT_US)
             : new AudioAligner(live, RECORDED_AUDIO_TIMEOUT_US, RECORDED_AUDIO_TIMEOUT_US);
+  }
+
+  /** Declares a container that has one timeline. Has no effect on a live source. */
+  void expectContinuousTimestamps() {
+    maxStillUs = MAX_STILL_US;
   }
 
   /** Declares a live MP4 source. Must precede the first frame. */
@@ -112,15 +125,24 @@ final class Synchroniser {
     return first;
   }
 
-  void finishOutput() throws IOException {
+  /**
+   * A recording's last picture lasts until its sound ends, or until timestamp {@code
+   * declaredEndUs}.
+   */
+  void finishOutput(long declaredEndUs) throws IOException {
     if (output == null || previousPicture == null) {
       return;
     }
     long lastPictureUs = output.timeline().getLatestTimestampUs();
     long soundUs =
-        Math.min(audio.getPendingEndUs(lastPictureUs) - lastPictureUs,
-            MAX_SILENT_RECORDING_GAP_US + audio.getPendingDurationUs(lastPictureUs, Long.MAX_VALUE));
-    int repeatCount = output.timeline().finishPictures(!live && soundUs > 2 * MIN_AUDIO_LEAD_US ? soundUs : 0);
+        Math.min(
+            audio.getPendingEndUs(lastPictureUs) - lastPictureUs,
+            MAX_SILENT_RECORDING_GAP_US
+                + audio.getPendingDurationUs(lastPictureUs, Long.MAX_VALUE));
+    long declaredUs = declaredEndUs - lastPictureUs;
+    long stillUs = Math.max(soundUs, declaredUs <= maxStillUs ? declaredUs : 0);
+    int repeatCount =
+        output.timeline().finishPictures(!live && stillUs > 2 * MIN_AUDIO_LEAD_US ? stillUs : 0);
     audio.finishAudio(output.timeline(), output.audio());
     output.audio().flush();
     for (int count = 0; count < repeatCount; count++) {
@@ -132,8 +154,10 @@ final class Synchroniser {
     if (live) {
       return MAX_GAP_US;
     }
-    return audio.hasStarted()
-        ? MAX_GAP_US + audio.getPendingDurationUs(fromUs, toUs)
-        : MAX_SILENT_RECORDING_GAP_US;
+    return Math.max(
+        maxStillUs,
+        audio.hasStarted()
+            ? MAX_GAP_US + audio.getPendingDurationUs(fromUs, toUs)
+            : MAX_SILENT_RECORDING_GAP_US);
   }
 }

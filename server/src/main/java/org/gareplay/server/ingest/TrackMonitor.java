@@ -1,6 +1,7 @@
 package org.gareplay.server.ingest;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * Recognises a live source whose tracks have changed, which only a new connection can decode. Each
  * judgement covers a number of frames, so it does not depend on the host's speed.
@@ -43,7 +44,8 @@ final class TrackMonitor {
     if (audioAdded && (silent || !audioDecoded)) {
       return ADDED_AUDIO;
     }
-    return audioDecoded && ((silent && awaitedSoundCount > 0) || excessAudioErrorCount > MAX_EXCESS_ERROR_COUNT)
+    return audioDecoded
+            && ((silent && awaitedSoundCount > 0) || excessAudioErrorCount > MAX_EXCESS_ERROR_COUNT)
         ? " sends audio that cannot be decoded; its codec may have changed"
         : null;
   }

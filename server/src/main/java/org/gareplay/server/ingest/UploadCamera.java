@@ -1,9 +1,9 @@
 package org.gareplay.server.ingest;
 
-import java.util.Arrays;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
@@ -22,12 +22,12 @@ public final class UploadCamera implements Camera {
   private static final Duration MAX_LEAD = Duration.ofSeconds(2);
 
   /** Keeps the scanner near the position that ffmpeg has reached. */
- private static final int WRITE_BYTES = 1 << 16;
+  private static final int WRITE_BYTES = 1 << 16;
 
- private final Pipeline pipeline;
+  private final Pipeline pipeline;
   private final OutputStream inputStream;
   private final Pacer pacer = new Pacer();
- private final FragmentScanner fragments = new FragmentScanner();
+  private final FragmentScanner fragments = new FragmentScanner();
 
   private UploadCamera(Input input) throws IOException {
     pipeline = new Pipeline(input, FORMAT, new RepeatFilter(), fragments::hasMultipleTracks);

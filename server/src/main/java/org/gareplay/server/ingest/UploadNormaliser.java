@@ -13,7 +13,7 @@ public final class UploadNormaliser {
   public static final int MAX_UPLOAD_BYTES = 256 << 20;
   public static final int MAX_DURATION_SECONDS = 64;
 
-  /** 4096x2304 with room for the decoder's row alignment. */
+  /** Admits 4096x2304. */
   static final int MAX_PIXEL_COUNT = 10_000_000;
 
   /** A change of frame rate can add a frame, which is cut off and no reason to refuse a file. */
@@ -66,7 +66,8 @@ public final class UploadNormaliser {
     return FfmpegProcess.formatArguments(
         "-protocol_whitelist file,pipe -format_whitelist mov,matroska,mpegts,avi -threads 4"
             + " -max_pixels %d",
-        maxPixelCount);
+        // The decoder compares this limit with the aligned size.
+        maxPixelCount + maxPixelCount / 8);
   }
 
   private static Input createInput(Path file, int maxPixelCount) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param minDurationSeconds a lower bound that timestamp jumps do not affect; 0 if unknown
  * @param audioStream the argument of {@code -map} for the best decodable audio track, if any
  * @param surround whether that track is compressed 5.1, whose centre channel has the speech
+ * @param seekable whether ffmpeg finds the first key frame again, which it misses in MPEG-TS and
+ *     MPEG-PS
  */
 record VideoProbe(
     int width,
@@ -25,26 +27,31 @@ record VideoProbe(
     boolean transposed,
     double minDurationSeconds,
     @Nullable String audioStream,
-    boolean surround) {
+    boolean surround,
+    boolean seekable) {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** Reads as much as the largest upload, and keeps none of it in memory. */
   private static final List<String> DEEP_PROBE_OPTIONS =
-      FfmpegProcess.formatArguments("-fflags nobuffer -analyzeduration 3600M -probesize %d", UploadNormaliser.MAX_UPLOAD_BYTES);
+      FfmpegProcess.formatArguments(
+          "-fflags nobuffer -analyzeduration 3600M -probesize %d",
+          UploadNormaliser.MAX_UPLOAD_BYTES);
 
   static VideoProbe probeInput(Input input) throws IOException {
     JsonNode result = runProbe(input);
-    if (result.findValuesAsText("codec_type").contains("audio") && chooseAudio(result.path("streams")).isMissingNode()) {
+    if (result.findValuesAsText("codec_type").contains("audio")
+        && chooseAudio(result.path("streams")).isMissingNode()) {
       // The track may start after the default probe's 5 s.
       result = runProbe(input.withOptions(DEEP_PROBE_OPTIONS));
     }
+    String format = result.at("/format/format_name").asText();
     // The tty demuxer renders any text file as a video.
-    if (!result.at("/format/format_name").asText().equals("tty")) {
+    if (!format.equals("tty")) {
       for (JsonNode stream : result.path("streams")) {
         if (stream.path("codec_type").asText().equals("video")
             && stream.at("/disposition/attached_pic").asInt() == 0) {
-          return describeVideo(stream, chooseAudio(result.path("streams")));
+          return describeVideo(stream, chooseAudio(result.path("streams")), format);
         }
       }
     }
@@ -75,7 +82,7 @@ record VideoProbe(
     return transposed ? limits.fitSource(height, shownWidth) : limits.fitSource(shownWidth, height);
   }
 
-  private static VideoProbe describeVideo(JsonNode stream, JsonNode audio) {
+  private static VideoProbe describeVideo(JsonNode stream, JsonNode audio, String format) {
     double framesPerSecond = parseRatio(stream.path("r_frame_rate"), Double.POSITIVE_INFINITY);
     return new VideoProbe(
         stream.path("width").asInt(),
@@ -87,7 +94,8 @@ record VideoProbe(
             stream.path("nb_frames").asDouble() / framesPerSecond),
         audio.isMissingNode() ? null : "0:" + audio.path("index").asInt(),
         audio.path("channel_layout").asText().startsWith("5.1")
-            && List.of("aac", "ac3", "eac3").contains(audio.path("codec_name").asText()));
+            && List.of("aac", "ac3", "eac3").contains(audio.path("codec_name").asText()),
+        !format.startsWith("mpeg"));
   }
 
   /** Prefers the default track. Only a track that ffmpeg can decode has a sample format. */

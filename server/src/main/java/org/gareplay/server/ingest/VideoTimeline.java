@@ -68,7 +68,10 @@ final class VideoTimeline {
     return placement;
   }
 
-  /** Returns how often to repeat the last picture so that it lasts as long as the one before, or {@code minDurationUs}. */
+  /**
+   * Returns how often to repeat the last picture so that it lasts as long as the one before, or
+   * {@code minDurationUs}.
+   */
   int finishPictures(long minDurationUs) {
     intervalUs = Math.max(intervalUs, minDurationUs);
     int repeatCount = (int) Math.round(countFramesUntil(getSourceEndUs()));

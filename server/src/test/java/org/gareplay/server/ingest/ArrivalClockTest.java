@@ -1,9 +1,11 @@
 package org.gareplay.server.ingest;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ArrivalClockTest {
   @ParameterizedTest
   @CsvSource({"30,30", "25,25", "10,30", "60,15"})

@@ -23,7 +23,9 @@ class DecoderLogTest {
     log.parseLine("REJECT: Incorrect passphrase");
     log.parseLine("[info]   Duration: N/A, start: 0");
     log.parseLine("[info] Input #1, lavfi, from '" + log.getSecondInput() + "':");
-    assertThat(events).containsExactly(new DecoderLog.Opened(new SourceDescription("flv", 0, false, false, false, List.of())));
+    assertThat(events)
+        .containsExactly(
+            new DecoderLog.Opened(new SourceDescription("flv", 0, false, false, false, List.of())));
   }
 
   @Test

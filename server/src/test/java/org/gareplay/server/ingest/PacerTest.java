@@ -1,7 +1,9 @@
 package org.gareplay.server.ingest;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 class PacerTest {
   private static final long SECOND_NS = 1_000_000_000;
 
@@ -14,9 +16,11 @@ class PacerTest {
     int interruptionCount = 0;
     for (int chunk = 0; chunk < 400; chunk++) {
       int segment = chunk / 20;
-      long arrivalSeconds = segment < 3 ? 0 : 4L * (segment - 2) + (segment > 3 ? 16 : 0) + segment % 2 * 2L;
+      long arrivalSeconds =
+          segment < 3 ? 0 : 4L * (segment - 2) + (segment > 3 ? 16 : 0) + segment % 2 * 2L;
       long arrivalNs = Math.max(nowNs, startNs + arrivalSeconds * SECOND_NS);
-      long releaseNs = Math.max(arrivalNs, pacer.scheduleChunk(arrivalNs, 200, /* buffered= */ true));
+      long releaseNs =
+          Math.max(arrivalNs, pacer.scheduleChunk(arrivalNs, 200, /* buffered= */ true));
       interruptionCount += releaseNs - nowNs > FailoverCamera.DEFAULT_TIMEOUT.toNanos() ? 1 : 0;
       nowNs = releaseNs;
     }

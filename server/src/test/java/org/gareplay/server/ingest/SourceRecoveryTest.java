@@ -1,39 +1,63 @@
 package org.gareplay.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import java.util.concurrent.FutureTask;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.io.IOException;
-import java.io.ByteArrayOutputStream;
-import java.net.Socket;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import java.net.ServerSocket;
-import java.net.InetAddress;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A camera that stalls fails these tests by their timeout. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SourceRecoveryTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"-c:a aac,-c:a mp2", "-c:a mp2,-c:a aac", "-c:a ac3,-c:a aac", "-c:a aac,-streamid 1:0x201", "-c:a aac,-c:v mpeg2video"})
+  @CsvSource({
+    "-c:a aac,-c:a mp2",
+    "-c:a mp2,-c:a aac",
+    "-c:a ac3,-c:a aac",
+    "-c:a aac,-streamid 1:0x201",
+    "-c:a aac,-c:v mpeg2video"
+  })
   void reconnectsAfterATrackChanges(String before, String after) throws IOException {
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
     stream.write(createStream(2, before + " -f mpegts"));
-    stream.write(createStream(6, after + " -vf negate -output_ts_offset 2 -tables_version 1 -f mpegts"));
+    stream.write(
+        createStream(6, after + " -vf negate -output_ts_offset 2 -tables_version 1 -f mpegts"));
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        Camera camera = FfmpegCamera.open(
-            new CameraInput("tcp://127.0.0.1:" + server.getLocalPort(), null, false, false, null, AudioChannels.FIRST_PAIR, Duration.ofHours(1)),
-            TestVideos.SMALL_FORMAT);
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(
+                    "tcp://127.0.0.1:" + server.getLocalPort(),
+                    null,
+                    false,
+                    false,
+                    null,
+                    AudioChannels.FIRST_PAIR,
+                    Duration.ofHours(1)),
+                TestVideos.SMALL_FORMAT);
         Socket first = server.accept()) {
       new Thread(new FutureTask<>(() -> readSegments(camera, 100))).start();
-      new Thread(new FutureTask<>(() -> { stream.writeTo(first.getOutputStream()); return null; })).start();
+      new Thread(
+              new FutureTask<>(
+                  () -> {
+                    stream.writeTo(first.getOutputStream());
+                    return null;
+                  }))
+          .start();
       server.setSoTimeout(30_000);
       try (Socket second = server.accept()) {
         assertThat(second.isConnected()).isTrue();
@@ -50,40 +74,104 @@ class SourceRecoveryTest {
     "mp4 -movflags faststart,false"
   })
   void endsOnlyAtTheEndOfARecording(String muxer, boolean live) throws IOException {
-    byte[] stream = muxer.endsWith("faststart") ? createStream(2, "-f " + muxer) : TestVideos.convertVideo(Files.write(directory.resolve("source"), createStream(2, "-f mp4")), "-c copy -f " + muxer);
+    byte[] stream =
+        muxer.endsWith("faststart")
+            ? createStream(2, "-f " + muxer)
+            : TestVideos.convertVideo(
+                Files.write(directory.resolve("source"), createStream(2, "-f mp4")),
+                "-c copy -f " + muxer);
     try (TestWebServer server = new TestWebServer(true, name -> stream);
-        Camera camera = FfmpegCamera.open(new CameraInput(server.getUrl("camera"), null, false), TestVideos.SMALL_FORMAT)) {
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(server.getUrl("camera"), null, false), TestVideos.SMALL_FORMAT)) {
       assertThat(readSegments(camera, 3).getDurationMs() > 3000).as("reconnected").isEqualTo(live);
     }
   }
 
-  @Test
-  void loopsAFileWithoutAnIndex() throws IOException {
-    Path file = Files.write(directory.resolve("slate.h264"), createStream(1, "-f h264"));
-    try (Camera camera = FfmpegCamera.open(new CameraInput(file.toString(), null, true), TestVideos.SMALL_FORMAT)) {
+  @ParameterizedTest
+  @ValueSource(strings = {"h264", "mpegts"})
+  void loopsAFileWithoutAnIndex(String format) throws IOException {
+    Path file = Files.write(directory.resolve("slate." + format), createStream(1, "-f " + format));
+    try (Camera camera =
+        FfmpegCamera.open(new CameraInput(file.toString(), null, true), TestVideos.SMALL_FORMAT)) {
       assertThat(readSegments(camera, 2).getDurationMs()).isGreaterThanOrEqualTo(2000);
     }
   }
 
   @Test
   void publishesVideoWhoseAudioHasNoDecoder() throws IOException {
-    byte[] stream = new String(createStream(3, "-f matroska"), StandardCharsets.ISO_8859_1).replace("A_AAC", "A_XYZ").getBytes(StandardCharsets.ISO_8859_1);
-    try (TestSender sender = new TestSender(stream); Camera camera = sender.openCamera()) {
+    byte[] stream =
+        new String(createStream(3, "-f matroska"), StandardCharsets.ISO_8859_1)
+            .replace("A_AAC", "A_XYZ")
+            .getBytes(StandardCharsets.ISO_8859_1);
+    try (TestSender sender = new TestSender(stream);
+        Camera camera = sender.openCamera()) {
       sender.endConnection();
       assertThat(readSegments(camera, 1).getDurationMs()).isEqualTo(2000);
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"0,-vf trim=0:1 -f mp4", "8,-f mpegts", "8,-c:a mp2 -f mpegts", "8,-c:a ac3 -f mpegts"})
+  @CsvSource({
+    "0,-vf trim=0:1 -f mp4",
+    "8,-f mpegts",
+    "8,-c:a mp2 -f mpegts",
+    "8,-c:a ac3 -f mpegts"
+  })
   void keepsAllSoundOfAnUpload(int audioStartSeconds, String options) throws IOException {
-    Path upload = TestVideos.createVideo(directory.resolve("upload"), NumberedVideo.formatSource(10, audioStartSeconds) + options);
-    assertThat(NumberedVideo.describeTone(TestVideos.saveRecording(directory, TestVideos.normaliseUpload(upload))))
-        .isEqualTo(".".repeat(10 * audioStartSeconds) + "#####.....".repeat(10 - audioStartSeconds));
+    Path upload =
+        TestVideos.createVideo(
+            directory.resolve("upload"),
+            NumberedVideo.formatSource(10, audioStartSeconds) + options);
+    assertThat(
+            NumberedVideo.describeTone(
+                TestVideos.saveRecording(directory, TestVideos.normaliseUpload(upload))))
+        .isEqualTo(
+            ".".repeat(10 * audioStartSeconds) + "#####.....".repeat(10 - audioStartSeconds));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,1", "1,3"})
+  void publishesVideoThatLacksTheSelectedAudio(int track, String channels) throws IOException {
+    byte[] stream = createStream(3, "-f mpegts");
+    try (TestWebServer server = new TestWebServer(true, name -> stream);
+        Camera camera =
+            FfmpegCamera.open(
+                new CameraInput(
+                    server.getUrl("camera"),
+                    null,
+                    false,
+                    false,
+                    track,
+                    AudioChannels.parseChannels(channels),
+                    Duration.ofHours(1)),
+                TestVideos.SMALL_FORMAT)) {
+      Recording recording;
+      do {
+        recording = readSegments(camera, 1);
+      } while (recording.getDurationMs() < 2000);
+      assertThat(TestVideos.describeSound(TestVideos.saveRecording(directory, recording)))
+          .isEqualTo("....");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"13,DURATION", "14,13/TB"})
+  void keepsTheStillPictureOfASilentUpload(int resumeSeconds, String stillDuration)
+      throws IOException {
+    createStream(14, "-vf select='lt(t,1)+gte(t," + resumeSeconds + ")' -fps_mode vfr -an -f mp4");
+    Path upload =
+        TestVideos.createVideo(
+            directory.resolve("upload.mp4"),
+            "-i %s -c copy -bsf:v setts=duration=if(eq(N\\,29)\\,%s\\,DURATION)"
+                .formatted(directory.resolve("stream"), stillDuration));
+    assertThat(TestVideos.normaliseUpload(upload).getDurationMs()).isBetween(13_900, 14_100);
   }
 
   private byte[] createStream(int seconds, String options) throws IOException {
-    return Files.readAllBytes(TestVideos.createVideo(directory.resolve("stream"), NumberedVideo.formatSource(seconds, 0) + options));
+    return Files.readAllBytes(
+        TestVideos.createVideo(
+            directory.resolve("stream"), NumberedVideo.formatSource(seconds, 0) + options));
   }
 
   private static Recording readSegments(Camera camera, int count) throws IOException {

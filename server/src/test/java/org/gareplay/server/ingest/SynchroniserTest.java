@@ -32,7 +32,7 @@ class SynchroniserTest {
   private LongUnaryOperator audioClock = timeUs -> timeUs;
   private LongPredicate audioPresent = timeUs -> true;
   private long audioDelayUs;
- private boolean fragmented;
+  private boolean fragmented;
   private LongPredicate pictureSkipped = timeUs -> false;
   private int picturesPerAudioPacket = 1;
   private ByteBuffer audioOutput = ByteBuffer.allocate(0);
@@ -103,7 +103,8 @@ class SynchroniserTest {
 
   @ParameterizedTest
   @ValueSource(ints = {6, 60, 180})
-  void fragmentsKeepTheirSoundAndBoundTheDelayOfAbsentAudio(int picturesPerFragment) throws IOException {
+  void fragmentsKeepTheirSoundAndBoundTheDelayOfAbsentAudio(int picturesPerFragment)
+      throws IOException {
     fragmented = true;
     picturesPerAudioPacket = picturesPerFragment;
     audioPresent = timeUs -> timeUs < 6 * SECOND_US || timeUs >= 20 * SECOND_US;
@@ -144,9 +145,9 @@ class SynchroniserTest {
     synchroniser.startOutput(
         30, picture -> pictureIndices.add(ByteBuffer.wrap(picture).getInt()), audio);
     if (fragmented) {
- synchroniser.expectFragments(0);
- }
- long sampleCount = 0;
+      synchroniser.expectFragments(0);
+    }
+    long sampleCount = 0;
     for (int index = 0; index < FRAME_COUNT; index++) {
       long nowUs = index * SECOND_US / 30;
       long blockUs;
@@ -158,9 +159,9 @@ class SynchroniserTest {
         sampleCount += SAMPLES_PER_BLOCK;
       }
       if (index % picturesPerAudioPacket == 0) {
- synchroniser.addWait(picturesPerAudioPacket * SECOND_US / 40);
- }
- if (pictureSkipped.test(nowUs)) {
+        synchroniser.addWait(picturesPerAudioPacket * SECOND_US / 40);
+      }
+      if (pictureSkipped.test(nowUs)) {
         synchroniser.skipPicture();
         continue;
       }
@@ -168,7 +169,7 @@ class SynchroniserTest {
       synchroniser.addPicture(videoClock.applyAsLong(nowUs), picture);
       audioLagsMs.add(nowUs / 1000 - audio.size() / Decoder.BYTES_PER_SAMPLE / 48);
     }
-    synchroniser.finishOutput();
+    synchroniser.finishOutput(0);
     audioOutput = ByteBuffer.wrap(audio.toByteArray());
   }
 

@@ -1,9 +1,9 @@
 package org.gareplay.server.ingest;
 
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 
 /** Serves the body that a function returns for each file name, or 503 for null. */
 final class TestWebServer implements AutoCloseable {

@@ -1,35 +1,46 @@
 package org.gareplay.server.ingest;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.util.concurrent.FutureTask;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Arrays;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
-import java.net.Socket;
-import java.nio.file.Files;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import java.net.InetAddress;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Sends a {@link NumberedVideo} through each container and transport, and checks its first 6 s. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TransportTest {
-  private static final String FRAGMENTS = "mp4 -movflags empty_moov+default_base_moof -frag_duration ";
+  private static final String FRAGMENTS =
+      "mp4 -movflags empty_moov+default_base_moof -frag_duration ";
   private static final String HLS = "hls -hls_list_size 0 -hls_flags omit_endlist -hls_time ";
   private static final String UNEVEN_FRAGMENTS =
       "mp4 -g 999 -force_key_frames 0.2,0.4,5,5.2 -movflags empty_moov+frag_keyframe";
 
-  enum Transport { FILE, UPLOAD, TCP, HTTP, FEED, RTMP, RTMP_AGGREGATE }
+  enum Transport {
+    FILE,
+    UPLOAD,
+    TCP,
+    HTTP,
+    FEED,
+    RTMP,
+    RTMP_AGGREGATE
+  }
 
   @TempDir Path directory;
 
@@ -63,20 +74,30 @@ class TransportTest {
         "RTMP|2|flv -ar 44100",
         "RTMP_AGGREGATE|0|flv"
       })
-  void keepsEveryFrameAndTheTone(Transport transport, int audioStartSeconds, String muxer) throws Exception {
+  void keepsEveryFrameAndTheTone(Transport transport, int audioStartSeconds, String muxer)
+      throws Exception {
     Path source = createSource(audioStartSeconds, muxer);
     Path result = TestVideos.saveRecording(directory, transferVideo(transport, source));
-    assertThat(NumberedVideo.readFrameIndexes(result).subList(0, 180)).isEqualTo(IntStream.range(0, 180).boxed().toList());
-    // Interleaved live video does not wait for absent audio, so a late track's first packet may be late.
-    boolean undelayed = audioStartSeconds > 0 && List.of(Transport.TCP, Transport.RTMP).contains(transport);
+    assertThat(NumberedVideo.readFrameIndexes(result).subList(0, 180))
+        .isEqualTo(IntStream.range(0, 180).boxed().toList());
+    // Interleaved live video does not wait for absent audio, so a late track's first packet may be
+    // late.
+    boolean undelayed =
+        audioStartSeconds > 0 && List.of(Transport.TCP, Transport.RTMP).contains(transport);
     assertThat(NumberedVideo.describeTone(result))
-        .matches("\\.{%d}%s#\\.{5}(#{5}\\.{5}){%d}.*".formatted(10 * audioStartSeconds, undelayed ? "...." : "####", 5 - audioStartSeconds));
+        .matches(
+            "\\.{%d}%s#\\.{5}(#{5}\\.{5}){%d}.*"
+                .formatted(
+                    10 * audioStartSeconds, undelayed ? "...." : "####", 5 - audioStartSeconds));
   }
 
   @Test
   void acceptsRtmpVideoThatStartsAfterItsAudio() throws Exception {
-    Path result = TestVideos.saveRecording(directory, transferVideo(Transport.RTMP, createSource(0, "flv -vf trim=1")));
-    assertThat(NumberedVideo.readFrameIndexes(result)).isEqualTo(IntStream.range(30, 210).boxed().toList());
+    Path result =
+        TestVideos.saveRecording(
+            directory, transferVideo(Transport.RTMP, createSource(0, "flv -vf trim=1")));
+    assertThat(NumberedVideo.readFrameIndexes(result))
+        .isEqualTo(IntStream.range(30, 210).boxed().toList());
     assertThat(NumberedVideo.describeTone(result)).startsWith("#####.....".repeat(6));
   }
 
@@ -96,25 +117,35 @@ class TransportTest {
         }
       }
       case HTTP -> {
-        try (TestWebServer server = new TestWebServer(true, name -> Files.readAllBytes(directory.resolve(name)))) {
+        try (TestWebServer server =
+            new TestWebServer(true, name -> Files.readAllBytes(directory.resolve(name)))) {
           yield readLocation(server.getUrl(source.getFileName().toString()));
         }
       }
       case FEED -> readFeed(Files.readAllBytes(source));
-      case RTMP, RTMP_AGGREGATE -> readRtmp(Files.readAllBytes(source), transport != Transport.RTMP);
+      case RTMP, RTMP_AGGREGATE ->
+          readRtmp(Files.readAllBytes(source), transport != Transport.RTMP);
     };
   }
 
   /** Omits the camera's pacing, so that a case takes less than its video's duration. */
   private static Recording readLocation(String location) throws IOException {
-    try (Pipeline pipeline = new Pipeline(new CameraInput(location, null, false).resolveInput(), TestVideos.SMALL_FORMAT)) {
+    try (Pipeline pipeline =
+        new Pipeline(
+            new CameraInput(location, null, false).resolveInput(), TestVideos.SMALL_FORMAT)) {
       return Recording.readSegments(TestVideos.SMALL_FORMAT.stream(), pipeline::readChunk, 3);
     }
   }
 
   private static Recording readFeed(byte[] bytes) throws Exception {
     try (UploadCamera camera = UploadCamera.open()) {
-      new Thread(new FutureTask<>(() -> { camera.writeInput(bytes); return null; })).start();
+      new Thread(
+              new FutureTask<>(
+                  () -> {
+                    camera.writeInput(bytes);
+                    return null;
+                  }))
+          .start();
       return Recording.readSegments(camera.getFormat(), camera::readChunk, 3);
     }
   }
@@ -130,7 +161,11 @@ class TransportTest {
       writeMessage(output, 1, 0, new byte[] {0, 1, 0, 0}); // Chunks of 64 KiB.
       for (byte[] tag : listTags(flv)) {
         int timestampMs = ByteBuffer.wrap(tag).getInt(4) >>> 8;
-        writeMessage(output, aggregate ? 22 : tag[0], timestampMs, aggregate ? tag : Arrays.copyOfRange(tag, 11, tag.length - 4));
+        writeMessage(
+            output,
+            aggregate ? 22 : tag[0],
+            timestampMs,
+            aggregate ? tag : Arrays.copyOfRange(tag, 11, tag.length - 4));
       }
       return Recording.readSegments(camera.getFormat(), camera::readChunk, 3);
     }
@@ -141,7 +176,9 @@ class TransportTest {
     List<byte[]> tags = new ArrayList<>();
     Map<Byte, byte[]> headersByType = new HashMap<>();
     for (int offset = 13; offset < flv.length; ) {
-      byte[] tag = Arrays.copyOfRange(flv, offset, offset + 15 + (ByteBuffer.wrap(flv).getInt(offset) & 0xffffff));
+      byte[] tag =
+          Arrays.copyOfRange(
+              flv, offset, offset + 15 + (ByteBuffer.wrap(flv).getInt(offset) & 0xffffff));
       offset += tag.length;
       if (tag[12] == 0) {
         headersByType.put(tag[0], tag);
@@ -153,7 +190,8 @@ class TransportTest {
     return tags;
   }
 
-  private static void writeMessage(DataOutputStream output, int type, int timestampMs, byte[] body) throws IOException {
+  private static void writeMessage(DataOutputStream output, int type, int timestampMs, byte[] body)
+      throws IOException {
     output.writeInt(4 << 24 | timestampMs);
     output.writeInt(body.length << 8 | type);
     output.writeInt(1 << 24);

@@ -47,6 +47,13 @@ class UploadNormaliserTest {
   }
 
   @Test
+  void acceptsAnUnalignedSizeJustBelowThePixelLimit() throws IOException {
+    Path upload =
+        createUpload("-f lavfi -i color=s=3160x3160:r=30:d=0.1" + TestVideos.H264 + "-f mp4");
+    assertThat(TestVideos.normaliseUpload(upload).getDurationMs()).isEqualTo(100);
+  }
+
+  @Test
   void ignoresMetadataThatImitatesTheDecoderLog() throws IOException {
     String reports =
         """
