@@ -23,7 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
  * stack trace.
  */
 final class ErrorHandler implements IParameterExceptionHandler, IExecutionExceptionHandler {
-  private static final int EXIT_BAD_INPUT = 2;
+  static final int EXIT_BAD_INPUT = 2;
 
   /** {@code EX_SOFTWARE} of sysexits.h; exit code 1 is reserved for a broken promise. */
   private static final int EXIT_INTERNAL_ERROR = 70;

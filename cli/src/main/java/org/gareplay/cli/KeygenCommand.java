@@ -62,7 +62,10 @@ final class KeygenCommand implements Callable<Integer> {
     checkOptions();
     List<Path> createdFiles = new ArrayList<>();
     if (Files.notExists(deployment.getVenuePath())) {
-      createExampleVenue().writeFile(deployment.getVenuePath());
+      try (StagedPath staged = new StagedPath(deployment.getVenuePath())) {
+        createExampleVenue().writeFile(staged.getPath());
+        staged.commitContent();
+      }
       createdFiles.add(deployment.getVenuePath());
     }
     VenueFile venue = deployment.readVenue();

@@ -6,14 +6,13 @@ import com.google.zxing.client.j2se.MatrixToImageWriter;
 import com.google.zxing.common.BitMatrix;
 import com.google.zxing.qrcode.QRCodeWriter;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.gareplay.client.JoinLink;
 import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.server.storage.StagedPath;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +46,10 @@ final class LinkCommand implements Callable<Integer> {
       description = "Shorten the link: the app downloads the output of 'profile' from this URL.")
   private @Nullable URI profileUrl;
 
-  @Option(names = "--qr", paramLabel = "FILE", description = "Also write a QR code, as PNG.")
+  @Option(
+      names = "--qr",
+      paramLabel = "FILE",
+      description = "Also write a QR code to this new PNG file.")
   private @Nullable Path qrCodeFile;
 
   @Override
@@ -55,15 +57,24 @@ final class LinkCommand implements Callable<Integer> {
     if (qrCodeFile != null && ticketTokens.size() > 1) {
       throw new IllegalArgumentException("--qr needs one TOKEN, got " + ticketTokens.size());
     }
-    ticketTokens.forEach(Ticket::parseToken);
+    int blockCount = deployment.readVenue().blocks().size();
+    for (String ticketToken : ticketTokens) {
+      Ticket ticket = Ticket.parseToken(ticketToken);
+      if (ticket.block() >= blockCount) {
+        throw new IllegalArgumentException(
+            "the ticket of phone %d names block %d, expected 0 to %d"
+                .formatted(ticket.phoneId(), ticket.block(), blockCount - 1));
+      }
+    }
     String profileText = ProfileCommand.readProfile(deployment).formatProfile();
     for (String ticketToken : ticketTokens) {
       JoinLink link = new JoinLink(profileText, ticketToken, radioUri);
       String text = profileUrl == null ? link.formatLink() : link.formatShortLink(profileUrl);
       if (qrCodeFile != null) {
         BitMatrix qrCode = encodeQrCode(text);
-        try (OutputStream output = Files.newOutputStream(qrCodeFile)) {
-          MatrixToImageWriter.writeToStream(qrCode, "png", output);
+        try (StagedPath staged = new StagedPath(qrCodeFile)) {
+          MatrixToImageWriter.writeToPath(qrCode, "png", staged.getPath());
+          staged.commitContent();
         }
       }
       spec.commandLine().getOut().println(text);

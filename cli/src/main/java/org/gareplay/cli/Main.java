@@ -59,7 +59,12 @@ public final class Main {
                         && type != HelpCommand.class
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
-    System.exit(createCommandLine(named.isEmpty() ? COMMANDS : named).execute(arguments));
+    int exitCode = createCommandLine(named.isEmpty() ? COMMANDS : named).execute(arguments);
+    if (exitCode == 0 && System.out.checkError()) {
+      System.err.println("gareplay: cannot write to standard output");
+      exitCode = ErrorHandler.EXIT_BAD_INPUT;
+    }
+    System.exit(exitCode);
   }
 
   /** Returns the command tree with its error handling. Tests can redirect its output. */

@@ -50,7 +50,8 @@ final class MatchCommand {
               names = "--data",
               paramLabel = "DIR",
               required = true,
-              description = "A stopped replica's data directory. Repeatable; the newest is copied.")
+              description =
+                  "A stopped replica's data directory. Repeatable; the newest intact data is copied.")
           List<Path> dataDirectories,
       @Parameters(paramLabel = "BACKUP") Path backup)
       throws IOException {

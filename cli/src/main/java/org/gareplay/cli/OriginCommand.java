@@ -50,8 +50,9 @@ final class OriginCommand implements Callable<Integer> {
   @Option(
       names = "--disk-is-current",
       description =
-          "Resume with one other replica, when 'status' asks for it. Use it once, on one survivor;"
-              + " if either survivor's data directory is an old copy, it loses acknowledged data.")
+          "A last resort: resume with one other replica. If either one's data directory is an old"
+              + " copy, this loses acknowledged data; starting the lost replica on an empty directory"
+              + " does not. It acts once, and again only after a start without it.")
   private boolean diskIsCurrent;
 
   @Override

@@ -49,6 +49,23 @@ class KeygenCommandTest {
     assertThat(readKeyFiles()).containsAllEntriesOf(original).hasSize(original.size() + 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ticket.secret", "edge.token", "signing.pub", "tls/first.example.key"})
+  void namesAnEmptyFile(String name) throws IOException {
+    runKeygen("--host", "first.example");
+    Files.write(directory.resolve("keys").resolve(name), new byte[0]);
+    assertThat(runKeygen("--host", "first.example")).isEqualTo(2);
+    assertThat(errors.toString()).contains(name).hasLineCount(1);
+  }
+
+  @Test
+  void leavesNoNewFileAfterAFailure() throws IOException {
+    Path orphan = Files.createDirectories(directory.resolve("keys/tls")).resolve("a.example.key");
+    Files.createFile(orphan);
+    assertThat(runKeygen("--host", "a.example")).isEqualTo(2);
+    assertThat(readKeyFiles()).containsOnlyKeys(orphan);
+  }
+
   @Test
   void refusesToReplaceALostSigningKey() throws IOException {
     runKeygen();

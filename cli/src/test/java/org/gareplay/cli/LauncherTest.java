@@ -12,6 +12,7 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,15 @@ class LauncherTest {
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     byte[] error = builder.start().getErrorStream().readAllBytes();
     assertThat(new String(error, StandardCharsets.UTF_8)).contains("'--Müller'");
+  }
+
+  @Test
+  void failsIfTheOutputCannotBeWritten() throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder("bash", installLauncher().toString(), "profile", "--help")
+            .redirectOutput(new File("/dev/full"));
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    assertThat(builder.start().waitFor()).isEqualTo(2);
   }
 
   private Path installLauncher() throws IOException {

@@ -79,6 +79,21 @@ class LinkCommandTest {
     assertThat(readQrCode()).isEqualTo(result.output().strip());
   }
 
+  @Test
+  void keepsAnExistingFile() throws IOException {
+    Files.writeString(qrCodeFile, "another ticket");
+    assertThat(deployment.runCommand("link", ticketToken, "--qr=" + qrCodeFile).error())
+        .contains("already exists");
+    assertThat(qrCodeFile).hasContent("another ticket");
+  }
+
+  @Test
+  void refusesABlockOutsideTheVenue() {
+    var result = deployment.runCommand("link", ticketToken, "1.1." + "0".repeat(32));
+    assertThat(result.error()).contains("block 1");
+    assertThat(result.output()).isEmpty();
+  }
+
   private String readQrCode() throws Exception {
     var image = new BufferedImageLuminanceSource(ImageIO.read(qrCodeFile.toFile()));
     return new QRCodeReader()

@@ -76,7 +76,9 @@ final class SyntheticOrigin implements MessageHandler {
   private void onSubscription(Connection connection, OriginMessage.Subscription subscription) {
     long nowUs = ServerClock.getNowUs();
     connection.sendMessage(
-        new OriginMessage.LeaderReply(0, subscription.heartbeat().sentUs(), nowUs, 0).toBytes());
+        new OriginMessage.LeaderReply(
+                0, subscription.heartbeat().sentUs(), nowUs, 0, OriginMessage.CommitReceipt.NONE)
+            .toBytes());
     if (subscription.matchId() != MATCH_ID) {
       sendRecord(connection, directory, nowUs / 1000);
     }

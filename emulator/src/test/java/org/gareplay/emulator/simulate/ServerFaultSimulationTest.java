@@ -88,7 +88,7 @@ class ServerFaultSimulationTest extends SimulationFixture {
         createSmallScenario(
             "origin.replicas=1",
             "layout.0.phones=3",
-            "events=[{'at_s':8.5,'duration_s':1,'action':'crash','disk_age_s':5,'target':{'role':'origin'}},{'at_s':0,'duration_s':12,'action':'crash','recover':true},{'at_s':8.5,'duration_s':1,'action':'crash','target':{'role':'edge'}}]");
+            "events=[{'at_s':8.5,'duration_s':1,'action':'crash','disk_age_s':5,'target':{'role':'origin'}},{'at_s':0,'duration_s':12,'action':'crash','recover':true},{'at_s':8.5,'duration_s':1,'action':'crash','target':{'role':'edge'}},{'at_s':8.5,'duration_s':1,'action':'crash','target':{'role':'camera'}}]");
 
     Simulation.runSimulation(scenario, outputDirectory, 1);
 

@@ -8,23 +8,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.io.DigestOutputStream;
 import org.gareplay.server.origin.StoredMatch;
+import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.DirectoryMarkers;
+import org.gareplay.server.replication.LogMerger;
 import org.gareplay.server.replication.StoredLog;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.FileDisk;
+import org.gareplay.server.storage.ReadOnlyDisk;
 import org.gareplay.server.storage.StagedPath;
 import org.gareplay.server.storage.StorageFormatException;
 import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.ResourceStack;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates, verifies and restores backups. A backup is a copy of one replica's log and segment
@@ -64,34 +69,29 @@ public final class Backups {
   /**
    * Copies the newest log of some stopped replicas, with its files, to the new directory {@code
    * backup}, and verifies the copy. Two replicas are a majority, so one has every committed entry.
+   * Damaged logs are merged, and each file comes from a directory in which it is intact.
    */
   public Summary createBackup(List<Path> dataDirectories, Path backup) throws IOException {
     try (ResourceStack locks = new ResourceStack();
         StagedPath staged = new StagedPath(backup)) {
-      Map<Path, StoredMatch> matches = new LinkedHashMap<>();
       for (Path directory : dataDirectories) {
         if (!Files.isRegularFile(directory.resolve(StoredLog.FILE_NAME))) {
           throw new IOException(directory + " is not an origin's data directory: it has no log");
         }
         locks.addResource(new FileDisk(directory));
-        matches.put(directory, new StoredMatch(directory, signingKey));
       }
-      Map.Entry<Path, StoredMatch> newest =
-          matches.entrySet().stream()
-              .reduce(
-                  (first, second) ->
-                      second.getValue().isNewerThan(first.getValue()) ? second : first)
-              .orElseThrow();
-      Summary summary =
-          createSummary(newest.getValue(), newest.getKey(), !isComplete(matches.values()));
-      if (summary.partial() && !partialAllowed) {
+      Path copy = createPrivateDirectory(staged.getPath());
+      boolean complete = copyNewestLog(dataDirectories, copy.resolve(StoredLog.FILE_NAME));
+      if (!complete && !partialAllowed) {
         throw new IOException(
-            newest.getKey()
-                + " may lack acknowledged segments, because the other replicas could continue after"
-                + " it stopped; back up a replica that was stopped later, add a second replica's"
+            dataDirectories
+                + " may lack acknowledged segments, because the match could continue without them;"
+                + " back up a replica that was stopped later, add a second replica's"
                 + " directory with another --data, or pass --allow-partial");
       }
-      copyMatch(newest.getValue(), newest.getKey(), staged.getPath());
+      StoredMatch match = new StoredMatch(copy, signingKey);
+      Summary summary = createSummary(match, copy, !complete);
+      copySegmentFiles(match, dataDirectories, copy);
       Files.writeString(
           staged.getPath().resolve(SUMMARY_FILE),
           Json.MAPPER.writeValueAsString(summary) + "\n",
@@ -103,9 +103,35 @@ public final class Backups {
     }
   }
 
+  /** Returns whether the new file {@code target} provably has every committed entry. */
+  private boolean copyNewestLog(List<Path> directories, Path target) throws IOException {
+    Map<Path, StoredMatch> matches = new LinkedHashMap<>();
+    try {
+      directories.forEach(
+          directory -> matches.put(directory, new StoredMatch(directory, signingKey)));
+    } catch (StorageFormatException damaged) {
+      // Any other cause, such as a wrong key, fails again on the merged log.
+      LogMerger merger = new LogMerger();
+      directories.forEach(directory -> merger.addDirectory(new ReadOnlyDisk(directory)));
+      merger.writeLog(target);
+      return merger.isComplete();
+    }
+    Path newest =
+        matches.entrySet().stream()
+            .reduce(
+                (first, second) -> second.getValue().isNewerThan(first.getValue()) ? second : first)
+            .orElseThrow()
+            .getKey();
+    Files.copy(newest.resolve(StoredLog.FILE_NAME), target);
+    return isComplete(matches.values());
+  }
+
   private static boolean isComplete(Collection<StoredMatch> matches) throws IOException {
     if (matches.stream().map(Backups::formatMatchId).distinct().count() > 1) {
       throw new IOException("the data directories hold different matches");
+    }
+    if (matches.stream().anyMatch(StoredMatch::isOutdated)) {
+      return false;
     }
     return matches.stream().anyMatch(StoredMatch::isComplete)
         || matches.stream().map(match -> match.getConfig().replicaId()).distinct().count() > 1;
@@ -113,7 +139,7 @@ public final class Backups {
 
   public Summary verifyBackup(Path backup) throws IOException {
     Summary summary = readSummary(backup);
-    openMatch(backup, summary).verifySegmentFiles();
+    locateSegmentFiles(openMatch(backup, summary), List.of(backup));
     return summary;
   }
 
@@ -121,14 +147,21 @@ public final class Backups {
   public Summary restoreBackup(Path backup, Path dataDirectory) throws IOException {
     Summary summary = readSummary(backup);
     StoredMatch match = openMatch(backup, summary);
-    if (DirectoryRotation.holdsOnlyMarker(dataDirectory)) {
-      Files.delete(dataDirectory.resolve(DirectoryMarkers.RETIRED_FILE));
-    }
-    try (StagedPath staged = StagedPath.replaceEmptyDirectory(dataDirectory)) {
-      copyMatch(match, backup, staged.getPath());
-      openMatch(staged.getPath(), summary).verifySegmentFiles();
-      DirectoryMarkers.writeRestoredMarker(staged.getPath());
-      staged.commitContent();
+    // An existing directory may be a mount point, and its marker must outlast a failure.
+    boolean inPlace = DirectoryRotation.isUnused(dataDirectory);
+    try (StagedPath staged =
+        new StagedPath(inPlace ? dataDirectory.resolve(StoredLog.FILE_NAME) : dataDirectory)) {
+      Path copy = createPrivateDirectory(staged.getPath());
+      Files.copy(backup.resolve(StoredLog.FILE_NAME), copy.resolve(StoredLog.FILE_NAME));
+      copySegmentFiles(match, List.of(backup), copy);
+      locateSegmentFiles(openMatch(copy, summary), List.of(copy));
+      DirectoryMarkers.writeRestoredMarker(copy);
+      if (inPlace) {
+        Directories.copyOwnerToEntries(dataDirectory, copy);
+        staged.commitEntries();
+      } else {
+        staged.commitContent();
+      }
     }
     return summary;
   }
@@ -175,20 +208,43 @@ public final class Backups {
     }
   }
 
-  /** Skips a missing file: the verification of the copy decides whether the match needs it. */
-  private static void copyMatch(StoredMatch match, Path source, Path target) throws IOException {
-    Files.createDirectory(
-        target, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    List<String> names =
-        Stream.concat(Stream.of(StoredLog.FILE_NAME), match.listSegmentFiles().stream())
-            .distinct()
-            .filter(name -> Files.exists(source.resolve(name)))
-            .toList();
-    for (String name : names) {
-      Files.copy(source.resolve(name), target.resolve(name));
+  private static Path createPrivateDirectory(Path directory) throws IOException {
+    return Files.createDirectory(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  /** Returns, by its final name, an intact copy of each file of {@code match}, or throws. */
+  private static Map<String, Path> locateSegmentFiles(StoredMatch match, List<Path> directories) {
+    Map<String, Path> pathsByName = new LinkedHashMap<>();
+    List<BlobId> missing = new ArrayList<>(match.listBlobs());
+    for (Path directory : directories) {
+      Function<BlobId, @Nullable String> finder =
+          StoredLog.createFileFinder(new ReadOnlyDisk(directory));
+      for (BlobId blob : missing) {
+        String name = finder.apply(blob);
+        if (name != null) {
+          pathsByName.put(blob.getFileName(), directory.resolve(name));
+        }
+      }
+      missing.removeIf(blob -> pathsByName.containsKey(blob.getFileName()));
+    }
+    if (!missing.isEmpty()) {
+      throw new StorageFormatException(
+          "file " + missing.get(0).getFileName() + " is missing or corrupt in " + directories);
+    }
+    return pathsByName;
+  }
+
+  /** Also syncs the log, which {@code target} already holds. */
+  private static void copySegmentFiles(StoredMatch match, List<Path> sources, Path target)
+      throws IOException {
+    List<Path> copies = new ArrayList<>(List.of(target.resolve(StoredLog.FILE_NAME)));
+    for (Map.Entry<String, Path> file : locateSegmentFiles(match, sources).entrySet()) {
+      copies.add(Files.copy(file.getValue(), target.resolve(file.getKey())));
     }
     // Concurrent syncs share the file system's journal commits.
-    names.parallelStream().forEach(name -> syncFile(target.resolve(name)));
+    copies.parallelStream().forEach(Backups::syncFile);
   }
 
   private static void syncFile(Path file) {

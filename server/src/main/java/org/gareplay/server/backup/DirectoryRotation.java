@@ -1,13 +1,11 @@
 package org.gareplay.server.backup;
 
 import java.io.IOException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.gareplay.server.replication.DirectoryMarkers;
@@ -15,72 +13,99 @@ import org.gareplay.server.replication.StoredLog;
 import org.gareplay.server.storage.Directories;
 import org.gareplay.server.storage.FileDisk;
 import org.gareplay.server.storage.ReadOnlyDisk;
+import org.gareplay.server.storage.StagedPath;
+import org.gareplay.server.transport.ResourceStack;
 
 /** Makes room for a new match: renames data directories and spools, and leaves fresh ones. */
 public final class DirectoryRotation {
+  private record Move(Path source, Path target) {}
+
   private DirectoryRotation() {}
 
   /**
-   * Appends {@code suffix} to the name of each directory that is not empty. Changes nothing if one
-   * is in use or does not belong to an origin or a publisher.
+   * Appends {@code suffix} to the name of each directory that has been used. Changes nothing if
+   * that fails for one, or if one is in use or does not belong to an origin or a publisher.
    *
    * @param listener receives each old and new path
    */
   public static void rotateDirectories(
       List<Path> directories, String suffix, BiConsumer<Path, Path> listener) throws IOException {
     List<Path> sources = new ArrayList<>();
-    List<FileDisk> locks = new ArrayList<>();
-    try {
+    List<Move> moves = new ArrayList<>();
+    try (ResourceStack resources = new ResourceStack()) {
       for (Path directory : directories) {
         // A symbolic link keeps pointing to the disk that it selects.
         Path source = directory.toRealPath();
-        if (!sources.contains(source)
-            && !Directories.isEmptyDirectory(source)
-            && !holdsOnlyMarker(source)) {
-          checkDirectory(source, Path.of(source + suffix));
-          locks.add(new FileDisk(source));
+        if (!sources.contains(source) && !isUnused(source)) {
+          checkDirectory(source);
+          resources.addResource(new FileDisk(source));
+          Path target = Path.of(source + suffix);
+          Path fresh = resources.addResource(new StagedPath(target)).getPath();
+          createFreshDirectory(source, fresh);
           sources.add(source);
+          moves.addAll(List.of(new Move(source, target), new Move(fresh, source)));
         }
       }
-      for (Path source : sources) {
-        List<Long> retiredIds = listRetiredIds(source);
-        Path target = Files.move(source, Path.of(source + suffix), StandardCopyOption.ATOMIC_MOVE);
-        listener.accept(source, target);
-        // Copies the owner and the mode, but no entry.
-        Files.copy(target, source, StandardCopyOption.COPY_ATTRIBUTES);
-        if (!retiredIds.isEmpty()) {
-          DirectoryMarkers.writeRetiredMarker(source, retiredIds);
-        }
-        Directories.syncPath(source.resolveSibling(""));
+      moveAllOrNone(moves);
+    }
+    sources.forEach(source -> listener.accept(source, Path.of(source + suffix)));
+  }
+
+  private static void createFreshDirectory(Path source, Path fresh) throws IOException {
+    // Copies the owner and the mode, but no entry.
+    Files.copy(source, fresh, StandardCopyOption.COPY_ATTRIBUTES);
+    List<Long> retiredIds = listRetiredIds(source);
+    if (!retiredIds.isEmpty()) {
+      DirectoryMarkers.writeRetiredMarker(fresh, retiredIds);
+    }
+    Directories.copyOwnerToEntries(source, fresh);
+  }
+
+  private static void moveAllOrNone(List<Move> moves) throws IOException {
+    ArrayDeque<Move> completed = new ArrayDeque<>();
+    try {
+      for (Move move : moves) {
+        Files.move(move.source, move.target, StandardCopyOption.ATOMIC_MOVE);
+        completed.push(move);
       }
-    } finally {
-      locks.forEach(FileDisk::close);
+      for (Move move : moves) {
+        Directories.syncPath(move.target.resolveSibling(""));
+      }
+    } catch (IOException e) {
+      for (Move move : completed) {
+        Files.move(move.target, move.source, StandardCopyOption.ATOMIC_MOVE);
+      }
+      throw e;
     }
   }
 
-  /** Returns whether no replica has used {@code directory} since its rotation. */
-  static boolean holdsOnlyMarker(Path directory) {
-    return Arrays.equals(directory.toFile().list(), new String[] {DirectoryMarkers.RETIRED_FILE});
+  /** Returns whether {@code directory} exists, and no server has used it since its rotation. */
+  static boolean isUnused(Path directory) throws IOException {
+    return Files.isDirectory(directory)
+        && Directories.listEntries(directory).stream()
+            .map(entry -> entry.getFileName().toString())
+            .allMatch(
+                name ->
+                    name.equals(DirectoryMarkers.RETIRED_FILE)
+                        || name.equals("lost+found")
+                        || name.startsWith(StagedPath.TEMPORARY_PREFIX));
   }
 
   /** Returns the matches that the next replica in {@code directory} must not copy. */
   private static List<Long> listRetiredIds(Path directory) {
     ReadOnlyDisk disk = new ReadOnlyDisk(directory);
     List<Long> retiredIds = new ArrayList<>(DirectoryMarkers.readRetiredIds(disk));
-    long dataSetId = StoredLog.readReplicatedDataSetId(disk);
-    if (dataSetId != 0) {
-      retiredIds.add(dataSetId);
+    long matchId = StoredLog.readReplicatedMatchId(disk);
+    if (matchId != 0) {
+      retiredIds.add(matchId);
     }
     return retiredIds;
   }
 
-  private static void checkDirectory(Path source, Path target) throws IOException {
+  private static void checkDirectory(Path source) throws IOException {
     if (!Files.isRegularFile(source.resolve("lock"))
         && !Files.isRegularFile(source.resolve(StoredLog.FILE_NAME))) {
       throw new IOException(source + " is neither an origin's data directory nor a spool");
-    }
-    if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
-      throw new FileAlreadyExistsException(target.toString());
     }
   }
 }

@@ -34,18 +34,17 @@ public final class StatusClient {
 
   private final VenueFile venue;
   private final HttpClient client;
-  private final String adminToken;
   private final String monitorToken;
 
   public StatusClient(VenueFile venue, KeyDirectory keys) throws IOException {
     this.venue = venue;
-    adminToken = keys.readToken(Role.ADMIN);
     monitorToken = keys.readToken(Role.MONITOR);
     client = keys.createHttpClient();
   }
 
   public DeploymentStatus fetchStatus() {
-    var origins = requestReports(venue.origins(), "/api/v1/status", adminToken, OriginStatus.class);
+    var origins =
+        requestReports(venue.origins(), "/api/v1/status", monitorToken, OriginStatus.class);
     var edges = requestReports(venue.edges(), "/status", monitorToken, EdgeReport.class);
     return new DeploymentStatus(
         origins.stream().map(CompletableFuture::join).toList(),

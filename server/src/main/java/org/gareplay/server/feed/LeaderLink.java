@@ -17,6 +17,7 @@ public final class LeaderLink {
   private long heardAtUs;
   private long heardDirectlyAtUs = UNHEARD;
   private long wallOffsetMs;
+  private OriginMessage.CommitReceipt receipt = OriginMessage.CommitReceipt.NONE;
 
   /** A path counts as broken after {@code timeoutUs} without an answer. */
   public LeaderLink(long timeoutUs) {
@@ -42,10 +43,13 @@ public final class LeaderLink {
       heardDirectlyAtUs = nowUs;
     }
     return new OriginMessage.Heartbeat(
-        nowUs, clock.getWitnessUs(nowUs), needsRelay(nowUs, receiverId));
+        nowUs, clock.getWitnessUs(nowUs), needsRelay(nowUs, receiverId), receipt);
   }
 
   public void onReply(long nowUs, int senderId, OriginMessage.LeaderReply reply) {
+    if (reply.receipt().supersedes(receipt)) {
+      receipt = reply.receipt();
+    }
     if (senderId == reply.leaderId()) {
       heardDirectlyAtUs = nowUs;
     } else if (!needsRelay(nowUs, senderId)) {

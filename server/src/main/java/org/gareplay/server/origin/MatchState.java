@@ -83,7 +83,7 @@ public final class MatchState {
     if (directoryRecord == null || directory.matchId() != getDirectory().matchId()) {
       signer.startMatch(record);
       signedManifests.clear();
-      log.markRestoreApplied(requestId);
+      log.markRestoreApplied(requestId, directory.matchId());
     }
     if (directoryRecord == null) {
       matchId = directory.matchId();

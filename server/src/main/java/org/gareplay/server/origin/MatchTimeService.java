@@ -120,9 +120,9 @@ final class MatchTimeService {
   }
 
   /** Returns the leader's answer to a client's heartbeat. */
-  OriginMessage.LeaderReply createReply(long echoedUs) {
+  OriginMessage.LeaderReply createReply(long echoedUs, OriginMessage.CommitReceipt receipt) {
     return new OriginMessage.LeaderReply(
-        context.getConfig().replicaId(), echoedUs, getNowUs(), referenceWallOffsetMs);
+        context.getConfig().replicaId(), echoedUs, getNowUs(), referenceWallOffsetMs, receipt);
   }
 
   /**

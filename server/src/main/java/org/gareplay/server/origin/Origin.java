@@ -31,6 +31,7 @@ public final class Origin {
   private final ReplicatedLog log;
   private final MatchState state;
   private final MatchTimeService time;
+  private final CommitReceipts receipts;
   private final ClientTransport clients;
   private final EntryWriter entries;
   private final PublicationService publications;
@@ -64,6 +65,7 @@ public final class Origin {
     state = new MatchState(log, new Signer(config.signingKey()));
     Replica replica = new Replica(config, host, context, log, state);
     time = new MatchTimeService(replica);
+    receipts = new CommitReceipts(replica, time);
     clients = new ClientTransport(replica);
     entries = new EntryWriter(replica, time);
     feed = new FeedService(replica, time, clients);
@@ -94,14 +96,14 @@ public final class Origin {
   private void dispatchPublisherMessage(Client client, byte[] bytes) {
     OriginMessage message = OriginMessage.parseMessage(bytes);
     if (message instanceof OriginMessage.Probe probe) {
-      answerHeartbeat(PeerMessageKind.FROM_PUBLISHER, client, probe.heartbeat(), bytes);
-      if (time.isServing()) {
+      if (answerHeartbeat(PeerMessageKind.FROM_PUBLISHER, client, probe.heartbeat(), bytes)) {
         ingest.onProbe(client, probe);
       }
     } else if (message instanceof OriginMessage.Chunk chunk) {
       if (time.isServing()) {
         // On a slow link, probes wait behind chunks; this shows that the path works.
-        clients.sendMessage(client, time.createReply(MatchClock.UNKNOWN));
+        clients.sendMessage(
+            client, time.createReply(MatchClock.UNKNOWN, OriginMessage.CommitReceipt.NONE));
         ingest.onChunk(client, chunk);
       } else {
         clients.forwardToLeader(PeerMessageKind.FROM_PUBLISHER, client, bytes);
@@ -125,14 +127,21 @@ public final class Origin {
     }
   }
 
-  private void answerHeartbeat(
+  /** Returns whether this replica has answered as the leader. */
+  private boolean answerHeartbeat(
       PeerMessageKind kind, Client client, OriginMessage.Heartbeat heartbeat, byte[] message) {
     time.onWitness(heartbeat.witnessUs());
-    if (time.isServing()) {
-      clients.sendMessage(client, time.createReply(heartbeat.sentUs()));
-    } else if (heartbeat.relayRequested()) {
-      clients.forwardToLeader(kind, client, message);
+    if (!time.isServing()) {
+      if (heartbeat.relayRequested()) {
+        clients.forwardToLeader(kind, client, message);
+      }
+      return false;
     }
+    if (!receipts.checkReceipt(heartbeat.receipt())) {
+      return false;
+    }
+    clients.sendMessage(client, time.createReply(heartbeat.sentUs(), receipts.issueReceipt()));
+    return true;
   }
 
   public void onDiskSynced(long nowUs) {

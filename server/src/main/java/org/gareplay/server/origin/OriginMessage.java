@@ -86,7 +86,13 @@ public sealed interface OriginMessage {
               readRecord(in, Manifest.class),
               in.readList(Manifest.MAX_GENERATION_COUNT, WireReader::readBlob));
       case 11 -> new EdgeMessage(in.readInt32(), in.readBlob());
-      case 12 -> new LeaderReply(in.readUint8(), in.readInt64(), readTime(in), in.readInt64());
+      case 12 ->
+          new LeaderReply(
+              in.readUint8(),
+              in.readInt64(),
+              readTime(in),
+              in.readInt64(),
+              CommitReceipt.readFrom(in));
       default -> throw new UnknownTypeException("origin message", typeCode);
     };
   }
@@ -145,14 +151,45 @@ public sealed interface OriginMessage {
    * @param sentUs the client's monotonic time
    * @param witnessUs the client's reading of match time, or {@link MatchClock#UNKNOWN}
    * @param relayRequested whether a follower should pass the message to the leader
+   * @param receipt the latest that a leader has given the client
    */
-  record Heartbeat(long sentUs, long witnessUs, boolean relayRequested) {
+  record Heartbeat(long sentUs, long witnessUs, boolean relayRequested, CommitReceipt receipt) {
     static Heartbeat readFrom(WireReader in) {
-      return new Heartbeat(in.readInt64(), readTime(in), in.readBoolean());
+      return new Heartbeat(
+          in.readInt64(), readTime(in), in.readBoolean(), CommitReceipt.readFrom(in));
     }
 
     WireWriter writeTo(WireWriter writer) {
-      return writer.writeInt64(sentUs).writeInt64(witnessUs).writeBoolean(relayRequested);
+      return receipt.writeTo(
+          writer.writeInt64(sentUs).writeInt64(witnessUs).writeBoolean(relayRequested));
+    }
+  }
+
+  /**
+   * The statement of the leader of {@code term} that the log is committed up to {@code index}.
+   *
+   * @param checksum covers all entries up to {@code index}
+   * @param mac authenticates the other fields with the signing key
+   */
+  record CommitReceipt(long matchId, int term, int index, int checksum, long mac) {
+    public static final CommitReceipt NONE = new CommitReceipt(0, 0, 0, 0, 0);
+
+    static CommitReceipt readFrom(WireReader in) {
+      return new CommitReceipt(
+          in.readInt64(),
+          in.readInt32(),
+          in.readInt32("receipt index", 0, Integer.MAX_VALUE),
+          in.readInt32(),
+          in.readInt64());
+    }
+
+    WireWriter writeTo(WireWriter writer) {
+      writer.writeInt64(matchId).writeInt32(term).writeInt32(index);
+      return writer.writeInt32(checksum).writeInt64(mac);
+    }
+
+    public boolean supersedes(CommitReceipt other) {
+      return index > (matchId == other.matchId ? other.index : 0);
     }
   }
 
@@ -162,7 +199,8 @@ public sealed interface OriginMessage {
    * @param echoedUs the heartbeat's {@code sentUs}, or {@link MatchClock#UNKNOWN} after a chunk
    * @param wallOffsetMs the median replica's wall-clock time minus match time
    */
-  record LeaderReply(int leaderId, long echoedUs, long matchUs, long wallOffsetMs)
+  record LeaderReply(
+      int leaderId, long echoedUs, long matchUs, long wallOffsetMs, CommitReceipt receipt)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
@@ -172,6 +210,7 @@ public sealed interface OriginMessage {
           .writeInt64(echoedUs)
           .writeInt64(matchUs)
           .writeInt64(wallOffsetMs);
+      receipt.writeTo(writer);
     }
   }
 

@@ -1,8 +1,9 @@
 package org.gareplay.server.origin;
 
 import java.nio.file.Path;
-import java.util.Collection;
+import java.util.List;
 import org.gareplay.protocol.wire.MalformedMessageException;
+import org.gareplay.server.replication.BlobId;
 import org.gareplay.server.replication.ReplicaConfig;
 import org.gareplay.server.replication.StoredLog;
 import org.gareplay.server.storage.ReadOnlyDisk;
@@ -50,20 +51,16 @@ public final class StoredMatch {
     return state;
   }
 
-  /** Returns the files that the log names, including the deleted ones of rejected uploads. */
-  public Collection<String> listSegmentFiles() {
-    return stored.fileNamesByIndex().values();
+  /** Returns whether a client has proved that the log lacks acknowledged changes. */
+  public boolean isOutdated() {
+    return stored.outdated();
   }
 
-  /** Reads every segment file that the match needs, and checks its size and checksum. */
-  public void verifySegmentFiles() {
-    stored
-        .fileNamesByIndex()
-        .forEach(
-            (index, name) -> {
-              if (!disk.isDeleted(name) && stored.log().readBlob(index) == null) {
-                throw new StorageFormatException("file " + name + " is missing or corrupt");
-              }
-            });
+  /** Returns the blobs that the match needs, which excludes those of rejected uploads. */
+  public List<BlobId> listBlobs() {
+    return stored.blobsByIndex().values().stream()
+        .filter(blob -> !disk.isDeleted(blob.getFileName()))
+        .distinct()
+        .toList();
   }
 }

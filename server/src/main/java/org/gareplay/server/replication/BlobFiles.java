@@ -116,6 +116,10 @@ final class BlobFiles {
     return readValidFile(id, getCurrentName(id));
   }
 
+  @Nullable String findValidName(BlobId id) {
+    return readContent(id) == null ? null : getCurrentName(id);
+  }
+
   private byte @Nullable [] readValidFile(BlobId id, String name) {
     byte[] file = readFile(id, name);
     return openContent(id, file) == null ? null : file;

@@ -16,7 +16,7 @@ public record BlobId(long hash, int fileBytes) {
     return writer.writeInt64(hash).writeInt32(fileBytes);
   }
 
-  String getFileName() {
+  public String getFileName() {
     return BlobFiles.FILE_PREFIX + HexFormat.of().toHexDigits(hash);
   }
 }

@@ -1,6 +1,7 @@
 package org.gareplay.server.replication;
 
 import io.microraft.model.log.LogEntry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,10 +34,14 @@ final class DamagedLog {
   }
 
   static List<DamagedLog> readQuarantinedLogs(Disk disk) {
-    return disk.listFiles().stream()
-        .filter(name -> name.startsWith(FILE_PREFIX))
-        .map(name -> new DamagedLog(disk, name))
-        .toList();
+    return listLogFiles(disk).stream().skip(1).map(name -> new DamagedLog(disk, name)).toList();
+  }
+
+  /** Returns the name of the log, and then those of the quarantined ones. */
+  static List<String> listLogFiles(Disk disk) {
+    List<String> names = new ArrayList<>(List.of(LogStore.FILE_NAME));
+    disk.listFiles().stream().filter(name -> name.startsWith(FILE_PREFIX)).forEach(names::add);
+    return names;
   }
 
   /** Renames the log, which needs neither free space nor a readable file. */

@@ -29,7 +29,14 @@ public final class DirectoryMarkers {
    */
   static final String RESTORED_FILE = "restored";
 
+  /** Records that a client has proved this directory to be an old copy. */
+  static final String OUTDATED_FILE = "outdated";
+
   private DirectoryMarkers() {}
+
+  static boolean isOutdated(Disk disk) {
+    return disk.getSize(OUTDATED_FILE) > 0;
+  }
 
   public static void writeRetiredMarker(Path directory, List<Long> retiredIds) throws IOException {
     ByteBuffer content = ByteBuffer.allocate(Long.BYTES * retiredIds.size());

@@ -29,9 +29,15 @@ final class LogReader {
    */
   record LogRecord(long offset, int frameBytes, long durableBytes, int type, WireReader fields) {}
 
-  /** The fields of a state record. */
+  /** The fields of a state record. Those of 1b9a51d0 end before {@code incarnationId}. */
   record State(
-      int replicaId, int replicaCount, int term, int votedId, long dataSetId, boolean trusted) {
+      int replicaId,
+      int replicaCount,
+      int term,
+      int votedId,
+      long dataSetId,
+      boolean trusted,
+      long incarnationId) {
     static State readFrom(WireReader in) {
       return new State(
           in.readUint8(),
@@ -39,12 +45,18 @@ final class LogReader {
           RaftCodec.readTerm(in),
           in.readInt8(),
           in.readInt64(),
-          in.readBoolean());
+          in.readBoolean(),
+          in.getRemaining() == 0 ? 0 : in.readInt64());
+    }
+
+    /** Returns the id that {@code match new} retires, or 0 before the match has begun. */
+    long getRunningId() {
+      return incarnationId != 0 ? incarnationId : dataSetId;
     }
 
     WireWriter writeTo(WireWriter out) {
       out.writeInt8(replicaId).writeInt8(replicaCount).writeInt32(term).writeInt8(votedId);
-      return out.writeInt64(dataSetId).writeBoolean(trusted);
+      return out.writeInt64(dataSetId).writeBoolean(trusted).writeInt64(incarnationId);
     }
   }
 

@@ -58,6 +58,7 @@ final class LogStore implements RaftStore {
   private int term;
   private int votedReplicaId = -1;
   private long dataSetId;
+  private long incarnationId;
   private boolean trusted;
   private boolean loadedSealed;
   private LogDamage damage = LogDamage.NONE;
@@ -144,6 +145,7 @@ final class LogStore implements RaftStore {
     votedReplicaId = state.votedId();
     dataSetId = state.dataSetId();
     trusted = state.trusted();
+    incarnationId = state.incarnationId();
   }
 
   private void quarantineDamagedLog() {
@@ -202,6 +204,10 @@ final class LogStore implements RaftStore {
   }
 
   private WireWriter startRecord(int type) {
+    return startRecord(type, durableBytes);
+  }
+
+  static WireWriter startRecord(int type, long durableBytes) {
     return new WireWriter().writeInt8(FORMAT_VERSION).writeInt64(durableBytes).writeInt8(type);
   }
 
@@ -240,11 +246,19 @@ final class LogStore implements RaftStore {
   }
 
   private void writeState() {
+    writeRecord(getState().writeTo(startRecord(STATE_RECORD)));
+  }
+
+  LogReader.State getState() {
     ReplicaConfig config = context.getConfig();
-    writeRecord(
-        new LogReader.State(
-                config.replicaId(), config.replicaCount(), term, votedReplicaId, dataSetId, trusted)
-            .writeTo(startRecord(STATE_RECORD)));
+    return new LogReader.State(
+        config.replicaId(),
+        config.replicaCount(),
+        term,
+        votedReplicaId,
+        dataSetId,
+        trusted,
+        incarnationId);
   }
 
   boolean isDurable() {
@@ -393,6 +407,13 @@ final class LogStore implements RaftStore {
   void setDataSetId(long newDataSetId) {
     if (dataSetId != newDataSetId) {
       dataSetId = newDataSetId;
+      writeState();
+    }
+  }
+
+  void setIncarnationId(long newIncarnationId) {
+    if (getState().getRunningId() != newIncarnationId) {
+      incarnationId = newIncarnationId;
       writeState();
     }
   }

@@ -9,7 +9,7 @@ import org.gareplay.server.storage.Disk;
  *
  * <p>After {@code match new}, a peer's match may be the retired one, any older one, or one that
  * began since. The replica copies it only if it was restored, or if it was never retired here and
- * either runs or succeeded the same retired match.
+ * either runs or succeeded the same retired match. Each restore gives a match a new id to retire.
  */
 final class MatchRetirement {
   private final Disk disk;
@@ -46,7 +46,7 @@ final class MatchRetirement {
 
   /** Returns whether this replica waits for a successor of the sender's match. */
   boolean isRetired(PeerStatus status) {
-    return awaitingNewMatch && store.getDataSetId() == 0 && retiredIds.contains(status.dataSetId());
+    return awaitingNewMatch && store.getDataSetId() == 0 && retiredIds.contains(status.runningId());
   }
 
   void onCaughtUp() {

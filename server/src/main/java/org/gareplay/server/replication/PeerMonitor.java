@@ -125,6 +125,7 @@ final class PeerMonitor {
             store.findProvenExcludedId(),
             isLost(thirdId) ? thirdId : Exclusions.NONE,
             store.getDamage(),
+            store.getState().getRunningId(),
             retirement.getLastRetiredId(),
             listOwnFlags(replicaId));
     context.sendControlToReplica(replicaId, status.toMessage());

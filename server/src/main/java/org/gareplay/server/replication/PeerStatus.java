@@ -15,6 +15,7 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param excludedId the result of {@link Exclusions#findProvenId} on the sender
  * @param lostId the third replica if the sender considers it lost, or {@link Exclusions#NONE}
  * @param damage see {@link LogStore#getDamage}
+ * @param runningId see {@link LogReader.State#getRunningId}
  * @param retiredId see {@link MatchRetirement#getLastRetiredId}
  * @param flags the sender's {@link Flag}s
  */
@@ -30,6 +31,7 @@ record PeerStatus(
     int excludedId,
     int lostId,
     LogDamage damage,
+    long runningId,
     long retiredId,
     Set<Flag> flags) {
   /** The wire code of a flag is its position in this list. */
@@ -77,6 +79,7 @@ record PeerStatus(
         in.readInt8(),
         LogDamage.readFrom(in),
         in.readInt64(),
+        in.readInt64(),
         readFlags(in));
   }
 
@@ -93,7 +96,10 @@ record PeerStatus(
         .writeInt64(restoreId)
         .writeInt64(echoedIncarnation);
     position.writeTo(out.writeInt32(term)).writeInt64(durableBytes).writeInt64(witnessedBytes);
-    damage.writeTo(out.writeInt8(excludedId).writeInt8(lostId)).writeInt64(retiredId);
+    damage
+        .writeTo(out.writeInt8(excludedId).writeInt8(lostId))
+        .writeInt64(runningId)
+        .writeInt64(retiredId);
     EnumSet.allOf(Flag.class).forEach(flag -> out.writeBoolean(flags.contains(flag)));
     return out.toByteArray();
   }

@@ -6,6 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes why a replica waits, with the safe remedy first and the risk beside any other. */
 final class ReplicaProblems {
+  static final String OUTDATED =
+      "the data directory is an old copy: a client holds a receipt for commits that it lacks; start"
+          + " a replica on the current directory, and any others on empty ones; or give up those"
+          + " commits with 'gareplay match backup' and 'gareplay match restore', each with"
+          + " --allow-partial";
+
   private final ReplicaContext context;
   private final LogStore store;
   private final PeerMonitor peers;
@@ -85,8 +91,8 @@ final class ReplicaProblems {
   private String describeDamage(List<Integer> damagedIds) {
     return ("no leader: the logs of replicas %s are damaged or missing, and no reachable replica has"
             + " their last entries; keep those data directories, whose %s may be the only copy;"
-            + " start every replica that has an intact one, or restore a backup; starting the"
-            + " damaged replicas on empty directories instead loses acknowledged data")
+            + " start every replica that has an intact log, or else create and restore a backup:"
+            + " 'gareplay match backup' with all three directories merges their valid records")
         .formatted(damagedIds, DamagedLog.FILE_PREFIX);
   }
 

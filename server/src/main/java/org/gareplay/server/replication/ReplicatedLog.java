@@ -48,6 +48,8 @@ public final class ReplicatedLog {
   private int appliedIndex;
   private boolean stopped;
   private boolean sealed;
+  private boolean outdated;
+  private long appliedIncarnationId;
   private long nextWaitWarningUs;
 
   /** Whether the replica has once had every file that a reachable peer has. */
@@ -66,6 +68,7 @@ public final class ReplicatedLog {
     blobs = new BlobStore(context, store, peers);
     pending = new PendingEntries(context, store, peers, blobs);
     problems = new ReplicaProblems(context, store, peers, pending);
+    outdated = DirectoryMarkers.isOutdated(context.getDisk());
     nextWaitWarningUs = context.getNowUs() + WAIT_WARNING_INTERVAL_US;
   }
 
@@ -89,6 +92,12 @@ public final class ReplicatedLog {
 
   public void runDueTasks(Listener listener) {
     peers.sendDueStatus();
+    if (outdated) {
+      if (raft != null) {
+        leaveRaft(listener);
+      }
+      return;
+    }
     if (stopped) {
       sealFinalLog();
       return;
@@ -123,10 +132,25 @@ public final class ReplicatedLog {
   /** Leaves Raft for good. The replica keeps exchanging its status, to learn if it may seal. */
   public void stopReplication(Listener listener) {
     stopped = true;
+    if (!outdated) {
+      peers.markStopped();
+    }
+    leaveRaft(listener);
+  }
+
+  private void leaveRaft(Listener listener) {
     raft = null;
     leaderTerm = 0;
-    peers.markStopped();
     listener.onLeadershipChanged();
+  }
+
+  /** Ends this directory's part in the match, because it provably lacks committed entries. */
+  public void markOutdated() {
+    logger.error("Refusing to continue: {}", ReplicaProblems.OUTDATED);
+    outdated = true;
+    leaderTerm = 0;
+    context.getDisk().appendBytes(DirectoryMarkers.OUTDATED_FILE, new byte[] {1});
+    context.runAfterSync(() -> {});
   }
 
   private void sealFinalLog() {
@@ -168,6 +192,9 @@ public final class ReplicatedLog {
       if (appliedIndex > 0) {
         peers.markCaughtUp();
       }
+    }
+    if (peers.isCaughtUp() && appliedIncarnationId != 0) {
+      store.setIncarnationId(appliedIncarnationId);
     }
     if (peers.isCaughtUp() && !filesRepaired) {
       filesRepaired = blobs.isRepaired() || context.getConfig().replicaCount() == 1;
@@ -212,7 +239,7 @@ public final class ReplicatedLog {
    * is not retired. It may still be copying blobs.
    */
   public boolean isCaughtUp() {
-    return peers.isCaughtUp() && !isRetired();
+    return peers.isCaughtUp() && !isRetired() && !outdated;
   }
 
   private boolean isRetired() {
@@ -227,6 +254,9 @@ public final class ReplicatedLog {
   public @Nullable String findProblem(String startCommand) {
     if (stopped) {
       return "stopping";
+    }
+    if (outdated) {
+      return ReplicaProblems.OUTDATED;
     }
     String waitReason = problems.findWaitReason(raft != null, startCommand);
     if (waitReason != null) {
@@ -277,6 +307,11 @@ public final class ReplicatedLog {
     Objects.requireNonNull(raft).proposeEntry(payload, blob);
   }
 
+  /** Returns a checksum of all entries up to the applied {@code index}. */
+  public int getPrefixChecksum(int index) {
+    return store.getPrefixChecksum(index);
+  }
+
   public byte[] readPayload(int index) {
     return store.readPayload(store.getEntry(index));
   }
@@ -304,7 +339,9 @@ public final class ReplicatedLog {
     return peers.findPendingRestoreId();
   }
 
-  public void markRestoreApplied(long restoreId) {
+  /** {@code incarnationId} is the id under which the match runs from the applied entry on. */
+  public void markRestoreApplied(long restoreId, long incarnationId) {
+    appliedIncarnationId = incarnationId;
     peers.markRestoreApplied(restoreId);
   }
 

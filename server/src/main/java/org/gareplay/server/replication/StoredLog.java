@@ -4,19 +4,22 @@ import io.microraft.model.log.LogEntry;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.storage.Frames;
 import org.gareplay.server.storage.ReadOnlyDisk;
 import org.gareplay.server.storage.StorageFormatException;
 import org.gareplay.server.storage.SyncQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log of a stopped replica, opened without peers. It includes the entries that the replica did
  * not know to be committed, because some of them may have been acknowledged.
  *
  * @param complete whether the log provably holds every entry that was committed while it was in use
- * @param fileNamesByIndex the blob file of each entry that has one
+ * @param outdated whether a client has proved that the log lacks committed entries
+ * @param blobsByIndex the blob of each entry that has one
  */
 public record StoredLog(
     ReplicaConfig config,
@@ -24,7 +27,8 @@ public record StoredLog(
     int entryCount,
     int lastTerm,
     boolean complete,
-    SortedMap<Integer, String> fileNamesByIndex) {
+    boolean outdated,
+    SortedMap<Integer, BlobId> blobsByIndex) {
   public static final String FILE_NAME = LogStore.FILE_NAME;
 
   /** The first record is a state record, which is smaller than this. */
@@ -35,17 +39,17 @@ public record StoredLog(
 
   /** Fails if the log is damaged, or its replica knew that it lacked data. */
   public static StoredLog openLog(ReadOnlyDisk disk) {
-    ReplicaContext context = createContext(disk);
+    ReplicaContext context = createContext(readConfig(disk), disk);
     ReplicaConfig config = context.getConfig();
     LogStore store = new LogStore(context);
     if (!store.isTrusted()) {
       throw new StorageFormatException("the log is damaged, or its replica had not caught up");
     }
-    SortedMap<Integer, String> fileNamesByIndex = new TreeMap<>();
+    SortedMap<Integer, BlobId> blobsByIndex = new TreeMap<>();
     for (LogEntry entry : store.getEntries()) {
       BlobId blob = Operation.fromEntry(entry).blob;
       if (blob != null) {
-        fileNamesByIndex.put((int) entry.getIndex(), blob.getFileName());
+        blobsByIndex.put((int) entry.getIndex(), blob);
       }
     }
     int entryCount = store.getEntries().size();
@@ -57,22 +61,34 @@ public record StoredLog(
         entryCount,
         store.getLastPosition().term(),
         complete,
-        fileNamesByIndex);
+        DirectoryMarkers.isOutdated(disk),
+        blobsByIndex);
   }
 
-  /** Returns the data set that peers could copy to this replica, or 0 if the log shows none. */
-  public static long readReplicatedDataSetId(ReadOnlyDisk disk) {
+  /** Returns the match that peers could copy to this replica, or 0 if its logs show none. */
+  public static long readReplicatedMatchId(ReadOnlyDisk disk) {
     try {
-      LogReader.State state = new DamagedLog(disk, FILE_NAME).getState();
-      return state == null || state.replicaCount() == 1 ? 0 : state.dataSetId();
+      for (String name : DamagedLog.listLogFiles(disk)) {
+        LogReader.State state = new DamagedLog(disk, name).getState();
+        if (state != null && state.replicaCount() > 1 && state.dataSetId() != 0) {
+          return state.getRunningId();
+        }
+      }
+      return 0;
     } catch (MalformedMessageException | StorageFormatException unreadable) {
       return 0;
     }
   }
 
-  private static ReplicaContext createContext(ReadOnlyDisk disk) {
+  /** Returns a function from a blob to the name of its intact file, or null. It needs no log. */
+  public static Function<BlobId, @Nullable String> createFileFinder(ReadOnlyDisk disk) {
+    return new BlobFiles(createContext(new ReplicaConfig(0, 1, StartMode.NORMAL), disk))
+        ::findValidName;
+  }
+
+  private static ReplicaContext createContext(ReplicaConfig config, ReadOnlyDisk disk) {
     return new ReplicaContext(
-        readConfig(disk),
+        config,
         disk,
         new SyncQueue(disk, () -> {}),
         (replicaId, message) -> {},

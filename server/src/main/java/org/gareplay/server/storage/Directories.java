@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Inspects, syncs and removes directories. */
@@ -17,6 +19,22 @@ public final class Directories {
     }
     try (Stream<Path> entries = Files.list(path)) {
       return entries.findAny().isEmpty();
+    }
+  }
+
+  public static List<Path> listEntries(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.sorted().toList();
+    }
+  }
+
+  /** Lets the service account that owns {@code model} use what root wrote to {@code directory}. */
+  public static void copyOwnerToEntries(Path model, Path directory) throws IOException {
+    UserPrincipal owner = Files.getOwner(model);
+    for (Path entry : listEntries(directory)) {
+      if (Files.getAttribute(entry, "unix:uid").equals(0)) {
+        Files.setOwner(entry, owner);
+      }
     }
   }
 

@@ -8,12 +8,19 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A new file or directory that gets its name only when it is complete and durable. It is written in
  * a temporary directory beside the target, which {@link #close} or a signal removes.
  */
 public final class StagedPath implements AutoCloseable {
+  /**
+   * Starts the name of the temporary directory, which only SIGKILL or a power loss leaves behind.
+   */
+  public static final String TEMPORARY_PREFIX = ".gareplay-partial-";
+
   private final Path target;
   private final boolean replacesDirectory;
   private final Path temporaryDirectory;
@@ -41,7 +48,7 @@ public final class StagedPath implements AutoCloseable {
     if (!Files.isDirectory(parent)) {
       throw new NoSuchFileException(parent.toString());
     }
-    temporaryDirectory = Files.createTempDirectory(parent, ".gareplay-partial-");
+    temporaryDirectory = Files.createTempDirectory(parent, TEMPORARY_PREFIX);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
@@ -59,7 +66,37 @@ public final class StagedPath implements AutoCloseable {
     } else {
       Files.move(getPath(), target);
     }
-    Directories.syncPath(target.resolveSibling(""));
+    try {
+      Directories.syncPath(target.resolveSibling(""));
+    } catch (IOException e) {
+      // The name may not be durable, so a later run must not find it.
+      Files.move(target, getPath());
+      throw e;
+    }
+  }
+
+  /**
+   * Moves the synced files of the staged directory beside the target, or none of them. The one with
+   * the target's name moves last, when the others are durable.
+   */
+  public synchronized void commitEntries() throws IOException {
+    Path last = getPath().resolve(target.getFileName());
+    List<Path> moved = new ArrayList<>();
+    try {
+      for (Path entry : Directories.listEntries(getPath())) {
+        if (!entry.equals(last)) {
+          moved.add(Files.move(entry, target.resolveSibling(entry.getFileName())));
+        }
+      }
+      Directories.syncPath(target.resolveSibling(""));
+      moved.add(0, Files.move(last, target));
+      Directories.syncPath(target.resolveSibling(""));
+    } catch (IOException e) {
+      for (Path entry : moved) {
+        Files.delete(entry);
+      }
+      throw e;
+    }
   }
 
   private synchronized void deleteTemporaryDirectory() {

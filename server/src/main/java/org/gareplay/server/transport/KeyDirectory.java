@@ -151,7 +151,7 @@ public record KeyDirectory(Path path) {
     return store;
   }
 
-  private String readHex(String fileName) throws IOException {
+  String readHex(String fileName) throws IOException {
     String text = readText(path.resolve(fileName));
     if (text.length() != 2 * SECRET_BYTES || !text.chars().allMatch(HexFormat::isHexDigit)) {
       throw new IOException(

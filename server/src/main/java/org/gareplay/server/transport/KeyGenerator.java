@@ -18,6 +18,8 @@ import java.util.List;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.server.storage.Directories;
+import org.gareplay.server.storage.StagedPath;
 
 /** Creates the key material of a deployment. It never overwrites a file. */
 public final class KeyGenerator {
@@ -33,6 +35,7 @@ public final class KeyGenerator {
 
   /**
    * Creates whichever files {@code directory} lacks, with a certificate for each of {@code hosts}.
+   * Fails if an existing file is invalid, and then leaves no new one.
    *
    * @return the files that were created
    */
@@ -46,16 +49,30 @@ public final class KeyGenerator {
     Files.createDirectories(
         directory.resolve("tls"),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    generator.generateSecrets(directory);
     try {
-      CertificateAuthority authority = generator.openAuthority(directory);
+      Directories.syncPath(directory.toAbsolutePath().resolveSibling(""));
+      generator.generateSecrets(directory);
+      generator.generateCertificates(directory, hosts);
+    } catch (IOException e) {
+      // Half of a key pair would make the next run fail.
+      for (Path file : generator.createdFiles) {
+        Files.delete(file);
+      }
+      throw e;
+    }
+    return generator.createdFiles;
+  }
+
+  private void generateCertificates(Path directory, Collection<String> hosts) throws IOException {
+    try {
+      CertificateAuthority authority = openAuthority(directory);
       for (String host : hosts) {
-        generator.generateCertificate(authority, host);
+        generateCertificate(authority, host);
+        keys.createKeyManagerFactory(host);
       }
     } catch (GeneralSecurityException e) {
       throw new IOException(directory + ": cannot issue certificates: " + e.getMessage(), e);
     }
-    return generator.createdFiles;
   }
 
   /** Writes a new file that only its owner can read; fails if {@code file} exists. */
@@ -85,11 +102,13 @@ public final class KeyGenerator {
       byte[] secret = new byte[KeyDirectory.SECRET_BYTES];
       random.nextBytes(secret);
       writeIfAbsent(directory.resolve(fileName), formatHexLine(secret), SECRET_MODE);
+      keys.readHex(fileName);
     }
     writeIfAbsent(
         directory.resolve(KeyDirectory.PUBLIC_KEY),
         formatHexLine(SignedRecord.derivePublicKey(keys.readSigningKey())),
         PUBLIC_MODE);
+    keys.readPublicKeyHex();
   }
 
   private CertificateAuthority openAuthority(Path directory)
@@ -132,7 +151,10 @@ public final class KeyGenerator {
 
   private void writeIfAbsent(Path file, String content, String mode) throws IOException {
     if (!Files.exists(file)) {
-      writeNewFile(file, content.getBytes(StandardCharsets.UTF_8), mode);
+      try (StagedPath staged = new StagedPath(file)) {
+        writeNewFile(staged.getPath(), content.getBytes(StandardCharsets.UTF_8), mode);
+        staged.commitContent();
+      }
       createdFiles.add(file);
     }
   }

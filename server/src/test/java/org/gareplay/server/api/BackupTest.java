@@ -10,12 +10,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.server.backup.Backups;
 import org.gareplay.server.backup.DirectoryRotation;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.transport.KeyDirectory;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -139,11 +142,9 @@ class BackupTest {
   void shouldLeaveNoCopyOfACorruptSegmentFile() throws IOException {
     backups.createBackup(sources, backup);
     List<String> names = List.of(directory.toFile().list());
-    for (Path source : List.of(data, backup)) {
-      try (Stream<Path> files = Files.list(source)) {
-        flipMiddleByte(
-            files.filter(file -> file.toString().contains("segment-")).findAny().orElseThrow());
-      }
+    String name = listSegmentFiles(backup).get(0);
+    for (Path source : List.of(sources.get(0), sources.get(1), backup)) {
+      flipMiddleByte(source.resolve(name));
     }
     Path copy = directory.resolve("copy");
     assertThatThrownBy(() -> backups.createBackup(sources, copy)).hasMessageContaining("corrupt");
@@ -160,7 +161,7 @@ class BackupTest {
     assertThatThrownBy(() -> backups.verifyBackup(backup)).hasMessageContaining("hash");
 
     flipMiddleByte(data.resolve("log"));
-    assertThatThrownBy(() -> backups.createBackup(sources, directory.resolve("copy")))
+    assertThatThrownBy(() -> backups.createBackup(List.of(data), directory.resolve("copy")))
         .hasMessageContaining("damaged");
     assertThat(data.resolve("log")).hasSize(log.length);
   }
@@ -181,6 +182,135 @@ class BackupTest {
             () -> DirectoryRotation.rotateDirectories(directories, ".old", (source, target) -> {}))
         .hasMessageContaining("neither");
     assertThat(data.resolve("log")).exists();
+  }
+
+  @Test
+  void shouldRenameNothingIfTheLastDirectoryCannotBeRenamed() throws IOException {
+    // The suffix makes this name longer than the file system allows.
+    Path spool = Files.createDirectory(directory.resolve("s".repeat(253)));
+    Files.createFile(spool.resolve("lock"));
+    List<String> names = List.of(directory.toFile().list());
+    assertThatThrownBy(
+            () ->
+                DirectoryRotation.rotateDirectories(
+                    List.of(data, spool), ".old", (source, target) -> {}))
+        .isInstanceOf(IOException.class);
+    assertThat(data.resolve("log")).exists();
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrderElementsOf(names);
+  }
+
+  @Test
+  void shouldRefuseAReplicaThatStoppedWhileTheThirdWasExcluded() throws Exception {
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      origins.servers[0].close();
+      // The restart of replica 1 needs the exclusion, and makes it forget that replica 0 stopped.
+      LoopbackOrigins.waitUntil(
+          () ->
+              origins.servers[1].getReplica().getStatus().replica().reachablePeerIds().size() == 1);
+      origins.publishRecording(
+          "live", BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1));
+      origins.servers[1].close();
+      origins.startServer(1);
+      origins.waitUntilHealthy(1);
+      origins.servers[1].close();
+
+      assertThatThrownBy(() -> backups.createBackup(List.of(data), backup))
+          .hasMessageContaining("may lack acknowledged segments");
+    }
+  }
+
+  @Test
+  void shouldTakeEachFileFromADirectoryInWhichItIsIntact() throws IOException {
+    List<String> names = listSegmentFiles(data);
+    flipMiddleByte(sources.get(0).resolve(names.get(0)));
+    Files.delete(sources.get(1).resolve(names.get(1)));
+    assertThat(backups.createBackup(sources, backup)).isEqualTo(backups.verifyBackup(backup));
+  }
+
+  @Test
+  void shouldMergeLogsThatAreDamagedInDifferentRecords() throws Exception {
+    List<byte[]> expected;
+    List<Path> all =
+        IntStream.range(0, 3).mapToObj(id -> directory.resolve("origin-" + id)).toList();
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      expected = downloadMatch(origins, 1);
+      origins.close();
+      for (int id = 0; id < 3; id++) {
+        byte[] log = Files.readAllBytes(all.get(id).resolve("log"));
+        Arrays.fill(log, id * log.length / 3, id * log.length / 3 + 512, (byte) 0);
+        Files.write(all.get(id).resolve("log"), log);
+      }
+      origins.startServers();
+      LoopbackOrigins.waitUntil(
+          () -> origins.servers[1].getReplica().getStatus().problem().contains("match backup"));
+    }
+    Backups.Summary summary = backups.createBackup(all, backup);
+    rotateOrigins(".damaged");
+    backups.restoreBackup(backup, all.get(summary.replicaId()));
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      assertThat(downloadMatch(origins, 1)).containsExactlyElementsOf(expected);
+    }
+  }
+
+  @Test
+  void shouldKeepTheMarkerIfTheRestoreFails() throws IOException {
+    backups.createBackup(sources, backup);
+    rotateOrigins(".old");
+    flipMiddleByte(backup.resolve(listSegmentFiles(backup).get(0)));
+    assertThatThrownBy(() -> backups.restoreBackup(backup, data)).hasMessageContaining("corrupt");
+    assertThat(data.toFile().list()).containsExactly("new-match");
+  }
+
+  /** A mount point cannot be replaced, and a new file system has {@code lost+found}. */
+  @Test
+  void shouldRestoreIntoTheExistingDirectoryWithoutReplacingIt() throws IOException {
+    backups.createBackup(sources, backup);
+    Path mountPoint = Files.createDirectories(directory.resolve("disk/lost+found")).getParent();
+    Object inode = Files.getAttribute(mountPoint, "fileKey");
+    backups.restoreBackup(backup, mountPoint);
+    assertThat(Files.getAttribute(mountPoint, "fileKey")).isEqualTo(inode);
+    assertThat(mountPoint.resolve("log")).hasSameBinaryContentAs(backup.resolve("log"));
+  }
+
+  @Test
+  void shouldGiveNewFilesTheOwnerOfTheDataDirectory() throws IOException {
+    Assumptions.assumeTrue(System.getProperty("user.name").equals("root"), "chown needs root");
+    backups.createBackup(sources, backup);
+    Files.setAttribute(data, "unix:uid", 65534);
+    rotateOrigins(".old");
+    assertThat(Files.getOwner(data.resolve("new-match"))).isEqualTo(Files.getOwner(data));
+    backups.restoreBackup(backup, data);
+    for (String name : data.toFile().list()) {
+      assertThat(Files.getAttribute(data.resolve(name), "unix:uid")).as(name).isEqualTo(65534);
+    }
+  }
+
+  @Test
+  void shouldRememberEveryRetiredMatch() throws Exception {
+    rotateOrigins(".first");
+    byte[] firstMarker = Files.readAllBytes(data.resolve("new-match"));
+    try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
+      LoopbackOrigins.waitUntil(
+          () -> origins.servers[1].getReplica().queryMatch(match -> match.getMatchId() != 0));
+    }
+    rotateOrigins(".second");
+    assertThat(Files.readAllBytes(data.resolve("new-match"))).startsWith(firstMarker).hasSize(16);
+  }
+
+  @Test
+  void shouldRestoreTheManualsExampleOnTheReplicaThatItBacksUp() throws IOException {
+    String manual = Files.readString(Path.of("../docs/deployment.md"));
+    Matcher commands =
+        Pattern.compile("(?m)^gareplay match (?:backup|restore) .*--data (\\S+)").matcher(manual);
+    List<String> directories = commands.results().map(command -> command.group(1)).toList();
+    assertThat(directories).hasSize(2).containsOnly(directories.get(0));
+  }
+
+  private static List<String> listSegmentFiles(Path source) {
+    return Stream.of(source.toFile().list())
+        .filter(name -> name.startsWith("segment-"))
+        .sorted()
+        .toList();
   }
 
   private void rotateOrigins(String suffix) throws IOException {

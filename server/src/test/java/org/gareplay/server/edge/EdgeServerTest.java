@@ -63,7 +63,8 @@ class EdgeServerTest {
                             0,
                             subscription.heartbeat().sentUs(),
                             ServerClock.getNowUs() - MATCH_TIME_LAG_US,
-                            0)
+                            0,
+                            OriginMessage.CommitReceipt.NONE)
                         .toBytes());
               }
             });

@@ -75,6 +75,7 @@ class OldDiskTest {
           .requireOk();
       int firstTerm = cluster.getOrigin(INTACT_ID).getStatus().replica().term();
       cluster.nodes.get(INTACT_ID).running = false;
+      restartClients(cluster);
       cluster.replaceDisk(RESTORED_ID, oldDisk);
       cluster.startNode(RESTORED_ID, StartMode.CURRENT_DISK);
       cluster.startNode(LAGGING_ID, StartMode.CURRENT_DISK);
@@ -90,6 +91,7 @@ class OldDiskTest {
           .isInstanceOf(StorageFormatException.class)
           .hasMessageContaining("contradicts this replica's");
 
+      restartClients(cluster);
       for (int id : List.of(RESTORED_ID, LAGGING_ID)) {
         cluster.replaceDisk(id, new SimulatedDisk());
       }
@@ -113,6 +115,7 @@ class OldDiskTest {
         cluster.executeCommand(intactId, new Command.RankStreams(List.of("live"))).requireOk();
       }
       cluster.setIsolated(intactId, true);
+      restartClients(cluster);
       for (int index = 0; index < 2; index++) {
         cluster.replaceDisk(restoredIds.get(index), oldDisks.get(index));
         cluster.startNode(restoredIds.get(index), StartMode.CURRENT_DISK);
@@ -169,5 +172,11 @@ class OldDiskTest {
       cluster.advanceMs(150);
       assertThat(cluster.getRole(followerId)).isEqualTo(Role.FOLLOWER);
     }
+  }
+
+  /** A running client would reveal the old disks before the replicas can fork. */
+  private static void restartClients(VirtualCluster cluster) {
+    cluster.restartNode(VirtualCluster.PUBLISHER, StartMode.NORMAL);
+    cluster.restartNode(VirtualCluster.EDGE, StartMode.NORMAL);
   }
 }

@@ -45,6 +45,12 @@ class OriginCampaignTest {
     runCampaign(seed, true);
   }
 
+  @ParameterizedTest
+  @MethodSource("listExclusionSeeds")
+  void shouldLoseNothingWhileDisksFail(int seed) {
+    runCampaign(seed, seed % 4 < 2, true);
+  }
+
   @Test
   void shouldRepeatEveryMessageForTheSameSeed() {
     assertThat(runCampaign(7, true))
@@ -53,6 +59,10 @@ class OriginCampaignTest {
   }
 
   private static byte[] runCampaign(int seed, boolean refusingConnections) {
+    return runCampaign(seed, refusingConnections, false);
+  }
+
+  private static byte[] runCampaign(int seed, boolean refusingConnections, boolean disksFail) {
     StreamFormat format = seed % 2 == 0 ? StreamFormat.BASIC : VirtualCluster.SHORT_FORMAT;
     try (VirtualCluster cluster = new VirtualCluster(3, seed, format)) {
       cluster.refusingConnections = refusingConnections;
@@ -60,6 +70,7 @@ class OriginCampaignTest {
       List<String> clipNames = new ArrayList<>();
       Set<Integer> rebuildingIds = new HashSet<>();
       SimulatedDisk[] backups = new SimulatedDisk[3];
+      DiskFaults diskFaults = new DiskFaults(cluster, rebuildingIds);
       while (cluster.nowUs < 40_000_000) {
         // A quarter of the faults occur just after a chunk, when a commit may be in progress.
         cluster.advanceMs(
@@ -68,7 +79,16 @@ class OriginCampaignTest {
                 : 200 - cluster.nowUs / 1000 % 200 + cluster.random.nextInt(15));
         rebuildingIds.removeIf(
             id -> cluster.nodes.get(id).running && cluster.getRole(id) == Role.FOLLOWER);
-        injectFault(cluster, rebuildingIds, backups);
+        if (disksFail && cluster.random.nextInt(4) == 0) {
+          diskFaults.injectFault();
+        } else {
+          injectFault(cluster, rebuildingIds, backups);
+        }
+        if (diskFaults.hasDeclaredDisksCurrent()) {
+          // An old disk would make the declaration false.
+          Arrays.stream(backups).filter(Objects::nonNull).forEach(SimulatedDisk::close);
+          Arrays.fill(backups, null);
+        }
         cutClip(cluster, clipNames);
       }
       Arrays.stream(backups).filter(Objects::nonNull).forEach(SimulatedDisk::close);
@@ -78,6 +98,9 @@ class OriginCampaignTest {
         repairNode(cluster, node);
       }
       cluster.advanceMs(12_000);
+      if (disksFail) {
+        diskFaults.rebootAndCheckDisks();
+      }
       cluster.assertConverged();
       assertThat(cluster.edge.clipEntries.values())
           .extracting(ClipEntry::name)
@@ -161,10 +184,11 @@ class OriginCampaignTest {
     cluster.startNode(id);
   }
 
-  private static void repairNode(VirtualCluster cluster, VirtualCluster.Node node) {
+  static void repairNode(VirtualCluster cluster, VirtualCluster.Node node) {
     cluster.setIsolated(node.id, false);
     Arrays.fill(cluster.cutLinks[node.id], false);
     node.fsyncUs = 5000;
+    node.syncHanging = false;
     node.disk.setFreeBytes(1 << 30);
     if (!node.running) {
       cluster.startNode(node.id);

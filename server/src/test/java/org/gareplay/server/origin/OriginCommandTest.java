@@ -207,7 +207,8 @@ class OriginCommandTest {
   void shouldRefuseASecondPublisherOfAStream() {
     OriginMessage probe =
         new OriginMessage.Probe(
-            new OriginMessage.Heartbeat(0, MatchClock.UNKNOWN, false),
+            new OriginMessage.Heartbeat(
+                0, MatchClock.UNKNOWN, false, OriginMessage.CommitReceipt.NONE),
             "live",
             7,
             StreamFormat.BASIC,

@@ -23,6 +23,9 @@ class DiskContractTest {
       disk.truncateFile("b", 3);
       disk.appendBytes("b", new byte[] {5});
       disk.appendBytes("a", new byte[0]);
+      disk.renameFile("b", "c");
+      disk.rewriteFile("c", 2);
+      disk.renameFile("c", "b");
       assertThat(disk.readBytes("b", 1, 3)).containsExactly(2, 3, 5);
       assertThat(disk.listFiles()).containsExactly("a", "b");
 
