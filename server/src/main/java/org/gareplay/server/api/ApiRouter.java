@@ -8,33 +8,44 @@ import io.javalin.http.HandlerType;
 import io.javalin.http.UnauthorizedResponse;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
-import org.gareplay.protocol.access.TicketRegistry;
+import java.util.function.Consumer;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.server.ingest.FfmpegMissingException;
 import org.gareplay.server.ingest.InvalidVideoException;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.CommandResult;
+import org.gareplay.server.runtime.OriginReplica;
 import org.gareplay.server.storage.StorageFormatException;
 import org.gareplay.server.transport.HttpService;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.Role;
 
-/** Registers routes below {@code /api/v1/} with authentication, error mapping and timing. */
+/**
+ * Registers routes below {@code /api/v1/} with authentication, error mapping and timing. A handler
+ * runs only after the replica has proved that it is current, so its reads are linearizable.
+ */
 final class ApiRouter {
+  static final String STALE_HEADER = "X-Stale";
+
   private static final String PREFIX = "/api/v1/";
   private static final String PHONE_ID_ATTRIBUTE = "phoneId";
+  private static final String INVALID_TOKEN_MESSAGE = "the bearer token is missing or invalid";
+  private static final String ROUTER_ATTRIBUTE = "router";
+
+  /** The caller of all requests whose tickets this replica does not know to be valid yet. */
+  private static final int UNVERIFIED_CALLER = Integer.MIN_VALUE;
 
   private final HttpService http;
   private final String adminToken;
   private final String monitorToken;
   private final byte[] ticketSecret;
-  private final Supplier<TicketRegistry> tickets;
+  private final OriginReplica replica;
   private final List<String> routes = new ArrayList<>();
 
   // Together fewer than the 250 server threads, so no pool starves another or the health checks.
@@ -42,9 +53,9 @@ final class ApiRouter {
   private final RequestPool fanTransfers = new RequestPool("video transfers", 40, 2);
   private final RequestPool operatorRequests = new RequestPool("requests", 50, 50);
 
-  ApiRouter(HttpService http, KeyDirectory keys, Supplier<TicketRegistry> tickets)
-      throws IOException {
-    this.tickets = tickets;
+  ApiRouter(HttpService http, OriginReplica replica) throws IOException {
+    KeyDirectory keys = replica.getOptions().keys();
+    this.replica = replica;
     this.http = http;
     adminToken = keys.readToken(Role.ADMIN);
     monitorToken = keys.readToken(Role.MONITOR);
@@ -71,6 +82,7 @@ final class ApiRouter {
     return switch (status) {
       case OK -> 200;
       case INVALID -> 400;
+      case FORBIDDEN -> 403;
       case NOT_FOUND -> 404;
       case CONFLICT -> 409;
       case UNAVAILABLE -> 503;
@@ -85,10 +97,16 @@ final class ApiRouter {
         .get(
             PREFIX + path,
             context -> {
-              if (!hasStaffToken(context, monitorToken)
-                  && authenticateCaller(context) != Clip.OPERATOR) {
-                throw new ForbiddenResponse(
-                    "this request needs the admin token or the monitor token");
+              if (!hasStaffToken(context, monitorToken) && !hasStaffToken(context, adminToken)) {
+                handleRequest(
+                    context,
+                    fanRequests,
+                    this::awaitCurrent,
+                    fanContext -> {
+                      throw new ForbiddenResponse(
+                          "this request needs the admin token or the monitor token");
+                    });
+                return;
               }
               handler.handle(context);
             });
@@ -96,12 +114,61 @@ final class ApiRouter {
 
   /** Adds a route such as {@code "GET status"} that needs the admin token. */
   void addOperatorRoute(String route, Handler handler) {
-    addFanRoute(
+    addFanRoute(route, restrictToOperator(handler));
+  }
+
+  /**
+   * Adds an operator's route for immutable data, which is also served without a majority. Such a
+   * response has the header {@code X-Stale}, and missing data gives 503 instead of 404.
+   */
+  void addImmutableRoute(String route, Handler handler) {
+    addRoute(
         route,
+        fanRequests,
         context -> {
-          requireOperator(context, "this request");
-          handler.handle(context);
-        });
+          if (!hasStaffToken(context, adminToken)) {
+            awaitCurrent(context);
+          }
+        },
+        restrictToOperator(
+            context -> {
+              if (isCurrent()) {
+                handler.handle(context);
+              } else {
+                handleStaleRequest(context, handler);
+              }
+            }));
+  }
+
+  private boolean isCurrent() {
+    if (replica.isLagging()) {
+      return false;
+    }
+    try {
+      replica.awaitCurrent();
+      return true;
+    } catch (CommandException e) {
+      return false;
+    }
+  }
+
+  private static void handleStaleRequest(Context context, Handler handler) throws Exception {
+    try {
+      handler.handle(context.header(STALE_HEADER, "true"));
+    } catch (CommandException e) {
+      throw e.toResult().status() != CommandResult.Status.NOT_FOUND
+          ? e
+          : new CommandException(
+              CommandResult.Status.UNAVAILABLE,
+              "this replica lacks the data, and cannot prove that it is current");
+    }
+  }
+
+  private static Handler restrictToOperator(Handler handler) {
+    return context -> {
+      requireOperator(context, "this request");
+      handler.handle(context);
+    };
   }
 
   /** Adds an operator's route whose handler limits the size of the body itself. */
@@ -112,13 +179,13 @@ final class ApiRouter {
 
   /** Adds a route that accepts a ticket token or the admin token. */
   void addFanRoute(String route, Handler handler) {
-    addRoute(route, fanRequests, handler);
+    addRoute(route, fanRequests, this::awaitCurrent, handler);
   }
 
   /** Adds a fan route whose handler streams a large body, at a pace that the client chooses. */
   void addTransferRoute(String route, Handler handler) {
     allowStreamedBody(route);
-    addRoute(route, fanTransfers, handler);
+    addRoute(route, fanTransfers, this::awaitCurrent, handler);
   }
 
   private void allowStreamedBody(String route) {
@@ -126,7 +193,8 @@ final class ApiRouter {
     http.allowStreamedBody("^" + path.replace("{name}", "[^/]+") + "$");
   }
 
-  private void addRoute(String route, RequestPool fanPool, Handler handler) {
+  private void addRoute(
+      String route, RequestPool fanPool, Consumer<Context> barrier, Handler handler) {
     routes.add(route);
     Timer timer = http.getRegistry().timer("gareplay.origin.requests", "route", route);
     int separatorIndex = route.indexOf(' ');
@@ -135,18 +203,51 @@ final class ApiRouter {
             HandlerType.findOrCreate(route.substring(0, separatorIndex)),
             PREFIX + route.substring(separatorIndex + 1),
             context -> {
-              int phoneId = authenticateCaller(context);
-              context.attribute(PHONE_ID_ATTRIBUTE, phoneId);
-              RequestPool pool = isOperator(context) ? operatorRequests : fanPool;
-              pool.acquireSlot(context, phoneId);
               Timer.Sample sample = Timer.start();
               try {
-                handler.handle(context);
+                handleRequest(context, fanPool, barrier, handler);
               } finally {
                 sample.stop(timer);
-                pool.releaseSlot(phoneId);
               }
             });
+  }
+
+  /** All that can block runs in a slot: the barrier, the handler and the write of the response. */
+  private void handleRequest(
+      Context context, RequestPool fanPool, Consumer<Context> barrier, Handler handler)
+      throws Exception {
+    int callerId = identifyCaller(context);
+    RequestPool pool = callerId == Clip.OPERATOR ? operatorRequests : fanPool;
+    pool.acquireSlot(context, callerId);
+    try {
+      barrier.accept(context);
+      context.attribute(PHONE_ID_ATTRIBUTE, authenticateCaller(context));
+      context.attribute(ROUTER_ATTRIBUTE, this);
+      handler.handle(context);
+      InputStream result = context.resultInputStream();
+      if (result != null) {
+        result.transferTo(context.outputStream());
+      }
+    } finally {
+      pool.releaseSlot(callerId);
+    }
+  }
+
+  /** {@code Retry-After} marks a refusal that precedes the handler, and thus has no effect. */
+  private void awaitCurrent(Context context) {
+    try {
+      replica.awaitCurrent();
+    } catch (CommandException e) {
+      context.header("Retry-After", "1");
+      throw e;
+    }
+  }
+
+  /** Repeats the barrier and the authentication, for a request that has run for a long time. */
+  static void recheckCaller(Context context) {
+    ApiRouter router = Objects.requireNonNull(context.attribute(ROUTER_ATTRIBUTE));
+    router.replica.awaitCurrent();
+    context.attribute(PHONE_ID_ATTRIBUTE, router.authenticateCaller(context));
   }
 
   private static String readToken(Context context) {
@@ -160,30 +261,39 @@ final class ApiRouter {
         && KeyDirectory.matchesToken(readToken(context), expectedToken);
   }
 
-  private int authenticateCaller(Context context) {
+  /** Refuses only what no later state accepts: a malformed token or a revoked ticket. */
+  private int identifyCaller(Context context) {
     if (hasStaffToken(context, adminToken)) {
       return Clip.OPERATOR;
     }
-    TicketRegistry.Validity validity = TicketRegistry.Validity.INVALID;
+    Ticket ticket;
     try {
-      Ticket ticket = Ticket.parseToken(readToken(context));
-      TicketRegistry registry = tickets.get();
-      if (!registry.canCheckTicket(ticket)) {
-        throw new CommandException(
-            CommandResult.Status.UNAVAILABLE, "the replica has not loaded the match yet");
-      }
-      validity = registry.checkTicket(ticketSecret, ticket);
-      if (validity == TicketRegistry.Validity.VALID) {
-        return ticket.phoneId();
-      }
-    } catch (IllegalArgumentException ignored) {
-      // A malformed token gets the same answer as a wrong one.
+      ticket = Ticket.parseToken(readToken(context));
+    } catch (IllegalArgumentException e) {
+      throw createTokenError(context, INVALID_TOKEN_MESSAGE);
     }
+    return switch (replica.getTickets().checkTicket(ticketSecret, ticket)) {
+      case VALID -> ticket.phoneId();
+      case INVALID -> UNVERIFIED_CALLER;
+      case REVOKED -> throw createTokenError(context, "the ticket has been revoked");
+    };
+  }
+
+  /** Requires a current replica, unless the caller is the operator. */
+  private int authenticateCaller(Context context) {
+    int callerId = identifyCaller(context);
+    if (callerId != Clip.OPERATOR && replica.getTickets().getMatchId() == 0) {
+      throw new CommandException(CommandResult.Status.UNAVAILABLE, "the match has not begun yet");
+    }
+    if (callerId == UNVERIFIED_CALLER) {
+      throw createTokenError(context, INVALID_TOKEN_MESSAGE);
+    }
+    return callerId;
+  }
+
+  private static UnauthorizedResponse createTokenError(Context context, String message) {
     context.header("WWW-Authenticate", "Bearer");
-    throw new UnauthorizedResponse(
-        validity == TicketRegistry.Validity.REVOKED
-            ? "the ticket has been revoked"
-            : "the bearer token is missing or invalid");
+    return new UnauthorizedResponse(message);
   }
 
   /** Returns the caller's phone id, or {@link Clip#OPERATOR}. */

@@ -74,8 +74,7 @@ final class ClipRoutes {
   void addRoutes(ApiRouter router) {
     router.addFanRoute("GET clips", this::listClips);
     router.addFanRoute("POST clips", this::cutClip);
-    router.addFanRoute(
-        "GET clips/{name}", context -> sendClip(replica, context, context.pathParam("name")));
+    router.addFanRoute("GET clips/{name}", this::sendVisibleClip);
     addEditRoute(router, "approve", name -> new Command.ModerateClip(name, true));
     addEditRoute(router, "withdraw", name -> new Command.ModerateClip(name, false));
     addEditRoute(router, "pin", name -> new Command.SetClipPinned(name, true));
@@ -173,9 +172,6 @@ final class ClipRoutes {
                 ? -1
                 : Requests.parseInteger("last", last.toString(), 0, SegmentId.MAX_NUMBER));
     cutLimiter.acquireToken(context);
-    if (replica.queryMatch(match -> match.getStream(stream).stopped())) {
-      ApiRouter.requireOperator(context, "a cut from a stopped stream");
-    }
     executeCommand(context, command);
   }
 
@@ -211,7 +207,9 @@ final class ClipRoutes {
                 "last_seconds", seconds.toString(), 1, ClipEntry.MAX_DURATION_MS / 1000));
   }
 
-  /** A fan sees published clips and the fan's own submissions; others appear not to exist. */
+  /**
+   * A fan sees the own submissions, and published clips unless they are hidden. Others give 404.
+   */
   static Clip getVisibleClip(OriginReplica replica, Context context, String name) {
     int phoneId = ApiRouter.getPhoneId(context);
     return replica.queryMatch(match -> getVisibleClip(match, phoneId, name));
@@ -219,7 +217,7 @@ final class ClipRoutes {
 
   private static Clip getVisibleClip(MatchState match, int phoneId, String name) {
     Clip clip = match.getCatalogue().getClip(name);
-    if (clip.state() != Clip.State.PUBLISHED
+    if ((clip.state() != Clip.State.PUBLISHED || isHidden(match, clip))
         && phoneId != Clip.OPERATOR
         && phoneId != clip.phoneId()) {
       throw new NotFoundResponse("clip \"" + name + "\" does not exist");
@@ -227,7 +225,16 @@ final class ClipRoutes {
     return clip;
   }
 
+  /** Describes the clip that the request has changed or has already been allowed to see. */
   static void sendClip(OriginReplica replica, Context context, String name) {
+    boolean operator = ApiRouter.isOperator(context);
+    context.json(
+        replica.<ClipView>queryMatch(
+            match -> describeClip(match, match.getCatalogue().getClip(name), operator)));
+  }
+
+  private void sendVisibleClip(Context context) {
+    String name = context.pathParam("name");
     int phoneId = ApiRouter.getPhoneId(context);
     context.json(
         replica.<ClipView>queryMatch(
@@ -259,9 +266,14 @@ final class ClipRoutes {
         clip.state() == Clip.State.ENDED ? clip.feed().endReason() : null);
   }
 
-  /** Phones neither list nor play the video of a stopped stream. */
+  /**
+   * Phones neither list nor play the video of a stopped stream. A withdrawn camera's replays are
+   * hidden until they are withdrawn too.
+   */
   private static boolean isHidden(MatchState match, Clip clip) {
-    return match.getDirectory().isStopped(clip.content().streamId());
+    int streamId = clip.content().streamId();
+    return match.getDirectory().isStopped(streamId)
+        || (clip.isOpen() && match.getCatalogue().isWithdrawnFeed(streamId));
   }
 
   private static String formatConstant(Enum<?> constant) {

@@ -2,19 +2,27 @@ package org.gareplay.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.gareplay.server.ingest.UploadNormaliser;
+import org.gareplay.server.transport.Failures;
 import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.Role;
@@ -22,57 +30,103 @@ import org.gareplay.server.transport.VenueFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls the HTTP API as the operator, on the first healthy replica. It serves short commands, so it
- * uses {@link HttpURLConnection}, which starts and exits faster than {@code HttpClient}.
+ * Calls the HTTP API as the operator, on the first healthy replica. A request moves to another
+ * replica if that cannot execute it twice. It serves short commands, so it uses {@link
+ * HttpURLConnection}, which starts and exits faster than {@code HttpClient}.
  */
 public final class OriginApiClient {
   private static final int HEALTH_TIMEOUT_MS = 2000;
   private static final int REQUEST_TIMEOUT_MS = 30_000;
   private static final int UPLOAD_TIMEOUT_MS = 600_000;
 
+  /** A failure after which another replica may be asked. */
+  private static final class RetryableException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    RetryableException(String message) {
+      super(message);
+    }
+  }
+
+  /** Sends the request of a connection. */
+  private interface RequestWriter {
+    void writeRequest(HttpURLConnection connection) throws IOException;
+  }
+
   private final KeyDirectory keys;
   private final String token;
-  private final URI baseUri;
+
+  /** In the order of preference. The replica that answered last is the first. */
+  private final List<URI> replicas;
+
   private @Nullable SSLSocketFactory tlsSocketFactory;
 
   /** Selects a replica. An unhealthy one is the last resort: its errors explain the problem. */
   public OriginApiClient(VenueFile venue, KeyDirectory keys) throws IOException {
     this.keys = keys;
     token = keys.readToken(Role.ADMIN);
-    baseUri = selectReplica(venue);
+    replicas = orderReplicas(venue);
   }
 
-  private URI selectReplica(VenueFile venue) throws IOException {
-    URI reachable = null;
+  private List<URI> orderReplicas(VenueFile venue) throws IOException {
+    List<URI> uris =
+        venue.origins().stream().map(node -> node.getHttpAddress().toHttpUri()).toList();
+    Set<URI> ordered = new LinkedHashSet<>();
+    List<URI> unhealthy = new ArrayList<>();
     List<String> failures = new ArrayList<>();
-    for (VenueFile.Node node : venue.origins()) {
-      URI replica = node.getHttpAddress().toHttpUri();
+    for (URI replica : uris) {
       try {
-        if (readResponse(openConnection(replica, "status", HEALTH_TIMEOUT_MS))
-            .path("problem")
-            .isNull()) {
-          return replica;
+        JsonNode status =
+            readJson(awaitResponse(openConnection(replica, "status", HEALTH_TIMEOUT_MS)));
+        if (!status.path("problem").isNull()) {
+          unhealthy.add(replica);
+        } else {
+          ordered.addAll(uris.subList(uris.indexOf(replica), uris.size()));
+          break;
         }
-        reachable = replica;
       } catch (IOException e) {
         failures.add(replica + ": " + e.getMessage());
       }
     }
-    if (reachable == null) {
+    ordered.addAll(unhealthy);
+    if (ordered.isEmpty()) {
       throw new IOException("no origin replica is usable: " + String.join("; ", failures));
     }
-    return reachable;
+    ordered.addAll(uris);
+    return new ArrayList<>(ordered);
+  }
+
+  /** Returns the first successful response, or throws the preferred replica's failure. */
+  private HttpURLConnection callReplicas(String path, int timeoutMs, RequestWriter writer)
+      throws IOException {
+    List<RetryableException> failures = new ArrayList<>();
+    for (int index = 0; index < replicas.size(); index++) {
+      try {
+        HttpURLConnection connection = openConnection(replicas.get(index), path, timeoutMs);
+        writer.writeRequest(connection);
+        awaitResponse(connection);
+        Collections.rotate(replicas, -index);
+        return connection;
+      } catch (RetryableException e) {
+        failures.add(e);
+      }
+    }
+    throw failures.get(0);
   }
 
   /** Sends {@code body} as JSON to {@code path} below {@code /api/v1/}. */
   public JsonNode sendRequest(String method, String path, @Nullable Object body)
       throws IOException {
-    HttpURLConnection connection = openConnection(baseUri, path, REQUEST_TIMEOUT_MS);
-    if (!method.equals("GET")) {
-      byte[] bytes = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
-      writeBody(connection, method, new ByteArrayInputStream(bytes), bytes.length);
-    }
-    return readResponse(connection);
+    byte[] bytes = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
+    return readJson(
+        callReplicas(
+            path,
+            REQUEST_TIMEOUT_MS,
+            connection -> {
+              if (!method.equals("GET")) {
+                writeBody(connection, method, new ByteArrayInputStream(bytes), bytes.length);
+              }
+            }));
   }
 
   public JsonNode uploadFile(String path, Path file) throws IOException {
@@ -84,23 +138,40 @@ public final class OriginApiClient {
               + UploadNormaliser.MAX_UPLOAD_BYTES
               + " bytes");
     }
-    HttpURLConnection connection = openConnection(baseUri, path, UPLOAD_TIMEOUT_MS);
-    connection.setRequestProperty("Content-Type", "application/octet-stream");
-    try (InputStream body = Files.newInputStream(file)) {
-      writeBody(connection, "POST", body, sizeBytes);
-    }
-    return readResponse(connection);
+    return readJson(
+        callReplicas(
+            path,
+            UPLOAD_TIMEOUT_MS,
+            connection -> {
+              connection.setRequestProperty("Content-Type", "application/octet-stream");
+              try (InputStream body = Files.newInputStream(file)) {
+                writeBody(connection, "POST", body, sizeBytes);
+              }
+            }));
   }
 
   /** Copies the response to a GET of {@code path} to {@code output}, and fails if it ends early. */
   void downloadBody(String path, OutputStream output) throws IOException {
-    HttpURLConnection connection = openConnection(baseUri, path, REQUEST_TIMEOUT_MS);
-    try (InputStream body = openResponse(connection)) {
+    HttpURLConnection connection = callReplicas(path, REQUEST_TIMEOUT_MS, request -> {});
+    try (InputStream body = connection.getInputStream()) {
       // The JDK reports a truncated body only if it is chunked.
       if (body.transferTo(output) < connection.getContentLengthLong()) {
         throw new EOFException("the response to GET " + path + " is incomplete");
       }
     }
+  }
+
+  /** Like {@link #downloadBody}, but also survives a replica that fails during its response. */
+  byte[] downloadBytes(String path) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      downloadBody(path, output);
+    } catch (EOFException | SocketException | SocketTimeoutException | SSLException e) {
+      Collections.rotate(replicas, -1);
+      output.reset();
+      downloadBody(path, output);
+    }
+    return output.toByteArray();
   }
 
   private HttpURLConnection openConnection(URI replica, String path, int timeoutMs)
@@ -127,26 +198,41 @@ public final class OriginApiClient {
     connection.setRequestMethod(method);
     connection.setDoOutput(true);
     connection.setFixedLengthStreamingMode(sizeBytes);
+    try {
+      connection.connect();
+    } catch (IOException e) {
+      throw new RetryableException(Failures.describeFailure(e));
+    }
     try (OutputStream output = connection.getOutputStream()) {
       body.transferTo(output);
     }
   }
 
-  private static JsonNode readResponse(HttpURLConnection connection) throws IOException {
-    try (InputStream body = openResponse(connection)) {
+  private static JsonNode readJson(HttpURLConnection connection) throws IOException {
+    try (InputStream body = connection.getInputStream()) {
       return Json.MAPPER.readTree(body);
     }
   }
 
-  /** Returns the body of a successful response, and throws the error of any other. */
-  private static InputStream openResponse(HttpURLConnection connection) throws IOException {
-    int status = connection.getResponseCode();
+  /** Returns {@code connection} once it has a successful response, and throws any other's error. */
+  private static HttpURLConnection awaitResponse(HttpURLConnection connection) throws IOException {
+    boolean readOnly = connection.getRequestMethod().equals("GET");
+    int status;
+    try {
+      status = connection.getResponseCode();
+    } catch (IOException e) {
+      throw readOnly ? new RetryableException(Failures.describeFailure(e)) : e;
+    }
     if (status < 300) {
-      return connection.getInputStream();
+      return connection;
     }
     try (InputStream stream = connection.getErrorStream()) {
       JsonNode body = stream == null ? Json.MAPPER.missingNode() : Json.MAPPER.readTree(stream);
-      throw new IOException(body.path("error").asText("request failed") + " (HTTP " + status + ")");
+      String message = body.path("error").asText("request failed") + " (HTTP " + status + ")";
+      // A 503 with Retry-After has had no effect.
+      throw status == 503 && (readOnly || connection.getHeaderField("Retry-After") != null)
+          ? new RetryableException(message)
+          : new IOException(message);
     }
   }
 }

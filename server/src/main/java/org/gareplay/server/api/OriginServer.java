@@ -47,7 +47,7 @@ public final class OriginServer implements AutoCloseable {
             node.fanPort(),
             options.keys(),
             config -> config.http.prefer405over404 = true);
-    router = new ApiRouter(http, options.keys(), replica::getTickets);
+    router = new ApiRouter(http, replica);
     feeds = new FeedRoutes(replica);
     feeds.addRoutes(router);
     new StreamRoutes(replica, downloads).addRoutes(router);
@@ -79,11 +79,12 @@ public final class OriginServer implements AutoCloseable {
         context -> {
           byte[] privateKey = new byte[Ed25519.SECRET_KEY_SIZE];
           Ed25519.generatePrivateKey(new SecureRandom(), privateKey);
-          replica.executeCommand(new Command.RotateKey(privateKey));
+          int keyIndex =
+              Integer.parseInt(replica.executeCommand(new Command.RotateKey(privateKey)));
           context.json(
               Map.of(
                   "key_index",
-                  replica.getStatus().keyIndex(),
+                  keyIndex,
                   "public_key",
                   HexFormat.of().formatHex(SignedRecord.derivePublicKey(privateKey))));
         });

@@ -109,7 +109,9 @@ final class PreviewRoutes {
     int outMs = readPosition(context, "out_ms");
     sendContent(
         context,
-        replica.queryMatch(match -> new ClipCutter(match, name).selectInterval(inMs, outMs)));
+        replica.queryMatch(
+            match ->
+                new ClipCutter(match, match.getSavedStream(name)).selectInterval(inMs, outMs)));
   }
 
   private static int readPosition(Context context, String name) {

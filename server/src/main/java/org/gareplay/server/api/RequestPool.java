@@ -2,7 +2,6 @@ package org.gareplay.server.api;
 
 import io.javalin.http.Context;
 import io.javalin.http.ServiceUnavailableResponse;
-import io.javalin.http.TooManyRequestsResponse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +21,7 @@ final class RequestPool {
     this.maxCountPerCaller = maxCountPerCaller;
   }
 
-  /** Refuses the request with 503 if the pool is full or closed, and 429 at the caller's limit. */
+  /** Refuses the request with 503 if the pool is full or closed, or at the caller's limit. */
   synchronized void acquireSlot(Context context, int callerId) {
     if (closed || count == maxCount) {
       context.header("Retry-After", "1");
@@ -31,7 +30,7 @@ final class RequestPool {
     }
     if (countsByCallerId.getOrDefault(callerId, 0) == maxCountPerCaller) {
       context.header("Retry-After", "1");
-      throw new TooManyRequestsResponse(
+      throw new ServiceUnavailableResponse(
           "a ticket allows " + maxCountPerCaller + " concurrent " + kind);
     }
     count++;

@@ -1,6 +1,5 @@
 package org.gareplay.server.api;
 
-import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -56,7 +55,8 @@ final class SegmentReader {
           replica.queryMatch(
               match -> {
                 if (!match.isSaved(segment)) {
-                  throw new NotFoundResponse(
+                  throw new CommandException(
+                      CommandResult.Status.NOT_FOUND,
                       "segment %d is not stored in rendition %d"
                           .formatted(segment.number(), segment.rendition()));
                 }
@@ -69,8 +69,8 @@ final class SegmentReader {
     }
     throw new CommandException(
         CommandResult.Status.UNAVAILABLE,
-        "the file of segment "
+        "this replica has no intact file of segment "
             + segment.number()
-            + " is damaged, and no reachable replica has a copy");
+            + ", and could not store a peer's copy");
   }
 }

@@ -1,13 +1,16 @@
 package org.gareplay.server.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.origin.Command;
+import org.gareplay.server.origin.MatchState;
 import org.gareplay.server.runtime.OriginReplica;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +28,10 @@ final class StreamRoutes {
       int gopMs,
       List<Integer> renditionKbps) {}
 
-  record StreamList(int playoutDelayMs, List<StreamView> streams) {}
+  record StreamList(
+      int playoutDelayMs,
+      List<StreamView> streams,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<StreamView> archived) {}
 
   record OrderRequest(@Nullable List<@Nullable String> names) {}
 
@@ -59,30 +65,36 @@ final class StreamRoutes {
         "DELETE streams/{name}",
         context -> changeStreams(context, new Command.RemoveStream(context.pathParam("name"))));
     router.addOperatorRoute("GET streams/{name}/segments", this::listSegments);
-    router.addOperatorRoute("GET streams/{name}/segments/{number}", this::sendSegment);
+    router.addImmutableRoute("GET streams/{name}/segments/{number}", this::sendSegment);
   }
 
   private void listStreams(Context context) {
+    boolean operator = ApiRouter.isOperator(context);
     context.json(
         replica.<StreamList>queryMatch(
             match ->
                 new StreamList(
                     match.getDirectory().playoutDelayMs(),
-                    match.getDirectory().streams().stream()
-                        .map(
-                            entry ->
-                                new StreamView(
-                                    entry.name(),
-                                    entry.title(),
-                                    entry.streamId(),
-                                    entry.stopped(),
-                                    entry.ended(),
-                                    match.getDurationMs(entry.streamId()),
-                                    match.getSegmentCount(entry.streamId()),
-                                    entry.format().segmentMs(),
-                                    entry.format().gopMs(),
-                                    entry.format().renditionKbps()))
-                        .toList())));
+                    describeStreams(match, match.getDirectory().streams()),
+                    operator ? describeStreams(match, match.listArchivedStreams()) : null)));
+  }
+
+  private static List<StreamView> describeStreams(MatchState match, List<Directory.Entry> entries) {
+    return entries.stream()
+        .map(
+            entry ->
+                new StreamView(
+                    entry.name(),
+                    entry.title(),
+                    entry.streamId(),
+                    entry.stopped(),
+                    entry.ended(),
+                    match.getDurationMs(entry.streamId()),
+                    match.getSegmentCount(entry.streamId()),
+                    entry.format().segmentMs(),
+                    entry.format().gopMs(),
+                    entry.format().renditionKbps()))
+        .toList();
   }
 
   private void rankStreams(Context context) throws IOException {
@@ -107,10 +119,8 @@ final class StreamRoutes {
     List<SegmentView> segments =
         replica.queryMatch(
             match -> {
-              int streamId = match.getStream(name).streamId();
-              return match.listSegments(streamId, first, limit).stream()
-                  .map(segment -> segment.withRendition(rendition))
-                  .filter(match::isSaved)
+              int streamId = match.getSavedStream(name).streamId();
+              return match.listSegments(new SegmentId(streamId, first, rendition), limit).stream()
                   .map(segment -> SegmentView.describeSegment(name, match.readManifest(segment)))
                   .toList();
             });
@@ -129,7 +139,7 @@ final class StreamRoutes {
     int rendition = readRendition(context);
     SegmentId segment =
         replica.queryMatch(
-            match -> new SegmentId(match.getStream(name).streamId(), number, rendition));
+            match -> new SegmentId(match.getSavedStream(name).streamId(), number, rendition));
     downloads.readSegments(
         List.of(segment),
         source -> {

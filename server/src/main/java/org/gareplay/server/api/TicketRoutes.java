@@ -3,10 +3,14 @@ package org.gareplay.server.api;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.access.TicketRegistry;
 import org.gareplay.protocol.venue.Seat;
@@ -17,10 +21,9 @@ import org.gareplay.server.origin.CommandResult;
 import org.gareplay.server.runtime.OriginReplica;
 import org.jspecify.annotations.Nullable;
 
-/** Issues and revokes the tickets of the running match. Issuing stores nothing. */
+/** Issues and revokes the tickets of the running match. Issuing stores only replacements. */
 public final class TicketRoutes {
-  /** A seat has two tickets, and one request's revocations are one command. */
-  public static final int MAX_ITEM_COUNT = Command.RevokeTickets.MAX_COUNT / 2;
+  public static final int MAX_ITEM_COUNT = Command.TicketCommand.MAX_SEAT_COUNT;
 
   public static final String REVOKED = "revoked";
   public static final String ALREADY_REVOKED = "already_revoked";
@@ -72,56 +75,85 @@ public final class TicketRoutes {
     IssueRequest request = Requests.readJson(context, IssueRequest.class, MAX_BODY_BYTES);
     List<Seat> seats = parseSeats(Requests.requireField(request.seats(), "seats"));
     TicketRegistry tickets = getTickets();
-    context.json(
-        new TicketList(
-            formatMatchId(tickets),
-            seats.stream()
-                .map(seat -> tickets.issueTicket(secret, seat.getMatchPhoneId(), seat.block()))
-                .map(Ticket::toToken)
-                .toList()));
+    List<Integer> phoneIds = seats.stream().map(Seat::getMatchPhoneId).toList();
+    replica.executeCommand(new Command.IssueTickets(phoneIds));
+    List<Integer> serials =
+        replica.queryMatch(
+            match -> phoneIds.stream().map(match.getAccess()::getIssuedSerial).toList());
+    List<String> tokens = new ArrayList<>();
+    for (Seat seat : seats) {
+      int serial = serials.get(tokens.size());
+      tokens.add(
+          Ticket.issueTicket(
+                  secret, seat.getMatchPhoneId(), seat.block(), tickets.getMatchId(), serial)
+              .toToken());
+    }
+    context.json(new TicketList(formatMatchId(tickets), tokens));
   }
 
   private void revokeTickets(Context context) throws IOException {
     RevokeRequest request = Requests.readJson(context, RevokeRequest.class, MAX_BODY_BYTES);
     List<@Nullable SeatView> seats = request.seats();
     List<@Nullable String> tokens = request.tokens();
-    TicketRegistry tickets = getTickets();
-    List<Revocation> revocations = new ArrayList<>();
-    List<String> results = new ArrayList<>();
+    List<String> results;
     if (tokens != null && seats == null) {
-      checkItemCount("tokens", tokens.size());
-      tokens.forEach(token -> results.add(revokeToken(tickets, token, revocations)));
+      results = revokeTokens(tokens);
     } else if (seats != null && tokens == null) {
-      for (Seat seat : parseSeats(seats)) {
-        for (int phoneId : List.of(seat.getSeasonPhoneId(), seat.getMatchPhoneId())) {
-          revocations.add(new Revocation(phoneId, tickets.getSerial(phoneId) + 1));
-        }
-        results.add(REVOKED);
-      }
+      results = revokeSeats(parseSeats(seats));
     } else {
       throw new IllegalArgumentException("expected either the field \"tokens\" or \"seats\"");
-    }
-    if (!revocations.isEmpty()) {
-      replica.executeCommand(new Command.RevokeTickets(revocations));
     }
     context.json(Map.of("results", results));
   }
 
-  /** Adds the revocation of a valid token to {@code revocations}, and returns the result. */
-  private String revokeToken(
-      TicketRegistry tickets, @Nullable String token, List<Revocation> revocations) {
+  private List<String> revokeSeats(List<Seat> seats) {
+    Set<Integer> revokedSeatIds =
+        executeRevocation(
+                new Command.RevokeSeats(seats.stream().map(Seat::getSeasonPhoneId).toList()))
+            .stream()
+            .map(revocation -> revocation.phoneId() % Ticket.FIRST_MATCH_TICKET_ID)
+            .collect(Collectors.toCollection(HashSet::new));
+    List<String> results = new ArrayList<>();
+    for (Seat seat : seats) {
+      results.add(revokedSeatIds.remove(seat.getSeasonPhoneId()) ? REVOKED : ALREADY_REVOKED);
+    }
+    return results;
+  }
+
+  private List<String> revokeTokens(List<@Nullable String> tokens) {
+    checkItemCount("tokens", tokens.size());
+    TicketRegistry tickets = getTickets();
+    List<Optional<Revocation>> requested =
+        tokens.stream().map(token -> createRevocation(tickets, token)).toList();
+    Set<Revocation> added =
+        new HashSet<>(
+            executeRevocation(
+                new Command.RevokeTickets(requested.stream().flatMap(Optional::stream).toList())));
+    List<String> results = new ArrayList<>();
+    for (Optional<Revocation> revocation : requested) {
+      results.add(
+          revocation.map(next -> added.remove(next) ? REVOKED : ALREADY_REVOKED).orElse(INVALID));
+    }
+    return results;
+  }
+
+  /** Returns the revocations that the leader put into force for {@code command}. */
+  private List<Revocation> executeRevocation(Command command) {
+    return replica.awaitSuccess(command).revocations();
+  }
+
+  /** Returns nothing unless {@code token} is a valid or revoked ticket of this match. */
+  private Optional<Revocation> createRevocation(TicketRegistry tickets, @Nullable String token) {
     Ticket ticket;
     try {
       ticket = Ticket.parseToken(Objects.requireNonNullElse(token, "").strip());
     } catch (IllegalArgumentException e) {
-      return INVALID;
+      return Optional.empty();
     }
     int serial = tickets.findSerial(secret, ticket);
-    if (serial < tickets.getSerial(ticket.phoneId())) {
-      return serial < 0 ? INVALID : ALREADY_REVOKED;
-    }
-    revocations.add(new Revocation(ticket.phoneId(), serial + 1));
-    return REVOKED;
+    return serial < 0
+        ? Optional.empty()
+        : Optional.of(new Revocation(ticket.phoneId(), serial + 1));
   }
 
   /** Fails unless the replica has caught up with a match that has begun. */

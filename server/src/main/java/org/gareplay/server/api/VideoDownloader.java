@@ -1,7 +1,6 @@
 package org.gareplay.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.gareplay.media.MalformedMediaException;
@@ -59,10 +58,8 @@ public final class VideoDownloader {
   }
 
   private void copySegment(String path, Mp4Writer writer) throws IOException {
-    ByteArrayOutputStream source = new ByteArrayOutputStream();
-    client.downloadBody(path + "?rendition=" + rendition, source);
     try {
-      writer.writeSegment(source.toByteArray());
+      writer.writeSegment(client.downloadBytes(path + "?rendition=" + rendition));
     } catch (MalformedMediaException e) {
       throw new IOException(path + ": " + e.getMessage(), e);
     }

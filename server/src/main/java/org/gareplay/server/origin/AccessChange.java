@@ -11,23 +11,39 @@ import org.gareplay.protocol.wire.WireWriter;
  * @param secret the source of all content keys if the match starts or has been restored, otherwise
  *     empty
  * @param releasedEpoch the newest content key that edges may hand out
+ * @param replacedPhoneIds the revoked match tickets whose replacements are issued
  */
 @SuppressWarnings("ArrayRecordComponent") // The array keeps the secret out of toString.
-record AccessChange(byte[] secret, int releasedEpoch, List<Revocation> revocations) {
+record AccessChange(
+    byte[] secret,
+    int releasedEpoch,
+    List<Revocation> revocations,
+    List<Integer> replacedPhoneIds) {
+  AccessChange(byte[] secret, int releasedEpoch, List<Revocation> revocations) {
+    this(secret, releasedEpoch, revocations, List.of());
+  }
+
   AccessChange(int releasedEpoch, List<Revocation> revocations) {
     this(new byte[0], releasedEpoch, revocations);
   }
 
-  static AccessChange readFrom(WireReader in) {
-    return new AccessChange(
-        in.readBlob(),
-        in.readUint16(),
-        in.readList(Command.RevokeTickets.MAX_COUNT, Revocation::readFrom));
+  static AccessChange readFrom(WireReader in, int entryVersion) {
+    byte[] secret = in.readBlob();
+    int releasedEpoch = in.readUint16();
+    List<Revocation> revocations =
+        in.readList(Command.RevokeTickets.MAX_COUNT, Revocation::readFrom);
+    // Version 3 did not record replacements, so each revoked ticket may have one.
+    List<Integer> replacedPhoneIds =
+        entryVersion >= 4
+            ? in.readList(Command.TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32)
+            : revocations.stream().map(Revocation::phoneId).toList();
+    return new AccessChange(secret, releasedEpoch, revocations, replacedPhoneIds);
   }
 
   void writeTo(WireWriter out) {
     out.writeBlob(secret)
         .writeInt16(releasedEpoch)
-        .writeList(revocations, Revocation::writeRevocation);
+        .writeList(revocations, Revocation::writeRevocation)
+        .writeList(replacedPhoneIds, WireWriter::writeInt32);
   }
 }

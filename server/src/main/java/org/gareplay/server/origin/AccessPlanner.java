@@ -1,10 +1,14 @@
 package org.gareplay.server.origin;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.gareplay.protocol.access.AccessUpdate;
 import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.access.Revocation;
 import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.venue.Ticket;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the leader's changes of content keys and revocations. */
@@ -50,13 +54,69 @@ final class AccessPlanner {
     return new AccessChange(access.getReleasedEpoch() + 1, List.of());
   }
 
+  /** Returns null if {@code command} has no effect. */
+  @Nullable AccessChange planChange(Command.TicketCommand command) {
+    if (!access.hasKeys()) {
+      throw new CommandException(CommandResult.Status.UNAVAILABLE, "the match has not begun yet");
+    }
+    if (command instanceof Command.IssueTickets issue) {
+      return planReplacements(issue.phoneIds());
+    }
+    if (command instanceof Command.RevokeSeats seats) {
+      return planRevocations(
+          seats.seasonPhoneIds().stream()
+              .flatMap(
+                  phoneId ->
+                      Stream.of(new Revocation(phoneId, 1), revokeMatchTicket(seats, phoneId)))
+              .toList());
+    }
+    return planRevocations(((Command.RevokeTickets) command).revocations());
+  }
+
+  private Revocation revokeMatchTicket(Command.RevokeSeats command, int seasonPhoneId) {
+    int phoneId = Ticket.FIRST_MATCH_TICKET_ID + seasonPhoneId;
+    int serial = access.getIssuedSerial(phoneId);
+    if (serial == Revocation.MAX_SERIAL) {
+      throw createSerialError(command.seasonPhoneIds().indexOf(seasonPhoneId));
+    }
+    return new Revocation(phoneId, serial + 1);
+  }
+
+  /** The ticket with the last serial is never issued, because it could not be revoked. */
+  private @Nullable AccessChange planReplacements(List<Integer> phoneIds) {
+    Set<Integer> replacedIds = new LinkedHashSet<>();
+    for (int phoneId : phoneIds) {
+      int serial = access.getTickets().getSerial(phoneId);
+      if (serial == Revocation.MAX_SERIAL) {
+        throw createSerialError(phoneIds.indexOf(phoneId));
+      }
+      if (serial > access.getIssuedSerial(phoneId)) {
+        replacedIds.add(phoneId);
+      }
+    }
+    return replacedIds.isEmpty()
+        ? null
+        : new AccessChange(
+            new byte[0], access.getReleasedEpoch(), List.of(), List.copyOf(replacedIds));
+  }
+
+  private static CommandException createSerialError(int seatIndex) {
+    return new CommandException(
+        CommandResult.Status.CONFLICT,
+        "seats[%d] has reached its limit of %d revocations"
+            .formatted(seatIndex, Revocation.MAX_SERIAL));
+  }
+
   /** Leaves out the revocations that are in force already. */
-  AccessChange planRevocations(Command.RevokeTickets command) {
+  private @Nullable AccessChange planRevocations(List<Revocation> requested) {
     List<Revocation> revocations =
-        command.revocations().stream()
+        requested.stream()
             .filter(next -> next.serial() > access.getTickets().getSerial(next.phoneId()))
             .distinct()
             .toList();
+    if (revocations.isEmpty()) {
+      return null;
+    }
     if (access.getReleasedEpoch() == ContentKey.MAX_EPOCH
         || access.getRevocationCount() + revocations.size() > AccessUpdate.MAX_REVOCATION_COUNT) {
       throw new CommandException(

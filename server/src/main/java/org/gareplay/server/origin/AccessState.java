@@ -1,6 +1,8 @@
 package org.gareplay.server.origin;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -16,18 +18,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed content keys and revocations of the match. */
 public final class AccessState {
+  private static final long NO_EXPIRY = Long.MAX_VALUE;
+
   /** The first chain of content keys, and a further one from each restore. */
   private final NavigableMap<Integer, KeyRing> keysByLogIndex = new TreeMap<>();
 
   private KeyRing keys = new KeyRing();
   private final NavigableMap<Integer, List<Revocation>> revocationsByLogIndex = new TreeMap<>();
   private volatile TicketRegistry tickets = new TicketRegistry(0);
+  private final Map<Integer, Integer> issuedSerialsByPhoneId = new HashMap<>();
   private int revocationCount;
   private int releasedEpoch;
   private long releasedAtMs;
 
-  /** Whether a revoked ticket, or the holder of a leaked signing key, may have the released key. */
-  private boolean keyExposed;
+  private long activeAtMs;
+
+  /**
+   * When the released key must be out of use, because a revoked ticket or the holder of a leaked
+   * signing key may have it.
+   */
+  private long expiryMs = NO_EXPIRY;
 
   /** Whether the released key encrypts a saved segment. An idle match uses up no epochs. */
   private boolean keyUsed;
@@ -35,7 +45,9 @@ public final class AccessState {
   void applyEntry(int logIndex, MatchEntry entry, long matchId) {
     SavedSegment segment = entry.change().segment();
     keyUsed |= segment != null && segment.encryption().keyEpoch() == releasedEpoch;
-    keyExposed |= entry.change().privateKey().length > 0;
+    if (entry.change().privateKey().length > 0) {
+      markKeyExposed(entry.timeMs());
+    }
     AccessChange change = entry.change().access();
     if (change == null) {
       return;
@@ -46,6 +58,10 @@ public final class AccessState {
       keys.addKey(ContentKey.createLastKey(change.secret()));
       // Hashing the whole chain takes up to 100 ms, which must not add to a failover.
       keys.deriveKey(1);
+      // A backup lacks the replacements that were issued after it.
+      revocationsByLogIndex.values().stream()
+          .flatMap(List::stream)
+          .forEach(revocation -> markReplaced(revocation.phoneId()));
     }
     if (!hasKeys()) {
       tickets = new TicketRegistry(matchId);
@@ -53,13 +69,31 @@ public final class AccessState {
     if (change.releasedEpoch() > releasedEpoch) {
       releasedEpoch = change.releasedEpoch();
       releasedAtMs = entry.timeMs();
-      keyExposed = false;
+      // After an outage, phones get less time to fetch the key, not a revoked ticket more.
+      activeAtMs = Math.min(releasedAtMs + KeySchedule.ACTIVATION_DELAY_MS, expiryMs);
+      expiryMs = NO_EXPIRY;
       keyUsed = false;
     }
-    keyExposed |= !change.revocations().isEmpty();
+    if (!change.revocations().isEmpty()) {
+      markKeyExposed(entry.timeMs());
+    }
     tickets.addRevocations(change.revocations());
+    change.replacedPhoneIds().forEach(this::markReplaced);
     revocationCount += change.revocations().size();
     revocationsByLogIndex.put(logIndex, change.revocations());
+  }
+
+  private void markKeyExposed(long timeMs) {
+    expiryMs = Math.min(expiryMs, timeMs + 2 * KeySchedule.ACTIVATION_DELAY_MS);
+  }
+
+  private void markReplaced(int phoneId) {
+    issuedSerialsByPhoneId.put(phoneId, tickets.getSerial(phoneId));
+  }
+
+  /** Returns false while the release of the first key, or of an expired key's successor, is due. */
+  boolean canEncrypt(long nowMs) {
+    return hasKeys() && (nowMs < expiryMs || releasedEpoch == ContentKey.MAX_EPOCH);
   }
 
   boolean hasKeys() {
@@ -69,6 +103,11 @@ public final class AccessState {
   /** Any thread may call this. */
   public TicketRegistry getTickets() {
     return tickets;
+  }
+
+  /** Returns the serial of the latest match ticket of {@code phoneId} that anybody may hold. */
+  public int getIssuedSerial(int phoneId) {
+    return issuedSerialsByPhoneId.getOrDefault(phoneId, 0);
   }
 
   public int getRevocationCount() {
@@ -96,21 +135,18 @@ public final class AccessState {
 
   /** Returns the key for a segment that starts at {@code nowMs}. */
   ContentKey getActiveKey(long nowMs) {
-    if (!hasKeys()) {
+    if (!canEncrypt(nowMs)) {
       throw new CommandException(CommandResult.Status.UNAVAILABLE, "the match has no key yet");
     }
-    return getKey(isActive(nowMs) ? releasedEpoch : Math.max(1, releasedEpoch - 1));
-  }
-
-  private boolean isActive(long nowMs) {
-    return nowMs - releasedAtMs >= KeySchedule.ACTIVATION_DELAY_MS;
+    return getKey(nowMs >= activeAtMs ? releasedEpoch : Math.max(1, releasedEpoch - 1));
   }
 
   boolean isReleaseDue(long nowMs) {
     return hasKeys()
         && releasedEpoch < ContentKey.MAX_EPOCH
-        && isActive(nowMs)
-        && (keyExposed || (keyUsed && nowMs - releasedAtMs >= KeySchedule.MAX_KEY_AGE_MS));
+        && nowMs - releasedAtMs >= KeySchedule.ACTIVATION_DELAY_MS
+        && (expiryMs != NO_EXPIRY
+            || (keyUsed && nowMs - releasedAtMs >= KeySchedule.MAX_KEY_AGE_MS));
   }
 
   /** Returns what an edge at log index {@code position} lacks, or null if nothing. */

@@ -31,6 +31,10 @@ public final class Catalogue {
   private final Map<String, Integer> sequencesByName = new HashMap<>();
   private final Set<String> approvedNames = new HashSet<>();
   private final Set<Integer> withdrawnFeedStreamIds = new HashSet<>();
+
+  /** In logs up to version 3, a feed that was removed and resumed has had several streams. */
+  private final Map<String, Set<Integer>> streamIdsByFeedName = new HashMap<>();
+
   private int pendingCount;
 
   Catalogue() {}
@@ -46,8 +50,15 @@ public final class Catalogue {
       pendingCount++;
     } else if (clip.state() == Clip.State.PUBLISHED) {
       approvedNames.add(clip.name());
-    } else if (clip.state() == Clip.State.WITHDRAWN && clip.kind() == Clip.Kind.FAN_FEED) {
-      withdrawnFeedStreamIds.add(clip.content().streamId());
+    }
+    if (clip.kind() == Clip.Kind.FAN_FEED) {
+      Set<Integer> streamIds =
+          streamIdsByFeedName.computeIfAbsent(clip.name(), name -> new HashSet<>());
+      streamIds.add(clip.content().streamId());
+      streamIds.remove(Clip.Content.NONE.streamId());
+      if (clip.state() == Clip.State.WITHDRAWN) {
+        withdrawnFeedStreamIds.addAll(streamIds);
+      }
     }
   }
 
@@ -71,7 +82,7 @@ public final class Catalogue {
     return approvedNames.contains(name);
   }
 
-  boolean isWithdrawnFeed(int streamId) {
+  public boolean isWithdrawnFeed(int streamId) {
     return withdrawnFeedStreamIds.contains(streamId);
   }
 

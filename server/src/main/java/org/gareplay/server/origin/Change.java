@@ -50,7 +50,7 @@ record Change(
         in.readBoolean() ? readClip(in, entryVersion) : null,
         in.readBlob(),
         in.readBoolean() ? SavedSegment.readFrom(in, entryVersion) : null,
-        entryVersion >= 3 && in.readBoolean() ? AccessChange.readFrom(in) : null);
+        entryVersion >= 3 && in.readBoolean() ? AccessChange.readFrom(in, entryVersion) : null);
   }
 
   private static Clip readClip(WireReader in, int entryVersion) {

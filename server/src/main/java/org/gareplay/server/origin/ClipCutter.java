@@ -21,13 +21,13 @@ public final class ClipCutter {
   private final SegmentIndex index;
   private final SavedSegment latest;
 
-  public ClipCutter(MatchState state, String streamName) {
-    stream = state.getStream(streamName);
+  public ClipCutter(MatchState state, Directory.Entry stream) {
+    this.stream = stream;
     index = state.getIndex(stream.streamId());
     SavedSegment segment = index.getLatest();
     if (segment == null) {
       throw new CommandException(
-          Status.NOT_FOUND, "stream \"" + streamName + "\" has no segments yet");
+          Status.NOT_FOUND, "stream \"" + stream.name() + "\" has no segments yet");
     }
     latest = segment;
   }
@@ -50,15 +50,14 @@ public final class ClipCutter {
           "%s, but stream \"%s\" has no such segments; its latest is %d"
               .formatted(request, stream.name(), latest.slot().number()));
     }
-    int lowestIndex = getLowestIndex(endIndex);
-    if (firstIndex < lowestIndex) {
+    Selection selection = selectSegments(index.getStartMs(firstIndex), endIndex);
+    if (selection.startMs > index.getStartMs(firstIndex)) {
       throw new CommandException(
           Status.INVALID,
-          "%s, expected at most %d segments, all of one format"
+          "%s, expected at most %d segments, all of one format, counted from the key frame before first"
               .formatted(request, getMaxCount(endIndex)));
     }
-    return selectSegments(index.getStartMs(firstIndex), endIndex)
-        .trim(index.getStartMs(firstIndex), index.getStartMs(endIndex));
+    return selection.trim(index.getStartMs(firstIndex), index.getStartMs(endIndex));
   }
 
   /** Selects exactly the video from {@code inMs} to {@code outMs}. */

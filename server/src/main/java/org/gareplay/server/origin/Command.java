@@ -50,6 +50,8 @@ public sealed interface Command {
       case 16 -> new MoveFeed(in.readString(), in.readInt8());
       case 17 -> new EndFeed(in.readString(), Clip.Feed.readFrom(in));
       case 30 -> new RevokeTickets(in.readList(RevokeTickets.MAX_COUNT, Revocation::readFrom));
+      case 31 -> new RevokeSeats(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
+      case 32 -> new IssueTickets(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
       default -> throw new UnknownTypeException("command", typeCode);
     };
   }
@@ -293,8 +295,30 @@ public sealed interface Command {
     }
   }
 
+  /** A command that changes who may watch. */
+  sealed interface TicketCommand extends Command {
+    /** A seat has two tickets, and one command's revocations are one log entry. */
+    int MAX_SEAT_COUNT = RevokeTickets.MAX_COUNT / 2;
+  }
+
+  /** Revokes each seat's season ticket and its latest match ticket that was issued. */
+  record RevokeSeats(List<Integer> seasonPhoneIds) implements TicketCommand {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(31).writeList(seasonPhoneIds, WireWriter::writeInt32);
+    }
+  }
+
+  /** Records that the revoked ones of these match tickets get their replacements. */
+  record IssueTickets(List<Integer> phoneIds) implements TicketCommand {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(32).writeList(phoneIds, WireWriter::writeInt32);
+    }
+  }
+
   /** Revokes tickets for the rest of the match. Repeating a revocation has no effect. */
-  record RevokeTickets(List<Revocation> revocations) implements Command {
+  record RevokeTickets(List<Revocation> revocations) implements TicketCommand {
     /** Fits in one log entry. */
     public static final int MAX_COUNT = 2000;
 

@@ -1,15 +1,28 @@
 package org.gareplay.server.origin;
 
+import java.util.List;
+import org.gareplay.protocol.access.Revocation;
+
 /**
  * The outcome of a {@link Command}.
  *
- * @param message the clip's name if a clip command succeeded, or the reason for a failure
+ * @param message the clip's name after a clip command, the key's index after a rotation, or the
+ *     reason for a failure
+ * @param revocations those that the command put into force
  */
-public record CommandResult(Status status, String message) {
+public record CommandResult(Status status, String message, List<Revocation> revocations) {
+  static final CommandResult NOT_CAUGHT_UP =
+      new CommandResult(Status.UNAVAILABLE, "the replica has not caught up with its peers yet");
+
+  public CommandResult(Status status, String message) {
+    this(status, message, List.of());
+  }
+
   /** Only after {@code UNAVAILABLE} may a failed command still take effect. */
   public enum Status {
     OK,
     INVALID,
+    FORBIDDEN,
     NOT_FOUND,
     CONFLICT,
     DISK_FULL,

@@ -2,7 +2,9 @@ package org.gareplay.server.origin;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.gareplay.media.StreamFormat;
@@ -14,34 +16,14 @@ import org.gareplay.server.replication.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes each command once. The submitting replica retries at the leader until it gets a result,
- * and reports that only after it has applied the change itself, so a caller reads its own writes.
+ * Executes each command once, on the leader. {@link CommandSubmitter} reports the result only after
+ * this replica has applied the state that it rests on, so a caller reads its own writes.
  */
 final class CommandService {
-  private static final long RETRY_INTERVAL_US = 500_000;
-  private static final long TIMEOUT_US = 10_000_000;
-  private static final int MAX_PENDING_COUNT = 1000;
   private static final int REMEMBERED_REQUEST_COUNT = 20_000;
 
-  /** A command that was submitted on this replica. */
-  private static final class Submission {
-    final Command command;
-    final Consumer<CommandResult> callback;
-    final long deadlineUs;
-    int leaderId = -1;
-    long retryUs;
-    @Nullable CommandResult result;
-    int resultLogIndex;
-
-    Submission(Command command, Consumer<CommandResult> callback, long deadlineUs) {
-      this.command = command;
-      this.callback = callback;
-      this.deadlineUs = deadlineUs;
-    }
-  }
-
   /** A command in the leader's queue. */
-  private record Request(int replicaId, Command command) {}
+  private record QueuedRequest(int replicaId, CommandRequest request) {}
 
   private final OriginConfig config;
   private final ReplicaContext context;
@@ -53,17 +35,21 @@ final class CommandService {
   private final ChangePlanner planner;
   private final MaintenancePlanner maintenance;
   private final AccessPlanner access;
-  private final Map<Long, Submission> submissions = new LinkedHashMap<>();
-  private final Map<Long, Request> requests = new LinkedHashMap<>();
-
-  /** The clip name, or an empty string, of each recently applied request. */
-  private final Map<Long, String> appliedRequests = new LinkedHashMap<>();
+  private final CommandSubmitter submitter;
+  private final ReplyCache replies = new ReplyCache();
+  private final Map<Long, QueuedRequest> requests = new LinkedHashMap<>();
+  private final Set<Long> appliedRequestIds = new LinkedHashSet<>();
 
   /** The one request that is being replicated, or 0. The next is planned on its outcome. */
   private long committingRequestId;
 
   CommandService(
-      Replica replica, MatchTimeService time, EntryWriter entries, Predicate<String> hasPublisher) {
+      Replica replica,
+      MatchTimeService time,
+      EntryWriter entries,
+      ReadBarrier barrier,
+      long sessionId,
+      Predicate<String> hasPublisher) {
     config = replica.config();
     context = replica.context();
     log = replica.log();
@@ -74,17 +60,13 @@ final class CommandService {
     planner = new ChangePlanner(state, time, streams);
     maintenance = new MaintenancePlanner(state, time, streams, planner, hasPublisher);
     access = new AccessPlanner(replica, time);
+    int replicaId = config.replicaId();
+    submitter =
+        new CommandSubmitter(replica, barrier, sessionId, request -> onRequest(replicaId, request));
   }
 
   void submitCommand(Command command, Consumer<CommandResult> callback) {
-    if (submissions.size() >= MAX_PENDING_COUNT) {
-      callback.accept(
-          new CommandResult(
-              Status.UNAVAILABLE, "the replica has " + MAX_PENDING_COUNT + " commands pending"));
-    } else {
-      submissions.put(
-          drawRequestId(), new Submission(command, callback, context.getNowUs() + TIMEOUT_US));
-    }
+    submitter.submitCommand(drawRequestId(), command, callback);
   }
 
   /**
@@ -111,21 +93,18 @@ final class CommandService {
   }
 
   void onPeerRequest(int replicaId, WireReader in) {
-    onRequest(in.readInt64(), new Request(replicaId, Command.readFrom(in)));
+    onRequest(replicaId, CommandRequest.readFrom(in));
   }
 
   void onPeerReply(WireReader in) {
-    onReply(
-        in.readInt64(),
-        in.readInt32(),
-        new CommandResult(Status.valueOf(in.readString()), in.readString()));
+    submitter.onPeerReply(CommandRequest.Reply.readFrom(in));
   }
 
   void onLeadershipChanged() {
     maintenance.onLeadershipChanged();
     requests.clear();
     committingRequestId = 0;
-    submissions.values().forEach(submission -> submission.leaderId = -1);
+    submitter.onLeadershipChanged();
   }
 
   void onChangeApplied(Change change) {
@@ -133,9 +112,10 @@ final class CommandService {
       return;
     }
     maintenance.onStateChanged();
-    appliedRequests.put(change.requestId(), change.clip() == null ? "" : change.clip().name());
-    if (appliedRequests.size() > REMEMBERED_REQUEST_COUNT) {
-      appliedRequests.remove(appliedRequests.keySet().iterator().next());
+    submitter.onChangeApplied(change);
+    appliedRequestIds.add(change.requestId());
+    if (appliedRequestIds.size() > REMEMBERED_REQUEST_COUNT) {
+      appliedRequestIds.remove(appliedRequestIds.iterator().next());
     }
     if (change.requestId() == committingRequestId) {
       committingRequestId = 0;
@@ -145,59 +125,19 @@ final class CommandService {
   /** Forwards, executes and completes commands as far as is possible now. */
   void advanceCommands() {
     do {
-      submissions.forEach(this::forwardSubmission);
+      submitter.sendDueRequests();
       if (time.canPropose()) {
         executeRequests();
       }
-    } while (completeSubmission());
+    } while (submitter.completeSubmission());
   }
 
-  private void forwardSubmission(long requestId, Submission submission) {
-    int leaderId = log.getLeaderId();
-    if (submission.result != null
-        || leaderId < 0
-        || (leaderId == submission.leaderId && context.getNowUs() < submission.retryUs)) {
-      return;
-    }
-    submission.leaderId = leaderId;
-    submission.retryUs = context.getNowUs() + RETRY_INTERVAL_US;
-    if (leaderId == config.replicaId()) {
-      onRequest(requestId, new Request(leaderId, submission.command));
-    } else {
-      log.sendPeerMessage(
-          leaderId,
-          writer ->
-              submission.command.writeTo(
-                  PeerMessageKind.COMMAND_REQUEST.writeTo(writer).writeInt64(requestId)));
-    }
-  }
-
-  /** Completes at most one submission, because its callback may submit another. */
-  private boolean completeSubmission() {
-    for (Iterator<Submission> iterator = submissions.values().iterator(); iterator.hasNext(); ) {
-      Submission submission = iterator.next();
-      CommandResult result = submission.result;
-      if ((result != null && log.getAppliedIndex() >= submission.resultLogIndex)
-          || context.getNowUs() >= submission.deadlineUs) {
-        iterator.remove();
-        submission.callback.accept(
-            result != null
-                ? result
-                : new CommandResult(
-                    Status.UNAVAILABLE,
-                    "no majority of the origin replicas answered within "
-                        + TIMEOUT_US / 1_000_000
-                        + " s"));
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void onRequest(long requestId, Request request) {
+  private void onRequest(int replicaId, CommandRequest request) {
     if (log.getLeaderId() == config.replicaId()
-        && requests.size() < config.replicaCount() * MAX_PENDING_COUNT) {
-      requests.putIfAbsent(requestId, request);
+        && request.term() == log.getTerm()
+        && requests.size() < config.replicaCount() * CommandSubmitter.MAX_PENDING_COUNT) {
+      replies.onRequest(request);
+      requests.put(request.id(), new QueuedRequest(replicaId, request));
     }
   }
 
@@ -223,48 +163,63 @@ final class CommandService {
       proposeChange(due);
     }
     while (committingRequestId == 0 && !requests.isEmpty()) {
-      Map.Entry<Long, Request> request = requests.entrySet().iterator().next();
-      CommandResult result;
-      try {
-        result = executeCommand(request.getKey(), request.getValue().command);
-      } catch (CommandException e) {
-        result = e.toResult();
-      }
-      if (result != null) {
-        sendReply(request.getValue().replicaId, request.getKey(), result);
-        requests.remove(request.getKey());
-      }
+      QueuedRequest next = requests.values().iterator().next();
+      requests.remove(next.request.id());
+      executeRequest(next.replicaId, next.request);
     }
   }
 
-  /** Returns the result, or null if a change was proposed. The request then runs again. */
+  private void executeRequest(int replicaId, CommandRequest request) {
+    if (request.term() != log.getTerm()
+        || replies.isCompleted(request)
+        || appliedRequestIds.contains(request.id())) {
+      return;
+    }
+    CommandRequest.Reply reply = replies.findReply(request);
+    if (reply == null) {
+      CommandResult result;
+      try {
+        result = executeCommand(request.id(), request.command());
+      } catch (CommandException e) {
+        result = e.toResult();
+      }
+      if (result == null) {
+        return;
+      }
+      reply = new CommandRequest.Reply(request.id(), request.term(), log.getAppliedIndex(), result);
+      replies.putReply(request, reply);
+    }
+    sendReply(replicaId, reply);
+  }
+
+  /** Returns the result of a command without effect, or null if a change was proposed. */
   private @Nullable CommandResult executeCommand(long requestId, Command command) {
-    String clipName = appliedRequests.get(requestId);
-    if (clipName != null) {
-      return new CommandResult(Status.OK, clipName);
-    }
-    String problem = log.findSpaceProblem(command instanceof Command.StoreSegment);
-    if (problem != null) {
-      return new CommandResult(Status.DISK_FULL, problem);
-    }
     if (command instanceof Command.StoreSegment store) {
+      checkSpace(/* withBlob= */ true);
       storeSegment(requestId, store);
       return null;
     }
-    if (command instanceof Command.RevokeTickets revoke) {
-      proposeChange(new Change(requestId, null, null).withAccess(access.planRevocations(revoke)));
-      return null;
-    }
-    Change change = planner.planChange(requestId, command);
+    Change change =
+        command instanceof Command.TicketCommand tickets
+            ? new Change(requestId, null, null).withAccess(access.planChange(tickets))
+            : planner.planChange(requestId, command);
     Clip clip = change.clip();
     if (change.record() == null
-        && clip != null
-        && clip.equals(state.getCatalogue().findClip(clip.name()))) {
+        && change.access() == null
+        && (clip == null || clip.equals(state.getCatalogue().findClip(clip.name())))) {
       // Thousands of fans may ask for the same replay; only the first request writes to the log.
-      return new CommandResult(Status.OK, clip.name());
+      return new CommandResult(Status.OK, clip == null ? "" : clip.name());
     }
+    checkSpace(/* withBlob= */ false);
     proposeChange(change);
     return null;
+  }
+
+  private void checkSpace(boolean withBlob) {
+    String problem = log.findSpaceProblem(withBlob);
+    if (problem != null) {
+      throw new CommandException(Status.DISK_FULL, problem);
+    }
   }
 
   private void proposeChange(Change change) {
@@ -303,27 +258,12 @@ final class CommandService {
         log, blob -> entries.proposeChange(new Change(requestId, result.segment()), blob));
   }
 
-  private void sendReply(int replicaId, long requestId, CommandResult result) {
+  private void sendReply(int replicaId, CommandRequest.Reply reply) {
     if (replicaId == config.replicaId()) {
-      onReply(requestId, log.getAppliedIndex(), result);
+      submitter.onLocalReply(reply);
     } else {
-      log.sendPeerMessage(
-          replicaId,
-          writer ->
-              PeerMessageKind.COMMAND_REPLY
-                  .writeTo(writer)
-                  .writeInt64(requestId)
-                  .writeInt32(log.getAppliedIndex())
-                  .writeString(result.status().name())
-                  .writeString(result.message()));
-    }
-  }
-
-  private void onReply(long requestId, int logIndex, CommandResult result) {
-    Submission submission = submissions.get(requestId);
-    if (submission != null && submission.result == null) {
-      submission.result = result;
-      submission.resultLogIndex = result.isOk() ? logIndex : 0;
+      log.sendControlMessage(
+          replicaId, out -> reply.writeTo(PeerMessageKind.COMMAND_REPLY.writeTo(out)));
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import org.gareplay.protocol.record.ClipEntry;
@@ -19,7 +20,7 @@ final class CutPlanner {
   }
 
   Clip planCut(Command.Cut command) {
-    ClipCutter cutter = new ClipCutter(state, command.stream());
+    ClipCutter cutter = new ClipCutter(state, state.getStream(command.stream()));
     Clip.Content content;
     if (command instanceof Command.CutClip cut) {
       content = cutter.selectRange(cut.first(), cut.last());
@@ -46,22 +47,23 @@ final class CutPlanner {
    * A clip grows only at its end, because phones that are playing it count segments from its start.
    */
   Clip planFanCut(Command.CutForFan command) {
-    ClipCutter cutter = new ClipCutter(state, command.stream());
+    ClipCutter cutter = new ClipCutter(state, state.getStream(command.stream()));
+    if (cutter.getStream().stopped()) {
+      throw new CommandException(
+          Status.FORBIDDEN, "a cut from a stopped stream needs the admin token");
+    }
     long outMs =
         command.last() < 0 ? cutter.getRecentEndMs() : cutter.getRecentEndMs(command.last());
     Clip.Content content = cutter.selectBefore(outMs, Command.CutForFan.DURATION_MS);
     long inMs = Math.max(cutter.getInMs(content), outMs - Command.CutForFan.DURATION_MS);
     List<Clip> overlapping =
-        state.getCatalogue().listClips(clip -> clip.content().overlaps(content)).stream()
-            .filter(
-                clip ->
-                    cutter.getInMs(clip.content()) < outMs
-                        && cutter.getOutMs(clip.content()) > inMs)
-            .toList();
+        state.getCatalogue().listClips(clip -> clip.content().overlaps(content));
     Clip merged = null;
     for (Clip clip : overlapping) {
       long clipInMs = cutter.getInMs(clip.content());
-      if (clip.state() != Clip.State.PUBLISHED || clipInMs > inMs) {
+      if (clip.state() != Clip.State.PUBLISHED
+          || clipInMs > inMs
+          || cutter.getOutMs(clip.content()) <= inMs) {
         continue;
       }
       if (cutter.getOutMs(clip.content()) >= outMs) {
@@ -75,12 +77,37 @@ final class CutPlanner {
       }
     }
     if (overlapping.stream()
-        .anyMatch(clip -> clip.state() == Clip.State.WITHDRAWN && clip.phoneId() == Clip.FANS)) {
+        .anyMatch(
+            clip ->
+                clip.state() == Clip.State.WITHDRAWN
+                    && revealsMoment(cutter, content, clip, overlapping))) {
       throw new CommandException(Status.CONFLICT, "a replay of this moment was withdrawn");
     }
     return merged != null
         ? merged
         : createClip(cutter, deriveName(cutter, content), "", Clip.FANS, content);
+  }
+
+  /**
+   * Returns whether {@code content} plays a part of {@code withdrawn}. A part of an official replay
+   * that a published one of {@code clips} shows does not count: the operator has cut it again.
+   */
+  private static boolean revealsMoment(
+      ClipCutter cutter, Clip.Content content, Clip withdrawn, List<Clip> clips) {
+    long startMs = Math.max(cutter.getInMs(content), cutter.getInMs(withdrawn.content()));
+    long endMs = Math.min(cutter.getOutMs(content), cutter.getOutMs(withdrawn.content()));
+    List<Clip.Content> published =
+        clips.stream()
+            .filter(clip -> clip.isReplay() && withdrawn.phoneId() == Clip.OPERATOR)
+            .map(Clip::content)
+            .sorted(Comparator.comparingLong(cutter::getInMs))
+            .toList();
+    for (Clip.Content shown : published) {
+      if (cutter.getInMs(shown) <= startMs) {
+        startMs = Math.max(startMs, cutter.getOutMs(shown));
+      }
+    }
+    return startMs < endMs;
   }
 
   /** Equal content yields an equal name, so that equal requests yield one clip. */

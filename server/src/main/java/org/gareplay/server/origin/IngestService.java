@@ -181,7 +181,7 @@ final class IngestService {
       command = new Command.ConfigureStream(session.stream, probe.format());
     } else if (!session.titleSubmitted
         && !title.text().isEmpty()
-        && (title.replacing() || stream.title().equals(stream.name()))) {
+        && (title.replacing() || !state.getStreamHistory().wasTitled(stream.streamId()))) {
       command = new Command.SetStreamTitle(session.stream, title.text());
     } else {
       return !session.configuring;
@@ -236,7 +236,7 @@ final class IngestService {
     session.client = client;
     session.heardAtUs = context.getNowUs();
     if (message.sequence() != session.nextSequence
-        || !state.getAccess().hasKeys()
+        || !state.getAccess().canEncrypt(time.getNowMs())
         || stream.stopped()
         || !stream.format().equals(message.format())
         || session.waiting.size() + session.replicating.size()

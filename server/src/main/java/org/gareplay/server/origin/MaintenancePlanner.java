@@ -18,6 +18,11 @@ final class MaintenancePlanner {
    */
   private static final long PUBLISHER_ABSENCE_MS = 30_000;
 
+  /**
+   * Phones can recover an ended fan camera's segments for this long, unless its entry is needed.
+   */
+  private static final long FEED_RETENTION_MS = 900_000;
+
   private static final long STREAM_CHECK_INTERVAL_MS = 100;
 
   private final MatchState state;
@@ -77,11 +82,11 @@ final class MaintenancePlanner {
     return null;
   }
 
-  /** A stream that the operator stopped stays in the directory, because that hides its replays. */
   private @Nullable SignedRecord updateStream(Directory.Entry stream) {
     Clip feed = streams.findFeed(stream.name());
+    boolean feedEnded = feed != null && feed.state() == Clip.State.ENDED;
     if (state.getCatalogue().isWithdrawnFeed(stream.streamId())
-        || (feed != null && feed.state() == Clip.State.ENDED && !stream.stopped())) {
+        || (feedEnded && streams.canArchive(stream, FEED_RETENTION_MS))) {
       return streams.removeStream(stream);
     }
     long nowMs = time.getNowMs();
@@ -90,7 +95,7 @@ final class MaintenancePlanner {
     }
     long absenceMs =
         nowMs - publisherSeenAtMsByStreamId.computeIfAbsent(stream.streamId(), id -> nowMs);
-    boolean ended = hasEnded(stream, absenceMs >= PUBLISHER_ABSENCE_MS);
+    boolean ended = hasEnded(stream, feedEnded || absenceMs >= PUBLISHER_ABSENCE_MS);
     return ended == stream.ended() ? null : streams.replaceStream(stream.withEnded(ended));
   }
 

@@ -31,6 +31,7 @@ public final class MatchState {
   private final ReplicatedLog log;
   private final Signer signer;
   private final Catalogue catalogue = new Catalogue();
+  private final StreamHistory streamHistory = new StreamHistory();
   private final AccessState access = new AccessState();
   private final Map<Integer, SegmentIndex> indexesByStreamId = new HashMap<>();
 
@@ -93,6 +94,7 @@ public final class MatchState {
       signer.retireKeysBefore(record.getKeyIndex());
       signedManifests.clear();
     }
+    streamHistory.applyDirectory(getDirectory(), directory, record.getSignedAtMs());
     directoryRecord = record;
     directory.streams().forEach(entry -> publicStreamIds.add(entry.streamId()));
   }
@@ -165,8 +167,36 @@ public final class MatchState {
     return matchId;
   }
 
+  /** Returns a stream of the directory, or an archived one. */
   public Directory.Entry getStream(String name) {
-    Directory.Entry entry = getDirectory().findStream(Names.checkStreamName(name));
+    return requireStream(name, findStream(name));
+  }
+
+  Directory.@Nullable Entry findStream(String name) {
+    Directory.Entry former = streamHistory.findFormerStream(Names.checkStreamName(name));
+    return former != null && isArchived(former) ? former : getDirectory().findStream(name);
+  }
+
+  /** Returns the latest stream of that name, also if it was removed or withdrawn. */
+  public Directory.Entry getSavedStream(String name) {
+    Directory.Entry former = streamHistory.findFormerStream(name);
+    return former != null ? former : getStream(name);
+  }
+
+  /** Returns the ended cameras that have left the directory without an operator, oldest first. */
+  public List<Directory.Entry> listArchivedStreams() {
+    return streamHistory.listFormerStreams().stream().filter(this::isArchived).toList();
+  }
+
+  private boolean isArchived(Directory.Entry former) {
+    return !former.stopped() && !catalogue.isWithdrawnFeed(former.streamId());
+  }
+
+  StreamHistory getStreamHistory() {
+    return streamHistory;
+  }
+
+  static Directory.Entry requireStream(String name, Directory.@Nullable Entry entry) {
     if (entry == null) {
       throw new CommandException(
           CommandResult.Status.NOT_FOUND, "stream \"" + name + "\" does not exist");
@@ -202,10 +232,19 @@ public final class MatchState {
 
   /** Returns up to {@code limit} saved segments whose numbers are at least {@code firstNumber}. */
   public List<SegmentId> listSegments(int streamId, int firstNumber, int limit) {
-    SegmentIndex index = getIndex(streamId);
-    return IntStream.range(index.countBelow(firstNumber), index.getCount())
+    return listSegments(new SegmentId(streamId, firstNumber), limit);
+  }
+
+  /** Returns up to {@code limit} saved segments from {@code first} on that have its rendition. */
+  public List<SegmentId> listSegments(SegmentId first, int limit) {
+    SegmentIndex index = getIndex(first.streamId());
+    return IntStream.range(index.countBelow(first.number()), index.getCount())
+        .filter(
+            segmentIndex -> first.rendition() < index.getFormat(segmentIndex).getRenditionCount())
         .limit(limit)
-        .mapToObj(segmentIndex -> new SegmentId(streamId, index.getNumber(segmentIndex)))
+        .mapToObj(
+            segmentIndex ->
+                new SegmentId(first.streamId(), index.getNumber(segmentIndex), first.rendition()))
         .toList();
   }
 

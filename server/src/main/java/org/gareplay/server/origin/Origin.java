@@ -12,6 +12,7 @@ import org.gareplay.server.replication.ReplicatedLog;
 import org.gareplay.server.storage.Disk;
 import org.gareplay.server.storage.StorageFormatException;
 import org.gareplay.server.storage.SyncQueue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ public final class Origin {
   private final EntryWriter entries;
   private final PublicationService publications;
   private final FeedService feed;
+  private final ReadBarrier barrier;
   private final CommandService commands;
   private final IngestService ingest;
   private final ReplicatedLog.Listener logListener = new LogListener();
@@ -69,7 +71,9 @@ public final class Origin {
     clients = new ClientTransport(replica);
     entries = new EntryWriter(replica, time);
     feed = new FeedService(replica, time, clients);
-    commands = new CommandService(replica, time, entries, this::hasPublisher);
+    long sessionId = random.nextLong();
+    barrier = new ReadBarrier(replica, sessionId);
+    commands = new CommandService(replica, time, entries, barrier, sessionId, this::hasPublisher);
     ingest = new IngestService(replica, time, clients, entries, feed, commands);
     publications = new PublicationService(replica, time, entries, feed, ingest::onSegmentPublished);
   }
@@ -187,14 +191,26 @@ public final class Origin {
   }
 
   /**
-   * Returns the state that this replica has applied.
+   * Reports {@code OK} once {@link #getMatch} includes every change that was committed before this
+   * call, and otherwise {@code UNAVAILABLE}. {@code callback} may only read this object.
+   */
+  public void awaitCurrent(long nowUs, Consumer<CommandResult> callback) {
+    handleEvent(nowUs, () -> barrier.awaitCurrent(callback));
+  }
+
+  /** Returns whether no majority has confirmed this replica's state for several seconds. */
+  public boolean isLagging() {
+    return barrier.isLagging();
+  }
+
+  /**
+   * Returns the state that this replica has applied, which may be old; see {@link #awaitCurrent}.
    *
    * @throws CommandException while the replica is catching up
    */
   public MatchState getMatch() {
     if (!log.isCaughtUp()) {
-      throw new CommandException(
-          CommandResult.Status.UNAVAILABLE, "the replica has not caught up with its peers yet");
+      CommandResult.NOT_CAUGHT_UP.requireOk();
     }
     return state;
   }
@@ -205,15 +221,27 @@ public final class Origin {
   }
 
   public OriginStatus getStatus() {
+
     return new OriginStatus(
         log.getStatus(),
-        log.findProblem(host.getStartCommand()),
+        findProblem(),
         state.getTotalSegmentCount(),
         state.getCatalogue().getClipCount(),
         state.getKeyIndex(),
         feed.getSubscriberCount(),
         malformedMessageCount,
         time.getWallClockSkewMs());
+  }
+
+  private @Nullable String findProblem() {
+    String problem = log.findProblem(host.getStartCommand());
+    if (problem != null) {
+      return problem;
+    }
+    if (barrier.isLagging()) {
+      return barrier.describeLag();
+    }
+    return state.getAccess().hasKeys() ? null : "the match has not begun yet";
   }
 
   private boolean hasPublisher(String stream) {
@@ -247,7 +275,7 @@ public final class Origin {
       publications.publishChanges();
       commands.advanceCommands();
       entries.proposeDueEntry();
-    } while (getNextTimerUs() <= nowUs);
+    } while (barrier.advanceWaiters() || getNextTimerUs() <= nowUs);
     syncQueue.startPendingSync(nowUs);
   }
 
@@ -279,6 +307,8 @@ public final class Origin {
       switch (PeerMessageKind.readFrom(in)) {
         case COMMAND_REQUEST -> commands.onPeerRequest(replicaId, in);
         case COMMAND_REPLY -> commands.onPeerReply(in);
+        case BARRIER_REQUEST -> barrier.onPeerRequest(replicaId, in);
+        case BARRIER_REPLY -> barrier.onPeerReply(in);
         case PING -> time.onPing(replicaId, in);
         case PONG -> time.onPong(replicaId, in);
         case CLOCK_SAMPLE -> time.onClockSample(in);

@@ -14,7 +14,9 @@ enum PeerMessageKind {
   DEADLINE,
   FROM_PUBLISHER,
   FROM_EDGE,
-  TO_CLIENTS;
+  TO_CLIENTS,
+  BARRIER_REQUEST,
+  BARRIER_REPLY;
 
   private static final List<PeerMessageKind> KINDS = List.of(values());
 

@@ -1,6 +1,8 @@
 package org.gareplay.server.origin;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -13,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class StreamPlanner {
   /** All names and titles together; the directory then fits in one frame with any formats. */
   private static final int MAX_TEXT_BYTES = Directory.MAX_STREAM_COUNT * Directory.MAX_NAME_BYTES;
+
+  /**
+   * An ended camera keeps its entry this long even if another stream needs it. Phones resolve names
+   * in the directory, and may rejoin after 60 s and then take 30 s to recover a segment.
+   */
+  private static final long MIN_RETENTION_MS = 120_000;
 
   private final SplittableRandom random;
   private final MatchState state;
@@ -37,15 +45,16 @@ final class StreamPlanner {
     if (command instanceof Command.ConfigureStream configure) {
       return configureStream(requestId, configure);
     }
+    if (command instanceof Command.RemoveStream remove) {
+      return removeStoppedStream(requestId, remove);
+    }
     SignedRecord record;
     if (command instanceof Command.SetStreamStopped stop) {
       record = stopStream(stop);
     } else if (command instanceof Command.SetStreamTitle retitle) {
       record = replaceStream(state.getStream(retitle.stream()).withTitle(retitle.title()));
-    } else if (command instanceof Command.RankStreams rank) {
-      record = rankStreams(rank);
     } else {
-      record = removeStoppedStream((Command.RemoveStream) command);
+      record = rankStreams((Command.RankStreams) command);
     }
     return new Change(requestId, record, null);
   }
@@ -61,14 +70,18 @@ final class StreamPlanner {
   }
 
   private SignedRecord rankStreams(Command.RankStreams command) {
-    List<Directory.Entry> ranked = command.streams().stream().map(state::getStream).toList();
+    List<Directory.Entry> ranked =
+        command.streams().stream()
+            .map(name -> MatchState.requireStream(name, state.getDirectory().findStream(name)))
+            .toList();
     List<Directory.Entry> streams = copyStreams();
     streams.removeAll(ranked);
     streams.addAll(0, ranked);
     return signDirectory(streams);
   }
 
-  private SignedRecord removeStoppedStream(Command.RemoveStream command) {
+  /** Also ends a fan's open feed, which could otherwise be resumed as a new stream. */
+  private Change removeStoppedStream(long requestId, Command.RemoveStream command) {
     Directory.Entry entry = state.getStream(command.stream());
     if (!entry.stopped()) {
       throw new CommandException(
@@ -78,7 +91,14 @@ final class StreamPlanner {
       throw new CommandException(
           Status.CONFLICT, "stream \"" + entry.name() + "\" still has a publisher");
     }
-    return removeStream(entry);
+    Clip feed = findFeed(entry.name());
+    return new Change(
+        requestId,
+        removeStream(entry),
+        feed != null && feed.isOpen()
+            ? feed.withState(Clip.State.ENDED)
+                .withFeed(new Clip.Feed(feed.feed().hostId(), "an operator ended the camera"))
+            : null);
   }
 
   private Change configureStream(long requestId, Command.ConfigureStream command) {
@@ -88,21 +108,23 @@ final class StreamPlanner {
       return new Change(requestId, replaceStream(existing.withFormat(command.format())), null);
     }
     Clip feed = findFeed(name);
+    if (feed != null && feed.content().streamId() != 0) {
+      throw new CommandException(Status.CONFLICT, "fan feed \"" + name + "\" has ended");
+    }
     if (feed != null && feed.state() != Clip.State.PUBLISHED) {
       throw new CommandException(Status.CONFLICT, "fan feed \"" + name + "\" is not approved");
     }
-    List<Directory.Entry> streams = copyStreams();
-    if (streams.size() == Directory.MAX_STREAM_COUNT) {
-      throw new CommandException(
-          Status.CONFLICT,
-          "the directory has reached its limit of " + Directory.MAX_STREAM_COUNT + " streams");
+    Directory.Entry archived = state.findStream(name);
+    if (archived != null) {
+      return new Change(requestId, replaceStream(archived.withFormat(command.format())), null);
     }
     int streamId = drawStreamId();
     String title = feed == null ? name : Names.shortenToStreamTitle(feed.title());
-    streams.add(new Directory.Entry(streamId, name, false, command.format(), title, false));
+    Directory.Entry entry =
+        new Directory.Entry(streamId, name, false, command.format(), title, false);
     Clip.Content content = new Clip.Content(streamId, command.format(), List.of(), 0);
     return new Change(
-        requestId, signDirectory(streams), feed == null ? null : feed.withContent(content));
+        requestId, replaceStream(entry), feed == null ? null : feed.withContent(content));
   }
 
   @Nullable Clip findFeed(String name) {
@@ -124,10 +146,46 @@ final class StreamPlanner {
         || state.getDirectory().playoutDelayMs() != playoutDelayMs;
   }
 
+  /** Replaces the stream's entry or adds it last, and archives ended cameras to make room. */
   SignedRecord replaceStream(Directory.Entry entry) {
     List<Directory.Entry> streams = copyStreams();
-    streams.set(state.getDirectory().getRank(entry.streamId()), entry);
+    int rank = state.getDirectory().getRank(entry.streamId());
+    if (rank < 0) {
+      streams.add(entry);
+    } else {
+      streams.set(rank, entry);
+    }
+    Iterator<Directory.Entry> expired =
+        streams.stream()
+            .filter(other -> !other.equals(entry) && canArchive(other, MIN_RETENTION_MS))
+            .sorted(Comparator.comparingLong(this::getEndedMs).reversed())
+            .toList()
+            .iterator();
+    while (expired.hasNext()
+        && (streams.size() > Directory.MAX_STREAM_COUNT
+            || countTextBytes(streams) > MAX_TEXT_BYTES)) {
+      streams.remove(expired.next());
+    }
+    if (streams.size() > Directory.MAX_STREAM_COUNT) {
+      throw new CommandException(
+          Status.CONFLICT,
+          "the directory has reached its limit of %d streams; an ended camera counts for %d s"
+              .formatted(Directory.MAX_STREAM_COUNT, MIN_RETENTION_MS / 1000));
+    }
     return signDirectory(streams);
+  }
+
+  /** A stream that the operator stopped stays in the directory, because that hides its replays. */
+  boolean canArchive(Directory.Entry entry, long retentionMs) {
+    Clip feed = findFeed(entry.name());
+    return !entry.stopped()
+        && getEndedMs(entry) >= retentionMs
+        && (feed == null || !feed.isOpen())
+        && !hasPublisher.test(entry.name());
+  }
+
+  private long getEndedMs(Directory.Entry entry) {
+    return state.getStreamHistory().getEndedMs(entry.streamId(), time.getNowMs());
   }
 
   SignedRecord removeStream(Directory.Entry entry) {
@@ -141,7 +199,7 @@ final class StreamPlanner {
   }
 
   SignedRecord signDirectory(List<Directory.Entry> streams) {
-    int textBytes = streams.stream().mapToInt(StreamPlanner::countTextBytes).sum();
+    int textBytes = countTextBytes(streams);
     if (textBytes > MAX_TEXT_BYTES) {
       throw new CommandException(
           Status.CONFLICT,
@@ -166,6 +224,10 @@ final class StreamPlanner {
 
   private long drawMatchId() {
     return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  private static int countTextBytes(List<Directory.Entry> streams) {
+    return streams.stream().mapToInt(StreamPlanner::countTextBytes).sum();
   }
 
   private static int countTextBytes(Directory.Entry entry) {

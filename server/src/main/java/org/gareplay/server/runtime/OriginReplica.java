@@ -145,11 +145,36 @@ public final class OriginReplica implements AutoCloseable {
    * @throws CommandException if it failed
    */
   public String executeCommand(Command command) {
-    return NodeRunner.awaitResult(submitCommand(command)).requireOk();
+    return awaitSuccess(command).message();
+  }
+
+  /** Like {@link #executeCommand}, but returns the whole result. */
+  public CommandResult awaitSuccess(Command command) {
+    CommandResult result = NodeRunner.awaitResult(submitCommand(command));
+    result.requireOk();
+    return result;
   }
 
   /**
-   * Runs {@code query} on the event loop and waits for it. Its result must be immutable.
+   * Blocks until {@link #queryMatch} sees every change that was committed before this call.
+   *
+   * @throws CommandException if the replica cannot prove that in time
+   */
+  public void awaitCurrent() {
+    NodeRunner.<CommandResult>awaitResult(
+            callOrigin((nowUs, result) -> origin.awaitCurrent(nowUs, result::complete)))
+        .requireOk();
+  }
+
+  /** Blocks; see {@link Origin#isLagging}. */
+  public boolean isLagging() {
+    return NodeRunner.<Boolean>awaitResult(
+        callOrigin((nowUs, result) -> result.complete(origin.isLagging())));
+  }
+
+  /**
+   * Runs {@code query} on the event loop and waits for it. Its result must be immutable. The state
+   * is only as recent as the last {@link #awaitCurrent}.
    *
    * @throws CommandException while the replica is catching up
    */

@@ -1,5 +1,6 @@
 package org.gareplay.server.transport;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.javalin.config.RoutesConfig;
@@ -18,21 +19,26 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.http.pathmap.RegexPathSpec;
 import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.EagerContentHandler;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +55,12 @@ public final class HttpService implements AutoCloseable {
 
   public static final int MAX_BODY_BYTES = 16 << 10;
 
+  private static final int PUBLIC_THREAD_COUNT = 250;
+
+  /** Bounds a request, a deferred response and the TLS buffers. */
+  private static final int BYTES_PER_CONNECTION = 4 * DeferredResponseHandler.MAX_DEFERRED_BYTES;
+
+  private static final long OVERLOAD_IDLE_TIMEOUT_MS = 5000;
   private static final Logger logger = LoggerFactory.getLogger(HttpService.class);
 
   /** A request body arrives whole before its handler runs, so a slow client holds no thread. */
@@ -87,16 +99,17 @@ public final class HttpService implements AutoCloseable {
               config.startup.startupWatcherEnabled = false;
               config.jsonMapper(new JavalinJackson(Json.MAPPER, false));
               config.jetty.addConnector(
-                  (server, configuration) -> createConnector(server, configuration, address, tls));
+                  (server, configuration) ->
+                      createConnector(server, server.getThreadPool(), configuration, address, tls));
               if (publicPort != 0) {
                 config.jetty.addConnector(
-                    (server, configuration) ->
-                        createConnector(server, configuration, getPublicAddress(), tls));
+                    (server, configuration) -> createPublicConnector(server, configuration, tls));
               }
               config.jetty.modifyServer(
                   server -> {
                     server.setErrorHandler(new JsonErrorHandler());
-                    server.setHandler(new HeadAsGetHandler(bodyLoader));
+                    server.setHandler(
+                        new HeadAsGetHandler(new DeferredResponseHandler(bodyLoader)));
                   });
               customizer.accept(config);
             });
@@ -107,15 +120,44 @@ public final class HttpService implements AutoCloseable {
     new UptimeMetrics().bindTo(registry);
   }
 
+  /** The public port has its own threads, and at most half of the file descriptors and the heap. */
+  private ServerConnector createPublicConnector(
+      Server server, HttpConfiguration configuration, SslContextFactory.@Nullable Server tls) {
+    ServerConnector connector =
+        createConnector(
+            server,
+            new QueuedThreadPool(PUBLIC_THREAD_COUNT),
+            configuration,
+            getPublicAddress(),
+            tls);
+    long fileLimit =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    long heapLimit = Runtime.getRuntime().maxMemory() / BYTES_PER_CONNECTION;
+    NetworkConnectionLimit limit =
+        new NetworkConnectionLimit((int) Math.min(fileLimit, heapLimit) / 2, connector);
+    limit.setEndPointIdleTimeout(OVERLOAD_IDLE_TIMEOUT_MS);
+    server.addBean(limit);
+    return connector;
+  }
+
   private static ServerConnector createConnector(
       Server server,
+      Executor executor,
       HttpConfiguration configuration,
       Address address,
       SslContextFactory.@Nullable Server tls) {
     // There is one certificate and no virtual host, and load balancers probe by IP address.
     configuration.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     ServerConnector connector =
-        new ServerConnector(server, tls, new HttpConnectionFactory(configuration));
+        new ServerConnector(
+            server,
+            executor,
+            null,
+            null,
+            /* acceptors= */ -1,
+            /* selectors= */ -1,
+            AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(configuration)));
     connector.setHost(address.getBindHost());
     connector.setPort(address.port());
     return connector;

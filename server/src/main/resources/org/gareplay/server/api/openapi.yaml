@@ -3,8 +3,8 @@ info:
   title: GaReplay origin API
   version: "1"
   description: >-
-    Every replica serves this API. A successful change is durable on a majority of the replicas
-    and visible on the replica that answered.
+    Every replica serves this API. A successful change is durable on a majority of the replicas,
+    and visible to every later request on any replica.
 security: [adminToken: []]
 paths:
   /api/v1/status:
@@ -46,7 +46,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     delete:
       operationId: removeStream
-      summary: Take a stopped stream off the list. Its clips stay playable.
+      summary: Take a stopped stream off the list. Its clips and its segments stay.
       responses:
         "200": {$ref: "#/components/responses/Streams"}
         default: {$ref: "#/components/responses/Error"}
@@ -178,7 +178,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
       operationId: getClip
-      summary: Describe a clip. A fan sees published clips and the fan's own submissions.
+      summary: Describe a clip. A fan sees published clips that are not hidden, and the fan's own submissions.
       security: [adminToken: [], ticketToken: []]
       responses:
         "200": {$ref: "#/components/responses/Clip"}
@@ -258,7 +258,7 @@ paths:
           schema: {$ref: "#/components/schemas/Name"}
       requestBody:
         required: true
-        description: MP4, MOV, WebM, MKV, TS or AVI of at most 256 MiB, 64 s and 4K.
+        description: MP4, MOV, WebM, MKV, TS or AVI of at most 256 MiB, 64 s and 10 million pixels.
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "201": {$ref: "#/components/responses/Clip"}
@@ -365,7 +365,7 @@ paths:
                 seats: {$ref: "#/components/schemas/Seats"}
       responses:
         "200":
-          description: One result for each token or seat, in order.
+          description: One result for each token or seat, in order. A seat is already_revoked until its replacement is issued.
           content:
             application/json:
               schema:
@@ -430,7 +430,7 @@ components:
         408 upload too slow, 409 conflict with the current state, 410 the feed has ended, 412 the
         feed must be resumed, 413 body
         too large, 422 not an acceptable video, 429 rate limit, 501 ffmpeg is not installed, 503 no
-        quorum, catching up or overloaded (a change may still take effect), 507 disk full.
+        quorum, lagging or overloaded (without Retry-After, a change may still take effect), 507 disk full.
       content:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string}}}
@@ -443,6 +443,7 @@ components:
         X-In-Ms: {description: The preview's in point within the file., schema: {type: integer}}
         X-Out-Ms: {description: The preview's out point within the file., schema: {type: integer}}
         X-Segment-Age-Ms: {description: The time since the end of a feed's preview., schema: {type: integer}}
+      X-Stale: {description: A segment from a replica without a majority., schema: {type: boolean}}
       content: {video/mp4: {schema: {type: string, format: binary}}}
     Streams:
       description: All live streams, most important first.
@@ -453,6 +454,10 @@ components:
             properties:
               playout_delay_ms: {type: integer}
               streams: {type: array, items: {$ref: "#/components/schemas/Stream"}}
+              archived:
+                type: array
+                description: Ended cameras that phones no longer list. Only for the operator.
+                items: {$ref: "#/components/schemas/Stream"}
   schemas:
     Seats:
       type: array

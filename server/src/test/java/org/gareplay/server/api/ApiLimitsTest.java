@@ -68,12 +68,19 @@ class ApiLimitsTest {
         .isEqualTo("published");
   }
 
+  /** A larger response would let a client without a token hold a thread. */
+  @Test
+  void shouldKeepTheApiDescriptionSmallEnoughToDefer() throws Exception {
+    assertThat(origins.sendRequest(0, "none", "GET /openapi.yaml").body().length)
+        .isBetween(1000, 32 << 10);
+  }
+
   @Test
   void shouldLimitTheSlowTransfersOfOneTicket() throws Exception {
     String feedOfAnotherReplica = "feeds/fan-10000000000/data";
     waitUntilBodyIsRequested(startRequest(2, feedOfAnotherReplica));
     waitUntilBodyIsRequested(startRequest(2, feedOfAnotherReplica));
-    assertThat(readStatusLine(startRequest(2, feedOfAnotherReplica))).isEqualTo("HTTP/1.1 429");
+    assertThat(readStatusLine(startRequest(2, feedOfAnotherReplica))).isEqualTo("HTTP/1.1 503");
     assertThat(origins.sendRequest(0, origins.issueTicket(2), "GET clips").statusCode())
         .isEqualTo(200);
     waitUntilBodyIsRequested(startRequest(3, feedOfAnotherReplica));

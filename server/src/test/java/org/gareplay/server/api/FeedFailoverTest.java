@@ -59,7 +59,16 @@ class FeedFailoverTest {
               .path("name")
               .asText();
       origins.requestJson(2, fan, "DELETE " + feed, "");
-      waitUntil(() -> getStream(origins).isMissingNode());
+      waitUntil(
+          () ->
+              origins
+                  .requestAsOperator(1, "GET clips/" + name)
+                  .path("state")
+                  .asText()
+                  .equals("ended"));
+      waitUntil(() -> getStream(origins).path("ended").asBoolean());
+      assertThat(origins.requestAsOperator(1, "GET streams/" + name + "/segments").path("segments"))
+          .isNotEmpty();
       assertThat(origins.requestJson(1, fan, "GET clips", "").findValuesAsText("name"))
           .containsExactly(replay);
       HttpResponse<byte[]> late = origins.sendRequest(1, fan, "POST " + feed + "/data");

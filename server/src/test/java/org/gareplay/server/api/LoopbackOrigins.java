@@ -15,7 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -31,11 +33,16 @@ import org.gareplay.server.transport.Json;
 import org.gareplay.server.transport.KeyDirectory;
 import org.gareplay.server.transport.KeyGenerator;
 import org.gareplay.server.transport.Role;
+import org.gareplay.server.transport.ServerClock;
 import org.gareplay.server.transport.VenueFile;
 
 /** Three origin servers on loopback ports. They keep the keys and data that a directory holds. */
 final class LoopbackOrigins implements AutoCloseable {
   final OriginServer[] servers = new OriginServer[3];
+
+  /** The replicas that exchange no messages with their peers. */
+  final Set<Integer> isolatedIds = ConcurrentHashMap.newKeySet();
+
   final KeyDirectory keys;
   final VenueFile venue;
   final String adminToken;
@@ -96,7 +103,12 @@ final class LoopbackOrigins implements AutoCloseable {
                 getDataDirectory(id),
                 500,
                 StartMode.NORMAL,
-                OriginOptions.Hooks.NONE));
+                new OriginOptions.Hooks(
+                    ServerClock::getNowUs,
+                    ServerClock::getWallClockOffsetUs,
+                    record -> {},
+                    () -> isolatedIds.contains(id),
+                    () -> 0)));
   }
 
   Path getDataDirectory(int id) {

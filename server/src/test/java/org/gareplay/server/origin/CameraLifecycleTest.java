@@ -40,7 +40,7 @@ class CameraLifecycleTest {
   }
 
   @Test
-  void shouldRemoveAnEndedFanCameraAndKeepItsReplaysUntilItIsWithdrawn() {
+  void shouldKeepAnEndedFanCameraAndItsReplaysUntilItIsWithdrawn() {
     startFanCamera();
     assertThat(getLiveStream().title()).isEqualTo("x" + "⚽".repeat(15));
     executeCommand(new Command.MoveFeed("live", 1));
@@ -48,9 +48,15 @@ class CameraLifecycleTest {
     cluster.advanceMs(1000);
     assertThat(getLiveStream()).isNotNull();
 
+    cluster.crashNode(PUBLISHER);
     executeCommand(new Command.EndFeed("live", new Clip.Feed(1, "stopped")));
-    cluster.advanceMs(1000);
+    cluster.advanceMs(5000);
+    assertThat(getLiveStream().ended()).isTrue();
+    cluster.advanceMs(880_000);
+    assertThat(getLiveStream()).isNotNull();
+    cluster.advanceMs(30_000);
     assertThat(getLiveStream()).isNull();
+    executeCommand(new Command.CutClip("late", "", "live", 0, 1));
     assertThat(REPLAY_NAMES).noneMatch(name -> cluster.edge.findClip(name).withdrawn());
     assertThat(isReplayServed()).isTrue();
 
@@ -133,6 +139,56 @@ class CameraLifecycleTest {
                 .executeCommand(0, new Command.SetStreamTitle("%048d".formatted(0), "x"))
                 .message())
         .contains("769 bytes");
+  }
+
+  @Test
+  void shouldNotLetARemovedFanCameraResume() {
+    startFanCamera();
+    cluster.crashNode(PUBLISHER);
+    cluster.advanceMs(2000);
+    executeCommand(new Command.SetStreamStopped("live", true));
+    executeCommand(new Command.RemoveStream("live"));
+
+    assertThat(cluster.executeCommand(0, new Command.MoveFeed("live", 1)).message())
+        .contains("has ended");
+    cluster.startNode(PUBLISHER);
+    cluster.advanceMs(3000);
+    assertThat(getLiveStream()).isNull();
+  }
+
+  @Test
+  void shouldArchiveAnEndedCameraForANewOneAndContinueItLater() {
+    cluster.advanceMs(4100);
+    int streamId = getLiveStream().streamId();
+    cluster.crashNode(PUBLISHER);
+    cluster.advanceMs(120_000);
+    for (int index = 1; index < Directory.MAX_STREAM_COUNT; index++) {
+      executeCommand(new Command.ConfigureStream("camera-" + index, StreamFormat.BASIC));
+    }
+    Command extra = new Command.ConfigureStream("extra", StreamFormat.BASIC);
+    assertThat(cluster.executeCommand(0, extra).message()).contains("limit of 16");
+
+    cluster.advanceMs(40_000);
+    executeCommand(extra);
+    assertThat(getLiveStream()).isNull();
+
+    cluster.advanceMs(120_000);
+    cluster.startNode(PUBLISHER);
+    cluster.advanceMs(5000);
+    assertThat(getLiveStream().streamId()).isEqualTo(streamId);
+    assertThat(getLiveStream().ended()).isFalse();
+  }
+
+  @Test
+  void shouldKeepAClearedTitleAcrossAFailover() {
+    cluster.publisher.setTitle("Wrong title");
+    cluster.advanceMs(3000);
+    assertThat(getLiveStream().title()).isEqualTo("Wrong title");
+
+    executeCommand(new Command.SetStreamTitle("live", ""));
+    cluster.crashNode(cluster.getLeaderId());
+    cluster.advanceMs(3000);
+    assertThat(getLiveStream().title()).isEqualTo("live");
   }
 
   private void startFanCamera() {

@@ -64,6 +64,22 @@ class ContentKeyTest {
         .allMatch(manifest -> manifest.encryption().keyEpoch() > heldEpoch);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {35_000, 70_000})
+  void shouldEncryptNothingUnderKeyOfRevokedTicketAfter52SecondsDespiteAnOutage(int outageMs) {
+    long revokedAtMs = cluster.getMatchTimeMs();
+    revokeTicket(1);
+    IntStream.range(0, 3).forEach(id -> cluster.setIsolated(id, true));
+    cluster.advanceMs(outageMs);
+    IntStream.range(0, 3).forEach(id -> cluster.setIsolated(id, false));
+    cluster.advanceMs(35_000);
+
+    assertThat(cluster.listTopManifests())
+        .filteredOn(manifest -> manifest.capturedAtMs() > revokedAtMs + 52_000)
+        .isNotEmpty()
+        .allMatch(manifest -> manifest.encryption().keyEpoch() > 1);
+  }
+
   @Test
   void shouldReleaseEachKeyOneActivationDelayBeforeItsUse() {
     cluster.advanceMs(KeySchedule.MAX_KEY_AGE_MS + KeySchedule.ACTIVATION_DELAY_MS + 5000);

@@ -166,6 +166,7 @@ class OriginCommandTest {
     cluster.crashNode(VirtualCluster.PUBLISHER);
     cluster.advanceMs(1100);
     executeCommand(new Command.RemoveStream("live"));
+    cluster.advanceMs(1);
     assertThat(cluster.edge.directory.streams()).isEmpty();
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.ClipEntry.Rank;
 import org.junit.jupiter.api.AfterEach;
@@ -109,6 +110,51 @@ class ReplayEditingTest {
         .contains("withdrawn");
     cluster.advanceMs(1000);
     assertThat(announceClip(new Command.CutForFan("live", -1)).withdrawn()).isFalse();
+  }
+
+  @Test
+  void shouldProtectAWithdrawnOfficialReplayUnlessAPublishedOneShowsIt() {
+    announceClip(new Command.CutInterval("foul", "", "live", 12_000, 16_000));
+    announceClip(new Command.ModerateClip("foul", false));
+    Command cut = new Command.CutForFan("live", -1);
+    assertThat(cluster.executeCommand(0, cut).message()).contains("withdrawn");
+
+    announceClip(new Command.CutInterval("start", "", "live", 11_000, 14_000));
+    assertThat(cluster.executeCommand(0, cut).message()).contains("withdrawn");
+    announceClip(new Command.CutInterval("end", "", "live", 14_000, 16_000));
+    assertThat(announceClip(cut).rank()).isEqualTo(Rank.FAN);
+  }
+
+  @Test
+  void shouldRefuseAFansCutWhoseKeyFrameLiesInAWithdrawnMoment() {
+    try (VirtualCluster longGroups =
+        new VirtualCluster(1, 1, new StreamFormat(200, 2000, List.of(4000)))) {
+      longGroups.advanceMs(22_100);
+      String name = longGroups.executeCommand(0, new Command.CutForFan("live", 54)).requireOk();
+      longGroups.executeCommand(0, new Command.ModerateClip(name, false)).requireOk();
+
+      assertThat(longGroups.executeCommand(0, new Command.CutForFan("live", 104)).message())
+          .contains("withdrawn");
+      longGroups.executeCommand(0, new Command.CutForFan("live", 109)).requireOk();
+    }
+  }
+
+  @Test
+  void shouldRefuseAFansCutOfAStoppedStream() {
+    cluster.executeCommand(0, new Command.SetStreamStopped("live", true)).requireOk();
+
+    assertThat(cluster.executeCommand(0, new Command.CutForFan("live", -1)).message())
+        .contains("stopped stream");
+  }
+
+  @Test
+  void shouldRefuseARangeWhoseKeyFrameIsTooEarly() {
+    cluster.advanceMs(50_000);
+
+    assertThat(announceClip(new Command.CutClip("", "", "live", 6, 324)).durationMs())
+        .isEqualTo(64_000);
+    assertThat(cluster.executeCommand(0, new Command.CutClip("", "", "live", 3, 321)).message())
+        .contains("at most 320 segments");
   }
 
   @Test

@@ -85,6 +85,9 @@ final class VirtualCluster implements AutoCloseable {
 
     @Override
     public void sendToReplica(int replicaId, byte[] message) {
+      if (id < PUBLISHER && replicaId == dataBlockedId) {
+        return;
+      }
       if (id >= PUBLISHER || replicaId >= PUBLISHER || replicaLinkBytesPerSecond == 0) {
         sendMessage(this, nodes.get(replicaId), message);
         return;
@@ -272,6 +275,12 @@ final class VirtualCluster implements AutoCloseable {
   BiPredicate<Integer, byte[]> messageFilter = (receiverId, message) -> true;
 
   double lossShare;
+
+  /** The replica to which the data channels of its peers deliver nothing, or -1. */
+  int dataBlockedId = -1;
+
+  /** The share of the messages between replicas that arrive again, up to 2 s later. */
+  double duplicateShare;
 
   /** The capacity of each data channel between replicas, or 0 for no limit. */
   int replicaLinkBytesPerSecond;
@@ -590,6 +599,13 @@ final class VirtualCluster implements AutoCloseable {
         || !messageFilter.test(receiver.id, message)
         || (lossShare > 0 && random.nextDouble() < lossShare)) {
       return;
+    }
+    if (duplicateShare > 0
+        && Math.max(sender.id, receiver.id) < PUBLISHER
+        && random.nextDouble() < duplicateShare) {
+      receiver.scheduleCall(
+          nowUs + sender.sendDelayUs + random.nextLong(2_000_000),
+          () -> receiver.origin.onReplicaMessage(receiver.getLocalUs(), sender.id, message));
     }
     receiver.scheduleCall(
         nowUs + sender.sendDelayUs,

@@ -4,13 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,6 +103,90 @@ class HttpServiceTest {
     HttpClient client = keys.createHttpClient();
     assertThatThrownBy(() -> client.send(request, HttpResponse.BodyHandlers.discarding()))
         .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void shouldFinishAHandlerWhoseClientReadsNothing() throws Exception {
+    CountDownLatch finished = new CountDownLatch(1);
+    try (HttpService plain =
+            new HttpService(new Address(Address.LOOPBACK_HOST, 0), keys, config -> {});
+        Socket socket = new Socket()) {
+      plain
+          .getRoutes()
+          .get(
+              "/",
+              context -> {
+                Object channel =
+                    ServletContextRequest.getServletContextRequest(context.req())
+                        .getServletChannel()
+                        .getEndPoint()
+                        .getTransport();
+                ((SocketChannel) channel).socket().setSendBufferSize(1024);
+                try (OutputStream output = context.res().getOutputStream()) {
+                  output.write(new byte[30_000]);
+                }
+                finished.countDown();
+              });
+      plain.start();
+      socket.setReceiveBufferSize(1024);
+      startRequest(socket, plain.getPort());
+
+      assertThat(finished.await(20, TimeUnit.SECONDS)).isTrue();
+    }
+  }
+
+  @Test
+  void shouldAnswerWhileAllThreadsOfThePublicPortAreBlocked() throws Exception {
+    int publicPort;
+    try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      publicPort = reservation.getLocalPort();
+    }
+    CountDownLatch blocked = new CountDownLatch(200);
+    CountDownLatch released = new CountDownLatch(1);
+    List<Socket> sockets = Stream.generate(Socket::new).limit(300).toList();
+    try (HttpService plain =
+        new HttpService(new Address(Address.LOOPBACK_HOST, 0), publicPort, keys, config -> {})) {
+      plain
+          .getRoutes()
+          .get(
+              "/",
+              context -> {
+                blocked.countDown();
+                released.await();
+              });
+      plain.start();
+      try {
+        for (Socket socket : sockets) {
+          startRequest(socket, publicPort);
+        }
+        assertThat(blocked.await(60, TimeUnit.SECONDS)).isTrue();
+        HttpRequest request =
+            HttpRequest.newBuilder(
+                    new Address(Address.LOOPBACK_HOST, plain.getPort())
+                        .toHttpUri()
+                        .resolve("/healthz"))
+                .timeout(Duration.ofSeconds(20))
+                .build();
+
+        assertThat(
+                keys.createHttpClient()
+                    .send(request, HttpResponse.BodyHandlers.discarding())
+                    .statusCode())
+            .isEqualTo(200);
+      } finally {
+        released.countDown();
+        for (Socket socket : sockets) {
+          socket.close();
+        }
+      }
+    }
+  }
+
+  private static void startRequest(Socket socket, int port) throws IOException {
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    socket
+        .getOutputStream()
+        .write("GET / HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
   }
 
   private static String sendRequest(String requestLine, String remainder) throws IOException {

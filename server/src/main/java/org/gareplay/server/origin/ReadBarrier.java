@@ -1,0 +1,174 @@
+package org.gareplay.server.origin;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.replication.ReplicaContext;
+import org.gareplay.server.replication.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that this replica has applied every entry that was committed before a given moment.
+ *
+ * <p>A round is one exchange between the leader and a follower of the same term. They are a
+ * majority, so no later leader existed when the round began, and the leader's applied index covers
+ * all that was acknowledged by then. Concurrent waiters share a round. No clock is trusted.
+ */
+final class ReadBarrier {
+  /** A replica that has not been current for this long is unhealthy. */
+  private static final long MAX_LAG_US = 3_000_000;
+
+  /** Counted from when the replica was last current. It outlasts an election. */
+  private static final long TIMEOUT_US = 5_000_000;
+
+  private static final long MIN_TIMEOUT_US = 1_000_000;
+  private static final long IDLE_INTERVAL_US = 500_000;
+  private static final long RETRY_INTERVAL_US = 50_000;
+  private static final int MAX_CONFIRMATION_COUNT = 1000;
+  private static final int UNKNOWN_INDEX = -1;
+
+  private record Waiter(long roundNumber, long deadlineUs, Consumer<CommandResult> callback) {}
+
+  /** The request and its reply. The leader fills in {@code logIndex}. */
+  private record Round(long sessionId, long number, long startUs, int logIndex) {
+    static Round readFrom(WireReader in) {
+      return new Round(in.readInt64(), in.readInt64(), in.readInt64(), in.readInt32());
+    }
+
+    void writeTo(WireWriter out) {
+      out.writeInt64(sessionId).writeInt64(number).writeInt64(startUs).writeInt32(logIndex);
+    }
+  }
+
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final long sessionId;
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  /** Answered rounds whose log index is not applied yet. */
+  private final ArrayDeque<Round> confirmations = new ArrayDeque<>();
+
+  private long startedNumber;
+  private long startedAtUs;
+  private long answeredNumber;
+  private long passedNumber;
+  private long currentAtUs;
+
+  /** {@code sessionId} must differ from that of each earlier start of the replica. */
+  ReadBarrier(Replica replica, long sessionId) {
+    context = replica.context();
+    log = replica.log();
+    this.sessionId = sessionId;
+    currentAtUs = context.getNowUs();
+    startedAtUs = currentAtUs - IDLE_INTERVAL_US;
+  }
+
+  /** Reports {@code OK} once the replica is current, or {@code UNAVAILABLE} at the timeout. */
+  void awaitCurrent(Consumer<CommandResult> callback) {
+    long deadlineUs = Math.max(context.getNowUs() + MIN_TIMEOUT_US, currentAtUs + TIMEOUT_US);
+    waiters.add(new Waiter(startedNumber + 1, deadlineUs, callback));
+  }
+
+  boolean isLagging() {
+    return context.getNowUs() - currentAtUs > MAX_LAG_US;
+  }
+
+  String describeLag() {
+    return "lagging: a majority last confirmed this replica's state %d s ago"
+        .formatted((context.getNowUs() - currentAtUs) / 1_000_000);
+  }
+
+  /** Starts a round if one is due, and returns whether a waiter has completed. */
+  boolean advanceWaiters() {
+    if (log.isCaughtUp() && isRoundDue()) {
+      startRound();
+    }
+    while (!confirmations.isEmpty() && confirmations.element().logIndex <= log.getAppliedIndex()) {
+      Round round = confirmations.remove();
+      passedNumber = round.number;
+      currentAtUs = round.startUs;
+    }
+    boolean completed = false;
+    for (CommandResult result = findResult(); result != null; result = findResult()) {
+      waiters.remove().callback.accept(result);
+      completed = true;
+    }
+    return completed;
+  }
+
+  /** Returns the result of the oldest waiter, or null if there is none yet. */
+  private @Nullable CommandResult findResult() {
+    Waiter waiter = waiters.peek();
+    if (waiter == null) {
+      return null;
+    }
+    if (!log.isCaughtUp()) {
+      return CommandResult.NOT_CAUGHT_UP;
+    }
+    if (waiter.roundNumber <= passedNumber) {
+      return new CommandResult(CommandResult.Status.OK, "");
+    }
+    return context.getNowUs() < waiter.deadlineUs
+        ? null
+        : new CommandResult(CommandResult.Status.UNAVAILABLE, describeLag());
+  }
+
+  /** The replicas' status messages provide the timer for this. */
+  private boolean isRoundDue() {
+    Waiter newest = waiters.peekLast();
+    boolean needed = newest != null && newest.roundNumber > answeredNumber;
+    return (needed && answeredNumber == startedNumber)
+        || context.getNowUs() - startedAtUs
+            >= (needed || isLagging() ? RETRY_INTERVAL_US : IDLE_INTERVAL_US);
+  }
+
+  private void startRound() {
+    int leaderId = log.getLeaderId();
+    if (leaderId < 0 || (leaderId == context.getConfig().replicaId() && !log.isLeader())) {
+      return;
+    }
+    startedAtUs = context.getNowUs();
+    Round round = addLeaderIndex(new Round(sessionId, ++startedNumber, startedAtUs, UNKNOWN_INDEX));
+    Consumer<WireWriter> request =
+        out ->
+            round.writeTo(PeerMessageKind.BARRIER_REQUEST.writeTo(out).writeInt32(log.getTerm()));
+    if (context.getConfig().replicaCount() == 1) {
+      confirmRound(round);
+    } else if (log.isLeader()) {
+      log.broadcastControlMessage(request);
+    } else {
+      log.sendControlMessage(leaderId, request);
+    }
+  }
+
+  private Round addLeaderIndex(Round round) {
+    return log.isLeader()
+        ? new Round(round.sessionId, round.number, round.startUs, log.getAppliedIndex())
+        : round;
+  }
+
+  void onPeerRequest(int replicaId, WireReader in) {
+    int term = in.readInt32();
+    Round round = addLeaderIndex(Round.readFrom(in));
+    if (term == log.getTerm() && round.logIndex != UNKNOWN_INDEX) {
+      log.sendControlMessage(
+          replicaId, out -> round.writeTo(PeerMessageKind.BARRIER_REPLY.writeTo(out)));
+    }
+  }
+
+  void onPeerReply(WireReader in) {
+    confirmRound(Round.readFrom(in));
+  }
+
+  private void confirmRound(Round round) {
+    if (round.sessionId == sessionId
+        && round.number > answeredNumber
+        && round.number <= startedNumber
+        && confirmations.size() < MAX_CONFIRMATION_COUNT) {
+      answeredNumber = round.number;
+      confirmations.removeIf(earlier -> earlier.logIndex >= round.logIndex);
+      confirmations.add(round);
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package org.gareplay.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.media.LayerChunk;
+import org.gareplay.media.Layers;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.server.ingest.BuiltInCamera;
+import org.gareplay.server.ingest.Recording;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each answer of the API is true, on whichever replica. */
+class ApiConsistencyTest {
+  @TempDir static Path directory;
+  private static LoopbackOrigins origins;
+  private static Recording recording;
+
+  @BeforeAll
+  static void startOrigins() throws Exception {
+    origins = new LoopbackOrigins(directory);
+    recording = BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 1, 1);
+  }
+
+  @AfterAll
+  static void stopOrigins() {
+    origins.close();
+  }
+
+  @AfterEach
+  void restoreLinks() throws Exception {
+    origins.isolatedIds.clear();
+    for (int id = 0; id < 3; id++) {
+      origins.waitUntilHealthy(id);
+    }
+  }
+
+  @Test
+  void shouldServeOnlySavedSegmentsOnAnIsolatedReplica() throws Exception {
+    origins.publishRecording("live", recording);
+    assertThat(origins.requestAsOperator(0, "GET streams/live/segments").path("segments"))
+        .hasSize(1);
+    OriginApiClient client = new OriginApiClient(origins.venue, origins.keys);
+    origins.isolatedIds.add(0);
+    String seasonToken = origins.issueTicket(7);
+    revokeTickets("{'seats':[{'block':0,'seat':7}]}");
+    String replacement = issueTicket(7);
+    int missedNumber = origins.publishRecording("live", recording).get(0).segment().number();
+
+    assertThat(
+            List.of(
+                requestStatus(
+                    0, origins.adminToken, "GET streams/live/segments/" + missedNumber, ""),
+                requestStatus(0, origins.adminToken, "GET streams/live/segments", ""),
+                requestStatus(
+                    0,
+                    origins.adminToken,
+                    "POST tickets/revoke",
+                    "{'tokens':['" + replacement + "']}"),
+                requestStatus(0, seasonToken, "GET streams", ""),
+                requestStatus(0, replacement, "GET streams", "")))
+        .containsOnly(503);
+    HttpResponse<byte[]> saved =
+        origins.sendRequest(0, origins.adminToken, "GET streams/live/segments/0");
+    assertThat(saved.statusCode()).isEqualTo(200);
+    assertThat(saved.headers().firstValue("X-Stale")).contains("true");
+    client.sendRequest("PUT", "streams/live/title", Map.of("title", "Main"));
+    assertThat(client.sendRequest("GET", "streams/live/segments", null).path("segments"))
+        .hasSize(2);
+  }
+
+  @Test
+  void shouldAcceptNoTicketBeforeCatchingUp() throws Exception {
+    String token = origins.issueTicket(8);
+    revokeTickets("{'tokens':['" + token + "']}");
+    origins.servers[2].close();
+    origins.isolatedIds.add(2);
+    origins.startServer(2);
+
+    assertThat(requestStatus(2, token, "POST clips", "{}")).isEqualTo(503);
+    restoreLinks();
+    assertThat(requestStatus(2, token, "POST clips", "{}")).isEqualTo(401);
+  }
+
+  @Test
+  void shouldReportARepeatedTokenAsRevokedOnce() throws Exception {
+    assertThat(revokeTickets("{'tokens':['%s','x','%<s']}".formatted(issueTicket(1))))
+        .containsExactly("revoked", "invalid", "already_revoked");
+  }
+
+  @Test
+  void shouldRevokeASeatAgainOnlyAfterItsReplacement() throws Exception {
+    String request = "{'seats':[{'block':0,'seat':2},{'block':0,'seat':2}]}";
+    assertThat(revokeTickets(request)).containsExactly("revoked", "already_revoked");
+    assertThat(revokeTickets(request)).containsOnly("already_revoked");
+
+    String replacement = issueTicket(2);
+    assertThat(requestStatus(2, replacement, "GET streams", "")).isEqualTo(200);
+    assertThat(revokeTickets(request)).containsExactly("revoked", "already_revoked");
+    assertThat(requestStatus(2, replacement, "GET streams", "")).isEqualTo(401);
+  }
+
+  @Test
+  void shouldGiveConcurrentRotationsTheirOwnIndexes() throws Exception {
+    List<Callable<Integer>> rotations =
+        IntStream.range(0, 120)
+            .<Callable<Integer>>mapToObj(
+                index ->
+                    () ->
+                        origins
+                            .requestAsOperator(index % 3, "POST keys/rotate")
+                            .path("key_index")
+                            .asInt())
+            .toList();
+    ExecutorService executor = Executors.newFixedThreadPool(30);
+    try {
+      assertThat(executor.invokeAll(rotations))
+          .extracting(future -> future.get())
+          .doesNotHaveDuplicates();
+    } finally {
+      executor.shutdown();
+    }
+  }
+
+  @Test
+  void shouldHideAStoppedStreamsReplayFromFansAndKeepItsVideoAfterRemoval() throws Exception {
+    origins.publishRecording("tunnel", recording);
+    origins.requestJson(
+        0,
+        origins.adminToken,
+        "POST clips",
+        "{'stream':'tunnel','name':'walk','first':0,'last':0}");
+    String token = origins.issueTicket(9);
+    assertThat(requestStatus(1, token, "GET clips/walk", "")).isEqualTo(200);
+
+    origins.requestAsOperator(0, "POST streams/tunnel/stop");
+    assertThat(requestStatus(1, token, "GET clips/walk", "")).isEqualTo(404);
+    assertThat(requestStatus(1, token, "GET clips/walk/thumbnail", "")).isEqualTo(404);
+
+    LoopbackOrigins.waitUntil(
+        () -> requestStatus(0, origins.adminToken, "DELETE streams/tunnel", "") == 200);
+    assertThat(requestStatus(1, origins.adminToken, "GET streams/tunnel/segments/0", ""))
+        .isEqualTo(200);
+    assertThat(requestStatus(1, token, "POST clips", "{'stream':'tunnel','last_seconds':10}"))
+        .isEqualTo(404);
+  }
+
+  @Test
+  void shouldFillAPageWithTheSegmentsThatHaveTheRendition() throws Exception {
+    origins.publishRecording("ladder", recording);
+    LayerChunk chunk = Layers.createChunk(new byte[100], 10, 2000, true);
+    Recording twoRenditions =
+        new Recording(
+            new StreamFormat(2000, 2000, List.of(2, 1)),
+            List.of(List.of(new CaptureChunk(List.of(chunk, chunk), true))));
+    origins.publishRecording("ladder", twoRenditions);
+
+    assertThat(
+            origins
+                .requestAsOperator(0, "GET streams/ladder/segments?rendition=1&limit=1")
+                .path("segments"))
+        .hasSize(1);
+  }
+
+  private static String issueTicket(int seat) throws Exception {
+    return origins
+        .requestJson(
+            1, origins.adminToken, "POST tickets", "{'seats':[{'block':0,'seat':" + seat + "}]}")
+        .path("tokens")
+        .path(0)
+        .asText();
+  }
+
+  private static List<String> revokeTickets(String json) throws Exception {
+    List<String> results = new ArrayList<>();
+    origins
+        .requestJson(1, origins.adminToken, "POST tickets/revoke", json)
+        .path("results")
+        .forEach(result -> results.add(result.asText()));
+    return results;
+  }
+
+  private static int requestStatus(int id, String token, String route, String json)
+      throws Exception {
+    return origins
+        .sendRequest(id, token, route, json.replace('\'', '"').getBytes(StandardCharsets.UTF_8))
+        .statusCode();
+  }
+}
