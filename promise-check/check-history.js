@@ -13,7 +13,16 @@ import {
   removeEvents,
 } from "./common.js";
 import { getMaxFailoverMs } from "./failover-rules.js";
-import { checkHistory, checkStalls, checkSteadyState, computeFigures, listScoredSegments } from "./history-rules.js";
+import {
+  checkHeadLossSkips,
+  checkHistory,
+  checkStalls,
+  checkSteadyState,
+  computeFigures,
+  listFaultedNodes,
+  listScoredSegments,
+  losesOnlyHeads,
+} from "./history-rules.js";
 
 const findPlay = (events) => events.findLast(hasMotion);
 const findClipFetch = (events) => events.findLast(({ event, clip }) => event === "fetched" && clip);
@@ -23,6 +32,13 @@ const STEADY_STATE_RULE = {
   mutation: ["steady-state", (events) => (findPlay(events).outcome = "key_only")],
 };
 const STALL_RULE = { checkRule: checkStalls, mutation: ["stall", (events) => (findPlay(events).outcome = "skipped")] };
+
+function skipOnHealthyPhone(events) {
+  const faultedNodes = listFaultedNodes(events);
+  findPlay(events.filter(({ phone }) => !faultedNodes.has(phone))).outcome = "skipped";
+}
+
+const HEAD_LOSS_RULE = { checkRule: checkHeadLossSkips, mutation: ["head-loss-skip", skipOnHealthyPhone] };
 
 /** Rules that hold only for the faults of particular scenarios, by scenario name. */
 const SCENARIO_RULES = {
@@ -115,13 +131,13 @@ console.log(
   `failover ${Math.round(getMaxFailoverMs(events, scenario))} ms (report: ${report.failover_max_ms}),`,
   formatTimeline(listScoredSegments(events, scenario)),
 );
-const scenarioRule = SCENARIO_RULES[scenarioName];
+const scenarioRules = [SCENARIO_RULES[scenarioName], losesOnlyHeads(scenario) && HEAD_LOSS_RULE].filter(Boolean);
 const checkEvents = (history) => [
   ...checkHistory(history, scenario, report),
-  ...(scenarioRule?.checkRule(history, scenario) ?? []),
+  ...scenarioRules.flatMap(({ checkRule }) => [...checkRule(history, scenario)]),
 ];
 const ownViolations = checkEvents(events);
-const mutations = [...(MUTATIONS[runName] ?? []), ...(scenarioRule ? [scenarioRule.mutation] : [])];
+const mutations = [...(MUTATIONS[runName] ?? []), ...scenarioRules.map(({ mutation }) => mutation)];
 const violations = [
   ...ownViolations,
   // The product's own verdict is added if it counted more violations than this checker.

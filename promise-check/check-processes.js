@@ -25,6 +25,7 @@ const MUTATIONS = [
   ["integrity", (events) => (findEvent(events, { event: "fetched" }).sha256 = "00")],
   ["integrity", (events) => (findEvent(events, { final: true }).sha256 = "00")],
   ["lost-segment", (events) => (findEvent(events, { final: true }).status = 404)],
+  ["false-404", (events) => (findEvent(events, { event: "served", final: false }).status = 404)],
   ["continuity", (events) => (findEvent(events, { final: true }).sequences = [-1])],
   ["stale-read", (events) => (findEvent(events, { event: "listed" }).segment = 1)],
   ["read-own-write", (events) => (findEvent(events, { event: "cut", status: 200 }).read_status = 404)],

@@ -105,14 +105,29 @@ function* checkIntegrity(events, scenario) {
   }
 }
 
+/** Lists the intervals in which a fault may keep one phone, or all if `phone` is undefined, from the edges. */
+function listTowerFaults(events, scenario) {
+  const setsTower = /tower|downlink/.test(JSON.stringify((scenario.events ?? []).map(({ values }) => values)));
+  const intervals = [];
+  for (const { event, action, nodes, links = [], t_ms } of selectEvents(events, "fault", "fault_ended")) {
+    for (const node of nodes.length ? nodes : ["venue"]) {
+      if (!/edge/.test(node) && !links.includes("tower") && !(action === "set" && setsTower)) continue;
+      const key = `${action} ${links} ${node}`;
+      const phone = typeof node === "number" ? node : undefined;
+      if (event === "fault") intervals.push({ key, phone, startMs: t_ms, endMs: Infinity });
+      else intervals.find((interval) => interval.key === key && interval.endMs === Infinity).endMs = t_ms;
+    }
+  }
+  return intervals;
+}
+
 function* checkPlayout(events, scenario) {
   const playoutDelayMs = scenario.playout_delay_ms ?? 2000;
   const publicationsMs = selectEvents(events, "published").map(({ t_ms }) => t_ms);
   const originFaultsMs = selectEvents(events, "fault")
     .filter(({ action, nodes }) => ["crash", "pause", "cut"].includes(action) && /origin/.test(nodes))
     .map(({ t_ms }) => t_ms);
-  // Only a phone that can reach an edge can learn that a segment is not published yet.
-  const alwaysConnected = !/tower|edge|downlink/.test(JSON.stringify(scenario.events ?? []));
+  const towerFaults = listTowerFaults(events, scenario);
   for (const { key, publication, play, deadlineMs } of listScoredSegments(events, scenario)) {
     if (publication && !play) yield ["missing-outcome", `${key} has no outcome by ${deadlineMs} ms`];
   }
@@ -133,8 +148,14 @@ function* checkPlayout(events, scenario) {
     }
     lastPlays.set(event.phone, event);
     const publishedMs = publications.get(getSegmentKey(event))?.t_ms;
-    const isForced = () => isOriginSilenced(event.t_ms, playoutDelayMs, originFaultsMs, publicationsMs);
-    if (alwaysConnected && event.outcome === "skipped" && event.t_ms < publishedMs && !isForced()) {
+    // Only a phone that can reach an edge can learn that a segment is not published yet.
+    const isForced = () =>
+      isOriginSilenced(event.t_ms, playoutDelayMs, originFaultsMs, publicationsMs) ||
+      towerFaults.some(
+        ({ phone, startMs, endMs }) =>
+          (phone ?? event.phone) === event.phone && startMs <= event.t_ms && event.t_ms <= endMs + playoutDelayMs,
+      );
+    if (event.outcome === "skipped" && event.t_ms < publishedMs && !isForced()) {
       yield ["premature-skip", `${getDeliveryKey(event)} was skipped at ${event.t_ms} ms, before its publication`];
     }
     if (event.outcome === "skipped" && event.t_ms < capture?.t_ms) {
@@ -205,6 +226,26 @@ export function* checkStalls(events, scenario) {
   }
 }
 
+/** Returns whether the scenario's only events take heads away. Each such scenario leaves spare phones. */
+export function losesOnlyHeads({ events = [] }) {
+  const isHeadLoss = ({ action, target }) => target?.role === "head" && ["crash", "pause", "cut", "walk"].includes(action);
+  return events.length > 0 && events.every(isHeadLoss);
+}
+
+export function listFaultedNodes(events) {
+  return new Set(selectEvents(events, "fault").flatMap(({ nodes }) => nodes));
+}
+
+/** Rejects every skip of a phone that no fault has affected. */
+export function* checkHeadLossSkips(events, scenario) {
+  const faultedNodes = listFaultedNodes(events);
+  for (const { key, play } of listScoredSegments(events, scenario)) {
+    if (play?.outcome === "skipped" && !faultedNodes.has(play.phone)) {
+      yield ["head-loss-skip", `${key} was skipped, although only heads were lost`];
+    }
+  }
+}
+
 /** Requires that a clip's segments arrive in order, and that its rendition changes only at a key frame. */
 function* checkClipOrder(events, scenario) {
   const lastFetches = new Map();
@@ -230,7 +271,7 @@ function getPlayedMbps({ capture, play }) {
 
 export function computeFigures(events, scenario) {
   const scored = listScoredSegments(events, scenario);
-  const getShare = (items, predicate) => (items.length ? items.filter(predicate).length / items.length : 1);
+  const getShare = (items, predicate) => items.filter(predicate).length / items.length;
   const isFull = ({ play }) => play?.outcome === "full";
   const waitsMs = scored.map((item) => (hasMotion(item.play) ? item.play.t_ms - item.capture.t_ms : Infinity));
   const publications = indexSegments(events, "published");
@@ -263,7 +304,8 @@ export function computeFigures(events, scenario) {
 
 function* checkReport(events, scenario, report) {
   for (const [name, expected] of Object.entries(computeFigures(events, scenario))) {
-    const actual = report[name] === null ? Infinity : report[name];
+    const actual = report[name] ?? NaN;
+    if (report[name] === null && !Number.isFinite(expected)) continue;
     // The report's times come from histograms with three significant digits.
     const tolerance = name.endsWith("_ms") ? 0.1 + 0.002 * Math.min(actual, expected) : 1e-6;
     if (actual !== expected && !(Math.abs(actual - expected) <= tolerance)) {

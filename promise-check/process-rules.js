@@ -115,6 +115,10 @@ function* checkIntegrity(events) {
 }
 
 function* checkSegmentDurability(events) {
+  // The workload requests only segments that were acknowledged before the request.
+  for (const event of selectEvents(events, "served").filter(({ final, status }) => !final && status === 404)) {
+    yield ["false-404", `${describeDelivery(event)}: status 404 for an acknowledged segment`];
+  }
   const downloads = selectEvents(events, "served").filter(({ final }) => final);
   for (const event of downloads.filter(({ status }) => status !== 200)) {
     yield ["lost-segment", `${describeDelivery(event)}: status ${event.status}`];

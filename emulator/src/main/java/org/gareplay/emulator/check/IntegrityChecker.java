@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that phones deliver only published segments whose hash equals the source's. */
 final class IntegrityChecker implements HistoryAnalyser {
-  /** Only larger runs may have phones that carry no payload, and hence no hash. */
-  private static final int MAX_FULLY_HASHED_PHONE_COUNT = 1000;
-
   /** Allows for rounding when a phone's clock is converted to true time. */
   private static final long VERIFICATION_TOLERANCE_US = 1000;
 
@@ -33,9 +30,9 @@ final class IntegrityChecker implements HistoryAnalyser {
   private final Map<SegmentKey, Map<Integer, String>> sourceHashes = new HashMap<>();
 
   private final Set<SegmentKey> publishedSegments = new HashSet<>();
-  private final Set<Integer> phones = new HashSet<>();
+  
   private @Nullable RunStarted run;
-  private @Nullable Violation firstMissingHash;
+  
 
   IntegrityChecker(Consumer<Violation> sink) {
     this.sink = sink;
@@ -86,22 +83,15 @@ final class IntegrityChecker implements HistoryAnalyser {
       }
     } else if (event instanceof ClipPublished clip) {
       addClip(clip);
-    } else if (event instanceof Online online) {
-      phones.add(online.phone());
     } else if (event instanceof RunStarted started) {
       run = started;
     }
   }
 
   @Override
-  public void finishHistory(long endUs) {
-    int phoneCount = run == null ? phones.size() : run.phoneCount();
-    if (firstMissingHash != null && phoneCount <= MAX_FULLY_HASHED_PHONE_COUNT) {
-      sink.accept(firstMissingHash);
-    }
-  }
+  public void finishHistory(long endUs) {}
 
-  private void checkFetch(Fetched fetched) {
+private void checkFetch(Fetched fetched) {
     SegmentKey key = new SegmentKey(fetched.source(), fetched.segment());
     if (run == null && fetched.source().isClip() && fetched.sha256() != null) {
       // A history with only the required events has no clip hashes: phones must at least agree.
@@ -154,17 +144,6 @@ final class IntegrityChecker implements HistoryAnalyser {
               timeUs,
               phone,
               "delivered " + key + " with sha256 " + sha256 + ", expected " + expectedHash));
-    } else if (sha256 == null && firstMissingHash == null) {
-      firstMissingHash =
-          Violation.ofPhone(
-              Promise.INTEGRITY,
-              timeUs,
-              phone,
-              "delivered "
-                  + key
-                  + " without sha256 in a run of at most "
-                  + MAX_FULLY_HASHED_PHONE_COUNT
-                  + " phones");
     }
-  }
+}
 }

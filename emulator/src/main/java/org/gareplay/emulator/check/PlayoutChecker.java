@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlayoutChecker implements HistoryAnalyser {
   private final Consumer<Violation> sink;
-  private final PhoneSegmentJoiner joiner;
+  private final PhoneSegmentJoiner joiner; private final IsolatedViewerFilter joinerInput;
   private final Map<Integer, Map<String, Played>> latestOutcomesByPhone = new HashMap<>();
   private final Map<Integer, String> streamByPhone = new HashMap<>();
   private final Map<SegmentKey, Long> deadlinesUs = new HashMap<>();
@@ -39,12 +39,12 @@ final class PlayoutChecker implements HistoryAnalyser {
 
   PlayoutChecker(Consumer<Violation> sink) {
     this.sink = sink;
-    this.joiner = new PhoneSegmentJoiner(this::checkOutcomeExists);
+    this.joiner = new PhoneSegmentJoiner(this::checkOutcomeExists); this.joinerInput = new IsolatedViewerFilter(joiner);
   }
 
   @Override
   public void accept(HistoryEvent event) {
-    joiner.accept(event);
+    joinerInput.accept(event);
     if (event instanceof Played played) {
       SegmentKey key = SegmentKey.ofStream(played.stream(), played.segment());
       Map<String, Played> latestByStream =

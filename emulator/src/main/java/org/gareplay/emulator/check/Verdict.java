@@ -12,8 +12,14 @@ public final class Verdict {
 
   private final Map<Promise, Long> counts = new EnumMap<>(Promise.class);
   private final List<Violation> violations = new ArrayList<>();
+  private final List<String> findings = new ArrayList<>();
 
-  void addViolation(Violation violation) {
+void addFinding(String finding) { findings.add(finding); }
+
+/** Returns one sentence per failure of delivery that breaks none of the four promises. */
+public List<String> getFindings() { return List.copyOf(findings); }
+
+void addViolation(Violation violation) {
     if (counts.merge(violation.promise(), 1L, Long::sum) <= MAX_KEPT_COUNT_PER_PROMISE) {
       violations.add(violation);
     }

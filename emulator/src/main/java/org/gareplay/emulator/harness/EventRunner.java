@@ -90,7 +90,7 @@ final class EventRunner {
             context.overrides.globalActions.add(globalAction);
             controller.reconcileGlobalSettings();
             return () -> {
-              context.overrides.globalActions.remove(globalAction);
+              NodeState.removeAction(context.overrides.globalActions, globalAction);
               controller.reconcileGlobalSettings();
             };
           });
@@ -102,18 +102,12 @@ final class EventRunner {
 
   /** Schedules an action without a target; {@code start} applies it and returns its undo step. */
   private void scheduleGlobalAction(int eventIndex, Supplier<Runnable> start) {
-    ScenarioEvent event = events.get(eventIndex);
-    SplittableRandom random = context.scenario.createRandom("event times", eventIndex);
-    long startUs = drawMicroseconds(event.atS(), random);
-    context.scheduler.scheduleTask(
-        startUs,
+    ScenarioEvent event = events.get(eventIndex); ScenarioEvent.Interval interval = event.drawGlobalInterval(context.scenario, eventIndex); context.scheduler.scheduleTask(interval.startUs(),
         eventIndex,
         () -> {
           recordFault(event.action(), false, List.of());
           Runnable undo = start.get();
-          if (event.durationS() != null) {
-            context.scheduler.scheduleTask(
-                startUs + drawMicroseconds(event.durationS(), random),
+          if (interval.endUs() != null) { context.scheduler.scheduleTask(interval.endUs(),
                 eventIndex,
                 () -> {
                   recordFault(event.action(), true, List.of());
@@ -130,14 +124,9 @@ final class EventRunner {
     Map<Long, List<NodeState>> nodesByStartUs = new TreeMap<>();
     Map<Long, List<NodeState>> nodesByEndUs = new TreeMap<>();
     for (NodeState node : resolver.resolveTarget(event, targetRandom)) {
-      SplittableRandom random =
-          context.scenario.createRandom("times of event " + eventIndex, node.id.index());
-      long startUs = drawMicroseconds(event.atS(), random);
-      nodesByStartUs.computeIfAbsent(startUs, key -> new ArrayList<>()).add(node);
-      if (event.durationS() != null) {
-        long endUs = startUs + drawMicroseconds(event.durationS(), random);
-        nodesByEndUs.computeIfAbsent(endUs, key -> new ArrayList<>()).add(node);
-      }
+      ScenarioEvent.Interval interval = event.drawInterval(context.scenario.createRandom("times of event " + eventIndex, node.id.index()));
+nodesByStartUs.computeIfAbsent(interval.startUs(), key -> new ArrayList<>()).add(node);
+if (interval.endUs() != null) { nodesByEndUs.computeIfAbsent(interval.endUs(), key -> new ArrayList<>()).add(node);}
     }
     if (nodesByStartUs.isEmpty()) {
       warnings.add("events." + eventIndex + ".target selected no node.");
@@ -209,7 +198,4 @@ final class EventRunner {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
-  private static long drawMicroseconds(Range seconds, SplittableRandom random) {
-    return Scheduler.toMicroseconds(seconds.drawValue(random));
   }
-}

@@ -37,7 +37,7 @@ final class FailoverClocks {
 
   private record Sample(long timeUs, List<Vacancy> vacancies, List<Candidate> candidates) {}
 
-  private final RunContext context;
+  private final RunContext context; private final ClusterCoverage coverage;
   private final Predicate<PhoneState> hasVideoToReceive;
   private final IntPredicate isHead;
   private final Function<Integer, @Nullable ShareTrial> trials;
@@ -51,11 +51,10 @@ final class FailoverClocks {
   private final long[] disabledAtUs;
 
   FailoverClocks(
-      RunContext context,
-      Predicate<PhoneState> hasVideoToReceive,
+      RunContext context, ClusterCoverage coverage, Predicate<PhoneState> hasVideoToReceive,
       IntPredicate isHead,
       Function<Integer, @Nullable ShareTrial> trials) {
-    this.context = context;
+    this.context = context; this.coverage = coverage;
     this.hasVideoToReceive = hasVideoToReceive;
     this.isHead = isHead;
     this.trials = trials;
@@ -134,13 +133,11 @@ final class FailoverClocks {
     for (int certainCount = 0; certainCount < vacancies.size() && phones.hasNext(); ) {
       PhoneState phone = phones.next();
       if (isCandidate(phone, cluster)) {
-        boolean isStalled = context.tower.isStalled(phone.index);
         ShareTrial trial = trials.apply(phone.index);
-        certainCount += isStalled || trial != null ? 0 : 1;
-        candidates.add(
-            new Candidate(
-                phone.index, trial, isStalled ? selectInRange(vacancies, phone) : vacancies));
-      }
+List<Vacancy> fillable = selectInRange(vacancies, phone);
+certainCount += fillable.size() < vacancies.size() || trial != null ? 0 : 1;
+candidates.add(new Candidate(phone.index, trial, fillable));
+}
     }
     return candidates;
   }
@@ -155,7 +152,8 @@ final class FailoverClocks {
 
   private List<Vacancy> selectInRange(List<Vacancy> vacancies, PhoneState phone) {
     return vacancies.stream()
-        .filter(vacancy -> context.channel.isInRange(vacancy.loss.phone(), phone.index))
+        .filter(vacancy -> !context.tower.isStalled(phone.index) || context.channel.isInRange(vacancy.loss.phone(), phone.index))
+.filter(vacancy -> !vacancy.isOutOfRange || coverage.reachesMajority(phone.index, vacancy.loss.cluster()))
         .toList();
   }
 

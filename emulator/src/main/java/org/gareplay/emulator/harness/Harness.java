@@ -55,7 +55,7 @@ public final class Harness implements TransmitListener, Closeable {
   private final Map<String, CameraFeed> cameras = new HashMap<>();
   private final Publications publications;
   private final Fans fans;
-  private final HeadMonitor headMonitor;
+  private final FrameUtility frameUtility; private final HeadMonitor headMonitor;
   private final RecentTransmissions transmissions;
   private final EventRunner eventRunner;
   private final UsageMeter usageMeter;
@@ -69,13 +69,13 @@ public final class Harness implements TransmitListener, Closeable {
     context = new RunContext(scenario, driver, options, history);
     fans = new Fans(context, cameras);
     transmissions = new RecentTransmissions(context.phones.size());
-    headMonitor = new HeadMonitor(context, transmissions, this::hasVideoToReceive);
+    ClusterCoverage coverage = new ClusterCoverage(context); headMonitor = new HeadMonitor(context, coverage, transmissions, this::hasVideoToReceive);
     NodeController controller = new NodeController(context, options, fans, cameras, headMonitor);
     context.scheduler.scheduleTask(0, scenario.events().size(), controller::startNodes);
     for (int index = 0; index < scenario.streams().size(); index++) {
       cameras.put(scenario.streams().get(index).name(), new CameraFeed(context, index));
     }
-    publications = new Publications(context, cameras);
+    publications = new Publications(context, cameras); frameUtility = new FrameUtility(context, coverage, publications, fans);
 
     eventRunner =
         new EventRunner(
@@ -122,7 +122,7 @@ public final class Harness implements TransmitListener, Closeable {
   @Override
   public void onTransmit(int sender, long startUs, Frame frame) {
     transmissions.addFrame(startUs, sender, frame.sizeBytes());
-    if (plugin.isHeadVideo(frame.payload())) {
+    if (plugin.isHeadVideo(frame.payload()) && (headMonitor.hasStarted(sender) || frameUtility.isUsable(startUs, sender, frame.payload()))) {
       headMonitor.onHeadVideo(startUs, sender, frame.sizeBytes());
     }
   }

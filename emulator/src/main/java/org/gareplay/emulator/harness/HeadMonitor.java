@@ -34,10 +34,10 @@ final class HeadMonitor {
   private record Handover(long timeUs, HeadTerm term, boolean isPlanned) {}
 
   private final RunContext context;
-  private final RecentTransmissions transmissions;
+  private final ClusterCoverage coverage; private final RecentTransmissions transmissions;
   private final HeadRoles roles;
   private final FailoverClocks clocks;
-  private final Vacancies vacancies = new Vacancies();
+  private final Vacancies vacancies;
 
   /** By phone, oldest first. */
   private final Map<Integer, ShareTrial> trials = new LinkedHashMap<>();
@@ -59,6 +59,9 @@ final class HeadMonitor {
 
   private final BitSet serviceablePhones = new BitSet();
 
+/** By head that was lost to the range of a cluster and is still out of it, that cluster. */
+private final Map<Integer, Integer> unreachedClusters = new HashMap<>();
+
   /** The standbys that replace a healthy head, if they pass their trial. */
   private final BitSet mistakenStandbys = new BitSet();
 
@@ -71,22 +74,20 @@ final class HeadMonitor {
   private int falseTakeoverCount;
 
   HeadMonitor(
-      RunContext context,
-      RecentTransmissions transmissions,
+      RunContext context, ClusterCoverage coverage, RecentTransmissions transmissions,
       Predicate<PhoneState> hasVideoToReceive) {
     this.context = context;
-    this.transmissions = transmissions;
+    this.coverage = coverage; this.transmissions = transmissions; vacancies = new Vacancies(trial -> coverage.reachesAlmostNone(trial.phone, trial.cluster));
     roles = new HeadRoles(context);
     clocks =
-        new FailoverClocks(
-            context,
+        new FailoverClocks(context, coverage,
             hasVideoToReceive,
             phone -> startedHeads.get(phone) && !roles.isRemoved(phone),
             phone -> roles.isRemoved(phone) ? null : trials.get(phone));
     context.scheduler.scheduleRepeatedTask(
         ROLE_POLL_INTERVAL_US,
         () -> startedHeads.stream().boxed().toList().forEach(this::pollRole));
-    context.scheduler.scheduleRepeatedTask(UPDATE_INTERVAL_US, this::updateTrialsAndClocks);
+    context.scheduler.scheduleRepeatedTask(UPDATE_INTERVAL_US, this::updateTrialsAndClocks); context.scheduler.scheduleRepeatedTask(ClusterCoverage.SAMPLE_INTERVAL_US, this::updateCoverage);
   }
 
   int getFalseTakeoverCount() {
@@ -111,19 +112,21 @@ final class HeadMonitor {
       clocks.onPhoneDisabled(phone);
       endTrial(phone.index);
       if (headSample != null) {
-        recordLoss(phone, headSample.cluster());
+        recordLoss(phone, headSample.cluster(), false);
       }
       endTerm(phone.index);
     } else if (!wasServiceable && phone.canServe()) {
       staleRoleEndsUs.replace(phone.index, context.getActionTimeUs() + HeadRoles.REACTION_US);
     }
     if (phone.hasAction(Action.Walk.class)) {
-      clocks.onPhoneWalking(phone);
+      clocks.onPhoneWalking(phone); coverage.onPhoneWalking(phone);
     }
     roles.onPhoneChanged(phone);
   }
 
-  /** Handles a video frame on the air that claims to come from a head. */
+  boolean hasStarted(int phone) { return startedHeads.get(phone); }
+
+/** Handles a video frame on the air that claims to come from a head. */
   void onHeadVideo(long timeUs, int sender, int sizeBytes) {
     if (startedHeads.get(sender)) {
       startedHeadBytes += sizeBytes;
@@ -220,12 +223,40 @@ final class HeadMonitor {
 
   private boolean mayStart(PhoneState phone, long timeUs) {
     boolean isClaimSuspect = phone.hasBeenAdversary || resignedHeads.get(phone.index);
-    return serviceablePhones.get(phone.index)
+    return serviceablePhones.get(phone.index) && !unreachedClusters.containsKey(phone.index)
         && !roles.isBeingRemoved(phone.index, timeUs)
         && (!isClaimSuspect || roles.sampleIfHead(phone) != null);
   }
 
-  private void recordLoss(PhoneState phone, int cluster) {
+  private void updateCoverage() {
+for (int phone : List.copyOf(unreachedClusters.keySet())) {
+int cluster = context.getCurrentCluster(context.phones.get(phone));
+if (!Objects.equals(unreachedClusters.get(phone), cluster) || coverage.reachesMajority(phone, cluster)
+ || roles.sampleIfHead(context.phones.get(phone)) == null) {
+unreachedClusters.remove(phone);
+staleRoleEndsUs.replace(phone, context.getNowUs() + HeadRoles.REACTION_US);
+resignedHeads.set(phone);
+} }
+for (int phone : startedHeads.stream().toArray()) {
+checkCoverage(context.phones.get(phone), Objects.requireNonNull(terms.get(phone)));
+} }
+
+/** Loses a head that reached most of its cluster and now reaches almost none, without a successor. */
+private void checkCoverage(PhoneState phone, HeadTerm term) {
+int cluster = term.trial.cluster;
+if (!term.hasReachedMajority) {
+term.hasReachedMajority = coverage.reachesMajority(phone.index, cluster);
+} else if (coverage.reachesAlmostNone(phone.index, cluster)
+ && roles.sampleIfHead(phone) != null
+ && context.getCurrentCluster(phone) == cluster
+ && trials.keySet().stream().noneMatch(other -> vacancies.isSuccessor(other, phone.index))
+ && terms.values().stream().noneMatch(other -> other.hasRelieved(term, context.getNowUs()))) {
+unreachedClusters.put(phone.index, cluster);
+recordLoss(phone, cluster, true);
+endTerm(phone.index);
+} }
+
+private void recordLoss(PhoneState phone, int cluster, boolean isOutOfRange) {
     long timeUs = context.getActionTimeUs();
     boolean hadStarted = startedHeads.get(phone.index);
     Long staleRoleEndUs = staleRoleEndsUs.put(phone.index, Long.MAX_VALUE);
@@ -238,12 +269,12 @@ final class HeadMonitor {
       return;
     }
     HistoryEvent.HeadLost loss =
-        new HistoryEvent.HeadLost(timeUs, phone.index, cluster, phone.isOperational());
+        new HistoryEvent.HeadLost(timeUs, phone.index, cluster, !isOutOfRange && phone.isOperational());
     context.history.accept(loss);
     HeadTerm term = terms.get(phone.index);
     long startUs = term == null ? 0 : term.trial.startUs;
     vacancies.addVacancy(
-        new Vacancy(loss, transmissions.getBytesPerUs(phone.index, startUs, timeUs)));
+        new Vacancy(loss, transmissions.getBytesPerUs(phone.index, startUs, timeUs), isOutOfRange));
     context.getClusterPhones(cluster).stream()
         .filter(other -> other != phone)
         .forEach(other -> pollRole(other.index));

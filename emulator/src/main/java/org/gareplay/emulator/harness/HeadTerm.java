@@ -15,6 +15,9 @@ final class HeadTerm {
 
   long endUs = Long.MAX_VALUE;
 
+/** Whether it has been in range of most of its cluster; a remote group's head never is. */
+boolean hasReachedMajority;
+
   HeadTerm(ShareTrial trial, @Nullable Integer predecessor) {
     this.trial = trial;
     this.predecessor = predecessor;

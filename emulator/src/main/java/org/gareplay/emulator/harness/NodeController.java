@@ -79,7 +79,7 @@ final class NodeController {
   }
 
   void undoAction(NodeState node, Action action) {
-    node.activeActions.remove(action);
+    NodeState.removeAction(node.activeActions, action);
     reconcileNode(node);
   }
 

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.harness;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +31,13 @@ class NodeState {
     this.id = id;
   }
 
-  final <T extends Action> Stream<T> findActions(Class<T> type) {
+  /** Removes the instance {@code action}. Equal actions of other events keep their positions. */
+@SuppressWarnings("ReferenceEquality")
+static void removeAction(List<? extends Action> actions, Action action) {
+IntStream.range(0, actions.size()).filter(index -> actions.get(index) == action).findFirst().ifPresent(actions::remove);
+}
+
+final <T extends Action> Stream<T> findActions(Class<T> type) {
     return activeActions.stream().filter(type::isInstance).map(type::cast);
   }
 

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.harness;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,11 +28,15 @@ final class Publications {
     }
   }
 
-  private final RunContext context;
+  /** A published segment of a live stream. */
+record LiveSegment(String stream, int number, long publishedAtUs) {}
+
+private final RunContext context;
   private final Map<String, CameraFeed> cameras;
   private final Map<Integer, String> streamNames = new HashMap<>();
   private final Set<SegmentId> publishedSegments = new HashSet<>();
-  private final Map<String, ClipSettings> unpublishedClips = new HashMap<>();
+  private final Map<Long, LiveSegment> segmentsByGenerationId = new HashMap<>();
+private final Map<String, ClipSettings> unpublishedClips = new HashMap<>();
 
   /** By clip name. They are hashed before time 0, because that would stall a real-time run. */
   private final Map<String, List<UploadedSegment>> uploadedSegments = new HashMap<>();
@@ -54,8 +59,11 @@ final class Publications {
       directory.streams().forEach(entry -> streamNames.put(entry.streamId(), entry.name()));
     } else if (record.getBody() instanceof Manifest manifest) {
       String stream = streamNames.get(manifest.segment().streamId());
-      if (stream != null
-          && manifest.segment().rendition() == 0
+      if (stream != null) {
+LiveSegment segment = new LiveSegment(stream, manifest.segment().number(), timeUs);
+manifest.generations().forEach(generation -> segmentsByGenerationId.putIfAbsent(generation.id(), segment));
+}
+if (stream != null && manifest.segment().rendition() == 0
           && publishedSegments.add(manifest.segment())) {
         context.history.accept(
             new HistoryEvent.Published(
@@ -74,7 +82,10 @@ final class Publications {
     }
   }
 
-  private void submitClip(ClipSettings clip) {
+  /** Returns null for a generation that is not published yet, or belongs to an upload. */
+@Nullable LiveSegment findSegment(long generationId) { return segmentsByGenerationId.get(generationId); }
+
+private void submitClip(ClipSettings clip) {
     if (!unpublishedClips.containsKey(clip.name())) {
       return;
     }

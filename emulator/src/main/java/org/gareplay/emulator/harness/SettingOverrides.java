@@ -15,11 +15,11 @@ final class SettingOverrides {
   final List<Action.SetValues> globalActions = new ArrayList<>();
 
   private final Scenario initialScenario;
-  private final Map<Map<String, String>, Scenario> parsedScenarios = new HashMap<>();
+  private final Map<List<Map.Entry<String, String>>, Scenario> parsedScenarios = new HashMap<>();
 
   SettingOverrides(Scenario initialScenario) {
     this.initialScenario = initialScenario;
-    parsedScenarios.put(Map.of(), initialScenario);
+    
   }
 
   Scenario getGlobalScenario() {
@@ -32,8 +32,10 @@ final class SettingOverrides {
   }
 
   private Scenario applyActions(Stream<Action.SetValues> actions) {
-    Map<String, String> values = new LinkedHashMap<>();
-    actions.forEachOrdered(action -> values.putAll(action.values()));
-    return parsedScenarios.computeIfAbsent(values, initialScenario::withValues);
-  }
+    Map<String, String> values = Action.SetValues.mergeValues(actions);
+if (values.isEmpty()) { return initialScenario; }
+// The other events need not be valid with these values.
+values.put("events", "[]");
+return parsedScenarios.computeIfAbsent(List.copyOf(values.entrySet()), key -> initialScenario.withValues(values));
+}
 }

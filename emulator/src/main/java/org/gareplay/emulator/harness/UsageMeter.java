@@ -1,5 +1,6 @@
 package org.gareplay.emulator.harness;
 
+import org.gareplay.emulator.history.HistoryEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +25,7 @@ final class UsageMeter {
   private final RadioUsage[] previousUsages;
   private final long[] previousDownloadUs;
   private final List<Measurements.Sample> timeline = new ArrayList<>();
-  private long previousSampleUs;
+  private long previousSampleUs; private int recordedCollapseCount;
 
   UsageMeter(RunContext context, Consumer<PhoneState> emptyBatteryListener) {
     this.context = context;
@@ -47,6 +48,8 @@ final class UsageMeter {
     }
     previousSampleUs = context.getNowUs();
     context.tower.advanceTo(previousSampleUs);
+for (; recordedCollapseCount < context.tower.getTotals().collapseCount(); recordedCollapseCount++) {
+context.history.accept(new HistoryEvent.TowerCollapsed(previousSampleUs)); }
     long heardUs = 0;
     long controlUs = 0;
     for (PhoneState phone : context.phones) {

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.harness;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +26,9 @@ final class Vacancies {
     /** The lost head's transmit rate before the fault. */
     final double bytesPerUs;
 
+/** Whether the head left its cluster's range, so that only a phone within it replaces it. */
+final boolean isOutOfRange;
+
     /** The lost head, and the successors that were lost before they started. */
     private final Set<Integer> holders = new HashSet<>();
 
@@ -32,8 +36,7 @@ final class Vacancies {
     boolean isClockRunning = true;
     long filledAtUs = Long.MAX_VALUE;
 
-    Vacancy(HistoryEvent.HeadLost loss, double bytesPerUs) {
-      this.loss = loss;
+    Vacancy(HistoryEvent.HeadLost loss, double bytesPerUs, boolean isOutOfRange) { this.loss = loss; this.isOutOfRange = isOutOfRange;
       this.bytesPerUs = bytesPerUs;
       holders.add(loss.phone());
     }
@@ -52,7 +55,11 @@ final class Vacancies {
   /** The phones that have started as heads, and have not been lost since. */
   private final Set<Integer> healthyHeads = new HashSet<>();
 
-  /** Passes each cluster that has vacancies, and a copy of them, oldest first. */
+  private final Predicate<ShareTrial> isOutOfRange;
+
+Vacancies(Predicate<ShareTrial> isOutOfRange) { this.isOutOfRange = isOutOfRange; }
+
+/** Passes each cluster that has vacancies, and a copy of them, oldest first. */
   void forEachCluster(BiConsumer<Integer, List<Vacancy>> action) {
     vacanciesByCluster.forEach(
         (cluster, vacancies) -> action.accept(cluster, List.copyOf(vacancies)));
@@ -93,7 +100,9 @@ final class Vacancies {
     predecessors.put(phone, predecessor);
   }
 
-  @Nullable Integer removePredecessor(int phone) {
+  boolean isSuccessor(int phone, int predecessor) { return Objects.equals(predecessors.get(phone), predecessor); }
+
+@Nullable Integer removePredecessor(int phone) {
     return predecessors.remove(phone);
   }
 
@@ -126,7 +135,7 @@ final class Vacancies {
               trial.cluster,
               predecessors.get(trial.phone),
               candidate ->
-                  candidate.loss.timeUs() <= trial.startUs && !assigned.contains(candidate));
+                  candidate.loss.timeUs() <= trial.startUs && !assigned.contains(candidate) && !(candidate.isOutOfRange && isOutOfRange.test(trial)));
       if (vacancy != null) {
         assignments.put(trial, vacancy);
         assigned.add(vacancy);

@@ -36,8 +36,9 @@ final class Walkers {
   }
 
   /** Stops the phone where it is, unless a later walk has replaced {@code walk}. */
-  void stopWalk(PhoneState phone, Action.Walk walk) {
-    routes.computeIfPresent(phone, (key, route) -> route.action().equals(walk) ? null : route);
+  @SuppressWarnings("ReferenceEquality") // A later event may have an equal walk.
+void stopWalk(PhoneState phone, Action.Walk walk) {
+    routes.computeIfPresent(phone, (key, route) -> route.action() == walk ? null : route);
   }
 
   private void movePhones() {

@@ -94,7 +94,9 @@ public final class FailoverTimer implements HistoryAnalyser {
     List.copyOf(clocks).forEach(clock -> endLoss(clock, endUs, false));
   }
 
-  /** A head that is lost again before it starts again keeps its first clock. */
+  public boolean hasUnreplacedLoss(int cluster) { return findClocks(cluster).findAny().isPresent(); }
+
+/** A head that is lost again before it starts again keeps its first clock. */
   private void addLoss(HeadLost loss) {
     if (clusterByHead.remove(loss.phone()) != null
         || (namesReplacedHeads && findHeadClocks(loss.phone()).findAny().isEmpty())) {

@@ -25,7 +25,10 @@ public sealed interface HistoryEvent {
     }
   }
 
-  /** The last line. */
+  /** A sector of the tower collapsed in the second before {@code timeUs}. */
+record TowerCollapsed(long timeUs) implements HistoryEvent {}
+
+/** The last line. */
   record RunEnded(long timeUs) implements HistoryEvent {}
 
   /** The source's bytes of one rendition of a live segment. */

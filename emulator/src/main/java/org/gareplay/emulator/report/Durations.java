@@ -1,5 +1,6 @@
 package org.gareplay.emulator.report;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +23,16 @@ final class Durations {
     return finiteUs.getTotalCount() + infiniteCount;
   }
 
-  /** Returns the nearest-rank percentile: 0 without samples, and null if it is infinite. */
+  /** Writes a percentile, and lists its {@code key} as unsampled if the distribution is empty. */
+void writePercentile(ObjectNode report, String key, double percent) {
+report.put(key, getPercentileMs(percent));
+if (getCount() == 0) { Report.markUnsampled(report, key); }
+}
+
+/** Returns the nearest-rank percentile, or null if it is infinite or has no samples. */
   @Nullable Double getPercentileMs(double percent) {
     long rank = (long) Math.ceil(percent * getCount() / 100 - 1e-9);
-    if (rank > finiteUs.getTotalCount()) {
-      return null;
-    }
-    if (rank == 0) {
-      return 0.0;
-    }
+    if (rank == 0 || rank > finiteUs.getTotalCount()) { return null; }
     // Half a rank lower, because the histogram rounds the rank up.
     long valueUs = finiteUs.getValueAtPercentile(100 * (rank - 0.5) / finiteUs.getTotalCount());
     return Math.min(valueUs, maxFiniteUs) / 1e3;

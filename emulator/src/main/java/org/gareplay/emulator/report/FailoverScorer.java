@@ -20,11 +20,11 @@ final class FailoverScorer implements Scorer {
   @Override
   public void writeScores(long endUs, ObjectNode report) {
     timer.finishHistory(endUs);
-    report.put("failover_p50_ms", durations.getPercentileMs(50));
-    report.put("failover_max_ms", durations.getPercentileMs(100));
+    writeDuration(report, "failover_p50_ms", durations, 50);
+    writeDuration(report, "failover_max_ms", durations, 100);
     report.put("failover_count", durations.getCount());
     report.put("failover_undecided_count", undecidedCount);
-    report.put("withhold_max_ms", withholdingDurations.getPercentileMs(100));
+    writeDuration(report, "withhold_max_ms", withholdingDurations, 100);
     report.put("withhold_count", withholdingDurations.getCount());
   }
 
@@ -38,4 +38,10 @@ final class FailoverScorer implements Scorer {
       undecidedCount++;
     }
   }
+
+/** Writes 0 without a loss, because null means that a head was never replaced. */
+private static void writeDuration(ObjectNode report, String key, Durations source, double percent) {
+source.writePercentile(report, key, percent);
+if (source.getCount() == 0) { report.put(key, 0.0); }
+}
 }

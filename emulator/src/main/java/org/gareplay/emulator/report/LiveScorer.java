@@ -1,5 +1,6 @@
 package org.gareplay.emulator.report;
 
+import java.util.NavigableMap;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collection;
@@ -35,6 +36,9 @@ final class LiveScorer implements Scorer {
       new HashMap<>();
 
   private double playedMbpsSum;
+
+/** The capture interval of each scored segment: its start, by its end. */
+private final NavigableMap<Long, Long> captureStartsUs = new TreeMap<>();
 
   LiveScorer() {
     this(segment -> true);
@@ -76,13 +80,13 @@ final class LiveScorer implements Scorer {
         "played_mbps", total.getScoredCount() == 0 ? null : playedMbpsSum / total.getScoredCount());
     ObjectNode streamShares = report.putObject("stream_full_shares");
     countsByStream.forEach((stream, counts) -> streamShares.put(stream, counts.getFullShare()));
-    report.put("wait_p50_ms", waits.getPercentileMs(50));
-    report.put("wait_p99_ms", waits.getPercentileMs(99));
+    waits.writePercentile(report, "wait_p50_ms", 50);
+    waits.writePercentile(report, "wait_p99_ms", 99);
   }
 
   /** Adds the data of the outcome timeline and of the wait distribution. */
   void writeSeries(ObjectNode series) {
-    ArrayNode outcomes = series.putArray("outcomes");
+    addCaptureGaps(); ArrayNode outcomes = series.putArray("outcomes");
     countsByCaptureEndUs.forEach(
         (timeUs, counts) -> counts.appendCounts(outcomes.addArray().add(timeUs / 1e6)));
     ArrayNode percentiles = series.putArray("wait_percentiles");
@@ -111,14 +115,23 @@ final class LiveScorer implements Scorer {
     return countsByPhone.computeIfAbsent(phone, key -> new OutcomeCounts());
   }
 
-  private void scoreSegment(PhoneSegmentJoiner.PhoneSegment scored) {
+  /** Adds a row without outcomes at the end of each interval that no scored segment covers. */
+private void addCaptureGaps() {
+long coveredFromUs = captureStartsUs.isEmpty() ? 0 : captureStartsUs.lastKey();
+for (Map.Entry<Long, Long> interval : captureStartsUs.descendingMap().entrySet()) {
+// Durations are truncated to milliseconds.
+if (coveredFromUs - interval.getKey() > 1000) { countsByCaptureEndUs.put(coveredFromUs, new OutcomeCounts()); }
+coveredFromUs = Math.min(coveredFromUs, interval.getValue());
+} }
+
+private void scoreSegment(PhoneSegmentJoiner.PhoneSegment scored) {
     Captured captured = scored.captured();
     Played played = scored.played();
     Outcome outcome =
         played == null || scored.published() == null || hasWrongHash(played, captured)
             ? Outcome.SKIPPED
             : played.outcome();
-    total.addOutcome(outcome);
+    total.addOutcome(outcome); captureStartsUs.merge(captured.timeUs(), captured.getStartUs(), Math::min);
     getPhoneCounts(scored.phone()).addOutcome(outcome);
     countsByCluster
         .computeIfAbsent(scored.cluster(), key -> new OutcomeCounts())

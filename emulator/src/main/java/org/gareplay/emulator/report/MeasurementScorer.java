@@ -24,7 +24,7 @@ record MeasurementScorer(
     report.put("tower_collapses", measurements.tower().collapseCount());
 
     ChannelTotals totals = measurements.radio().totals();
-    report.put("collision_share", totals.getCollisionShare());
+    report.put("collision_share", Ratios.divide(totals.collisionCount(), totals.nearReceptionCount()));
     report.put(
         "control_airtime_share", getWorstClusterMean(measurements.radio().controlAirtimeShares()));
     report.put(
@@ -32,7 +32,8 @@ record MeasurementScorer(
 
     report.put(
         "clock_error_p99_ms",
-        Objects.requireNonNullElse(measurements.phones().clockErrorP99Ms(), 0.0));
+        measurements.phones().clockErrorP99Ms());
+if (measurements.phones().clockErrorP99Ms() == null) { Report.markUnsampled(report, "clock_error_p99_ms"); }
     report.put("false_takeovers", measurements.phones().falseTakeoverCount());
     double[] drainsPerHour =
         measurements.phones().batteryDrains().stream()

@@ -15,7 +15,7 @@ final class PublicationScorer implements Scorer {
   private final Map<String, Long> lastPublicationUsByStream = new HashMap<>();
   private final Durations lags = new Durations();
   private long warmupUs;
-  private long maxGapUs;
+  private long maxGapUs = -1;
 
   @Override
   public void accept(HistoryEvent event) {
@@ -40,10 +40,11 @@ final class PublicationScorer implements Scorer {
   @Override
   public void writeScores(long endUs, ObjectNode report) {
     pendingCaptureEndsUs.forEach((key, captureEndUs) -> lags.addInfinite());
-    report.put("publish_lag_p99_ms", lags.getPercentileMs(99));
-    report.put("publish_lag_max_ms", lags.getPercentileMs(100));
+    lags.writePercentile(report, "publish_lag_p99_ms", 99);
+    lags.writePercentile(report, "publish_lag_max_ms", 100);
     report.put(
         "publication_gap_max_ms",
-        pendingCaptureEndsUs.isEmpty() ? Double.valueOf(maxGapUs / 1e3) : null);
+        pendingCaptureEndsUs.isEmpty() && maxGapUs >= 0 ? Double.valueOf(maxGapUs / 1e3) : null);
+if (pendingCaptureEndsUs.isEmpty() && maxGapUs < 0) { Report.markUnsampled(report, "publication_gap_max_ms"); }
   }
 }

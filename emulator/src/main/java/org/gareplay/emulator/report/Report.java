@@ -1,5 +1,6 @@
 package org.gareplay.emulator.report;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -17,7 +18,7 @@ import org.gareplay.media.StreamFormat;
 public record Report(JsonNode json) {
   public static final String FILE_NAME = "report.json";
 
-  private static final int MAX_FILE_BYTES = 64 << 20;
+  private static final String UNSAMPLED_KEY = "unsampled_keys"; private static final int MAX_FILE_BYTES = 64 << 20;
   private static final int MAX_SUMMARY_VIOLATION_COUNT = 5;
 
   /** A summary omits the keys with each prefix if the corresponding count is zero. */
@@ -44,7 +45,10 @@ public record Report(JsonNode json) {
     return new Report(json);
   }
 
-  /** Returns 0 if the promises held, and 1 otherwise. */
+  /** Records that the duration {@code key} has no samples, as opposed to being infinite or 0. */
+static void markUnsampled(ObjectNode report, String key) { report.withArrayProperty(UNSAMPLED_KEY).add(key); }
+
+/** Returns 0 if the promises held, and 1 otherwise. */
   public int getExitCode() {
     return json.path("violations").isEmpty() ? 0 : 1;
   }
@@ -86,7 +90,7 @@ public record Report(JsonNode json) {
   }
 
   /** Formats a figure for a table. A share below 1 is never rounded up to 1. */
-  public String formatFigure(String key) {
+  public String formatFigure(String key) { if (json.path(UNSAMPLED_KEY).valueStream().map(JsonNode::asText).anyMatch(key::equals)) { return "n/a"; }
     JsonNode value = json.path(key);
     if (!value.isFloatingPointNumber() || !Double.isFinite(value.doubleValue())) {
       return isFigure(value) ? value.asText() : "-";
@@ -123,7 +127,7 @@ public record Report(JsonNode json) {
     formatViolations().stream()
         .limit(MAX_SUMMARY_VIOLATION_COUNT)
         .forEach(violation -> lines.add("violation: " + violation));
-    lines.add(getExitCode() == 0 ? "All four promises held." : "A promise was broken.");
+    lines.add(getExitCode() == 0 ? "All four promises held." : "A promise was broken."); json.path("findings").forEach(finding -> lines.add(finding.asText()));
     return String.join("\n", lines);
   }
 

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.report;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -78,11 +79,11 @@ final class RequestScorer implements Scorer {
         stalledCount += hasStalled(play, startUs, endUs) ? 1 : 0;
       }
     }
-    report.put("clip_start_p50_ms", startDelays.getPercentileMs(50));
-    report.put("clip_start_p95_ms", startDelays.getPercentileMs(95));
-    report.put("clip_stall_share", Ratios.divideOrDefault(stalledCount, startedCount, 0));
+    startDelays.writePercentile(report, "clip_start_p50_ms", 50);
+    startDelays.writePercentile(report, "clip_start_p95_ms", 95);
+    report.put("clip_stall_share", Ratios.divide(stalledCount, startedCount));
     report.put("clip_complete_share", getServedShare(plays));
-    report.put("clip_mbps", Ratios.getMbps(fetchedClipBytes, Math.max(1, fetchedClipMs)));
+    report.put("clip_mbps", fetchedClipMs == 0 ? null : Double.valueOf(Ratios.getMbps(fetchedClipBytes, fetchedClipMs)));
     report.put("clip_request_count", plays.size());
     report.put("recovered_share", getServedShare(recoveries));
     report.put("recovery_request_count", streamFetchTimes(recoveries).count());
@@ -143,9 +144,9 @@ final class RequestScorer implements Scorer {
     return false;
   }
 
-  private static double getServedShare(List<Transfer> transfers) {
+  private static @Nullable Double getServedShare(List<Transfer> transfers) {
     long servedCount = streamFetchTimes(transfers).filter(timeUs -> timeUs != NEVER_US).count();
-    return Ratios.divideOrDefault(servedCount, streamFetchTimes(transfers).count(), 1);
+    return Ratios.divide(servedCount, streamFetchTimes(transfers).count());
   }
 
   private static Stream<Long> streamFetchTimes(List<Transfer> transfers) {

@@ -131,7 +131,7 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
     for (Promise promise : Promise.values()) {
       counts.put(promise.getJsonName(), verdict.getViolationCount(promise));
     }
-    ArrayNode violations = report.putArray("violations");
+    verdict.getFindings().forEach(report.putArray("findings")::add); ArrayNode violations = report.putArray("violations");
     for (Violation violation : verdict.getViolations()) {
       violations
           .addObject()

@@ -39,7 +39,7 @@ final class SwitchScorer implements Scorer {
   @Override
   public void writeScores(long endUs, ObjectNode report) {
     pendingSwitches.forEach((phone, online) -> durations.addInfinite());
-    report.put("switch_p95_ms", durations.getPercentileMs(95));
+    durations.writePercentile(report, "switch_p95_ms", 95);
     report.put("switch_count", durations.getCount());
   }
 }

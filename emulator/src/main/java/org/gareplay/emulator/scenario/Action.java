@@ -1,5 +1,7 @@
 package org.gareplay.emulator.scenario;
 
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -96,6 +98,13 @@ public sealed interface Action {
    * @param values JSON text by dotted path, for {@link Scenario#withValues}
    */
   record SetValues(Map<String, String> values) implements Action {
+/** Returns the assignments of {@code actions} in the order in which they must be applied. */
+public static Map<String, String> mergeValues(Stream<SetValues> actions) {
+Map<String, String> merged = new LinkedHashMap<>();
+actions.forEachOrdered(action -> { action.values().keySet().forEach(merged::remove); merged.putAll(action.values()); });
+return merged;
+}
+
     @Override
     public String getJsonName() {
       return "set";

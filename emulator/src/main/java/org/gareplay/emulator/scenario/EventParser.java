@@ -290,7 +290,7 @@ final class EventParser {
     return Collections.unmodifiableMap(values);
   }
 
-  private void validateValues(Map<String, String> values) {
+  void validateValues(Map<String, String> values) {
     ObjectNode sections = Json.MAPPER.createObjectNode().setAll((ObjectNode) root.node());
     JsonField copy =
         new JsonField(

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.scenario;
 
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,4 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param label the name under which the selected nodes are saved for later targets
  */
 public record ScenarioEvent(
-    Range atS, Action action, Target target, @Nullable Range durationS, @Nullable String label) {}
+    Range atS, Action action, Target target, @Nullable Range durationS, @Nullable String label) {
+/** When an action is in force; {@code endUs} is null if it lasts. */
+public record Interval(long startUs, @Nullable Long endUs) {}
+
+/** Draws the times of an action on the whole venue. */
+public Interval drawGlobalInterval(Scenario scenario, int eventIndex) {
+return drawInterval(scenario.createRandom("event times", eventIndex));
+}
+
+public Interval drawInterval(SplittableRandom random) {
+long startUs = Math.round(1e6 * atS.drawValue(random));
+return new Interval(startUs, durationS == null ? null : Long.valueOf(startUs + Math.round(1e6 * durationS.drawValue(random))));
+}
+}

@@ -59,8 +59,7 @@ public final class ScenarioParser {
     }
     List<StreamSettings> streams = ContentParser.readStreams(root.getMember("streams"), directory);
     int clusterCount = layout.stream().mapToInt(Area::getCellCount).sum();
-    Scenario scenario =
-        new Scenario(
+    EventParser eventParser = new EventParser(root, directory, streams, clusterCount); Scenario scenario = new Scenario(
             root.getMember("seed", 1).getLong(Long.MIN_VALUE, Long.MAX_VALUE),
             root.getMember("duration_s", 60)
                 .getDouble(
@@ -80,10 +79,10 @@ public final class ScenarioParser {
             SettingsParser.readRadio(root.getMember("radio")),
             SettingsParser.readTower(root.getMember("tower")),
             SettingsParser.readPhones(root.getMember("phones")),
-            new EventParser(root, directory, streams, clusterCount).readEvents(),
+            eventParser.readEvents(),
             document.toString(),
             directory);
-    validateAcrossSections(scenario, root);
+    validateAcrossSections(scenario, root); SetEventValidator.validateOverlaps(scenario, eventParser::validateValues);
     return scenario;
   }
 

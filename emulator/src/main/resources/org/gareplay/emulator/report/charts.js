@@ -17,9 +17,9 @@ function getElement(id) {
   return document.getElementById(id);
 }
 
-/** A report writes a duration that never ended as null. */
+/** A report writes null for a duration that never ended, and for one without samples. */
 function isInfinite(report, key) {
-  return key.endsWith("_ms") && report[key] === null;
+  return key.endsWith("_ms") && report[key] === null && !report.unsampled_keys?.includes(key);
 }
 
 function getMaximum(values) {
@@ -58,7 +58,16 @@ function appendPlot(parent, bottom, maxX, unit) {
   return { svg, scaleX };
 }
 
-/** Draws series of the form {label, color, points: [[x, y], ...]}. */
+function splitAtGaps(points) {
+  const parts = [[]];
+  for (const point of points) {
+    if (point[1] === null) parts.push([]);
+    else parts.at(-1).push(point);
+  }
+  return parts.filter((part) => part.length > 0);
+}
+
+/** Draws series of the form {label, color, points: [[x, y], ...]}. A y of null interrupts the line. */
 function drawLineChart(parent, series, { maxX, unit = "s", height = 120, filled = true, minTopY = 0 }) {
   appendLegend(parent, series);
   const { svg, scaleX } = appendPlot(parent, height, maxX, unit);
@@ -69,7 +78,8 @@ function drawLineChart(parent, series, { maxX, unit = "s", height = 120, filled 
     appendElement(svg, "line", "", { x1: CHART.left, x2: CHART.right, y1: y, y2: y });
     appendElement(svg, "text", tick, { x: CHART.left - 6, y: y + 4, "text-anchor": "end" });
   }
-  for (const { color, points } of series.filter((entry) => entry.points.length > 0)) {
+  const lines = series.flatMap(({ color, points }) => splitAtGaps(points).map((part) => ({ color, points: part })));
+  for (const { color, points } of lines) {
     const line = "M" + [points[0], ...points].map(([x, y]) => `${scaleX(x)},${scaleY(y)}`).join("L");
     if (filled) {
       const area = `${line}V${height}H${scaleX(points[0][0])}Z`;
@@ -88,7 +98,8 @@ function toTimelinePoints(values = [], factor = 1) {
 function toOutcomePoints(rows = [], levelCount = 1) {
   return rows.map(([timeS, full, keyOnly, skipped, reduced = 0]) => {
     const playedCount = [full, reduced, keyOnly].slice(0, levelCount).reduce((sum, count) => sum + count);
-    return [timeS, (100 * playedCount) / (full + reduced + keyOnly + skipped)];
+    const scoredCount = full + reduced + keyOnly + skipped;
+    return [timeS, scoredCount === 0 ? null : (100 * playedCount) / scoredCount];
   });
 }
 

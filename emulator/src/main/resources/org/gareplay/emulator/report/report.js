@@ -10,6 +10,11 @@ function formatPercent(share, decimalCount) {
   return share === null ? "n/a" : `${Math.floor(share * 100 * scale + 1e-7) / scale} %`;
 }
 
+function formatDuration(key) {
+  if (isInfinite(report, key)) return "∞";
+  return report[key] === null ? "n/a" : `${Math.round(report[key])} ms`;
+}
+
 function drawHeader() {
   getElement("description").textContent =
     `${run.protocol} · ${report.phone_count.toLocaleString("en")} phones in ${run.cluster_count} ` +
@@ -20,6 +25,7 @@ function drawHeader() {
     appendElement(getElement("promises"), "span", text, { class: count ? "badge broken" : "badge" });
   }
   const problems = [
+    ...report.findings,
     ...report.warnings.map((warning) => `Warning: ${warning}`),
     ...report.violations.map((entry) => `${entry.promise} at ${entry.t_ms} ms: ${entry.message}`),
   ];
@@ -33,7 +39,7 @@ function drawFigures() {
     "Moving video": formatPercent(report.motion_share, 3),
     "Played Mbit/s": report.played_mbps?.toFixed(2) ?? "n/a",
     "Worst cluster": formatPercent(report.worst_cluster_full_share, 3),
-    "Wait, p99": isInfinite(report, "wait_p99_ms") ? "∞" : `${Math.round(report.wait_p99_ms)} ms`,
+    "Wait, p99": formatDuration("wait_p99_ms"),
     "Tower copies": report.tower_copies?.toFixed(2) ?? "n/a",
     Collisions: formatPercent(report.collision_share, 2),
     "Control airtime": formatPercent(report.control_airtime_share, 2),

@@ -52,11 +52,11 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void missingHashBreaksIntegrityUpTo1000Phones() {
+  void missingHashOfAHashingPhoneBreaksIntegrity() {
     replaceLastOutcome(Outcome.FULL, null, 0);
     assertBroken(Promise.INTEGRITY, "without sha256");
     history.removeEvents(RunStarted.class).addEvent(new RunStarted(0, 1001, 2000, 0));
-    assertHeld();
+    assertBroken(Promise.INTEGRITY, "without sha256");
   }
 
   @Test
@@ -139,7 +139,9 @@ class HistoryCheckerTest {
   void unservedRecoveryBreaksDurability() {
     history.addRequest(20_000, 2, LIVE, 1);
     assertBroken(Promise.DURABILITY, "never received");
-    history.addFetch(59_000, 2, LIVE, 1);
+    history.addFetch(50_001, 2, LIVE, 1);
+    assertBroken(Promise.DURABILITY, "after 30001 ms");
+    history.addFetch(50_000, 2, LIVE, 1);
     assertHeld();
   }
 
@@ -280,6 +282,95 @@ class HistoryCheckerTest {
             new HistoryEvent.Fetched(
                 9_000_000, 0, LIVE, 0, 1, TestHistory.createRenditions(0).get(1).sha256()));
     assertBroken(Promise.DURABILITY, "never received");
+  }
+
+  @Test
+  void phoneWithoutPayloadIsAllowedOnlyAbove1000PhonesBesideAHashingOne() {
+    history.addEvent(new Played(7_000_000, 2, "live", 2, Outcome.FULL, 0, null, 0));
+    assertBroken(Promise.INTEGRITY, "at most 1000 phones");
+    history.removeEvents(RunStarted.class).addEvent(new RunStarted(0, 1001, 2000, 0));
+    assertHeld();
+    history.removeEvents(HistoryEvent.Online.class).removeEvents(Played.class)
+        .addEvent(new Played(7_000_000, 2, "live", 2, Outcome.FULL, 0, null, 0));
+    assertBroken(Promise.INTEGRITY, "no phone");
+  }
+
+  @Test
+  void clusterWithoutAHashingPhoneBreaksIntegrity() {
+    history.removeEvents(RunStarted.class).addEvent(new RunStarted(0, 1001, 2000, 0));
+    for (int phone = 2; phone <= 1000; phone++) {
+      history.addEvent(new HistoryEvent.Online(6_500_000, phone, 1, "live"))
+          .addEvent(new Played(7_000_000, phone, "live", 2, Outcome.FULL, 0, null, 0));
+    }
+    assertBroken(Promise.INTEGRITY, "no phone of 1 clusters");
+    history.removePlayed(2, 2).addPlayed(7000, 2, 2, Outcome.FULL);
+    assertHeld();
+  }
+
+  @Test
+  void unservedReplayBreaksDurability() {
+    history.addEvent(TestHistory.createClip(7_000_000, 2000, 0, 1)).addRequest(8000, 0, GOAL, 1);
+    assertBroken(Promise.DURABILITY, "segment 1 of clip goal");
+    // Any rendition serves a replay, and its second segment is needed 2 s after its first.
+    history.addEvent(
+        new HistoryEvent.Fetched(
+            40_000_000, 0, GOAL, 1, 1, TestHistory.createRenditions(1).get(1).sha256()));
+    assertHeld();
+  }
+
+  @Test
+  void republishingAClipWithOtherSegmentsBreaksDurability() {
+    history.addEvent(TestHistory.createClip(7_000_000, 2000, 0, 1)).addEvent(TestHistory.createClip(8_000_000, 2000, 0, 1));
+    assertHeld();
+    history.addEvent(TestHistory.createClip(9_000_000, 2000, 0));
+    assertBroken(Promise.DURABILITY, "clip goal was published again");
+  }
+
+  @Test
+  void requestKeepsItsElapsedTimeAcrossACrash() {
+    history.addRequest(10_000, 0, LIVE, 1).addCrash(30_000, 0).addOffline(30_000, 0);
+    assertHeld();
+    history.addRestart(45_000, 0).addOnline(45_000, 0);
+    assertBroken(Promise.DURABILITY, "never received");
+    history.addFetch(55_000, 0, LIVE, 1);
+    assertHeld();
+  }
+
+  @Test
+  void switchOfStreamDoesNotRestartARequestsTimeout() {
+    history.addRequest(10_000, 0, LIVE, 1).addOffline(35_000, 0)
+        .addEvent(new HistoryEvent.Online(35_000_000, 0, 0, "other"));
+    assertBroken(Promise.DURABILITY, "never received");
+  }
+
+  @Test
+  void overdueRequestStaysBrokenIfThePhoneLeavesLater() {
+    history.addRequest(10_000, 0, LIVE, 1).addOffline(50_000, 0);
+    assertBroken(Promise.DURABILITY, "never received");
+  }
+
+  @Test
+  void phoneWithoutLinksOwesItsSkipsUntilItCrashes() {
+    history
+        .addEvent(new HistoryEvent.Fault(4_500_000, "cut", false, List.of(1), List.of(), List.of("radio_rx", "tower")))
+        .addOffline(4500, 1)
+        .removePlayed(1, 2)
+        .addPlayed(8010, 1, 2, Outcome.SKIPPED);
+    assertHeld();
+    history.removePlayed(1, 2);
+    assertBroken(Promise.PLAYOUT, "phone 1 gave no outcome for segment 2");
+    history.addCrash(7000, 1);
+    assertHeld();
+  }
+
+  @Test
+  void runWithoutFaultsThatSkipsEverythingBreaksPlayout() {
+    history.removeEvents(Played.class);
+    for (int segment = 0; segment < 3; segment++) {
+      long timeMs = 2000L * segment + 4010;
+      history.addPlayed(timeMs, 0, segment, Outcome.SKIPPED).addPlayed(timeMs, 1, segment, Outcome.SKIPPED);
+    }
+    assertBroken(Promise.PLAYOUT, "none of 6");
   }
 
   private void replaceLastOutcome(Outcome outcome, String sha256, long verifiedUs) {

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.harness;
 
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -202,5 +203,37 @@ class EventTest extends HarnessFixture {
     harness.advanceTo(timeUs);
     harness.onPhoneOutput(
         new PhoneOutput.Played(timeUs, 0, "live", segment, outcome, 0, null, timeUs));
+  }
+
+@Test
+  void undo_removesItsOwnActionRatherThanAnEarlierEqualOne() throws IOException {
+    startRun(
+        """
+        {'at_s': 2, 'action': 'subscribe', 'stream': 'goal'},
+        {'at_s': 4, 'action': 'subscribe', 'stream': 'live'},
+        {'at_s': 6, 'duration_s': 2, 'action': 'subscribe', 'stream': 'goal'},
+        {'at_s': 2, 'action': 'set', 'values': {'origin.fsync_ms': 7}},
+        {'at_s': 4, 'action': 'set', 'values': {'origin.fsync_ms': 9}},
+        {'at_s': 6, 'duration_s': 2, 'action': 'set', 'values': {'origin.fsync_ms': 7}}""",
+        "streams=[{'name': 'live', 'mbps': 0.4}, {'name': 'goal', 'mbps': 0.4, 'audience': 0}]");
+    finishRun();
+
+    assertThat(readEvents(HistoryEvent.Online.class)).last().isEqualTo(new HistoryEvent.Online(8_000_000, 19, 1, "live"));
+    assertThat(driver.fsyncUsByReplica.values()).containsOnly(9000L);
+  }
+
+  @Test
+  void setEvents_areRefusedOnlyIfTheirOverlapIsInvalid() throws IOException {
+    String events =
+        """
+        {'at_s': 2, 'duration_s': 1, 'action': 'set', 'values': {'streams.0.size_factor': 9}},
+        {'at_s': 4, 'duration_s': 1, 'action': 'set', 'values': {'streams.0.mbps': 4}}""";
+    startRun(events);
+    finishRun();
+    assertThat(readEvents(HistoryEvent.Fault.class)).hasSize(4);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> startRun(events.replace("'at_s': 4", "'at_s': 2.5")))
+        .withMessageContainingAll("events.1.values", "size_factor");
   }
 }
