@@ -1,5 +1,7 @@
 package org.gareplay.emulator.harness;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,14 +19,14 @@ import org.gareplay.emulator.scenario.Target;
 
 /** Fires and undoes the scenario's events, and records them in the history. */
 final class EventRunner {
-  private static final long RESTART_NOTICE_US = 5_000_000;
+  private static final long RESTART_NOTICE_US = 5_000_000; private static final long RESTART_POLL_INTERVAL_US = 20_000;
 
   private final List<ScenarioEvent> events = new ArrayList<>();
   private final RunContext context;
   private final NodeController controller;
   private final TargetResolver resolver;
   private final Walkers walkers;
-  private final List<String> warnings = new ArrayList<>();
+  private final Set<String> warnings = new LinkedHashSet<>();
 
   EventRunner(RunContext context, NodeController controller, TargetResolver resolver) {
     this.context = context;
@@ -50,9 +52,9 @@ final class EventRunner {
         Scheduler.toMicroseconds(event.atS().min()), eventIndex, () -> fireEvent(eventIndex));
   }
 
-  /** Returns one sentence for each event that selected no node. */
+  /** Returns one sentence for each event that selected no node, or ended late. */
   List<String> getWarnings() {
-    return warnings;
+    return List.copyOf(warnings);
   }
 
   /** Crashes a phone for the rest of the run. */
@@ -126,7 +128,8 @@ final class EventRunner {
     for (NodeState node : resolver.resolveTarget(event, targetRandom)) {
       ScenarioEvent.Interval interval = event.drawInterval(context.scenario.createRandom("times of event " + eventIndex, node.id.index()));
 nodesByStartUs.computeIfAbsent(interval.startUs(), key -> new ArrayList<>()).add(node);
-if (interval.endUs() != null) { nodesByEndUs.computeIfAbsent(interval.endUs(), key -> new ArrayList<>()).add(node);}
+if (interval.endUs() != null) { nodesByEndUs.computeIfAbsent(interval.endUs(), key -> new ArrayList<>()).add(node);
+if (action instanceof Action.Crash) { context.scheduler.scheduleTask(Math.max(interval.startUs(), interval.endUs() - RESTART_NOTICE_US), () -> context.driver.prepareRestart(node.id)); }}
     }
     if (nodesByStartUs.isEmpty()) {
       warnings.add("events." + eventIndex + ".target selected no node.");
@@ -142,19 +145,24 @@ if (interval.endUs() != null) { nodesByEndUs.computeIfAbsent(interval.endUs(), k
                   }
                   applyAction(action, nodes);
                 }));
-    nodesByEndUs.forEach(
-        (timeUs, nodes) ->
-            context.scheduler.scheduleTask(timeUs, eventIndex, () -> undoAction(action, nodes)));
-    if (action instanceof Action.Crash) {
-      nodesByEndUs.forEach(
-          (timeUs, nodes) ->
-              context.scheduler.scheduleTask(
-                  timeUs - RESTART_NOTICE_US,
-                  () -> nodes.forEach(node -> context.driver.prepareRestart(node.id))));
-    }
-  }
+    nodesByEndUs.forEach((timeUs, nodes) -> context.scheduler.scheduleTask(timeUs, eventIndex, () -> undoWhenReady(eventIndex, action, nodes)));
+}
 
-  void applyAction(Action action, List<NodeState> nodes) {
+/** Extends a crash until the driver can run the node, so that the history has its true end. */
+private void undoWhenReady(int eventIndex, Action action, List<NodeState> nodes) {
+List<NodeState> readyNodes = new ArrayList<>();
+List<NodeState> delayedNodes = new ArrayList<>();
+for (NodeState node : nodes) {
+boolean isReady = !(action instanceof Action.Crash) || context.driver.prepareRestart(node.id);
+(isReady ? readyNodes : delayedNodes).add(node);
+}
+if (!readyNodes.isEmpty()) { undoAction(action, readyNodes); }
+if (!delayedNodes.isEmpty()) {
+warnings.add("events." + eventIndex + " outlasted its duration_s, until a phone's process had started.");
+context.scheduler.scheduleTask(context.getNowUs() + RESTART_POLL_INTERVAL_US, eventIndex, () -> undoWhenReady(eventIndex, action, delayedNodes));
+} }
+
+void applyAction(Action action, List<NodeState> nodes) {
     recordFault(action, false, nodes);
     for (NodeState node : nodes) {
       if (action instanceof Action.Walk walk && node instanceof PhoneState phone) {

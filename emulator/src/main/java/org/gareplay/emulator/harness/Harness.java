@@ -116,7 +116,7 @@ public final class Harness implements TransmitListener, Closeable {
    * Writes the history before {@code timeUs}. The driver must report nothing earlier afterwards.
    */
   public void flushHistory(long timeUs) {
-    history.flushBefore(headMonitor.writeEventsBefore(timeUs));
+    history.flushBefore(cameras.values().stream().mapToLong(CameraFeed::getProvisionalSinceUs).reduce(headMonitor.writeEventsBefore(timeUs), Math::min));
   }
 
   @Override
@@ -204,7 +204,7 @@ public final class Harness implements TransmitListener, Closeable {
       throws IOException {
     advanceTo(getEndUs());
     usageMeter.takeSample();
-    headMonitor.finishRun();
+    headMonitor.finishRun(); cameras.values().forEach(camera -> camera.confirmNumbers(0));
     flushHistory(getEndUs() + 1);
     TowerTotals towerTotals = context.tower.getTotals();
     Map<String, Object> allExtras = new LinkedHashMap<>(extras);

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.harness;
 
+import java.util.stream.Stream;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -132,9 +133,10 @@ final class NodeController {
     } else {
       double fsyncMs = context.overrides.getNodeScenario(node).origin().fsyncMs();
       context.driver.setFsyncUs(index, Math.round(1000 * fsyncMs));
-      context.driver.setReplicaLinksCut(index, node.isCut(Action.Link.REPLICAS));
-      reconcileProcess(node);
-    }
+      context.driver.setReplicaLinksCut(index, node.isCut(Action.Link.REPLICAS)); reconcileProcess(node); }
+if (context.replicas.stream().noneMatch(replica -> replica.isStarted)
+ && Stream.concat(context.edges.stream(), context.cameras.stream()).noneMatch(client -> client.isRunning() && context.canReachOrigin(client))) {
+cameras.values().forEach(CameraFeed::onMatchTimeLost); }
   }
 
   /** A cut with {@code leader_only} follows the leadership, and stays put during an election. */

@@ -64,7 +64,7 @@ LiveSegment segment = new LiveSegment(stream, manifest.segment().number(), timeU
 manifest.generations().forEach(generation -> segmentsByGenerationId.putIfAbsent(generation.id(), segment));
 }
 if (stream != null && manifest.segment().rendition() == 0
-          && publishedSegments.add(manifest.segment())) {
+          && publishedSegments.add(manifest.segment())) { CameraFeed camera = cameras.get(stream); if (camera != null) { camera.onPublished(manifest.segment().number(), manifest.sha256().toString()); }
         context.history.accept(
             new HistoryEvent.Published(
                 timeUs,

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.realtime;
 
+import org.gareplay.emulator.report.RunRecorder;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -70,7 +71,7 @@ public final class Emulation implements AutoCloseable {
   private final ProcessRegistry registry;
   private final VenueFile venue;
   private final Medium medium;
-  private final CompletableFuture<Boolean> ended;
+  private final CompletableFuture<Boolean> ended; private volatile boolean hasRunEnded;
 
   private Emulation(Scenario scenario, EmulationOptions options, ResourceStack resources)
       throws IOException {
@@ -87,7 +88,7 @@ public final class Emulation implements AutoCloseable {
             ? options.network()
             : createLoopbackNetwork(workDirectory.resolve("keys"));
     List<Placement> placements = Placement.placeProcesses(scenario, options, network);
-    ControlServer control =
+    RunRecorder.deleteResults(options.outputDirectory()); ControlServer control =
         resources.addResource(
             new ControlServer(
                 network,
@@ -96,7 +97,7 @@ public final class Emulation implements AutoCloseable {
     radio = resources.addResource(openRadio(scenario, network));
     registry = new ProcessRegistry(placements, control, radio);
     loop.execute(() -> router.registry = registry);
-    resources.addResource(() -> runOnLoop(registry::finishHosts));
+    resources.addResource(() -> runOnLoop(() -> registry.finishHosts(hasRunEnded)));
     startLocalHosts(
         placements, new Address(network.address().host(), control.getPort()), workDirectory);
     awaitEmpty("hosts to connect", registry::listMissingHosts);
@@ -164,7 +165,7 @@ public final class Emulation implements AutoCloseable {
     while (!waitUntil(ended::isDone, 1)) {
       progressListener.accept(callOnLoop(medium::getTimeUs) / 1e6);
     }
-    ended.join();
+    hasRunEnded = ended.join();
     waitUntil(
         () -> listProcesses(process -> process.isResponsive() && !process.finished).isEmpty(),
         FINISH_TIMEOUT_S);

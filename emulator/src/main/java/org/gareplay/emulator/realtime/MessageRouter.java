@@ -64,7 +64,7 @@ final class MessageRouter {
     if (process == null) {
       return;
     }
-    if (medium != null && process.started && process.pid != hello.pid()) {
+    if (medium != null && process.started && process.nonce != hello.nonce()) {
       medium.getMonitor().onProcessReplaced(process);
     } else {
       processesByConnection.put(connection.getId(), process);

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.realtime;
 
+import java.security.SecureRandom;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ProcessRegistry {
   private record RemoteHost(Connection connection, Address serverAddress) {}
 
-  private final List<Placement> placements;
+  private final long runId = new SecureRandom().nextLong(); private final List<Placement> placements;
   private final ControlServer control;
   private final RadioServer radio;
   private final Map<ProcessId, RemoteHost> hosts = new HashMap<>();
@@ -91,20 +92,20 @@ final class ProcessRegistry {
     processes.values().forEach(this::startIfReady);
   }
 
-  /** Makes each running process repeat its start-up in the same JVM, with an empty disk. */
-  void resetProcesses() {
-    start = null;
-    for (RemoteProcess process : processes.values()) {
-      control.sendMessage(process.connection, new Message.Reset());
-      radio.closeSession(Objects.requireNonNull(process.session));
-    }
-    radio.discardInput();
-    processes.replaceAll(
-        (id, process) -> new RemoteProcess(process.placement, process.incarnation, true));
-  }
+  /** Makes each process repeat its start-up with an empty disk: in the same JVM if it is ready. */
+void resetProcesses() {
+start = null;
+for (RemoteProcess process : processes.values()) {
+control.sendMessage(process.connection, new Message.Reset());
+if (process.session != null) { radio.closeSession(process.session); }
+}
+radio.discardInput();
+processes.replaceAll((id, process) -> new RemoteProcess(process.placement, process.incarnation + (process.ready ? 0 : 1), true));
+processes.values().forEach(this::sendState);
+}
 
-  void finishHosts() {
-    hosts.values().forEach(host -> control.sendMessage(host.connection, new Message.Finish()));
+void finishHosts(boolean hasRunEnded) { Message message = hasRunEnded ? new Message.Finish() : new Message.Abort();
+    hosts.values().forEach(host -> control.sendMessage(host.connection, message));
   }
 
   void setState(RemoteProcess process, Message.ProcessState state) {
@@ -150,17 +151,16 @@ final class ProcessRegistry {
   }
 
   void onNodeHello(Connection connection, RemoteProcess process, Message.NodeHello hello) {
-    if (hello.ready() && process.session == null) {
-      return; // Sent before the process received Reset.
+    if (configurationFactory == null || (hello.ready() && process.session == null)) { return; // From an earlier run, or sent before the process received Reset.
     }
     process.connection = connection;
-    process.pid = hello.pid();
+    process.nonce = hello.nonce();
     process.ready = hello.ready();
     if (process.session == null) {
       process.session =
           radio.openSession(process.placement.firstPhone(), process.placement.phoneCount());
     }
-    if (!process.ready && configurationFactory != null) {
+    if (!process.ready) {
       control.sendMessage(connection, configurationFactory.apply(process, process.session));
     }
     startIfReady(process);
@@ -179,7 +179,7 @@ final class ProcessRegistry {
     if (host != null) {
       control.sendMessage(
           host.connection,
-          new Message.SetProcess(
+          new Message.SetProcess(runId,
               process.placement.id(),
               process.incarnation,
               process.state,

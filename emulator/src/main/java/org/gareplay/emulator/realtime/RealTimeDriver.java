@@ -98,13 +98,9 @@ final class RealTimeDriver implements Driver {
   }
 
   @Override
-  public void prepareRestart(NodeId node) {
-    if (node.isPhone()) {
-      registry.ensureLaunched(node, false, clockUs.getAsLong());
-    }
-  }
+  public boolean prepareRestart(NodeId node) { return !node.isPhone() || registry.ensureLaunched(node, false, clockUs.getAsLong()).started; }
 
-  @Override
+@Override
   public void startPhone(PhoneSetup setup, boolean wipe) {
     int phone = setup.config().ticket().phoneId();
     // The first start uses the connections that were opened before time 0.

@@ -19,7 +19,7 @@ final class RemoteProcess {
   Message.ProcessState state = Message.ProcessState.RUNNING;
   @Nullable Connection connection;
   @Nullable RadioSession session;
-  long pid;
+  long nonce;
 
   /** The copy of its disk that a replica starts on. */
   @Nullable Integer diskCopyId;

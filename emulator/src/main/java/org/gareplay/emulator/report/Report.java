@@ -16,7 +16,7 @@ import org.gareplay.media.StreamFormat;
 
 /** The content of a {@code report.json}. */
 public record Report(JsonNode json) {
-  public static final String FILE_NAME = "report.json";
+  public static final String FILE_NAME = "report.json"; public static final String LOST_PROCESS_COUNT_KEY = "lost_process_count";
 
   private static final String UNSAMPLED_KEY = "unsampled_keys"; private static final int MAX_FILE_BYTES = 64 << 20;
   private static final int MAX_SUMMARY_VIOLATION_COUNT = 5;
@@ -48,12 +48,11 @@ public record Report(JsonNode json) {
   /** Records that the duration {@code key} has no samples, as opposed to being infinite or 0. */
 static void markUnsampled(ObjectNode report, String key) { report.withArrayProperty(UNSAMPLED_KEY).add(key); }
 
-/** Returns 0 if the promises held, and 1 otherwise. */
-  public int getExitCode() {
-    return json.path("violations").isEmpty() ? 0 : 1;
-  }
+/** Returns 1 if a promise broke, 2 if the run ended without one of its processes, otherwise 0. */
+public int getExitCode() { if (!json.path("violations").isEmpty()) { return 1; }
+return json.path("real_time").path(LOST_PROCESS_COUNT_KEY).asInt() > 0 ? 2 : 0; }
 
-  public String getProtocol() {
+public String getProtocol() {
     return json.path("run").path("protocol").asText("-");
   }
 
@@ -127,7 +126,7 @@ static void markUnsampled(ObjectNode report, String key) { report.withArrayPrope
     formatViolations().stream()
         .limit(MAX_SUMMARY_VIOLATION_COUNT)
         .forEach(violation -> lines.add("violation: " + violation));
-    lines.add(getExitCode() == 0 ? "All four promises held." : "A promise was broken."); json.path("findings").forEach(finding -> lines.add(finding.asText()));
+    lines.add(switch (getExitCode()) { case 0 -> "All four promises held."; case 1 -> "A promise was broken."; default -> "The run is incomplete: a process was lost, and did not return."; }); json.path("findings").forEach(finding -> lines.add(finding.asText()));
     return String.join("\n", lines);
   }
 

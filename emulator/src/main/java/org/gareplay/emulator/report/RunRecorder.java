@@ -28,7 +28,7 @@ import org.gareplay.emulator.scenario.Venue;
  */
 public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
   public static final String HISTORY_FILE_NAME = "history.jsonl";
-  public static final String PAGE_FILE_NAME = "report.html";
+  public static final String PAGE_FILE_NAME = "report.html"; public static final String PHONES_FILE_NAME = "phones.csv"; public static final String TRACE_FILE_NAME = "transmissions.csv";
   private static final int REPORT_VERSION = 1;
 
   private final Scenario scenario;
@@ -56,13 +56,17 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
     this.demand = new DemandCounter(venue);
   }
 
-  /** Starts a history in {@code outputDirectory}, replacing the three files of an earlier run. */
+  /** Deletes the results of an earlier run, so that they cannot pass for those of a new one. */
+public static void deleteResults(Path outputDirectory) throws IOException {
+for (String name : List.of(Report.FILE_NAME, PAGE_FILE_NAME, HISTORY_FILE_NAME, PHONES_FILE_NAME, TRACE_FILE_NAME)) { Files.deleteIfExists(outputDirectory.resolve(name)); }
+}
+
+/** Starts a history in {@code outputDirectory}, replacing the results of an earlier run. */
   public static RunRecorder create(Scenario scenario, Path outputDirectory) throws IOException {
     if (!Files.isDirectory(outputDirectory)) {
       Files.createDirectories(outputDirectory);
     }
-    Files.deleteIfExists(outputDirectory.resolve(Report.FILE_NAME));
-    Files.deleteIfExists(outputDirectory.resolve(PAGE_FILE_NAME));
+    deleteResults(outputDirectory);
     HistoryWriter writer =
         new HistoryWriter(Files.newOutputStream(outputDirectory.resolve(HISTORY_FILE_NAME)));
     RunRecorder recorder = new RunRecorder(scenario, outputDirectory, writer);

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.simulate;
 
+import org.gareplay.emulator.report.RunRecorder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -73,10 +74,10 @@ public final class Simulation {
       Harness harness = driver.context.harness();
       if (options.phoneCsv()) {
         harness.writePhoneCsv(
-            options.outputDirectory().resolve("phones.csv"), VirtualServer.EPOCH_US);
+            options.outputDirectory().resolve(RunRecorder.PHONES_FILE_NAME), VirtualServer.EPOCH_US);
       }
       if (options.traceRangeS() != null) {
-        driver.context.trace().writeFile(options.outputDirectory().resolve("transmissions.csv"));
+        driver.context.trace().writeFile(options.outputDirectory().resolve(RunRecorder.TRACE_FILE_NAME));
       }
       double wallS = (System.nanoTime() - startNs) / 1e9;
       return harness.finishRun(

@@ -236,4 +236,15 @@ class EventTest extends HarnessFixture {
         .isThrownBy(() -> startRun(events.replace("'at_s': 4", "'at_s': 2.5")))
         .withMessageContainingAll("events.1.values", "size_factor");
   }
+
+@Test
+void crash_lastsUntilTheDriverCanRestartThePhone() throws IOException {
+startRun("{'at_s': 2, 'duration_s': 0.1, 'action': 'crash'}");
+driver.isRestartReady = false;
+advanceTo(4);
+driver.isRestartReady = true;
+
+assertThat(finishRun().json().path("warnings").toString()).contains("events.0 outlasted");
+assertThat(readEvents(HistoryEvent.Online.class).subList(20, 40)).allMatch(event -> event.timeUs() == 4_020_000);
+}
 }

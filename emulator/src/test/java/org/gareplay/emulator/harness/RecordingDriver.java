@@ -26,7 +26,7 @@ final class RecordingDriver implements Driver {
   final Map<Integer, Integer> clustersByPhone = new HashMap<>();
   EdgeConfig.Capacity capacity;
   int feedEndCount;
-  int leader = 1;
+  int leader = 1; boolean isRestartReady = true;
   final Map<NodeId, Long> wallClockErrorsUs = new HashMap<>();
 
   @Override
@@ -38,7 +38,10 @@ final class RecordingDriver implements Driver {
   }
 
   @Override
-  public void startEdge(EdgeConfig config) {
+public boolean prepareRestart(NodeId node) { return isRestartReady; }
+
+@Override
+public void startEdge(EdgeConfig config) {
     capacity = config.capacity();
     recordCall("start", new NodeId(NodeId.Kind.EDGE, config.edgeId()));
   }

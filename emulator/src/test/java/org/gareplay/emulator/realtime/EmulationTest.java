@@ -1,5 +1,11 @@
 package org.gareplay.emulator.realtime;
 
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.KeyGenerator;
+import java.net.ServerSocket;
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -175,7 +181,25 @@ class EmulationTest {
   }
 
   @Test
-  void lagIsReportedAsLag() {
+void runThatLosesAProcessForGoodIsIncomplete() throws IOException {
+try (Emulation emulation = Emulation.start(parseScenario(), new EmulationOptions(directory, 8, false, false, null))) {
+listProcesses("PHONE").forEach(ProcessHandle::destroyForcibly);
+assertThat(emulation.awaitReport(timeS -> {}).getExitCode()).isEqualTo(2);
+} }
+
+@Test
+void runThatEndsBeforeItsStartLeavesNoEarlierResults() throws IOException {
+Path output = Files.createDirectory(directory.resolve("run"));
+for (String name : List.of("history.jsonl", "report.json", "report.html", "phones.csv")) { Files.createFile(output.resolve(name)); }
+KeyGenerator.generateKeys(directory.resolve("keys"), List.of());
+try (ServerSocket occupied = new ServerSocket(0)) {
+EmulationOptions.Network network = new EmulationOptions.Network(new Address(Address.LOOPBACK_HOST, occupied.getLocalPort()), new KeyDirectory(directory.resolve("keys")), Map.of(), 0);
+assertThatIOException().isThrownBy(() -> Emulation.start(parseScenario(), new EmulationOptions(output, 8, false, false, network)));
+}
+assertThat(output).isEmptyDirectory();
+}
+
+@Test void lagIsReportedAsLag() {
     RunHealth health = new RunHealth(parseScenario());
     health.addWindow(0, 30_000, LagCounter.Totals.ZERO, 0);
 

@@ -1,5 +1,6 @@
 package org.gareplay.emulator.realtime.host;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ final class ChildProcess {
 
   private final Process process;
   private final Path logFile;
-  private boolean paused;
+  private @Nullable Suspension suspension;
   private volatile boolean killed;
 
   ChildProcess(Host.Options options, Message.SetProcess request) throws IOException {
@@ -54,18 +55,12 @@ final class ChildProcess {
                 });
   }
 
-  /** Sends SIGSTOP or SIGCONT, for which Java has no API. */
   void setPaused(boolean paused) throws IOException {
-    if (paused != this.paused && process.isAlive()) {
-      this.paused = paused;
-      new ProcessBuilder("sh", "-c", "kill -s " + (paused ? "STOP " : "CONT ") + process.pid())
-          .start()
-          .onExit()
-          .join();
-    }
-  }
+if (paused && suspension == null && process.isAlive()) { suspension = new Suspension(process.toHandle()); }
+else if (!paused && suspension != null) { suspension.resumeProcess(); suspension = null; }
+}
 
-  /** Sends SIGKILL. */
+/** Sends SIGKILL. */
   void killProcess() {
     killed = true;
     process.destroyForcibly();

@@ -1,5 +1,7 @@
 package org.gareplay.emulator.realtime.host;
 
+import java.util.Optional;
+import java.nio.file.attribute.PosixFilePermissions;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,7 +53,7 @@ public final class Host implements AutoCloseable {
   private final EventLoop loop = EventLoops.createEventLoop("host");
   private final MessageClient client;
   private final Map<ProcessId, ChildProcess> children = new HashMap<>();
-  private final CompletableFuture<Boolean> runFinished = new CompletableFuture<>();
+  private final CompletableFuture<Optional<String>> runFailure = new CompletableFuture<>(); private long runId;
   private long lastConnectedNs = System.nanoTime();
   private boolean closed;
 
@@ -81,31 +83,23 @@ public final class Host implements AutoCloseable {
 
   /** Waits for the end of the run. */
   public void awaitFinish() throws IOException {
-    if (!runFinished.join()) {
-      throw new IOException(
-          "no connection to the medium at "
-              + options.medium()
-              + " for "
-              + MEDIUM_TIMEOUT_S
-              + " s: "
-              + client.getLastError());
-    }
-  }
+    Optional<String> failure = runFailure.join(); if (failure.isPresent()) { throw new IOException(failure.get()); } }
 
-  /** Kills all node processes and deletes their data. */
+/** Kills all node processes and deletes their data. */
   @Override
   public void close() throws IOException {
     synchronized (this) {
       closed = true;
-      children.values().forEach(ChildProcess::killProcess);
-      children.values().forEach(ChildProcess::awaitExit);
-      Directories.deleteRecursively(options.dataDirectory());
-    }
+      discardProcesses();}
     client.close();
     EventLoops.stopEventLoop(loop);
   }
 
-  private void sendMessage(Message message) {
+  private void discardProcesses() throws IOException {
+children.values().forEach(ChildProcess::killProcess); children.values().forEach(ChildProcess::awaitExit); children.clear();
+Directories.deleteRecursively(options.dataDirectory()); }
+
+private void sendMessage(Message message) {
     client.sendMessage(MessageCodec.encodeMessage(message));
   }
 
@@ -114,14 +108,14 @@ public final class Host implements AutoCloseable {
       lastConnectedNs = System.nanoTime();
       sendMessage(new Message.HostHello(options.id(), options.serverAddress()));
     } else if (System.nanoTime() - lastConnectedNs > TimeUnit.SECONDS.toNanos(MEDIUM_TIMEOUT_S)) {
-      runFinished.complete(false);
+      runFailure.complete(Optional.of("no connection to the medium at %s for %d s: %s".formatted(options.medium(), MEDIUM_TIMEOUT_S, client.getLastError())));
     }
   }
 
   private synchronized void onMessage(Message message) {
     if (message instanceof Message.Finish) {
       client.close();
-      runFinished.complete(true);
+      runFailure.complete(Optional.empty()); } else if (message instanceof Message.Abort) { client.close(); runFailure.complete(Optional.of("the medium stopped before the end of the run"));
     } else if (!closed
         && message instanceof Message.SetProcess request
         && request.process().kind() == options.id().kind()) {
@@ -139,7 +133,7 @@ public final class Host implements AutoCloseable {
 
   private void reconcileProcess(Message.SetProcess request, Consumer<String> exitListener)
       throws IOException {
-    ChildProcess child = children.get(request.process());
+    if (request.runId() != runId) { discardProcesses(); Files.createDirectory(options.dataDirectory(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"))); runId = request.runId(); } ChildProcess child = children.get(request.process());
     boolean killed = request.state() == Message.ProcessState.KILLED;
     if (child != null && (killed || child.incarnation != request.incarnation())) {
       child.killProcess();

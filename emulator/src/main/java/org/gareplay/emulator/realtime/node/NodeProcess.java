@@ -1,5 +1,6 @@
 package org.gareplay.emulator.realtime.node;
 
+import java.security.SecureRandom;
 import io.netty.channel.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
@@ -62,7 +63,7 @@ public final class NodeProcess implements Closeable {
   private final @Nullable EmbeddedPhone embeddedPhone;
   private final Consumer<Exception> failureHandler;
   private final EventLoop loop = EventLoops.createEventLoop("control");
-  private final MessageClient client;
+  private final MessageClient client; private final long nonce = new SecureRandom().nextLong();
   private boolean configured;
   private boolean identified;
   private volatile @Nullable Node node;
@@ -138,7 +139,7 @@ public final class NodeProcess implements Closeable {
     if (!identified) {
       sendMessage(
           new Message.NodeHello(
-              options.id(), options.incarnation(), ProcessHandle.current().pid(), current != null));
+              options.id(), options.incarnation(), nonce, current != null));
     }
     identified = false;
     try {
