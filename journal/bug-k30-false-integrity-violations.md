@@ -1,0 +1,11 @@
+# False integrity violations after an outage of all servers
+
+**Found by** the emulator's own fault runs, and listed in its manual.
+
+**Cause.** The harness numbered segments by true time. When no node has kept match time, it jumps by 10 minutes, and so do the origin's numbers.
+
+**Fix.** After such an outage, and only then, captures wait outside the history until the first is published, and take its jump. Translating the phones' numbers back was rejected on paper: a phone may already have skipped the old number.
+
+**Test.** `ServerFaultSimulationTest.outageOfAllServersAndCameras_keepsTheHistoryInTheOriginsNumbers`.
+
+**Cost.** None in the product; only the emulator changes.
