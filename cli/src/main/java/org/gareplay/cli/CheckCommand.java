@@ -61,6 +61,7 @@ final class CheckCommand implements Callable<Integer> {
           .limit(MAX_PRINTED_COUNT_PER_PROMISE)
           .forEach(violation -> output.println("  " + violation));
     }
-    verdict.getFindings().forEach(output::println); return held ? 0 : 1;
+    verdict.getFindings().forEach(output::println);
+    return held ? 0 : 1;
   }
 }

@@ -122,35 +122,55 @@ class ResultCommandsTest {
   }
 
   @Test
-void reportShowsAGapWhileNothingIsCaptured() {
-Path run = simulateEvent("gap", "\"action\": \"crash\", \"duration_s\": 6, \"target\": {\"role\": \"camera\"}", "--set=warmup_s=2", "--set=duration_s=20", "--set=streams.0.mbps=0.2");
-try (TestBrowser browser = new TestBrowser()) {
-Page page = browser.openPage();
-page.navigate(run.resolve("report.html").toUri().toString());
-assertThat(page.locator("#outcomes path[stroke='var(--full)']").count()).isEqualTo(2);
-} }
+  void reportShowsAGapWhileNothingIsCaptured() {
+    Path run =
+        simulateEvent(
+            "gap",
+            "\"action\": \"crash\", \"duration_s\": 6, \"target\": {\"role\": \"camera\"}",
+            "--set=warmup_s=2",
+            "--set=duration_s=20",
+            "--set=streams.0.mbps=0.2");
+    try (TestBrowser browser = new TestBrowser()) {
+      Page page = browser.openPage();
+      page.navigate(run.resolve("report.html").toUri().toString());
+      assertThat(page.locator("#outcomes path[stroke='var(--full)']").count()).isEqualTo(2);
+    }
+  }
 
-@Test
-void pagesShowNoDurationWithoutSamples() {
-Path run = simulateEvent("empty", "\"action\": \"crash\", \"target\": {\"role\": \"camera\"}");
-Path file = directory.resolve("empty.html");
-assertThat(executeCommand("compare", getRunDirectory("0.2"), run, "--html", file).output).containsPattern("wait_p99_ms +[0-9.]+ +n/a");
-try (TestBrowser browser = new TestBrowser()) {
-Page page = browser.openPage();
-page.navigate(run.resolve("report.html").toUri().toString());
-assertThat(page.locator("#tiles").textContent()).contains("Wait, p99n/a");
-page.navigate(file.toUri().toString());
-assertThat(page.locator("tr:has(th:text-is('wait_p99_ms')) td").last().textContent()).isEqualTo("n/a");
-} }
+  @Test
+  void pagesShowNoDurationWithoutSamples() {
+    Path run = simulateEvent("empty", "\"action\": \"crash\", \"target\": {\"role\": \"camera\"}");
+    Path file = directory.resolve("empty.html");
+    assertThat(executeCommand("compare", getRunDirectory("0.2"), run, "--html", file).output)
+        .containsPattern("wait_p99_ms +[0-9.]+ +n/a");
+    try (TestBrowser browser = new TestBrowser()) {
+      Page page = browser.openPage();
+      page.navigate(run.resolve("report.html").toUri().toString());
+      assertThat(page.locator("#tiles").textContent()).contains("Wait, p99n/a");
+      page.navigate(file.toUri().toString());
+      assertThat(page.locator("tr:has(th:text-is('wait_p99_ms')) td").last().textContent())
+          .isEqualTo("n/a");
+    }
+  }
 
-@Test
-void sweepRefusesToVaryTheSeedBesideSeeds() {
-Execution sweep = executeCommand("sweep", directory.resolve("small.json"), "--out", directory.resolve("seeds"), "--vary", "seed=1,2", "--seeds", "3");
-assertThat(sweep.output).contains("--seeds");
-assertThat(sweep.exitCode).isEqualTo(2);
-}
+  @Test
+  void sweepRefusesToVaryTheSeedBesideSeeds() {
+    Execution sweep =
+        executeCommand(
+            "sweep",
+            directory.resolve("small.json"),
+            "--out",
+            directory.resolve("seeds"),
+            "--vary",
+            "seed=1,2",
+            "--seeds",
+            "3");
+    assertThat(sweep.output).contains("--seeds");
+    assertThat(sweep.exitCode).isEqualTo(2);
+  }
 
-@Test void compareDrawsAnInfiniteWaitAsTheWorst() {
+  @Test
+  void compareDrawsAnInfiniteWaitAsTheWorst() {
     Path run =
         simulateEvent(
             "cut",

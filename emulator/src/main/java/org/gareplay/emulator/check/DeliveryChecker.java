@@ -20,7 +20,8 @@ final class DeliveryChecker implements HistoryAnalyser {
   private final FailoverTimer timer = new FailoverTimer(this::endLoss);
   private final Map<Integer, Long> replacedAtUsByCluster = new HashMap<>();
   private long nowUs;
-  private boolean hasFault; private boolean hasSkipAfterPublication;
+  private boolean hasFault;
+  private boolean hasSkipAfterPublication;
   private int collapseCount;
   private long scoredCount;
   private long skipCount;
@@ -47,14 +48,16 @@ final class DeliveryChecker implements HistoryAnalyser {
       verdict.addFinding("A tower sector collapsed " + collapseCount + " times.");
     }
     if (headLossSkipCount > 0) {
-      verdict.addFinding("Healthy phones skipped " + headLossSkipCount + " segments after the loss of a head.");
+      verdict.addFinding(
+          "Healthy phones skipped " + headLossSkipCount + " segments after the loss of a head.");
     }
     if (scoredCount > 0 && skipCount == scoredCount) {
       String message = "played none of " + scoredCount + " published, scored segments";
       if (hasFault || !hasSkipAfterPublication) {
         verdict.addFinding("The phones " + message + ".");
       } else {
-        verdict.addViolation(new Violation(Promise.PLAYOUT, nowUs, "without any fault, the phones " + message));
+        verdict.addViolation(
+            new Violation(Promise.PLAYOUT, nowUs, "without any fault, the phones " + message));
       }
     }
   }
@@ -69,7 +72,8 @@ final class DeliveryChecker implements HistoryAnalyser {
     }
     scoredCount++;
     if (scored.played() != null && scored.played().outcome() == Outcome.SKIPPED) {
-      skipCount++; hasSkipAfterPublication |= scored.played().timeUs() >= scored.published().timeUs();
+      skipCount++;
+      hasSkipAfterPublication |= scored.played().timeUs() >= scored.published().timeUs();
       long startUs = scored.captured().getStartUs();
       boolean followsLoss =
           timer.hasUnreplacedLoss(scored.cluster())

@@ -1,24 +1,24 @@
 package org.gareplay.emulator.check;
 
-import org.gareplay.emulator.history.PhoneFaults;
-import org.gareplay.emulator.history.HistoryEvent.ClipPublished;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Set;
-import java.util.HashSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.gareplay.emulator.history.HistoryAnalyser;
 import org.gareplay.emulator.history.HistoryEvent;
+import org.gareplay.emulator.history.HistoryEvent.ClipPublished;
 import org.gareplay.emulator.history.HistoryEvent.Fault;
 import org.gareplay.emulator.history.HistoryEvent.Fetched;
 import org.gareplay.emulator.history.HistoryEvent.Offline;
 import org.gareplay.emulator.history.HistoryEvent.Online;
 import org.gareplay.emulator.history.HistoryEvent.Published;
 import org.gareplay.emulator.history.HistoryEvent.Requested;
+import org.gareplay.emulator.history.PhoneFaults;
 import org.gareplay.emulator.history.SegmentKey;
 
 /**
@@ -93,7 +93,8 @@ final class DurabilityChecker implements HistoryAnalyser {
     faults.accept(event);
     if (event instanceof Published published) {
       SegmentKey key = SegmentKey.ofStream(published.stream(), published.segment());
-      checkHashIsStable(event.timeUs(), key.toString(), List.of(published.sha256(), published.keySha256()));
+      checkHashIsStable(
+          event.timeUs(), key.toString(), List.of(published.sha256(), published.keySha256()));
       addPublication(key, new Publication(event.timeUs(), 0));
     } else if (event instanceof ClipPublished clip) {
       addClip(clip);
@@ -104,8 +105,13 @@ final class DurabilityChecker implements HistoryAnalyser {
       if (!publications.containsKey(key)) {
         earlyRequesters.computeIfAbsent(key, unused -> new ArrayList<>()).add(phone);
       }
-    } else if (event instanceof Fetched fetched && (fetched.rendition() == 0 || fetched.source().isClip())) {
-      endRequest(event.timeUs(), fetched.phone(), new SegmentKey(fetched.source(), fetched.segment()), true);
+    } else if (event instanceof Fetched fetched
+        && (fetched.rendition() == 0 || fetched.source().isClip())) {
+      endRequest(
+          event.timeUs(),
+          fetched.phone(),
+          new SegmentKey(fetched.source(), fetched.segment()),
+          true);
     } else if (event instanceof Online online) {
       viewers.add(online.phone());
       getPhone(online.phone()).setOffline(event.timeUs(), false);
@@ -115,7 +121,8 @@ final class DurabilityChecker implements HistoryAnalyser {
       // A phone that only requests clips has no online and offline events.
       for (int phone : fault.phones()) {
         if (!viewers.contains(phone)) {
-          getPhone(phone).setOffline(event.timeUs(), faults.isStopped(phone) || faults.isIsolated(phone));
+          getPhone(phone)
+              .setOffline(event.timeUs(), faults.isStopped(phone) || faults.isIsolated(phone));
         }
       }
     }
@@ -125,7 +132,8 @@ final class DurabilityChecker implements HistoryAnalyser {
   public void finishHistory(long endUs) {
     phones.forEach(
         (phoneId, phone) ->
-            List.copyOf(phone.requests.keySet()).forEach(key -> endRequest(endUs, phoneId, key, false)));
+            List.copyOf(phone.requests.keySet())
+                .forEach(key -> endRequest(endUs, phoneId, key, false)));
   }
 
   private void addClip(ClipPublished clip) {
@@ -160,24 +168,32 @@ final class DurabilityChecker implements HistoryAnalyser {
     if (request == null || publication == null) {
       return;
     }
-    boolean promised = request.afterShortAbsence || request.timeUs - publication.timeUs() <= MAX_ABSENCE_US;
+    boolean promised =
+        request.afterShortAbsence || request.timeUs - publication.timeUs() <= MAX_ABSENCE_US;
     long waitUs = phone.getConnectedUs(nowUs) - request.startConnectedUs;
     long excessUs = waitUs - RECOVERY_TIMEOUT_US - publication.offsetUs();
     if (promised && (isServed ? excessUs > 0 : excessUs >= 0)) {
-      String result = isServed ? "received it after " + Violation.formatMs(waitUs) : "never received it";
+      String result =
+          isServed ? "received it after " + Violation.formatMs(waitUs) : "never received it";
       sink.accept(
-          Violation.ofPhone(Promise.DURABILITY, request.timeUs, phoneId, "requested the saved " + key + " and " + result));
+          Violation.ofPhone(
+              Promise.DURABILITY,
+              request.timeUs,
+              phoneId,
+              "requested the saved " + key + " and " + result));
     }
   }
 
   private void checkHashIsStable(long timeUs, String description, List<?> hashes) {
     List<?> first = publishedHashes.putIfAbsent(description, hashes);
     if (first != null && !first.equals(hashes)) {
-      sink.accept(new Violation(Promise.DURABILITY, timeUs, description + " was published again with other hashes"));
+      sink.accept(
+          new Violation(
+              Promise.DURABILITY, timeUs, description + " was published again with other hashes"));
     }
   }
 
-private PhoneState getPhone(int phone) {
+  private PhoneState getPhone(int phone) {
     return phones.computeIfAbsent(phone, key -> new PhoneState());
   }
 }

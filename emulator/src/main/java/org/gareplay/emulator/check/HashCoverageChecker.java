@@ -38,7 +38,9 @@ final class HashCoverageChecker implements HistoryAnalyser {
     } else if (event instanceof HistoryEvent.Fetched fetched) {
       addDelivery(event.timeUs(), fetched.phone(), fetched.sha256() != null);
     } else if (event instanceof HistoryEvent.Online online) {
-      viewersByCluster.computeIfAbsent(online.cluster(), key -> new HashSet<>()).add(online.phone());
+      viewersByCluster
+          .computeIfAbsent(online.cluster(), key -> new HashSet<>())
+          .add(online.phone());
     } else if (event instanceof HistoryEvent.RunStarted run) {
       declaredPhoneCount = run.phoneCount();
     }
@@ -55,12 +57,15 @@ final class HashCoverageChecker implements HistoryAnalyser {
     long unhashedClusterCount =
         viewersByCluster.values().stream().filter(missingHashTimesUs.keySet()::containsAll).count();
     if (phoneCount <= MAX_FULLY_HASHED_PHONE_COUNT) {
-      reportMissingHash(firstPhone, "in a run of at most " + MAX_FULLY_HASHED_PHONE_COUNT + " phones");
+      reportMissingHash(
+          firstPhone, "in a run of at most " + MAX_FULLY_HASHED_PHONE_COUNT + " phones");
     } else if (hashingPhones.isEmpty()) {
       reportMissingHash(firstPhone, "in a run in which no phone has a hash");
     } else if (unhashedClusterCount > phoneCount - viewerCount) {
       // Each phone that never watched may be the payload phone of one of these clusters.
-      reportMissingHash(firstPhone, "in a run in which no phone of " + unhashedClusterCount + " clusters has a hash");
+      reportMissingHash(
+          firstPhone,
+          "in a run in which no phone of " + unhashedClusterCount + " clusters has a hash");
     } else {
       missingHashTimesUs.keySet().stream()
           .filter(hashingPhones::contains)

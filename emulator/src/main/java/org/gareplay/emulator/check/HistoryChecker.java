@@ -15,9 +15,11 @@ public final class HistoryChecker implements Consumer<HistoryEvent> {
   private final List<HistoryAnalyser> checkers =
       List.of(
           new IntegrityChecker(verdict::addViolation),
-          new HashCoverageChecker(verdict::addViolation), new DurabilityChecker(verdict::addViolation),
+          new HashCoverageChecker(verdict::addViolation),
+          new DurabilityChecker(verdict::addViolation),
           new PlayoutChecker(verdict::addViolation),
-          new FailoverChecker(verdict::addViolation), new DeliveryChecker(verdict));
+          new FailoverChecker(verdict::addViolation),
+          new DeliveryChecker(verdict));
   private boolean started;
   private boolean ended;
   private long lastEventUs;

@@ -10,7 +10,6 @@ import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.history.HistoryEvent.Captured;
 import org.gareplay.emulator.history.HistoryEvent.ClipPublished;
 import org.gareplay.emulator.history.HistoryEvent.Fetched;
-import org.gareplay.emulator.history.HistoryEvent.Online;
 import org.gareplay.emulator.history.HistoryEvent.Played;
 import org.gareplay.emulator.history.HistoryEvent.Published;
 import org.gareplay.emulator.history.HistoryEvent.RunStarted;
@@ -30,9 +29,8 @@ final class IntegrityChecker implements HistoryAnalyser {
   private final Map<SegmentKey, Map<Integer, String>> sourceHashes = new HashMap<>();
 
   private final Set<SegmentKey> publishedSegments = new HashSet<>();
-  
+
   private @Nullable RunStarted run;
-  
 
   IntegrityChecker(Consumer<Violation> sink) {
     this.sink = sink;
@@ -91,7 +89,7 @@ final class IntegrityChecker implements HistoryAnalyser {
   @Override
   public void finishHistory(long endUs) {}
 
-private void checkFetch(Fetched fetched) {
+  private void checkFetch(Fetched fetched) {
     SegmentKey key = new SegmentKey(fetched.source(), fetched.segment());
     if (run == null && fetched.source().isClip() && fetched.sha256() != null) {
       // A history with only the required events has no clip hashes: phones must at least agree.
@@ -145,5 +143,5 @@ private void checkFetch(Fetched fetched) {
               phone,
               "delivered " + key + " with sha256 " + sha256 + ", expected " + expectedHash));
     }
-}
+  }
 }

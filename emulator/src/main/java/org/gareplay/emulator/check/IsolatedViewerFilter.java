@@ -32,7 +32,9 @@ final class IsolatedViewerFilter implements Consumer<HistoryEvent> {
     if (event instanceof Offline offline) {
       int phone = offline.phone();
       deferredEvents.put(phone, offline);
-      if (faults.isStopped(phone) || !faults.isIsolated(phone) || !phonesWithSchedule.contains(phone)) {
+      if (faults.isStopped(phone)
+          || !faults.isIsolated(phone)
+          || !phonesWithSchedule.contains(phone)) {
         endSession(phone, offline.timeUs());
       }
       return;

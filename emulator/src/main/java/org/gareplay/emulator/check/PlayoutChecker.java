@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlayoutChecker implements HistoryAnalyser {
   private final Consumer<Violation> sink;
-  private final PhoneSegmentJoiner joiner; private final IsolatedViewerFilter joinerInput;
+  private final PhoneSegmentJoiner joiner;
+  private final IsolatedViewerFilter joinerInput;
   private final Map<Integer, Map<String, Played>> latestOutcomesByPhone = new HashMap<>();
   private final Map<Integer, String> streamByPhone = new HashMap<>();
   private final Map<SegmentKey, Long> deadlinesUs = new HashMap<>();
@@ -39,7 +40,8 @@ final class PlayoutChecker implements HistoryAnalyser {
 
   PlayoutChecker(Consumer<Violation> sink) {
     this.sink = sink;
-    this.joiner = new PhoneSegmentJoiner(this::checkOutcomeExists); this.joinerInput = new IsolatedViewerFilter(joiner);
+    this.joiner = new PhoneSegmentJoiner(this::checkOutcomeExists);
+    this.joinerInput = new IsolatedViewerFilter(joiner);
   }
 
   @Override

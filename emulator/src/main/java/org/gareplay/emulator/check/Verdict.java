@@ -14,12 +14,16 @@ public final class Verdict {
   private final List<Violation> violations = new ArrayList<>();
   private final List<String> findings = new ArrayList<>();
 
-void addFinding(String finding) { findings.add(finding); }
+  void addFinding(String finding) {
+    findings.add(finding);
+  }
 
-/** Returns one sentence per failure of delivery that breaks none of the four promises. */
-public List<String> getFindings() { return List.copyOf(findings); }
+  /** Returns one sentence per failure of delivery that breaks none of the four promises. */
+  public List<String> getFindings() {
+    return List.copyOf(findings);
+  }
 
-void addViolation(Violation violation) {
+  void addViolation(Violation violation) {
     if (counts.merge(violation.promise(), 1L, Long::sum) <= MAX_KEPT_COUNT_PER_PROMISE) {
       violations.add(violation);
     }

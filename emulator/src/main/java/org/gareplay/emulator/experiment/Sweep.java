@@ -38,9 +38,10 @@ public record Sweep(
         throw new IllegalArgumentException("two variants have the same name: " + variant.label());
       }
       if (!seeds.isEmpty() && variant.label().contains(" seed=")) {
-throw new IllegalArgumentException("--seeds would override the varied seed of " + variant.label() + "; omit one of them");
-}
-getSeeds(variant).forEach(seed -> runs.add(new Run(variant, seed)));
+        throw new IllegalArgumentException(
+            "--seeds would override the varied seed of " + variant.label() + "; omit one of them");
+      }
+      getSeeds(variant).forEach(seed -> runs.add(new Run(variant, seed)));
     }
     Iterator<Report> reports = ParallelJobs.runJobs(jobCount, runs, this::executeRun).iterator();
     List<VariantResult> results = new ArrayList<>();

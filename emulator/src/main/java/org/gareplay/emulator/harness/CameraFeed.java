@@ -49,8 +49,8 @@ final class CameraFeed {
 
   private long activeUntilUs;
 
-/** The captures whose numbers are provisional, because match time may have jumped before them. */
-private @Nullable List<HistoryEvent.Captured> provisionalCaptures;
+  /** The captures whose numbers are provisional, because match time may have jumped before them. */
+  private @Nullable List<HistoryEvent.Captured> provisionalCaptures;
 
   CameraFeed(RunContext context, int streamIndex) throws IOException {
     this.context = context;
@@ -68,33 +68,56 @@ private @Nullable List<HistoryEvent.Captured> provisionalCaptures;
   }
 
   /** Handles the loss of match time on all nodes. It then jumps ahead, and so do the numbers. */
-void onMatchTimeLost() { if (provisionalCaptures == null && !startedSegments.isEmpty()) { provisionalCaptures = new ArrayList<>(); } }
+  void onMatchTimeLost() {
+    if (provisionalCaptures == null && !startedSegments.isEmpty()) {
+      provisionalCaptures = new ArrayList<>();
+    }
+  }
 
-/** Returns the time of the first capture that the history still lacks. */
-long getProvisionalSinceUs() { return provisionalCaptures == null || provisionalCaptures.isEmpty() ? Long.MAX_VALUE : provisionalCaptures.get(0).timeUs(); }
+  /** Returns the time of the first capture that the history still lacks. */
+  long getProvisionalSinceUs() {
+    return provisionalCaptures == null || provisionalCaptures.isEmpty()
+        ? Long.MAX_VALUE
+        : provisionalCaptures.get(0).timeUs();
+  }
 
-/** Learns the size of the jump from the first provisional capture that is published. */
-void onPublished(int segment, String sha256) {
-if (provisionalCaptures != null) {
-provisionalCaptures.stream().filter(captured -> captured.renditions().get(0).sha256().equals(sha256)).findFirst()
- .ifPresent(captured -> confirmNumbers(Math.max(0, segment - captured.segment())));
-} }
+  /** Learns the size of the jump from the first provisional capture that is published. */
+  void onPublished(int segment, String sha256) {
+    if (provisionalCaptures != null) {
+      provisionalCaptures.stream()
+          .filter(captured -> captured.renditions().get(0).sha256().equals(sha256))
+          .findFirst()
+          .ifPresent(captured -> confirmNumbers(Math.max(0, segment - captured.segment())));
+    }
+  }
 
-/** Adds {@code jump} to the provisional numbers and to all later ones, and records their captures. */
-void confirmNumbers(int jump) {
-List<HistoryEvent.Captured> captures = provisionalCaptures;
-provisionalCaptures = null;
-if (captures == null || captures.isEmpty()) { return; }
-int first = captures.get(0).segment();
-BitSet shifted = startedSegments.get(first, startedSegments.length());
-startedSegments.clear(first, startedSegments.length());
-shifted.stream().forEach(index -> startedSegments.set(first + index + jump));
-firstSlot -= jump;
-for (HistoryEvent.Captured captured : captures) {
-writeCapture(new HistoryEvent.Captured(captured.timeUs(), captured.stream(), captured.segment() + jump, captured.durationMs(), captured.keyFrame(), captured.renditions()));
-} }
+  /**
+   * Adds {@code jump} to the provisional numbers and to all later ones, and records their captures.
+   */
+  void confirmNumbers(int jump) {
+    List<HistoryEvent.Captured> captures = provisionalCaptures;
+    provisionalCaptures = null;
+    if (captures == null || captures.isEmpty()) {
+      return;
+    }
+    int first = captures.get(0).segment();
+    BitSet shifted = startedSegments.get(first, startedSegments.length());
+    startedSegments.clear(first, startedSegments.length());
+    shifted.stream().forEach(index -> startedSegments.set(first + index + jump));
+    firstSlot -= jump;
+    for (HistoryEvent.Captured captured : captures) {
+      writeCapture(
+          new HistoryEvent.Captured(
+              captured.timeUs(),
+              captured.stream(),
+              captured.segment() + jump,
+              captured.durationMs(),
+              captured.keyFrame(),
+              captured.renditions()));
+    }
+  }
 
-boolean isActive() {
+  boolean isActive() {
     return context.getNowUs() < activeUntilUs;
   }
 
@@ -216,9 +239,15 @@ boolean isActive() {
             (int) ((context.getNowUs() - ended.startUs()) / 1000),
             whole.keyFrame(),
             Hashes.describeRenditions(whole));
-    if (provisionalCaptures == null) { writeCapture(captured); } else { provisionalCaptures.add(captured); } }
+    if (provisionalCaptures == null) {
+      writeCapture(captured);
+    } else {
+      provisionalCaptures.add(captured);
+    }
+  }
 
-private void writeCapture(HistoryEvent.Captured captured) { capturedSegments.put(captured.segment(), captured);
+  private void writeCapture(HistoryEvent.Captured captured) {
+    capturedSegments.put(captured.segment(), captured);
     context.history.accept(captured);
   }
 

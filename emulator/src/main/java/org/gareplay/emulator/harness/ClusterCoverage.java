@@ -32,7 +32,8 @@ final class ClusterCoverage {
         cluster,
         key -> {
           List<PhoneState> members = new ArrayList<>(context.getClusterPhones(cluster));
-          members.removeIf(phone -> walkers.get(phone.index) && context.getCurrentCluster(phone) != cluster);
+          members.removeIf(
+              phone -> walkers.get(phone.index) && context.getCurrentCluster(phone) != cluster);
           members.addAll(walkersByCluster.getOrDefault(cluster, List.of()));
           members.removeIf(phone -> !phone.isRunning());
           return members;
@@ -48,7 +49,8 @@ final class ClusterCoverage {
   }
 
   private boolean reachesShare(int sender, int cluster, double share) {
-    List<PhoneState> others = getMembers(cluster).stream().filter(phone -> phone.index != sender).toList();
+    List<PhoneState> others =
+        getMembers(cluster).stream().filter(phone -> phone.index != sender).toList();
     long requiredCount = (long) Math.ceil(share * others.size());
     return others.stream()
             .filter(phone -> context.channel.isInRange(sender, phone.index))

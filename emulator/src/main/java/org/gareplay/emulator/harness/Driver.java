@@ -28,8 +28,12 @@ public interface Driver {
   /** Stops a running or paused node silently. Its unsynced writes are lost. */
   void crashNode(NodeId node);
 
-  /** Announces, up to 5 s ahead, that a crashed node will restart. Returns whether it can do so now. */
-default boolean prepareRestart(NodeId node) { return true; }
+  /**
+   * Announces, up to 5 s ahead, that a crashed node will restart. Returns whether it can do so now.
+   */
+  default boolean prepareRestart(NodeId node) {
+    return true;
+  }
 
   /**
    * Freezes or resumes a node other than a camera. It handles its messages and commands when it

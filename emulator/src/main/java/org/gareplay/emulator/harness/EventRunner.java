@@ -1,25 +1,24 @@
 package org.gareplay.emulator.harness;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
-import java.util.SplittableRandom;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.scenario.Action;
-import org.gareplay.emulator.scenario.Range;
 import org.gareplay.emulator.scenario.ScenarioEvent;
 import org.gareplay.emulator.scenario.Target;
 
 /** Fires and undoes the scenario's events, and records them in the history. */
 final class EventRunner {
-  private static final long RESTART_NOTICE_US = 5_000_000; private static final long RESTART_POLL_INTERVAL_US = 20_000;
+  private static final long RESTART_NOTICE_US = 5_000_000;
+  private static final long RESTART_POLL_INTERVAL_US = 20_000;
 
   private final List<ScenarioEvent> events = new ArrayList<>();
   private final RunContext context;
@@ -104,12 +103,17 @@ final class EventRunner {
 
   /** Schedules an action without a target; {@code start} applies it and returns its undo step. */
   private void scheduleGlobalAction(int eventIndex, Supplier<Runnable> start) {
-    ScenarioEvent event = events.get(eventIndex); ScenarioEvent.Interval interval = event.drawGlobalInterval(context.scenario, eventIndex); context.scheduler.scheduleTask(interval.startUs(),
+    ScenarioEvent event = events.get(eventIndex);
+    ScenarioEvent.Interval interval = event.drawGlobalInterval(context.scenario, eventIndex);
+    context.scheduler.scheduleTask(
+        interval.startUs(),
         eventIndex,
         () -> {
           recordFault(event.action(), false, List.of());
           Runnable undo = start.get();
-          if (interval.endUs() != null) { context.scheduler.scheduleTask(interval.endUs(),
+          if (interval.endUs() != null) {
+            context.scheduler.scheduleTask(
+                interval.endUs(),
                 eventIndex,
                 () -> {
                   recordFault(event.action(), true, List.of());
@@ -126,10 +130,18 @@ final class EventRunner {
     Map<Long, List<NodeState>> nodesByStartUs = new TreeMap<>();
     Map<Long, List<NodeState>> nodesByEndUs = new TreeMap<>();
     for (NodeState node : resolver.resolveTarget(event, targetRandom)) {
-      ScenarioEvent.Interval interval = event.drawInterval(context.scenario.createRandom("times of event " + eventIndex, node.id.index()));
-nodesByStartUs.computeIfAbsent(interval.startUs(), key -> new ArrayList<>()).add(node);
-if (interval.endUs() != null) { nodesByEndUs.computeIfAbsent(interval.endUs(), key -> new ArrayList<>()).add(node);
-if (action instanceof Action.Crash) { context.scheduler.scheduleTask(Math.max(interval.startUs(), interval.endUs() - RESTART_NOTICE_US), () -> context.driver.prepareRestart(node.id)); }}
+      ScenarioEvent.Interval interval =
+          event.drawInterval(
+              context.scenario.createRandom("times of event " + eventIndex, node.id.index()));
+      nodesByStartUs.computeIfAbsent(interval.startUs(), key -> new ArrayList<>()).add(node);
+      if (interval.endUs() != null) {
+        nodesByEndUs.computeIfAbsent(interval.endUs(), key -> new ArrayList<>()).add(node);
+        if (action instanceof Action.Crash) {
+          context.scheduler.scheduleTask(
+              Math.max(interval.startUs(), interval.endUs() - RESTART_NOTICE_US),
+              () -> context.driver.prepareRestart(node.id));
+        }
+      }
     }
     if (nodesByStartUs.isEmpty()) {
       warnings.add("events." + eventIndex + ".target selected no node.");
@@ -145,24 +157,36 @@ if (action instanceof Action.Crash) { context.scheduler.scheduleTask(Math.max(in
                   }
                   applyAction(action, nodes);
                 }));
-    nodesByEndUs.forEach((timeUs, nodes) -> context.scheduler.scheduleTask(timeUs, eventIndex, () -> undoWhenReady(eventIndex, action, nodes)));
-}
+    nodesByEndUs.forEach(
+        (timeUs, nodes) ->
+            context.scheduler.scheduleTask(
+                timeUs, eventIndex, () -> undoWhenReady(eventIndex, action, nodes)));
+  }
 
-/** Extends a crash until the driver can run the node, so that the history has its true end. */
-private void undoWhenReady(int eventIndex, Action action, List<NodeState> nodes) {
-List<NodeState> readyNodes = new ArrayList<>();
-List<NodeState> delayedNodes = new ArrayList<>();
-for (NodeState node : nodes) {
-boolean isReady = !(action instanceof Action.Crash) || context.driver.prepareRestart(node.id);
-(isReady ? readyNodes : delayedNodes).add(node);
-}
-if (!readyNodes.isEmpty()) { undoAction(action, readyNodes); }
-if (!delayedNodes.isEmpty()) {
-warnings.add("events." + eventIndex + " outlasted its duration_s, until a phone's process had started.");
-context.scheduler.scheduleTask(context.getNowUs() + RESTART_POLL_INTERVAL_US, eventIndex, () -> undoWhenReady(eventIndex, action, delayedNodes));
-} }
+  /** Extends a crash until the driver can run the node, so that the history has its true end. */
+  private void undoWhenReady(int eventIndex, Action action, List<NodeState> nodes) {
+    List<NodeState> readyNodes = new ArrayList<>();
+    List<NodeState> delayedNodes = new ArrayList<>();
+    for (NodeState node : nodes) {
+      boolean isReady = !(action instanceof Action.Crash) || context.driver.prepareRestart(node.id);
+      (isReady ? readyNodes : delayedNodes).add(node);
+    }
+    if (!readyNodes.isEmpty()) {
+      undoAction(action, readyNodes);
+    }
+    if (!delayedNodes.isEmpty()) {
+      warnings.add(
+          "events."
+              + eventIndex
+              + " outlasted its duration_s, until a phone's process had started.");
+      context.scheduler.scheduleTask(
+          context.getNowUs() + RESTART_POLL_INTERVAL_US,
+          eventIndex,
+          () -> undoWhenReady(eventIndex, action, delayedNodes));
+    }
+  }
 
-void applyAction(Action action, List<NodeState> nodes) {
+  void applyAction(Action action, List<NodeState> nodes) {
     recordFault(action, false, nodes);
     for (NodeState node : nodes) {
       if (action instanceof Action.Walk walk && node instanceof PhoneState phone) {
@@ -205,5 +229,4 @@ void applyAction(Action action, List<NodeState> nodes) {
   private static String toLowerCase(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
-
-  }
+}

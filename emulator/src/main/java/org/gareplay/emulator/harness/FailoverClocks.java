@@ -37,7 +37,8 @@ final class FailoverClocks {
 
   private record Sample(long timeUs, List<Vacancy> vacancies, List<Candidate> candidates) {}
 
-  private final RunContext context; private final ClusterCoverage coverage;
+  private final RunContext context;
+  private final ClusterCoverage coverage;
   private final Predicate<PhoneState> hasVideoToReceive;
   private final IntPredicate isHead;
   private final Function<Integer, @Nullable ShareTrial> trials;
@@ -51,10 +52,13 @@ final class FailoverClocks {
   private final long[] disabledAtUs;
 
   FailoverClocks(
-      RunContext context, ClusterCoverage coverage, Predicate<PhoneState> hasVideoToReceive,
+      RunContext context,
+      ClusterCoverage coverage,
+      Predicate<PhoneState> hasVideoToReceive,
       IntPredicate isHead,
       Function<Integer, @Nullable ShareTrial> trials) {
-    this.context = context; this.coverage = coverage;
+    this.context = context;
+    this.coverage = coverage;
     this.hasVideoToReceive = hasVideoToReceive;
     this.isHead = isHead;
     this.trials = trials;
@@ -134,10 +138,10 @@ final class FailoverClocks {
       PhoneState phone = phones.next();
       if (isCandidate(phone, cluster)) {
         ShareTrial trial = trials.apply(phone.index);
-List<Vacancy> fillable = selectInRange(vacancies, phone);
-certainCount += fillable.size() < vacancies.size() || trial != null ? 0 : 1;
-candidates.add(new Candidate(phone.index, trial, fillable));
-}
+        List<Vacancy> fillable = selectInRange(vacancies, phone);
+        certainCount += fillable.size() < vacancies.size() || trial != null ? 0 : 1;
+        candidates.add(new Candidate(phone.index, trial, fillable));
+      }
     }
     return candidates;
   }
@@ -152,8 +156,14 @@ candidates.add(new Candidate(phone.index, trial, fillable));
 
   private List<Vacancy> selectInRange(List<Vacancy> vacancies, PhoneState phone) {
     return vacancies.stream()
-        .filter(vacancy -> !context.tower.isStalled(phone.index) || context.channel.isInRange(vacancy.loss.phone(), phone.index))
-.filter(vacancy -> !vacancy.isOutOfRange || coverage.reachesMajority(phone.index, vacancy.loss.cluster()))
+        .filter(
+            vacancy ->
+                !context.tower.isStalled(phone.index)
+                    || context.channel.isInRange(vacancy.loss.phone(), phone.index))
+        .filter(
+            vacancy ->
+                !vacancy.isOutOfRange
+                    || coverage.reachesMajority(phone.index, vacancy.loss.cluster()))
         .toList();
   }
 

@@ -56,21 +56,29 @@ final class Fan {
   }
 
   /** Returns whether the fan watches the segment's stream, and has no outcome for it yet. */
-boolean awaitsOutcome(Publications.LiveSegment segment) {
-return segment.stream().equals(onlineStream) && nextSegment <= segment.number();
-}
+  boolean awaitsOutcome(Publications.LiveSegment segment) {
+    return segment.stream().equals(onlineStream) && nextSegment <= segment.number();
+  }
 
-/** Returns whether the fan lacks the segment for a recovery, or for an incomplete replay. */
-boolean hasRequested(Publications.LiveSegment segment) {
-if (pendingSegments.isEmpty() || !phone.isRunning()) { return false; }
-BitSet pending = pendingSegments.get(HistoryEvent.Source.ofStream(segment.stream()));
-return (pending != null && pending.get(segment.number()))
- || context.scenario.clips().stream().anyMatch(clip -> clip.from() != null && clip.from().stream().equals(segment.stream())
-   && pendingSegments.containsKey(HistoryEvent.Source.ofClip(clip.name()))
-   && getCamera(segment.stream()).selectClipSegments(clip).contains(segment.number()));
-}
+  /** Returns whether the fan lacks the segment for a recovery, or for an incomplete replay. */
+  boolean hasRequested(Publications.LiveSegment segment) {
+    if (pendingSegments.isEmpty() || !phone.isRunning()) {
+      return false;
+    }
+    BitSet pending = pendingSegments.get(HistoryEvent.Source.ofStream(segment.stream()));
+    return (pending != null && pending.get(segment.number()))
+        || context.scenario.clips().stream()
+            .anyMatch(
+                clip ->
+                    clip.from() != null
+                        && clip.from().stream().equals(segment.stream())
+                        && pendingSegments.containsKey(HistoryEvent.Source.ofClip(clip.name()))
+                        && getCamera(segment.stream())
+                            .selectClipSegments(clip)
+                            .contains(segment.number()));
+  }
 
-/** Marks the start of a fault after which the application recovers what it missed. */
+  /** Marks the start of a fault after which the application recovers what it missed. */
   void beginAbsence() {
     if (firstMissedSegment == NO_ABSENCE) {
       firstMissedSegment = nextSegment;

@@ -55,7 +55,8 @@ public final class Harness implements TransmitListener, Closeable {
   private final Map<String, CameraFeed> cameras = new HashMap<>();
   private final Publications publications;
   private final Fans fans;
-  private final FrameUtility frameUtility; private final HeadMonitor headMonitor;
+  private final FrameUtility frameUtility;
+  private final HeadMonitor headMonitor;
   private final RecentTransmissions transmissions;
   private final EventRunner eventRunner;
   private final UsageMeter usageMeter;
@@ -69,13 +70,15 @@ public final class Harness implements TransmitListener, Closeable {
     context = new RunContext(scenario, driver, options, history);
     fans = new Fans(context, cameras);
     transmissions = new RecentTransmissions(context.phones.size());
-    ClusterCoverage coverage = new ClusterCoverage(context); headMonitor = new HeadMonitor(context, coverage, transmissions, this::hasVideoToReceive);
+    ClusterCoverage coverage = new ClusterCoverage(context);
+    headMonitor = new HeadMonitor(context, coverage, transmissions, this::hasVideoToReceive);
     NodeController controller = new NodeController(context, options, fans, cameras, headMonitor);
     context.scheduler.scheduleTask(0, scenario.events().size(), controller::startNodes);
     for (int index = 0; index < scenario.streams().size(); index++) {
       cameras.put(scenario.streams().get(index).name(), new CameraFeed(context, index));
     }
-    publications = new Publications(context, cameras); frameUtility = new FrameUtility(context, coverage, publications, fans);
+    publications = new Publications(context, cameras);
+    frameUtility = new FrameUtility(context, coverage, publications, fans);
 
     eventRunner =
         new EventRunner(
@@ -116,13 +119,18 @@ public final class Harness implements TransmitListener, Closeable {
    * Writes the history before {@code timeUs}. The driver must report nothing earlier afterwards.
    */
   public void flushHistory(long timeUs) {
-    history.flushBefore(cameras.values().stream().mapToLong(CameraFeed::getProvisionalSinceUs).reduce(headMonitor.writeEventsBefore(timeUs), Math::min));
+    history.flushBefore(
+        cameras.values().stream()
+            .mapToLong(CameraFeed::getProvisionalSinceUs)
+            .reduce(headMonitor.writeEventsBefore(timeUs), Math::min));
   }
 
   @Override
   public void onTransmit(int sender, long startUs, Frame frame) {
     transmissions.addFrame(startUs, sender, frame.sizeBytes());
-    if (plugin.isHeadVideo(frame.payload()) && (headMonitor.hasStarted(sender) || frameUtility.isUsable(startUs, sender, frame.payload()))) {
+    if (plugin.isHeadVideo(frame.payload())
+        && (headMonitor.hasStarted(sender)
+            || frameUtility.isUsable(startUs, sender, frame.payload()))) {
       headMonitor.onHeadVideo(startUs, sender, frame.sizeBytes());
     }
   }
@@ -204,7 +212,8 @@ public final class Harness implements TransmitListener, Closeable {
       throws IOException {
     advanceTo(getEndUs());
     usageMeter.takeSample();
-    headMonitor.finishRun(); cameras.values().forEach(camera -> camera.confirmNumbers(0));
+    headMonitor.finishRun();
+    cameras.values().forEach(camera -> camera.confirmNumbers(0));
     flushHistory(getEndUs() + 1);
     TowerTotals towerTotals = context.tower.getTotals();
     Map<String, Object> allExtras = new LinkedHashMap<>(extras);

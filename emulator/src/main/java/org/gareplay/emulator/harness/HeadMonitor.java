@@ -34,7 +34,8 @@ final class HeadMonitor {
   private record Handover(long timeUs, HeadTerm term, boolean isPlanned) {}
 
   private final RunContext context;
-  private final ClusterCoverage coverage; private final RecentTransmissions transmissions;
+  private final ClusterCoverage coverage;
+  private final RecentTransmissions transmissions;
   private final HeadRoles roles;
   private final FailoverClocks clocks;
   private final Vacancies vacancies;
@@ -59,8 +60,8 @@ final class HeadMonitor {
 
   private final BitSet serviceablePhones = new BitSet();
 
-/** By head that was lost to the range of a cluster and is still out of it, that cluster. */
-private final Map<Integer, Integer> unreachedClusters = new HashMap<>();
+  /** By head that was lost to the range of a cluster and is still out of it, that cluster. */
+  private final Map<Integer, Integer> unreachedClusters = new HashMap<>();
 
   /** The standbys that replace a healthy head, if they pass their trial. */
   private final BitSet mistakenStandbys = new BitSet();
@@ -74,20 +75,28 @@ private final Map<Integer, Integer> unreachedClusters = new HashMap<>();
   private int falseTakeoverCount;
 
   HeadMonitor(
-      RunContext context, ClusterCoverage coverage, RecentTransmissions transmissions,
+      RunContext context,
+      ClusterCoverage coverage,
+      RecentTransmissions transmissions,
       Predicate<PhoneState> hasVideoToReceive) {
     this.context = context;
-    this.coverage = coverage; this.transmissions = transmissions; vacancies = new Vacancies(trial -> coverage.reachesAlmostNone(trial.phone, trial.cluster));
+    this.coverage = coverage;
+    this.transmissions = transmissions;
+    vacancies = new Vacancies(trial -> coverage.reachesAlmostNone(trial.phone, trial.cluster));
     roles = new HeadRoles(context);
     clocks =
-        new FailoverClocks(context, coverage,
+        new FailoverClocks(
+            context,
+            coverage,
             hasVideoToReceive,
             phone -> startedHeads.get(phone) && !roles.isRemoved(phone),
             phone -> roles.isRemoved(phone) ? null : trials.get(phone));
     context.scheduler.scheduleRepeatedTask(
         ROLE_POLL_INTERVAL_US,
         () -> startedHeads.stream().boxed().toList().forEach(this::pollRole));
-    context.scheduler.scheduleRepeatedTask(UPDATE_INTERVAL_US, this::updateTrialsAndClocks); context.scheduler.scheduleRepeatedTask(ClusterCoverage.SAMPLE_INTERVAL_US, this::updateCoverage);
+    context.scheduler.scheduleRepeatedTask(UPDATE_INTERVAL_US, this::updateTrialsAndClocks);
+    context.scheduler.scheduleRepeatedTask(
+        ClusterCoverage.SAMPLE_INTERVAL_US, this::updateCoverage);
   }
 
   int getFalseTakeoverCount() {
@@ -119,14 +128,17 @@ private final Map<Integer, Integer> unreachedClusters = new HashMap<>();
       staleRoleEndsUs.replace(phone.index, context.getActionTimeUs() + HeadRoles.REACTION_US);
     }
     if (phone.hasAction(Action.Walk.class)) {
-      clocks.onPhoneWalking(phone); coverage.onPhoneWalking(phone);
+      clocks.onPhoneWalking(phone);
+      coverage.onPhoneWalking(phone);
     }
     roles.onPhoneChanged(phone);
   }
 
-  boolean hasStarted(int phone) { return startedHeads.get(phone); }
+  boolean hasStarted(int phone) {
+    return startedHeads.get(phone);
+  }
 
-/** Handles a video frame on the air that claims to come from a head. */
+  /** Handles a video frame on the air that claims to come from a head. */
   void onHeadVideo(long timeUs, int sender, int sizeBytes) {
     if (startedHeads.get(sender)) {
       startedHeadBytes += sizeBytes;
@@ -223,40 +235,48 @@ private final Map<Integer, Integer> unreachedClusters = new HashMap<>();
 
   private boolean mayStart(PhoneState phone, long timeUs) {
     boolean isClaimSuspect = phone.hasBeenAdversary || resignedHeads.get(phone.index);
-    return serviceablePhones.get(phone.index) && !unreachedClusters.containsKey(phone.index)
+    return serviceablePhones.get(phone.index)
+        && !unreachedClusters.containsKey(phone.index)
         && !roles.isBeingRemoved(phone.index, timeUs)
         && (!isClaimSuspect || roles.sampleIfHead(phone) != null);
   }
 
   private void updateCoverage() {
-for (int phone : List.copyOf(unreachedClusters.keySet())) {
-int cluster = context.getCurrentCluster(context.phones.get(phone));
-if (!Objects.equals(unreachedClusters.get(phone), cluster) || coverage.reachesMajority(phone, cluster)
- || roles.sampleIfHead(context.phones.get(phone)) == null) {
-unreachedClusters.remove(phone);
-staleRoleEndsUs.replace(phone, context.getNowUs() + HeadRoles.REACTION_US);
-resignedHeads.set(phone);
-} }
-for (int phone : startedHeads.stream().toArray()) {
-checkCoverage(context.phones.get(phone), Objects.requireNonNull(terms.get(phone)));
-} }
+    for (int phone : List.copyOf(unreachedClusters.keySet())) {
+      int cluster = context.getCurrentCluster(context.phones.get(phone));
+      if (!Objects.equals(unreachedClusters.get(phone), cluster)
+          || coverage.reachesMajority(phone, cluster)
+          || roles.sampleIfHead(context.phones.get(phone)) == null) {
+        unreachedClusters.remove(phone);
+        staleRoleEndsUs.replace(phone, context.getNowUs() + HeadRoles.REACTION_US);
+        resignedHeads.set(phone);
+      }
+    }
+    for (int phone : startedHeads.stream().toArray()) {
+      checkCoverage(context.phones.get(phone), Objects.requireNonNull(terms.get(phone)));
+    }
+  }
 
-/** Loses a head that reached most of its cluster and now reaches almost none, without a successor. */
-private void checkCoverage(PhoneState phone, HeadTerm term) {
-int cluster = term.trial.cluster;
-if (!term.hasReachedMajority) {
-term.hasReachedMajority = coverage.reachesMajority(phone.index, cluster);
-} else if (coverage.reachesAlmostNone(phone.index, cluster)
- && roles.sampleIfHead(phone) != null
- && context.getCurrentCluster(phone) == cluster
- && trials.keySet().stream().noneMatch(other -> vacancies.isSuccessor(other, phone.index))
- && terms.values().stream().noneMatch(other -> other.hasRelieved(term, context.getNowUs()))) {
-unreachedClusters.put(phone.index, cluster);
-recordLoss(phone, cluster, true);
-endTerm(phone.index);
-} }
+  /**
+   * Loses a head that reached most of its cluster and now reaches almost none, without a successor.
+   */
+  private void checkCoverage(PhoneState phone, HeadTerm term) {
+    int cluster = term.trial.cluster;
+    if (!term.hasReachedMajority) {
+      term.hasReachedMajority = coverage.reachesMajority(phone.index, cluster);
+    } else if (coverage.reachesAlmostNone(phone.index, cluster)
+        && roles.sampleIfHead(phone) != null
+        && context.getCurrentCluster(phone) == cluster
+        && trials.keySet().stream().noneMatch(other -> vacancies.isSuccessor(other, phone.index))
+        && terms.values().stream()
+            .noneMatch(other -> other.hasRelieved(term, context.getNowUs()))) {
+      unreachedClusters.put(phone.index, cluster);
+      recordLoss(phone, cluster, true);
+      endTerm(phone.index);
+    }
+  }
 
-private void recordLoss(PhoneState phone, int cluster, boolean isOutOfRange) {
+  private void recordLoss(PhoneState phone, int cluster, boolean isOutOfRange) {
     long timeUs = context.getActionTimeUs();
     boolean hadStarted = startedHeads.get(phone.index);
     Long staleRoleEndUs = staleRoleEndsUs.put(phone.index, Long.MAX_VALUE);
@@ -269,7 +289,8 @@ private void recordLoss(PhoneState phone, int cluster, boolean isOutOfRange) {
       return;
     }
     HistoryEvent.HeadLost loss =
-        new HistoryEvent.HeadLost(timeUs, phone.index, cluster, !isOutOfRange && phone.isOperational());
+        new HistoryEvent.HeadLost(
+            timeUs, phone.index, cluster, !isOutOfRange && phone.isOperational());
     context.history.accept(loss);
     HeadTerm term = terms.get(phone.index);
     long startUs = term == null ? 0 : term.trial.startUs;

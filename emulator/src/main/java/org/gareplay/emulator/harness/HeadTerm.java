@@ -15,8 +15,8 @@ final class HeadTerm {
 
   long endUs = Long.MAX_VALUE;
 
-/** Whether it has been in range of most of its cluster; a remote group's head never is. */
-boolean hasReachedMajority;
+  /** Whether it has been in range of most of its cluster; a remote group's head never is. */
+  boolean hasReachedMajority;
 
   HeadTerm(ShareTrial trial, @Nullable Integer predecessor) {
     this.trial = trial;

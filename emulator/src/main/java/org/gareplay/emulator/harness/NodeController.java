@@ -1,6 +1,5 @@
 package org.gareplay.emulator.harness;
 
-import java.util.stream.Stream;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.gareplay.emulator.scenario.Action;
 import org.gareplay.emulator.scenario.OutageSettings;
 import org.gareplay.emulator.scenario.PhoneProfile;
@@ -133,10 +133,14 @@ final class NodeController {
     } else {
       double fsyncMs = context.overrides.getNodeScenario(node).origin().fsyncMs();
       context.driver.setFsyncUs(index, Math.round(1000 * fsyncMs));
-      context.driver.setReplicaLinksCut(index, node.isCut(Action.Link.REPLICAS)); reconcileProcess(node); }
-if (context.replicas.stream().noneMatch(replica -> replica.isStarted)
- && Stream.concat(context.edges.stream(), context.cameras.stream()).noneMatch(client -> client.isRunning() && context.canReachOrigin(client))) {
-cameras.values().forEach(CameraFeed::onMatchTimeLost); }
+      context.driver.setReplicaLinksCut(index, node.isCut(Action.Link.REPLICAS));
+      reconcileProcess(node);
+    }
+    if (context.replicas.stream().noneMatch(replica -> replica.isStarted)
+        && Stream.concat(context.edges.stream(), context.cameras.stream())
+            .noneMatch(client -> client.isRunning() && context.canReachOrigin(client))) {
+      cameras.values().forEach(CameraFeed::onMatchTimeLost);
+    }
   }
 
   /** A cut with {@code leader_only} follows the leadership, and stays put during an election. */

@@ -1,9 +1,9 @@
 package org.gareplay.emulator.harness;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.emulator.scenario.Action;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +32,15 @@ class NodeState {
   }
 
   /** Removes the instance {@code action}. Equal actions of other events keep their positions. */
-@SuppressWarnings("ReferenceEquality")
-static void removeAction(List<? extends Action> actions, Action action) {
-IntStream.range(0, actions.size()).filter(index -> actions.get(index) == action).findFirst().ifPresent(actions::remove);
-}
+  @SuppressWarnings("ReferenceEquality")
+  static void removeAction(List<? extends Action> actions, Action action) {
+    IntStream.range(0, actions.size())
+        .filter(index -> actions.get(index) == action)
+        .findFirst()
+        .ifPresent(actions::remove);
+  }
 
-final <T extends Action> Stream<T> findActions(Class<T> type) {
+  final <T extends Action> Stream<T> findActions(Class<T> type) {
     return activeActions.stream().filter(type::isInstance).map(type::cast);
   }
 

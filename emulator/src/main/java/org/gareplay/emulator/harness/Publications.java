@@ -1,6 +1,5 @@
 package org.gareplay.emulator.harness;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +16,7 @@ import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Submits the scenario's clips, and records the first publication of each segment and clip. */
 final class Publications {
@@ -29,14 +29,14 @@ final class Publications {
   }
 
   /** A published segment of a live stream. */
-record LiveSegment(String stream, int number, long publishedAtUs) {}
+  record LiveSegment(String stream, int number, long publishedAtUs) {}
 
-private final RunContext context;
+  private final RunContext context;
   private final Map<String, CameraFeed> cameras;
   private final Map<Integer, String> streamNames = new HashMap<>();
   private final Set<SegmentId> publishedSegments = new HashSet<>();
   private final Map<Long, LiveSegment> segmentsByGenerationId = new HashMap<>();
-private final Map<String, ClipSettings> unpublishedClips = new HashMap<>();
+  private final Map<String, ClipSettings> unpublishedClips = new HashMap<>();
 
   /** By clip name. They are hashed before time 0, because that would stall a real-time run. */
   private final Map<String, List<UploadedSegment>> uploadedSegments = new HashMap<>();
@@ -60,11 +60,18 @@ private final Map<String, ClipSettings> unpublishedClips = new HashMap<>();
     } else if (record.getBody() instanceof Manifest manifest) {
       String stream = streamNames.get(manifest.segment().streamId());
       if (stream != null) {
-LiveSegment segment = new LiveSegment(stream, manifest.segment().number(), timeUs);
-manifest.generations().forEach(generation -> segmentsByGenerationId.putIfAbsent(generation.id(), segment));
-}
-if (stream != null && manifest.segment().rendition() == 0
-          && publishedSegments.add(manifest.segment())) { CameraFeed camera = cameras.get(stream); if (camera != null) { camera.onPublished(manifest.segment().number(), manifest.sha256().toString()); }
+        LiveSegment segment = new LiveSegment(stream, manifest.segment().number(), timeUs);
+        manifest
+            .generations()
+            .forEach(generation -> segmentsByGenerationId.putIfAbsent(generation.id(), segment));
+      }
+      if (stream != null
+          && manifest.segment().rendition() == 0
+          && publishedSegments.add(manifest.segment())) {
+        CameraFeed camera = cameras.get(stream);
+        if (camera != null) {
+          camera.onPublished(manifest.segment().number(), manifest.sha256().toString());
+        }
         context.history.accept(
             new HistoryEvent.Published(
                 timeUs,
@@ -83,9 +90,11 @@ if (stream != null && manifest.segment().rendition() == 0
   }
 
   /** Returns null for a generation that is not published yet, or belongs to an upload. */
-@Nullable LiveSegment findSegment(long generationId) { return segmentsByGenerationId.get(generationId); }
+  @Nullable LiveSegment findSegment(long generationId) {
+    return segmentsByGenerationId.get(generationId);
+  }
 
-private void submitClip(ClipSettings clip) {
+  private void submitClip(ClipSettings clip) {
     if (!unpublishedClips.containsKey(clip.name())) {
       return;
     }

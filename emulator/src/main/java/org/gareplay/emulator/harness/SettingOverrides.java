@@ -2,7 +2,6 @@ package org.gareplay.emulator.harness;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -19,7 +18,6 @@ final class SettingOverrides {
 
   SettingOverrides(Scenario initialScenario) {
     this.initialScenario = initialScenario;
-    
   }
 
   Scenario getGlobalScenario() {
@@ -33,9 +31,12 @@ final class SettingOverrides {
 
   private Scenario applyActions(Stream<Action.SetValues> actions) {
     Map<String, String> values = Action.SetValues.mergeValues(actions);
-if (values.isEmpty()) { return initialScenario; }
-// The other events need not be valid with these values.
-values.put("events", "[]");
-return parsedScenarios.computeIfAbsent(List.copyOf(values.entrySet()), key -> initialScenario.withValues(values));
-}
+    if (values.isEmpty()) {
+      return initialScenario;
+    }
+    // The other events need not be valid with these values.
+    values.put("events", "[]");
+    return parsedScenarios.computeIfAbsent(
+        List.copyOf(values.entrySet()), key -> initialScenario.withValues(values));
+  }
 }

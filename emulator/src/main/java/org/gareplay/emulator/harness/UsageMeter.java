@@ -1,11 +1,11 @@
 package org.gareplay.emulator.harness;
 
-import org.gareplay.emulator.history.HistoryEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.gareplay.emulator.channel.RadioUsage;
+import org.gareplay.emulator.history.HistoryEvent;
 import org.gareplay.emulator.report.Measurements;
 
 /** Once a second, drains the batteries and samples the load of the channel and the tower. */
@@ -25,7 +25,8 @@ final class UsageMeter {
   private final RadioUsage[] previousUsages;
   private final long[] previousDownloadUs;
   private final List<Measurements.Sample> timeline = new ArrayList<>();
-  private long previousSampleUs; private int recordedCollapseCount;
+  private long previousSampleUs;
+  private int recordedCollapseCount;
 
   UsageMeter(RunContext context, Consumer<PhoneState> emptyBatteryListener) {
     this.context = context;
@@ -48,8 +49,11 @@ final class UsageMeter {
     }
     previousSampleUs = context.getNowUs();
     context.tower.advanceTo(previousSampleUs);
-for (; recordedCollapseCount < context.tower.getTotals().collapseCount(); recordedCollapseCount++) {
-context.history.accept(new HistoryEvent.TowerCollapsed(previousSampleUs)); }
+    for (;
+        recordedCollapseCount < context.tower.getTotals().collapseCount();
+        recordedCollapseCount++) {
+      context.history.accept(new HistoryEvent.TowerCollapsed(previousSampleUs));
+    }
     long heardUs = 0;
     long controlUs = 0;
     for (PhoneState phone : context.phones) {

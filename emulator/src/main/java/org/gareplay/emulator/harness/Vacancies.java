@@ -1,6 +1,5 @@
 package org.gareplay.emulator.harness;
 
-import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -26,8 +26,8 @@ final class Vacancies {
     /** The lost head's transmit rate before the fault. */
     final double bytesPerUs;
 
-/** Whether the head left its cluster's range, so that only a phone within it replaces it. */
-final boolean isOutOfRange;
+    /** Whether the head left its cluster's range, so that only a phone within it replaces it. */
+    final boolean isOutOfRange;
 
     /** The lost head, and the successors that were lost before they started. */
     private final Set<Integer> holders = new HashSet<>();
@@ -36,7 +36,9 @@ final boolean isOutOfRange;
     boolean isClockRunning = true;
     long filledAtUs = Long.MAX_VALUE;
 
-    Vacancy(HistoryEvent.HeadLost loss, double bytesPerUs, boolean isOutOfRange) { this.loss = loss; this.isOutOfRange = isOutOfRange;
+    Vacancy(HistoryEvent.HeadLost loss, double bytesPerUs, boolean isOutOfRange) {
+      this.loss = loss;
+      this.isOutOfRange = isOutOfRange;
       this.bytesPerUs = bytesPerUs;
       holders.add(loss.phone());
     }
@@ -57,9 +59,11 @@ final boolean isOutOfRange;
 
   private final Predicate<ShareTrial> isOutOfRange;
 
-Vacancies(Predicate<ShareTrial> isOutOfRange) { this.isOutOfRange = isOutOfRange; }
+  Vacancies(Predicate<ShareTrial> isOutOfRange) {
+    this.isOutOfRange = isOutOfRange;
+  }
 
-/** Passes each cluster that has vacancies, and a copy of them, oldest first. */
+  /** Passes each cluster that has vacancies, and a copy of them, oldest first. */
   void forEachCluster(BiConsumer<Integer, List<Vacancy>> action) {
     vacanciesByCluster.forEach(
         (cluster, vacancies) -> action.accept(cluster, List.copyOf(vacancies)));
@@ -100,9 +104,11 @@ Vacancies(Predicate<ShareTrial> isOutOfRange) { this.isOutOfRange = isOutOfRange
     predecessors.put(phone, predecessor);
   }
 
-  boolean isSuccessor(int phone, int predecessor) { return Objects.equals(predecessors.get(phone), predecessor); }
+  boolean isSuccessor(int phone, int predecessor) {
+    return Objects.equals(predecessors.get(phone), predecessor);
+  }
 
-@Nullable Integer removePredecessor(int phone) {
+  @Nullable Integer removePredecessor(int phone) {
     return predecessors.remove(phone);
   }
 
@@ -135,7 +141,9 @@ Vacancies(Predicate<ShareTrial> isOutOfRange) { this.isOutOfRange = isOutOfRange
               trial.cluster,
               predecessors.get(trial.phone),
               candidate ->
-                  candidate.loss.timeUs() <= trial.startUs && !assigned.contains(candidate) && !(candidate.isOutOfRange && isOutOfRange.test(trial)));
+                  candidate.loss.timeUs() <= trial.startUs
+                      && !assigned.contains(candidate)
+                      && !(candidate.isOutOfRange && isOutOfRange.test(trial)));
       if (vacancy != null) {
         assignments.put(trial, vacancy);
         assigned.add(vacancy);

@@ -37,7 +37,7 @@ final class Walkers {
 
   /** Stops the phone where it is, unless a later walk has replaced {@code walk}. */
   @SuppressWarnings("ReferenceEquality") // A later event may have an equal walk.
-void stopWalk(PhoneState phone, Action.Walk walk) {
+  void stopWalk(PhoneState phone, Action.Walk walk) {
     routes.computeIfPresent(phone, (key, route) -> route.action() == walk ? null : route);
   }
 

@@ -32,7 +32,8 @@ enum EventType {
   HEAD_STARTED(HeadStarted.class),
   HEAD_LOST(HeadLost.class),
   FAILOVER_CLOCK(FailoverClock.class),
-  TOWER_COLLAPSED(HistoryEvent.TowerCollapsed.class), RUN_STARTED(RunStarted.class),
+  TOWER_COLLAPSED(HistoryEvent.TowerCollapsed.class),
+  RUN_STARTED(RunStarted.class),
   RUN_ENDED(RunEnded.class);
 
   static final List<EventType> VALUES = List.of(values());

@@ -94,9 +94,11 @@ public final class FailoverTimer implements HistoryAnalyser {
     List.copyOf(clocks).forEach(clock -> endLoss(clock, endUs, false));
   }
 
-  public boolean hasUnreplacedLoss(int cluster) { return findClocks(cluster).findAny().isPresent(); }
+  public boolean hasUnreplacedLoss(int cluster) {
+    return findClocks(cluster).findAny().isPresent();
+  }
 
-/** A head that is lost again before it starts again keeps its first clock. */
+  /** A head that is lost again before it starts again keeps its first clock. */
   private void addLoss(HeadLost loss) {
     if (clusterByHead.remove(loss.phone()) != null
         || (namesReplacedHeads && findHeadClocks(loss.phone()).findAny().isEmpty())) {

@@ -26,9 +26,9 @@ public sealed interface HistoryEvent {
   }
 
   /** A sector of the tower collapsed in the second before {@code timeUs}. */
-record TowerCollapsed(long timeUs) implements HistoryEvent {}
+  record TowerCollapsed(long timeUs) implements HistoryEvent {}
 
-/** The last line. */
+  /** The last line. */
   record RunEnded(long timeUs) implements HistoryEvent {}
 
   /** The source's bytes of one rendition of a live segment. */

@@ -154,7 +154,8 @@ public final class HistoryReader {
               readInt(event, "phone_count"),
               readInt(event, "playout_delay_ms"),
               readTimeUs(event, "warmup_ms"));
-      case TOWER_COLLAPSED -> new HistoryEvent.TowerCollapsed(timeUs); case RUN_ENDED -> new RunEnded(timeUs);
+      case TOWER_COLLAPSED -> new HistoryEvent.TowerCollapsed(timeUs);
+      case RUN_ENDED -> new RunEnded(timeUs);
     };
   }
 

@@ -36,7 +36,8 @@ public final class PhoneFaults implements Consumer<HistoryEvent> {
   }
 
   public boolean isUnaffectedSince(int phone, long timeUs) {
-    return getEffects(phone).isEmpty() && changedAtUsByPhone.getOrDefault(phone, Long.MIN_VALUE) < timeUs;
+    return getEffects(phone).isEmpty()
+        && changedAtUsByPhone.getOrDefault(phone, Long.MIN_VALUE) < timeUs;
   }
 
   private List<String> getEffects(int phone) {

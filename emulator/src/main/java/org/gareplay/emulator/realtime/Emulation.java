@@ -1,6 +1,5 @@
 package org.gareplay.emulator.realtime;
 
-import org.gareplay.emulator.report.RunRecorder;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -28,6 +27,7 @@ import org.gareplay.emulator.realtime.node.WarmUp;
 import org.gareplay.emulator.realtime.radio.RadioServer;
 import org.gareplay.emulator.realtime.radio.RadioSession;
 import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.report.RunRecorder;
 import org.gareplay.emulator.scenario.ProtocolKind;
 import org.gareplay.emulator.scenario.Scenario;
 import org.gareplay.emulator.scenario.ScenarioEvent;
@@ -71,7 +71,8 @@ public final class Emulation implements AutoCloseable {
   private final ProcessRegistry registry;
   private final VenueFile venue;
   private final Medium medium;
-  private final CompletableFuture<Boolean> ended; private volatile boolean hasRunEnded;
+  private final CompletableFuture<Boolean> ended;
+  private volatile boolean hasRunEnded;
 
   private Emulation(Scenario scenario, EmulationOptions options, ResourceStack resources)
       throws IOException {
@@ -88,7 +89,8 @@ public final class Emulation implements AutoCloseable {
             ? options.network()
             : createLoopbackNetwork(workDirectory.resolve("keys"));
     List<Placement> placements = Placement.placeProcesses(scenario, options, network);
-    RunRecorder.deleteResults(options.outputDirectory()); ControlServer control =
+    RunRecorder.deleteResults(options.outputDirectory());
+    ControlServer control =
         resources.addResource(
             new ControlServer(
                 network,

@@ -185,7 +185,8 @@ final class Medium implements TowerListener {
   Report writeReport(double wallS) throws IOException {
     monitor.finishHistory();
     Map<String, Object> figures = health.finishFigures(getTimeUs() / 1e6);
-    figures.put(Report.LOST_PROCESS_COUNT_KEY, monitor.countLostProcesses()); return harness.finishRun(
+    figures.put(Report.LOST_PROCESS_COUNT_KEY, monitor.countLostProcesses());
+    return harness.finishRun(
         new Measurements.Run("emulate", harness.getVenue().phones().size(), wallS),
         health.getWarnings(),
         Map.of("real_time", figures));

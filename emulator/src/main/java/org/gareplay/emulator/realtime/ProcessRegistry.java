@@ -1,7 +1,7 @@
 package org.gareplay.emulator.realtime;
 
-import java.security.SecureRandom;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class ProcessRegistry {
   private record RemoteHost(Connection connection, Address serverAddress) {}
 
-  private final long runId = new SecureRandom().nextLong(); private final List<Placement> placements;
+  private final long runId = new SecureRandom().nextLong();
+  private final List<Placement> placements;
   private final ControlServer control;
   private final RadioServer radio;
   private final Map<ProcessId, RemoteHost> hosts = new HashMap<>();
@@ -93,18 +94,24 @@ final class ProcessRegistry {
   }
 
   /** Makes each process repeat its start-up with an empty disk: in the same JVM if it is ready. */
-void resetProcesses() {
-start = null;
-for (RemoteProcess process : processes.values()) {
-control.sendMessage(process.connection, new Message.Reset());
-if (process.session != null) { radio.closeSession(process.session); }
-}
-radio.discardInput();
-processes.replaceAll((id, process) -> new RemoteProcess(process.placement, process.incarnation + (process.ready ? 0 : 1), true));
-processes.values().forEach(this::sendState);
-}
+  void resetProcesses() {
+    start = null;
+    for (RemoteProcess process : processes.values()) {
+      control.sendMessage(process.connection, new Message.Reset());
+      if (process.session != null) {
+        radio.closeSession(process.session);
+      }
+    }
+    radio.discardInput();
+    processes.replaceAll(
+        (id, process) ->
+            new RemoteProcess(
+                process.placement, process.incarnation + (process.ready ? 0 : 1), true));
+    processes.values().forEach(this::sendState);
+  }
 
-void finishHosts(boolean hasRunEnded) { Message message = hasRunEnded ? new Message.Finish() : new Message.Abort();
+  void finishHosts(boolean hasRunEnded) {
+    Message message = hasRunEnded ? new Message.Finish() : new Message.Abort();
     hosts.values().forEach(host -> control.sendMessage(host.connection, message));
   }
 
@@ -151,7 +158,8 @@ void finishHosts(boolean hasRunEnded) { Message message = hasRunEnded ? new Mess
   }
 
   void onNodeHello(Connection connection, RemoteProcess process, Message.NodeHello hello) {
-    if (configurationFactory == null || (hello.ready() && process.session == null)) { return; // From an earlier run, or sent before the process received Reset.
+    if (configurationFactory == null || (hello.ready() && process.session == null)) {
+      return; // From an earlier run, or sent before the process received Reset.
     }
     process.connection = connection;
     process.nonce = hello.nonce();
@@ -179,7 +187,8 @@ void finishHosts(boolean hasRunEnded) { Message message = hasRunEnded ? new Mess
     if (host != null) {
       control.sendMessage(
           host.connection,
-          new Message.SetProcess(runId,
+          new Message.SetProcess(
+              runId,
               process.placement.id(),
               process.incarnation,
               process.state,

@@ -98,9 +98,11 @@ final class RealTimeDriver implements Driver {
   }
 
   @Override
-  public boolean prepareRestart(NodeId node) { return !node.isPhone() || registry.ensureLaunched(node, false, clockUs.getAsLong()).started; }
+  public boolean prepareRestart(NodeId node) {
+    return !node.isPhone() || registry.ensureLaunched(node, false, clockUs.getAsLong()).started;
+  }
 
-@Override
+  @Override
   public void startPhone(PhoneSetup setup, boolean wipe) {
     int phone = setup.config().ticket().phoneId();
     // The first start uses the connections that were opened before time 0.

@@ -147,9 +147,17 @@ final class RunMonitor {
   }
 
   /** Returns how many processes were lost outside the scenario, and have not returned. */
-long countLostProcesses() { return registry.getProcesses().stream().filter(process -> process.lost || process.exitReason != null || restartingNodes.contains(process.placement.listNodes())).count(); }
+  long countLostProcesses() {
+    return registry.getProcesses().stream()
+        .filter(
+            process ->
+                process.lost
+                    || process.exitReason != null
+                    || restartingNodes.contains(process.placement.listNodes()))
+        .count();
+  }
 
-private void recordLoss(RemoteProcess process) {
+  private void recordLoss(RemoteProcess process) {
     long sinceUs = Math.max(flushedUntilUs, process.reportedUntilUs);
     process.lost = true;
     health.addWarning(

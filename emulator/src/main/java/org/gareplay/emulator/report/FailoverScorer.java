@@ -39,9 +39,12 @@ final class FailoverScorer implements Scorer {
     }
   }
 
-/** Writes 0 without a loss, because null means that a head was never replaced. */
-private static void writeDuration(ObjectNode report, String key, Durations source, double percent) {
-source.writePercentile(report, key, percent);
-if (source.getCount() == 0) { report.put(key, 0.0); }
-}
+  /** Writes 0 without a loss, because null means that a head was never replaced. */
+  private static void writeDuration(
+      ObjectNode report, String key, Durations source, double percent) {
+    source.writePercentile(report, key, percent);
+    if (source.getCount() == 0) {
+      report.put(key, 0.0);
+    }
+  }
 }

@@ -1,11 +1,11 @@
 package org.gareplay.emulator.report;
 
-import java.util.List;
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,11 +21,11 @@ final class FaultTimeline implements Consumer<HistoryEvent> {
   private static final long RESOLUTION_US = 50_000;
 
   private final Map<String, NavigableMap<Long, Integer>> changesByLabel = new LinkedHashMap<>();
-  
-/** By label and node, the actions in force. */
-private final Map<List<String>, Integer> actionCounts = new HashMap<>();
 
-private final Map<Long, Integer> lostHeadCounts = new TreeMap<>();
+  /** By label and node, the actions in force. */
+  private final Map<List<String>, Integer> actionCounts = new HashMap<>();
+
+  private final Map<Long, Integer> lostHeadCounts = new TreeMap<>();
   private final BitSet lostHeads = new BitSet();
   private final BitSet crashedPhones = new BitSet();
 
@@ -38,10 +38,16 @@ private final Map<Long, Integer> lostHeadCounts = new TreeMap<>();
       if (fault.action().equals("crash")) {
         fault.phones().forEach(crashedPhones::set);
       }
-      if (fault.phones().isEmpty() && fault.servers().isEmpty()) { addChange(fault, fault.action(), "venue"); }
-fault.phones().forEach(phone -> addChange(fault, fault.action(), phone.toString()));
-fault.servers().forEach(server -> addChange(fault, fault.action() + " " + server.replaceAll("-\\d+", ""), server));
-}
+      if (fault.phones().isEmpty() && fault.servers().isEmpty()) {
+        addChange(fault, fault.action(), "venue");
+      }
+      fault.phones().forEach(phone -> addChange(fault, fault.action(), phone.toString()));
+      fault
+          .servers()
+          .forEach(
+              server ->
+                  addChange(fault, fault.action() + " " + server.replaceAll("-\\d+", ""), server));
+    }
   }
 
   /** Returns what the seat map shows on a phone: {@code head}, {@code crash}, both or nothing. */
@@ -67,8 +73,8 @@ fault.servers().forEach(server -> addChange(fault, fault.action() + " " + server
   }
 
   private void addChange(Fault fault, String label, String node) {
-int step = fault.undo() ? -1 : 1;
-int actionCount = actionCounts.merge(List.of(label, node), step, Integer::sum);
+    int step = fault.undo() ? -1 : 1;
+    int actionCount = actionCounts.merge(List.of(label, node), step, Integer::sum);
     long timeUs = fault.timeUs() - fault.timeUs() % RESOLUTION_US;
     changesByLabel
         .computeIfAbsent(label, key -> new TreeMap<>())

@@ -1,6 +1,5 @@
 package org.gareplay.emulator.report;
 
-import java.util.NavigableMap;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -37,8 +37,8 @@ final class LiveScorer implements Scorer {
 
   private double playedMbpsSum;
 
-/** The capture interval of each scored segment: its start, by its end. */
-private final NavigableMap<Long, Long> captureStartsUs = new TreeMap<>();
+  /** The capture interval of each scored segment: its start, by its end. */
+  private final NavigableMap<Long, Long> captureStartsUs = new TreeMap<>();
 
   LiveScorer() {
     this(segment -> true);
@@ -86,7 +86,8 @@ private final NavigableMap<Long, Long> captureStartsUs = new TreeMap<>();
 
   /** Adds the data of the outcome timeline and of the wait distribution. */
   void writeSeries(ObjectNode series) {
-    addCaptureGaps(); ArrayNode outcomes = series.putArray("outcomes");
+    addCaptureGaps();
+    ArrayNode outcomes = series.putArray("outcomes");
     countsByCaptureEndUs.forEach(
         (timeUs, counts) -> counts.appendCounts(outcomes.addArray().add(timeUs / 1e6)));
     ArrayNode percentiles = series.putArray("wait_percentiles");
@@ -116,22 +117,26 @@ private final NavigableMap<Long, Long> captureStartsUs = new TreeMap<>();
   }
 
   /** Adds a row without outcomes at the end of each interval that no scored segment covers. */
-private void addCaptureGaps() {
-long coveredFromUs = captureStartsUs.isEmpty() ? 0 : captureStartsUs.lastKey();
-for (Map.Entry<Long, Long> interval : captureStartsUs.descendingMap().entrySet()) {
-// Durations are truncated to milliseconds.
-if (coveredFromUs - interval.getKey() > 1000) { countsByCaptureEndUs.put(coveredFromUs, new OutcomeCounts()); }
-coveredFromUs = Math.min(coveredFromUs, interval.getValue());
-} }
+  private void addCaptureGaps() {
+    long coveredFromUs = captureStartsUs.isEmpty() ? 0 : captureStartsUs.lastKey();
+    for (Map.Entry<Long, Long> interval : captureStartsUs.descendingMap().entrySet()) {
+      // Durations are truncated to milliseconds.
+      if (coveredFromUs - interval.getKey() > 1000) {
+        countsByCaptureEndUs.put(coveredFromUs, new OutcomeCounts());
+      }
+      coveredFromUs = Math.min(coveredFromUs, interval.getValue());
+    }
+  }
 
-private void scoreSegment(PhoneSegmentJoiner.PhoneSegment scored) {
+  private void scoreSegment(PhoneSegmentJoiner.PhoneSegment scored) {
     Captured captured = scored.captured();
     Played played = scored.played();
     Outcome outcome =
         played == null || scored.published() == null || hasWrongHash(played, captured)
             ? Outcome.SKIPPED
             : played.outcome();
-    total.addOutcome(outcome); captureStartsUs.merge(captured.timeUs(), captured.getStartUs(), Math::min);
+    total.addOutcome(outcome);
+    captureStartsUs.merge(captured.timeUs(), captured.getStartUs(), Math::min);
     getPhoneCounts(scored.phone()).addOutcome(outcome);
     countsByCluster
         .computeIfAbsent(scored.cluster(), key -> new OutcomeCounts())

@@ -3,7 +3,6 @@ package org.gareplay.emulator.report;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import org.gareplay.emulator.channel.ChannelTotals;
 import org.gareplay.emulator.scenario.Scenario;
@@ -24,16 +23,17 @@ record MeasurementScorer(
     report.put("tower_collapses", measurements.tower().collapseCount());
 
     ChannelTotals totals = measurements.radio().totals();
-    report.put("collision_share", Ratios.divide(totals.collisionCount(), totals.nearReceptionCount()));
+    report.put(
+        "collision_share", Ratios.divide(totals.collisionCount(), totals.nearReceptionCount()));
     report.put(
         "control_airtime_share", getWorstClusterMean(measurements.radio().controlAirtimeShares()));
     report.put(
         "air_bytes_per_source_byte", Ratios.divide(totals.airBytes(), demand.getDistinctBytes()));
 
-    report.put(
-        "clock_error_p99_ms",
-        measurements.phones().clockErrorP99Ms());
-if (measurements.phones().clockErrorP99Ms() == null) { Report.markUnsampled(report, "clock_error_p99_ms"); }
+    report.put("clock_error_p99_ms", measurements.phones().clockErrorP99Ms());
+    if (measurements.phones().clockErrorP99Ms() == null) {
+      Report.markUnsampled(report, "clock_error_p99_ms");
+    }
     report.put("false_takeovers", measurements.phones().falseTakeoverCount());
     double[] drainsPerHour =
         measurements.phones().batteryDrains().stream()

@@ -45,6 +45,8 @@ final class PublicationScorer implements Scorer {
     report.put(
         "publication_gap_max_ms",
         pendingCaptureEndsUs.isEmpty() && maxGapUs >= 0 ? Double.valueOf(maxGapUs / 1e3) : null);
-if (pendingCaptureEndsUs.isEmpty() && maxGapUs < 0) { Report.markUnsampled(report, "publication_gap_max_ms"); }
+    if (pendingCaptureEndsUs.isEmpty() && maxGapUs < 0) {
+      Report.markUnsampled(report, "publication_gap_max_ms");
+    }
   }
 }

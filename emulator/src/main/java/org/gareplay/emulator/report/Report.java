@@ -1,7 +1,7 @@
 package org.gareplay.emulator.report;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -16,9 +16,11 @@ import org.gareplay.media.StreamFormat;
 
 /** The content of a {@code report.json}. */
 public record Report(JsonNode json) {
-  public static final String FILE_NAME = "report.json"; public static final String LOST_PROCESS_COUNT_KEY = "lost_process_count";
+  public static final String FILE_NAME = "report.json";
+  public static final String LOST_PROCESS_COUNT_KEY = "lost_process_count";
 
-  private static final String UNSAMPLED_KEY = "unsampled_keys"; private static final int MAX_FILE_BYTES = 64 << 20;
+  private static final String UNSAMPLED_KEY = "unsampled_keys";
+  private static final int MAX_FILE_BYTES = 64 << 20;
   private static final int MAX_SUMMARY_VIOLATION_COUNT = 5;
 
   /** A summary omits the keys with each prefix if the corresponding count is zero. */
@@ -46,13 +48,19 @@ public record Report(JsonNode json) {
   }
 
   /** Records that the duration {@code key} has no samples, as opposed to being infinite or 0. */
-static void markUnsampled(ObjectNode report, String key) { report.withArrayProperty(UNSAMPLED_KEY).add(key); }
+  static void markUnsampled(ObjectNode report, String key) {
+    report.withArrayProperty(UNSAMPLED_KEY).add(key);
+  }
 
-/** Returns 1 if a promise broke, 2 if the run ended without one of its processes, otherwise 0. */
-public int getExitCode() { if (!json.path("violations").isEmpty()) { return 1; }
-return json.path("real_time").path(LOST_PROCESS_COUNT_KEY).asInt() > 0 ? 2 : 0; }
+  /** Returns 1 if a promise broke, 2 if the run ended without one of its processes, otherwise 0. */
+  public int getExitCode() {
+    if (!json.path("violations").isEmpty()) {
+      return 1;
+    }
+    return json.path("real_time").path(LOST_PROCESS_COUNT_KEY).asInt() > 0 ? 2 : 0;
+  }
 
-public String getProtocol() {
+  public String getProtocol() {
     return json.path("run").path("protocol").asText("-");
   }
 
@@ -89,7 +97,10 @@ public String getProtocol() {
   }
 
   /** Formats a figure for a table. A share below 1 is never rounded up to 1. */
-  public String formatFigure(String key) { if (json.path(UNSAMPLED_KEY).valueStream().map(JsonNode::asText).anyMatch(key::equals)) { return "n/a"; }
+  public String formatFigure(String key) {
+    if (json.path(UNSAMPLED_KEY).valueStream().map(JsonNode::asText).anyMatch(key::equals)) {
+      return "n/a";
+    }
     JsonNode value = json.path(key);
     if (!value.isFloatingPointNumber() || !Double.isFinite(value.doubleValue())) {
       return isFigure(value) ? value.asText() : "-";
@@ -126,7 +137,13 @@ public String getProtocol() {
     formatViolations().stream()
         .limit(MAX_SUMMARY_VIOLATION_COUNT)
         .forEach(violation -> lines.add("violation: " + violation));
-    lines.add(switch (getExitCode()) { case 0 -> "All four promises held."; case 1 -> "A promise was broken."; default -> "The run is incomplete: a process was lost, and did not return."; }); json.path("findings").forEach(finding -> lines.add(finding.asText()));
+    lines.add(
+        switch (getExitCode()) {
+          case 0 -> "All four promises held.";
+          case 1 -> "A promise was broken.";
+          default -> "The run is incomplete: a process was lost, and did not return.";
+        });
+    json.path("findings").forEach(finding -> lines.add(finding.asText()));
     return String.join("\n", lines);
   }
 

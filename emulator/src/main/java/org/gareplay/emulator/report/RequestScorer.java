@@ -1,6 +1,5 @@
 package org.gareplay.emulator.report;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +14,7 @@ import org.gareplay.emulator.history.HistoryEvent.Fault;
 import org.gareplay.emulator.history.HistoryEvent.Fetched;
 import org.gareplay.emulator.history.HistoryEvent.Requested;
 import org.gareplay.emulator.history.SegmentKey;
+import org.jspecify.annotations.Nullable;
 
 /** Scores replays and the recovery of missed live segments. */
 final class RequestScorer implements Scorer {
@@ -83,7 +83,11 @@ final class RequestScorer implements Scorer {
     startDelays.writePercentile(report, "clip_start_p95_ms", 95);
     report.put("clip_stall_share", Ratios.divide(stalledCount, startedCount));
     report.put("clip_complete_share", getServedShare(plays));
-    report.put("clip_mbps", fetchedClipMs == 0 ? null : Double.valueOf(Ratios.getMbps(fetchedClipBytes, fetchedClipMs)));
+    report.put(
+        "clip_mbps",
+        fetchedClipMs == 0
+            ? null
+            : Double.valueOf(Ratios.getMbps(fetchedClipBytes, fetchedClipMs)));
     report.put("clip_request_count", plays.size());
     report.put("recovered_share", getServedShare(recoveries));
     report.put("recovery_request_count", streamFetchTimes(recoveries).count());

@@ -28,7 +28,9 @@ import org.gareplay.emulator.scenario.Venue;
  */
 public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
   public static final String HISTORY_FILE_NAME = "history.jsonl";
-  public static final String PAGE_FILE_NAME = "report.html"; public static final String PHONES_FILE_NAME = "phones.csv"; public static final String TRACE_FILE_NAME = "transmissions.csv";
+  public static final String PAGE_FILE_NAME = "report.html";
+  public static final String PHONES_FILE_NAME = "phones.csv";
+  public static final String TRACE_FILE_NAME = "transmissions.csv";
   private static final int REPORT_VERSION = 1;
 
   private final Scenario scenario;
@@ -57,11 +59,19 @@ public final class RunRecorder implements Consumer<HistoryEvent>, Closeable {
   }
 
   /** Deletes the results of an earlier run, so that they cannot pass for those of a new one. */
-public static void deleteResults(Path outputDirectory) throws IOException {
-for (String name : List.of(Report.FILE_NAME, PAGE_FILE_NAME, HISTORY_FILE_NAME, PHONES_FILE_NAME, TRACE_FILE_NAME)) { Files.deleteIfExists(outputDirectory.resolve(name)); }
-}
+  public static void deleteResults(Path outputDirectory) throws IOException {
+    for (String name :
+        List.of(
+            Report.FILE_NAME,
+            PAGE_FILE_NAME,
+            HISTORY_FILE_NAME,
+            PHONES_FILE_NAME,
+            TRACE_FILE_NAME)) {
+      Files.deleteIfExists(outputDirectory.resolve(name));
+    }
+  }
 
-/** Starts a history in {@code outputDirectory}, replacing the results of an earlier run. */
+  /** Starts a history in {@code outputDirectory}, replacing the results of an earlier run. */
   public static RunRecorder create(Scenario scenario, Path outputDirectory) throws IOException {
     if (!Files.isDirectory(outputDirectory)) {
       Files.createDirectories(outputDirectory);
@@ -135,7 +145,8 @@ for (String name : List.of(Report.FILE_NAME, PAGE_FILE_NAME, HISTORY_FILE_NAME, 
     for (Promise promise : Promise.values()) {
       counts.put(promise.getJsonName(), verdict.getViolationCount(promise));
     }
-    verdict.getFindings().forEach(report.putArray("findings")::add); ArrayNode violations = report.putArray("violations");
+    verdict.getFindings().forEach(report.putArray("findings")::add);
+    ArrayNode violations = report.putArray("violations");
     for (Violation violation : verdict.getViolations()) {
       violations
           .addObject()

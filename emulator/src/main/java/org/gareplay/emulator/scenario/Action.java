@@ -1,11 +1,11 @@
 package org.gareplay.emulator.scenario;
 
 import java.util.LinkedHashMap;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.gareplay.emulator.channel.Interferer;
 
 /** What an event does to its target. All collections have a deterministic iteration order. */
@@ -98,12 +98,16 @@ public sealed interface Action {
    * @param values JSON text by dotted path, for {@link Scenario#withValues}
    */
   record SetValues(Map<String, String> values) implements Action {
-/** Returns the assignments of {@code actions} in the order in which they must be applied. */
-public static Map<String, String> mergeValues(Stream<SetValues> actions) {
-Map<String, String> merged = new LinkedHashMap<>();
-actions.forEachOrdered(action -> { action.values().keySet().forEach(merged::remove); merged.putAll(action.values()); });
-return merged;
-}
+    /** Returns the assignments of {@code actions} in the order in which they must be applied. */
+    public static Map<String, String> mergeValues(Stream<SetValues> actions) {
+      Map<String, String> merged = new LinkedHashMap<>();
+      actions.forEachOrdered(
+          action -> {
+            action.values().keySet().forEach(merged::remove);
+            merged.putAll(action.values());
+          });
+      return merged;
+    }
 
     @Override
     public String getJsonName() {

@@ -59,7 +59,9 @@ public final class ScenarioParser {
     }
     List<StreamSettings> streams = ContentParser.readStreams(root.getMember("streams"), directory);
     int clusterCount = layout.stream().mapToInt(Area::getCellCount).sum();
-    EventParser eventParser = new EventParser(root, directory, streams, clusterCount); Scenario scenario = new Scenario(
+    EventParser eventParser = new EventParser(root, directory, streams, clusterCount);
+    Scenario scenario =
+        new Scenario(
             root.getMember("seed", 1).getLong(Long.MIN_VALUE, Long.MAX_VALUE),
             root.getMember("duration_s", 60)
                 .getDouble(
@@ -82,7 +84,8 @@ public final class ScenarioParser {
             eventParser.readEvents(),
             document.toString(),
             directory);
-    validateAcrossSections(scenario, root); SetEventValidator.validateOverlaps(scenario, eventParser::validateValues);
+    validateAcrossSections(scenario, root);
+    SetEventValidator.validateOverlaps(scenario, eventParser::validateValues);
     return scenario;
   }
 

@@ -32,7 +32,10 @@ final class SetEventValidator {
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "events.%d.values: invalid with the other values in force at %s s: %s"
-                .formatted(transition.eventIndex(), JsonField.formatNumber(transition.timeUs() / 1e6), e.getMessage()),
+                .formatted(
+                    transition.eventIndex(),
+                    JsonField.formatNumber(transition.timeUs() / 1e6),
+                    e.getMessage()),
             e);
       }
     }

@@ -1,6 +1,5 @@
 package org.gareplay.emulator.simulate;
 
-import org.gareplay.emulator.report.RunRecorder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.gareplay.emulator.harness.ProtocolPlugins;
 import org.gareplay.emulator.plugin.ProtocolPlugin;
 import org.gareplay.emulator.report.Measurements;
 import org.gareplay.emulator.report.Report;
+import org.gareplay.emulator.report.RunRecorder;
 import org.gareplay.emulator.scenario.Scenario;
 
 /**
@@ -74,10 +74,14 @@ public final class Simulation {
       Harness harness = driver.context.harness();
       if (options.phoneCsv()) {
         harness.writePhoneCsv(
-            options.outputDirectory().resolve(RunRecorder.PHONES_FILE_NAME), VirtualServer.EPOCH_US);
+            options.outputDirectory().resolve(RunRecorder.PHONES_FILE_NAME),
+            VirtualServer.EPOCH_US);
       }
       if (options.traceRangeS() != null) {
-        driver.context.trace().writeFile(options.outputDirectory().resolve(RunRecorder.TRACE_FILE_NAME));
+        driver
+            .context
+            .trace()
+            .writeFile(options.outputDirectory().resolve(RunRecorder.TRACE_FILE_NAME));
       }
       double wallS = (System.nanoTime() - startNs) / 1e9;
       return harness.finishRun(

@@ -290,7 +290,9 @@ class HistoryCheckerTest {
     assertBroken(Promise.INTEGRITY, "at most 1000 phones");
     history.removeEvents(RunStarted.class).addEvent(new RunStarted(0, 1001, 2000, 0));
     assertHeld();
-    history.removeEvents(HistoryEvent.Online.class).removeEvents(Played.class)
+    history
+        .removeEvents(HistoryEvent.Online.class)
+        .removeEvents(Played.class)
         .addEvent(new Played(7_000_000, 2, "live", 2, Outcome.FULL, 0, null, 0));
     assertBroken(Promise.INTEGRITY, "no phone");
   }
@@ -299,7 +301,8 @@ class HistoryCheckerTest {
   void clusterWithoutAHashingPhoneBreaksIntegrity() {
     history.removeEvents(RunStarted.class).addEvent(new RunStarted(0, 1001, 2000, 0));
     for (int phone = 2; phone <= 1000; phone++) {
-      history.addEvent(new HistoryEvent.Online(6_500_000, phone, 1, "live"))
+      history
+          .addEvent(new HistoryEvent.Online(6_500_000, phone, 1, "live"))
           .addEvent(new Played(7_000_000, phone, "live", 2, Outcome.FULL, 0, null, 0));
     }
     assertBroken(Promise.INTEGRITY, "no phone of 1 clusters");
@@ -320,7 +323,9 @@ class HistoryCheckerTest {
 
   @Test
   void republishingAClipWithOtherSegmentsBreaksDurability() {
-    history.addEvent(TestHistory.createClip(7_000_000, 2000, 0, 1)).addEvent(TestHistory.createClip(8_000_000, 2000, 0, 1));
+    history
+        .addEvent(TestHistory.createClip(7_000_000, 2000, 0, 1))
+        .addEvent(TestHistory.createClip(8_000_000, 2000, 0, 1));
     assertHeld();
     history.addEvent(TestHistory.createClip(9_000_000, 2000, 0));
     assertBroken(Promise.DURABILITY, "clip goal was published again");
@@ -338,7 +343,9 @@ class HistoryCheckerTest {
 
   @Test
   void switchOfStreamDoesNotRestartARequestsTimeout() {
-    history.addRequest(10_000, 0, LIVE, 1).addOffline(35_000, 0)
+    history
+        .addRequest(10_000, 0, LIVE, 1)
+        .addOffline(35_000, 0)
         .addEvent(new HistoryEvent.Online(35_000_000, 0, 0, "other"));
     assertBroken(Promise.DURABILITY, "never received");
   }
@@ -352,7 +359,9 @@ class HistoryCheckerTest {
   @Test
   void phoneWithoutLinksOwesItsSkipsUntilItCrashes() {
     history
-        .addEvent(new HistoryEvent.Fault(4_500_000, "cut", false, List.of(1), List.of(), List.of("radio_rx", "tower")))
+        .addEvent(
+            new HistoryEvent.Fault(
+                4_500_000, "cut", false, List.of(1), List.of(), List.of("radio_rx", "tower")))
         .addOffline(4500, 1)
         .removePlayed(1, 2)
         .addPlayed(8010, 1, 2, Outcome.SKIPPED);
@@ -368,7 +377,9 @@ class HistoryCheckerTest {
     history.removeEvents(Played.class);
     for (int segment = 0; segment < 3; segment++) {
       long timeMs = 2000L * segment + 4010;
-      history.addPlayed(timeMs, 0, segment, Outcome.SKIPPED).addPlayed(timeMs, 1, segment, Outcome.SKIPPED);
+      history
+          .addPlayed(timeMs, 0, segment, Outcome.SKIPPED)
+          .addPlayed(timeMs, 1, segment, Outcome.SKIPPED);
     }
     assertBroken(Promise.PLAYOUT, "none of 6");
   }

@@ -1,7 +1,7 @@
 package org.gareplay.emulator.harness;
 
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
 import java.util.List;
@@ -205,7 +205,7 @@ class EventTest extends HarnessFixture {
         new PhoneOutput.Played(timeUs, 0, "live", segment, outcome, 0, null, timeUs));
   }
 
-@Test
+  @Test
   void undo_removesItsOwnActionRatherThanAnEarlierEqualOne() throws IOException {
     startRun(
         """
@@ -218,7 +218,9 @@ class EventTest extends HarnessFixture {
         "streams=[{'name': 'live', 'mbps': 0.4}, {'name': 'goal', 'mbps': 0.4, 'audience': 0}]");
     finishRun();
 
-    assertThat(readEvents(HistoryEvent.Online.class)).last().isEqualTo(new HistoryEvent.Online(8_000_000, 19, 1, "live"));
+    assertThat(readEvents(HistoryEvent.Online.class))
+        .last()
+        .isEqualTo(new HistoryEvent.Online(8_000_000, 19, 1, "live"));
     assertThat(driver.fsyncUsByReplica.values()).containsOnly(9000L);
   }
 
@@ -237,14 +239,15 @@ class EventTest extends HarnessFixture {
         .withMessageContainingAll("events.1.values", "size_factor");
   }
 
-@Test
-void crash_lastsUntilTheDriverCanRestartThePhone() throws IOException {
-startRun("{'at_s': 2, 'duration_s': 0.1, 'action': 'crash'}");
-driver.isRestartReady = false;
-advanceTo(4);
-driver.isRestartReady = true;
+  @Test
+  void crash_lastsUntilTheDriverCanRestartThePhone() throws IOException {
+    startRun("{'at_s': 2, 'duration_s': 0.1, 'action': 'crash'}");
+    driver.isRestartReady = false;
+    advanceTo(4);
+    driver.isRestartReady = true;
 
-assertThat(finishRun().json().path("warnings").toString()).contains("events.0 outlasted");
-assertThat(readEvents(HistoryEvent.Online.class).subList(20, 40)).allMatch(event -> event.timeUs() == 4_020_000);
-}
+    assertThat(finishRun().json().path("warnings").toString()).contains("events.0 outlasted");
+    assertThat(readEvents(HistoryEvent.Online.class).subList(20, 40))
+        .allMatch(event -> event.timeUs() == 4_020_000);
+  }
 }

@@ -26,7 +26,8 @@ final class RecordingDriver implements Driver {
   final Map<Integer, Integer> clustersByPhone = new HashMap<>();
   EdgeConfig.Capacity capacity;
   int feedEndCount;
-  int leader = 1; boolean isRestartReady = true;
+  int leader = 1;
+  boolean isRestartReady = true;
   final Map<NodeId, Long> wallClockErrorsUs = new HashMap<>();
 
   @Override
@@ -38,10 +39,12 @@ final class RecordingDriver implements Driver {
   }
 
   @Override
-public boolean prepareRestart(NodeId node) { return isRestartReady; }
+  public boolean prepareRestart(NodeId node) {
+    return isRestartReady;
+  }
 
-@Override
-public void startEdge(EdgeConfig config) {
+  @Override
+  public void startEdge(EdgeConfig config) {
     capacity = config.capacity();
     recordCall("start", new NodeId(NodeId.Kind.EDGE, config.edgeId()));
   }

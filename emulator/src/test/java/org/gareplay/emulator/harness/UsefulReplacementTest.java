@@ -27,7 +27,9 @@ class UsefulReplacementTest extends HarnessFixture {
     transmitAsHead(5, 0, 1000);
 
     assertUnreplaced(finishRun());
-    assertThat(readEvents(HistoryEvent.HeadLost.class)).singleElement().matches(loss -> loss.timeUs() > 8_000_000);
+    assertThat(readEvents(HistoryEvent.HeadLost.class))
+        .singleElement()
+        .matches(loss -> loss.timeUs() > 8_000_000);
   }
 
   @Test
@@ -62,7 +64,8 @@ class UsefulReplacementTest extends HarnessFixture {
   void framesOfVideoThatEveryPhoneHasPlayed_endNoFailover() throws IOException {
     crashHeadAfterPublication(6.5);
     for (int phone = 0; phone < 20; phone++) {
-      harness.onPhoneOutput(new PhoneOutput.Played(6_500_000, phone, "live", 0, Outcome.FULL, 0, null, 0));
+      harness.onPhoneOutput(
+          new PhoneOutput.Played(6_500_000, phone, "live", 0, Outcome.FULL, 0, null, 0));
     }
     transmitAsHead(7.3, 1, 1000);
 
@@ -84,12 +87,24 @@ class UsefulReplacementTest extends HarnessFixture {
     advanceTo(publishedAtS);
     SegmentId segment = new SegmentId(1, 0);
     Sha256 hash = Sha256.hashBytes(new byte[0]);
-    publishRecord(publishedAtS, new Directory(1, 1, 2000, List.of(new Directory.Entry(1, "live", false))));
-    publishRecord(publishedAtS, new Manifest(segment, 2000, 0, 1, false, hash, hash, List.of(new GenerationInfo(segment, 0, true, 1000, 1, 0))));
+    publishRecord(
+        publishedAtS, new Directory(1, 1, 2000, List.of(new Directory.Entry(1, "live", false))));
+    publishRecord(
+        publishedAtS,
+        new Manifest(
+            segment,
+            2000,
+            0,
+            1,
+            false,
+            hash,
+            hash,
+            List.of(new GenerationInfo(segment, 0, true, 1000, 1, 0))));
   }
 
   private void publishRecord(double timeS, RecordBody body) {
-    harness.onPublished(Scheduler.toMicroseconds(timeS), SignedRecord.signRecord(body, 1, 0, new byte[32]));
+    harness.onPublished(
+        Scheduler.toMicroseconds(timeS), SignedRecord.signRecord(body, 1, 0, new byte[32]));
   }
 
   private static void assertUnreplaced(Report report) {

@@ -33,7 +33,8 @@ class HistoryFormatTest {
         .addCrash(7000, 0)
         .addRequest(8000, 1, TestHistory.LIVE, 0)
         .addFetch(9000, 1, HistoryEvent.Source.ofClip("goal"), 0)
-        .addEvent(new HistoryEvent.TowerCollapsed(1000)).addEvent(TestHistory.createClip(1, 200, 0))
+        .addEvent(new HistoryEvent.TowerCollapsed(1000))
+        .addEvent(TestHistory.createClip(1, 200, 0))
         .addShortSegment(41)
         .addPlayed(9000, 1, 41, Outcome.REDUCED)
         .addEvent(

@@ -1,19 +1,16 @@
 package org.gareplay.emulator.realtime;
 
-import org.gareplay.server.transport.Address;
-import org.gareplay.server.transport.KeyDirectory;
-import org.gareplay.server.transport.KeyGenerator;
-import java.net.ServerSocket;
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -31,6 +28,9 @@ import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.runtime.PublisherClient;
+import org.gareplay.server.transport.Address;
+import org.gareplay.server.transport.KeyDirectory;
+import org.gareplay.server.transport.KeyGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -181,25 +181,39 @@ class EmulationTest {
   }
 
   @Test
-void runThatLosesAProcessForGoodIsIncomplete() throws IOException {
-try (Emulation emulation = Emulation.start(parseScenario(), new EmulationOptions(directory, 8, false, false, null))) {
-listProcesses("PHONE").forEach(ProcessHandle::destroyForcibly);
-assertThat(emulation.awaitReport(timeS -> {}).getExitCode()).isEqualTo(2);
-} }
+  void runThatLosesAProcessForGoodIsIncomplete() throws IOException {
+    try (Emulation emulation =
+        Emulation.start(parseScenario(), new EmulationOptions(directory, 8, false, false, null))) {
+      listProcesses("PHONE").forEach(ProcessHandle::destroyForcibly);
+      assertThat(emulation.awaitReport(timeS -> {}).getExitCode()).isEqualTo(2);
+    }
+  }
 
-@Test
-void runThatEndsBeforeItsStartLeavesNoEarlierResults() throws IOException {
-Path output = Files.createDirectory(directory.resolve("run"));
-for (String name : List.of("history.jsonl", "report.json", "report.html", "phones.csv")) { Files.createFile(output.resolve(name)); }
-KeyGenerator.generateKeys(directory.resolve("keys"), List.of());
-try (ServerSocket occupied = new ServerSocket(0)) {
-EmulationOptions.Network network = new EmulationOptions.Network(new Address(Address.LOOPBACK_HOST, occupied.getLocalPort()), new KeyDirectory(directory.resolve("keys")), Map.of(), 0);
-assertThatIOException().isThrownBy(() -> Emulation.start(parseScenario(), new EmulationOptions(output, 8, false, false, network)));
-}
-assertThat(output).isEmptyDirectory();
-}
+  @Test
+  void runThatEndsBeforeItsStartLeavesNoEarlierResults() throws IOException {
+    Path output = Files.createDirectory(directory.resolve("run"));
+    for (String name : List.of("history.jsonl", "report.json", "report.html", "phones.csv")) {
+      Files.createFile(output.resolve(name));
+    }
+    KeyGenerator.generateKeys(directory.resolve("keys"), List.of());
+    try (ServerSocket occupied = new ServerSocket(0)) {
+      EmulationOptions.Network network =
+          new EmulationOptions.Network(
+              new Address(Address.LOOPBACK_HOST, occupied.getLocalPort()),
+              new KeyDirectory(directory.resolve("keys")),
+              Map.of(),
+              0);
+      assertThatIOException()
+          .isThrownBy(
+              () ->
+                  Emulation.start(
+                      parseScenario(), new EmulationOptions(output, 8, false, false, network)));
+    }
+    assertThat(output).isEmptyDirectory();
+  }
 
-@Test void lagIsReportedAsLag() {
+  @Test
+  void lagIsReportedAsLag() {
     RunHealth health = new RunHealth(parseScenario());
     health.addWindow(0, 30_000, LagCounter.Totals.ZERO, 0);
 

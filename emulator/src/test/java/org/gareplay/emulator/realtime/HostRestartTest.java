@@ -7,11 +7,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.Set;
-import java.util.HashSet;
 import org.gareplay.emulator.harness.NodeId;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.control.ProcessId;
@@ -48,20 +48,29 @@ class HostRestartTest {
     keys = new KeyDirectory(directory.resolve("keys"));
     KeyGenerator.generateKeys(keys.path(), List.of());
     Set<Integer> connectionIds = new HashSet<>();
-    control = new ControlServer(EmulationOptions.Network.createLoopback(keys), (connection, message) -> {
-      if (connectionIds.add(connection.getId())) { hellos.add(new Hello(connection, message)); }
-    });
+    control =
+        new ControlServer(
+            EmulationOptions.Network.createLoopback(keys),
+            (connection, message) -> {
+              if (connectionIds.add(connection.getId())) {
+                hellos.add(new Hello(connection, message));
+              }
+            });
     address = new Address(Address.LOOPBACK_HOST, control.getPort());
   }
 
   @AfterEach
-  void stopControlServer() { control.close(); }
+  void stopControlServer() {
+    control.close();
+  }
 
   @Test
   void processesWithOnePidAreDistinguishable() throws Exception {
     List<Message> messages = new ArrayList<>();
     for (int start = 0; start < 2; start++) {
-      try (NodeProcess unused = new NodeProcess(new NodeProcess.Options(address, keys, directory, PHONES, 0), null, failure -> {})) {
+      try (NodeProcess unused =
+          new NodeProcess(
+              new NodeProcess.Options(address, keys, directory, PHONES, 0), null, failure -> {})) {
         messages.add(hellos.take().message());
       }
     }
@@ -70,11 +79,13 @@ class HostRestartTest {
 
   @Test
   void hostReplacesTheProcessesOfAnEarlierRunAndFailsWithItsMedium() throws Exception {
-    try (Host host = new Host(new Host.Options(PHONES, address, keys, address, directory, directory))) {
+    try (Host host =
+        new Host(new Host.Options(PHONES, address, keys, address, directory, directory))) {
       Connection connection = hellos.take().connection();
       List<ProcessHandle> children = new ArrayList<>();
       for (long runId = 1; runId <= 2; runId++) {
-        control.sendMessage(connection, new Message.SetProcess(runId, PHONES, 0, Message.ProcessState.RUNNING, 1));
+        control.sendMessage(
+            connection, new Message.SetProcess(runId, PHONES, 0, Message.ProcessState.RUNNING, 1));
         assertThat(hellos.take().message()).isInstanceOf(Message.NodeHello.class);
         ProcessHandle.current().children().forEach(children::add);
       }
@@ -87,8 +98,13 @@ class HostRestartTest {
 
   @Test
   void processThatIsStillStartingAfterTheWarmUpIsLaunchedAgain() throws IOException {
-    try (RadioServer radio = new RadioServer(new InetSocketAddress(Address.LOOPBACK_HOST, 0), 1, new RadioSession.Timing(500, 500))) {
-      ProcessRegistry registry = new ProcessRegistry(List.of(new Placement(PHONES, PHONES, 0, 1)), control, radio);
+    try (RadioServer radio =
+        new RadioServer(
+            new InetSocketAddress(Address.LOOPBACK_HOST, 0),
+            1,
+            new RadioSession.Timing(500, 500))) {
+      ProcessRegistry registry =
+          new ProcessRegistry(List.of(new Placement(PHONES, PHONES, 0, 1)), control, radio);
       registry.resetProcesses();
       assertThat(registry.findProcess(PHONES, 1)).isNotNull();
     }

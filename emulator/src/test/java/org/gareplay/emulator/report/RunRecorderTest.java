@@ -223,14 +223,29 @@ class RunRecorderTest {
   void figuresWithoutSamplesMeetNoBound() throws IOException {
     recordRun();
     Report report = Report.readFile(directory);
-    assertThat(List.of("clip_stall_share", "clip_complete_share", "clip_mbps", "clip_start_p95_ms", "recovered_share", "wait_p99_ms", "switch_p95_ms", "publish_lag_max_ms", "publication_gap_max_ms"))
+    assertThat(
+            List.of(
+                "clip_stall_share",
+                "clip_complete_share",
+                "clip_mbps",
+                "clip_start_p95_ms",
+                "recovered_share",
+                "wait_p99_ms",
+                "switch_p95_ms",
+                "publish_lag_max_ms",
+                "publication_gap_max_ms"))
         .allSatisfy(key -> assertThat(report.getNumber(key)).as(key).isNaN());
     assertThat(report.formatFigure("wait_p99_ms")).isEqualTo("n/a");
   }
 
   @Test
   void overlappingFaultsCountEachNodeOnce() throws IOException {
-    history.addCrash(1000, 0).addCrash(2000, 0).addCrash(2000, 1).addRestart(3000, 0).addRestart(4000, 0);
+    history
+        .addCrash(1000, 0)
+        .addCrash(2000, 0)
+        .addCrash(2000, 1)
+        .addRestart(3000, 0)
+        .addRestart(4000, 0);
     recordRun();
 
     assertThat(Report.readFile(directory).json().at("/series/faults/crash"))
@@ -239,17 +254,30 @@ class RunRecorderTest {
 
   @Test
   void summaryNamesACollapseAndTheSkipsOfHealthyPhonesAfterAHeadsLoss() throws IOException {
-    history.addEvent(new HistoryEvent.TowerCollapsed(9_000_000)).addSegment(1).addSegment(5).addOnline(0, 0).addOnline(0, 1).addOnline(0, 2)
-        .addEvent(new HistoryEvent.Fault(3_000_000, "cut", false, List.of(1), List.of(), List.of("tower")))
+    history
+        .addEvent(new HistoryEvent.TowerCollapsed(9_000_000))
+        .addSegment(1)
+        .addSegment(5)
+        .addOnline(0, 0)
+        .addOnline(0, 1)
+        .addOnline(0, 2)
+        .addEvent(
+            new HistoryEvent.Fault(
+                3_000_000, "cut", false, List.of(1), List.of(), List.of("tower")))
         .addEvent(new HeadLost(3_000_000, 1, 0, false))
         .addEvent(new HeadStarted(3_250_000, 0, 0, 1));
     for (int phone = 0; phone < 3; phone++) {
-      history.addPlayed(6010, phone, 1, Outcome.SKIPPED).addPlayed(14_010, phone, 5, Outcome.SKIPPED);
+      history
+          .addPlayed(6010, phone, 1, Outcome.SKIPPED)
+          .addPlayed(14_010, phone, 5, Outcome.SKIPPED);
     }
     recordRun();
 
     assertThat(Report.readFile(directory).formatSummary())
-        .contains("All four promises held.", "sector collapsed", "skipped 1 segments after the loss of a head");
+        .contains(
+            "All four promises held.",
+            "sector collapsed",
+            "skipped 1 segments after the loss of a head");
   }
 
   private void assertFigures(String expectedFigures) throws IOException {

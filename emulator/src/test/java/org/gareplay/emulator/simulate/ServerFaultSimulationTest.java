@@ -99,18 +99,24 @@ class ServerFaultSimulationTest extends SimulationFixture {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {200, 2000})
-void outageOfAllServersAndCameras_keepsTheHistoryInTheOriginsNumbers(int segmentMs) throws IOException {
-runScenario(createSmallScenario("layout.0.phones=3", "duration_s=30", "streams.0.segment_ms=" + segmentMs,
-                """
+  @ValueSource(ints = {200, 2000})
+  void outageOfAllServersAndCameras_keepsTheHistoryInTheOriginsNumbers(int segmentMs)
+      throws IOException {
+    runScenario(
+        createSmallScenario(
+            "layout.0.phones=3",
+            "duration_s=30",
+            "streams.0.segment_ms=" + segmentMs,
+            """
       events=[{'at_s':8.5,'duration_s':3,'action':'crash','target':{'role':'camera'}},
               {'at_s':8.5,'duration_s':2,'action':'crash','target':{'role':'edge'}},
               {'at_s':8.5,'duration_s':2,'action':'crash','target':{'role':'origin'}}]"""));
 
-assertThat(readEvents(HistoryEvent.Played.class)).anyMatch(played -> played.outcome().isWhole() && played.segment() > 600_000 / segmentMs);
-}
+    assertThat(readEvents(HistoryEvent.Played.class))
+        .anyMatch(played -> played.outcome().isWhole() && played.segment() > 600_000 / segmentMs);
+  }
 
-private Report runFault(String eventFields) throws IOException {
+  private Report runFault(String eventFields) throws IOException {
     return runScenario(
         createSmallScenario(
             "layout.0.phones=8", "events=[{'at_s':8.5,'duration_s':5," + eventFields + "}]"));

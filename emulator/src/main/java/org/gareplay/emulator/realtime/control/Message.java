@@ -34,20 +34,25 @@ public sealed interface Message {
     KILLED
   }
 
-  /** To a host, idempotent. A new {@code incarnation} replaces the operating-system process, and a new {@code runId} discards all processes and their data. */
-  record SetProcess(long runId, ProcessId process, int incarnation, ProcessState state, int phoneCount)
+  /**
+   * To a host, idempotent. A new {@code incarnation} replaces the operating-system process, and a
+   * new {@code runId} discards all processes and their data.
+   */
+  record SetProcess(
+      long runId, ProcessId process, int incarnation, ProcessState state, int phoneCount)
       implements Message {}
 
   /** To a host or a node process: the run has ended. */
   record Finish() implements Message {}
 
   /** To a host: the medium stopped before the end of the run. */
-record Abort() implements Message {}
+  record Abort() implements Message {}
 
-/** From a node process, first on each connection and then periodically.
- *
- * @param nonce identifies the operating-system process; a PID repeats in a restarted container
- */
+  /**
+   * From a node process, first on each connection and then periodically.
+   *
+   * @param nonce identifies the operating-system process; a PID repeats in a restarted container
+   */
   record NodeHello(ProcessId process, int incarnation, long nonce, boolean ready)
       implements Message {}
 

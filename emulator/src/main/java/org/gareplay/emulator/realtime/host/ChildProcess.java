@@ -1,6 +1,5 @@
 package org.gareplay.emulator.realtime.host;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.gareplay.emulator.realtime.control.Message;
 import org.gareplay.emulator.realtime.node.NodeProcess;
+import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a {@link NodeProcess} in its own JVM. It exits if this JVM dies. */
 final class ChildProcess {
@@ -56,11 +56,15 @@ final class ChildProcess {
   }
 
   void setPaused(boolean paused) throws IOException {
-if (paused && suspension == null && process.isAlive()) { suspension = new Suspension(process.toHandle()); }
-else if (!paused && suspension != null) { suspension.resumeProcess(); suspension = null; }
-}
+    if (paused && suspension == null && process.isAlive()) {
+      suspension = new Suspension(process.toHandle());
+    } else if (!paused && suspension != null) {
+      suspension.resumeProcess();
+      suspension = null;
+    }
+  }
 
-/** Sends SIGKILL. */
+  /** Sends SIGKILL. */
   void killProcess() {
     killed = true;
     process.destroyForcibly();

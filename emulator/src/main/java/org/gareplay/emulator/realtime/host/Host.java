@@ -1,14 +1,14 @@
 package org.gareplay.emulator.realtime.host;
 
-import java.util.Optional;
-import java.nio.file.attribute.PosixFilePermissions;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -53,7 +53,8 @@ public final class Host implements AutoCloseable {
   private final EventLoop loop = EventLoops.createEventLoop("host");
   private final MessageClient client;
   private final Map<ProcessId, ChildProcess> children = new HashMap<>();
-  private final CompletableFuture<Optional<String>> runFailure = new CompletableFuture<>(); private long runId;
+  private final CompletableFuture<Optional<String>> runFailure = new CompletableFuture<>();
+  private long runId;
   private long lastConnectedNs = System.nanoTime();
   private boolean closed;
 
@@ -83,23 +84,31 @@ public final class Host implements AutoCloseable {
 
   /** Waits for the end of the run. */
   public void awaitFinish() throws IOException {
-    Optional<String> failure = runFailure.join(); if (failure.isPresent()) { throw new IOException(failure.get()); } }
+    Optional<String> failure = runFailure.join();
+    if (failure.isPresent()) {
+      throw new IOException(failure.get());
+    }
+  }
 
-/** Kills all node processes and deletes their data. */
+  /** Kills all node processes and deletes their data. */
   @Override
   public void close() throws IOException {
     synchronized (this) {
       closed = true;
-      discardProcesses();}
+      discardProcesses();
+    }
     client.close();
     EventLoops.stopEventLoop(loop);
   }
 
   private void discardProcesses() throws IOException {
-children.values().forEach(ChildProcess::killProcess); children.values().forEach(ChildProcess::awaitExit); children.clear();
-Directories.deleteRecursively(options.dataDirectory()); }
+    children.values().forEach(ChildProcess::killProcess);
+    children.values().forEach(ChildProcess::awaitExit);
+    children.clear();
+    Directories.deleteRecursively(options.dataDirectory());
+  }
 
-private void sendMessage(Message message) {
+  private void sendMessage(Message message) {
     client.sendMessage(MessageCodec.encodeMessage(message));
   }
 
@@ -108,14 +117,20 @@ private void sendMessage(Message message) {
       lastConnectedNs = System.nanoTime();
       sendMessage(new Message.HostHello(options.id(), options.serverAddress()));
     } else if (System.nanoTime() - lastConnectedNs > TimeUnit.SECONDS.toNanos(MEDIUM_TIMEOUT_S)) {
-      runFailure.complete(Optional.of("no connection to the medium at %s for %d s: %s".formatted(options.medium(), MEDIUM_TIMEOUT_S, client.getLastError())));
+      runFailure.complete(
+          Optional.of(
+              "no connection to the medium at %s for %d s: %s"
+                  .formatted(options.medium(), MEDIUM_TIMEOUT_S, client.getLastError())));
     }
   }
 
   private synchronized void onMessage(Message message) {
     if (message instanceof Message.Finish) {
       client.close();
-      runFailure.complete(Optional.empty()); } else if (message instanceof Message.Abort) { client.close(); runFailure.complete(Optional.of("the medium stopped before the end of the run"));
+      runFailure.complete(Optional.empty());
+    } else if (message instanceof Message.Abort) {
+      client.close();
+      runFailure.complete(Optional.of("the medium stopped before the end of the run"));
     } else if (!closed
         && message instanceof Message.SetProcess request
         && request.process().kind() == options.id().kind()) {
@@ -133,7 +148,14 @@ private void sendMessage(Message message) {
 
   private void reconcileProcess(Message.SetProcess request, Consumer<String> exitListener)
       throws IOException {
-    if (request.runId() != runId) { discardProcesses(); Files.createDirectory(options.dataDirectory(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"))); runId = request.runId(); } ChildProcess child = children.get(request.process());
+    if (request.runId() != runId) {
+      discardProcesses();
+      Files.createDirectory(
+          options.dataDirectory(),
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      runId = request.runId();
+    }
+    ChildProcess child = children.get(request.process());
     boolean killed = request.state() == Message.ProcessState.KILLED;
     if (child != null && (killed || child.incarnation != request.incarnation())) {
       child.killProcess();

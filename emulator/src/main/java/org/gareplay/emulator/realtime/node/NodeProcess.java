@@ -1,10 +1,10 @@
 package org.gareplay.emulator.realtime.node;
 
-import java.security.SecureRandom;
 import io.netty.channel.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -63,7 +63,8 @@ public final class NodeProcess implements Closeable {
   private final @Nullable EmbeddedPhone embeddedPhone;
   private final Consumer<Exception> failureHandler;
   private final EventLoop loop = EventLoops.createEventLoop("control");
-  private final MessageClient client; private final long nonce = new SecureRandom().nextLong();
+  private final MessageClient client;
+  private final long nonce = new SecureRandom().nextLong();
   private boolean configured;
   private boolean identified;
   private volatile @Nullable Node node;
@@ -138,8 +139,7 @@ public final class NodeProcess implements Closeable {
     // After a tick without any message, the connection may be a new one.
     if (!identified) {
       sendMessage(
-          new Message.NodeHello(
-              options.id(), options.incarnation(), nonce, current != null));
+          new Message.NodeHello(options.id(), options.incarnation(), nonce, current != null));
     }
     identified = false;
     try {

@@ -20,7 +20,14 @@ class SuspensionTest {
   void processResumesWhenItsSupervisorDies() throws Exception {
     Process child = new ProcessBuilder("cat").start();
     try {
-      Process supervisor = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp", System.getProperty("java.class.path"), HaltingSupervisor.class.getName(), Long.toString(child.pid())).start();
+      Process supervisor =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  HaltingSupervisor.class.getName(),
+                  Long.toString(child.pid()))
+              .start();
       assertThat(supervisor.waitFor()).isZero();
       child.getOutputStream().close();
       assertThat(child.waitFor(60, TimeUnit.SECONDS)).isTrue();
