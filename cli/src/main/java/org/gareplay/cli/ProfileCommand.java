@@ -2,7 +2,6 @@ package org.gareplay.cli;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.util.Base64;
 import java.util.concurrent.Callable;
 import org.gareplay.client.VenueProfile;
@@ -34,8 +33,7 @@ final class ProfileCommand implements Callable<Integer> {
             .map(edge -> InetSocketAddress.createUnresolved(edge.host(), edge.port()))
             .toList(),
         deployment.getKeys().readPublicKeyHex(),
-        Base64.getEncoder()
-            .encodeToString(Files.readAllBytes(deployment.getKeys().path().resolve("ca.crt"))),
+        Base64.getEncoder().encodeToString(deployment.getKeys().readAuthorityPem()),
         venue.toCapacity().radio(),
         venue.listOriginApis());
   }

@@ -67,6 +67,23 @@ class KeygenCommandTest {
   }
 
   @Test
+  void refusesANewAuthorityBesideTheOldCertificates() throws IOException {
+    runKeygen("--host", "a.example");
+    Files.delete(directory.resolve("keys/ca.crt"));
+    Files.delete(directory.resolve("keys/ca.key"));
+    assertThat(runKeygen("--host", "a.example")).isEqualTo(2);
+    assertThat(errors.toString()).contains("a.example.crt was not issued by ca.crt");
+  }
+
+  @Test
+  void refusesThePublicKeyOfAnotherSigningKey() throws IOException {
+    runKeygen();
+    Files.writeString(directory.resolve("keys/signing.key"), "0".repeat(64));
+    assertThat(runKeygen()).isEqualTo(2);
+    assertThat(errors.toString()).contains("signing.pub does not belong to signing.key");
+  }
+
+  @Test
   void refusesToReplaceALostSigningKey() throws IOException {
     runKeygen();
     Files.delete(directory.resolve("keys/signing.key"));

@@ -94,6 +94,16 @@ class LinkCommandTest {
     assertThat(result.output()).isEmpty();
   }
 
+  @Test
+  void profileIgnoresAByteOrderMarkAndRefusesAnInvalidCertificate() throws IOException {
+    String expected = deployment.runCommand("profile").output();
+    Path certificate = directory.resolve("keys/ca.crt");
+    Files.writeString(certificate, "\uFEFF" + Files.readString(certificate));
+    assertThat(deployment.runCommand("profile").output()).isEqualTo(expected);
+    Files.writeString(certificate, "no certificate");
+    assertThat(deployment.runCommand("profile").error()).contains("ca.crt");
+  }
+
   private String readQrCode() throws Exception {
     var image = new BufferedImageLuminanceSource(ImageIO.read(qrCodeFile.toFile()));
     return new QRCodeReader()

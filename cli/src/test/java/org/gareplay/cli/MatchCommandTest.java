@@ -41,4 +41,12 @@ class MatchCommandTest {
       assertThat(server.getReplica().getStatus().segmentCount()).isEqualTo(2);
     }
   }
+
+  @Test
+  void shouldKeepTheOperatorsFilesInTheDataDirectory() throws Exception {
+    Path file = Files.createDirectories(directory.resolve("data/tmp")).resolve("notes.txt");
+    Files.createFile(file);
+    new TestDeployment(directory).startOrigin(directory.resolve("data")).close();
+    assertThat(file).exists();
+  }
 }

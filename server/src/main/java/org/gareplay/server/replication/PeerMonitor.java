@@ -4,13 +4,11 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.server.replication.PeerStatus.Flag;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +28,7 @@ final class PeerMonitor {
   private static final Logger logger = LoggerFactory.getLogger(PeerMonitor.class);
   private static final long STATUS_INTERVAL_US = 100_000;
   private static final long PEER_TIMEOUT_US = 1_000_000;
+  private static final long STALLED_SYNC_US = 1_000_000;
 
   /**
    * A silent peer may be only paused or cut off. Its exclusion keeps it from standing in for a
@@ -37,37 +36,10 @@ final class PeerMonitor {
    */
   private static final long LOST_TIMEOUT_US = 5_000_000;
 
-  private static final class Peer {
-    long incarnation;
-    long heardAtUs = Long.MIN_VALUE / 2;
-
-    /** The latest status that is newer than this replica's restart. */
-    @Nullable PeerStatus status;
-
-    /** The end of the peer's log when this replica restarted; null until it has answered. */
-    @Nullable LogPosition position;
-
-    /** The size of the peer's durable log, which only grows while its disk is intact. */
-    long witnessedBytes;
-
-    boolean foreign;
-
-    /** Whether the peer is foreign because its match was retired in this replica's directory. */
-    boolean retired;
-
-    /** Whether the peer ignores this replica, and whether it has retired this replica's match. */
-    boolean ignoring;
-
-    boolean retiring;
-
-    boolean hasFlag(Flag flag) {
-      return status != null && status.flags().contains(flag);
-    }
-  }
-
   private final ReplicaContext context;
   private final LogStore store;
   private final Map<Integer, Peer> peers = new TreeMap<>();
+  private final PeerLogs logs;
   private final MatchRetirement retirement;
   private final Declarations declarations;
   private final long incarnation;
@@ -88,10 +60,15 @@ final class PeerMonitor {
     startUs = context.getNowUs();
     nextStatusUs = startUs;
     context.getConfig().getPeerIds().forEach(id -> peers.put(id, new Peer()));
+    logs = new PeerLogs(context, store, this, peers);
     retirement = new MatchRetirement(context.getDisk(), store);
     declarations = new Declarations(context);
     restoreId = DirectoryMarkers.readRestoreId(context.getDisk());
     declaredCurrent = context.getConfig().startMode() == StartMode.NEW_CLUSTER;
+  }
+
+  PeerLogs getLogs() {
+    return logs;
   }
 
   long getNextTimerUs() {
@@ -140,7 +117,8 @@ final class PeerMonitor {
   private boolean hasOwnFlag(Flag flag, int receiverId) {
     return switch (flag) {
       case DISK_FULL -> freeBytes < RESERVED_BYTES;
-      case HEALTHY -> isVoting() && coversPeerLogs(store.getLastPosition()) && !isDiskDegraded();
+      case HEALTHY ->
+          isVoting() && logs.coversPeerLogs(store.getLastPosition()) && !isDiskDegraded();
       case TRUSTED -> store.isTrusted();
       case CAUGHT_UP -> caughtUp;
       case DECLARED_CURRENT -> isDeclarationInForce();
@@ -151,7 +129,7 @@ final class PeerMonitor {
       case ACCEPTS_ENTRIES ->
           joined
               && !stopped
-              && !context.isSyncStalled()
+              && context.getRunningSyncDurationUs() <= STALLED_SYNC_US
               && freeBytes >= 2 * RaftDriver.VOTE_RESERVED_BYTES;
       case THIRD_HEALTHY -> isHeardWith(getThirdId(receiverId), Flag.HEALTHY);
       case THIRD_ACCEPTS_BLOBS -> acceptsBlobs(getThirdId(receiverId));
@@ -357,7 +335,7 @@ final class PeerMonitor {
   }
 
   /** Returns whether the operator declared the disk current, and no evidence contradicts that. */
-  private boolean isDiskCurrent() {
+  boolean isDiskCurrent() {
     return store.isTrusted() && (declaredCurrent || isDeclarationInForce());
   }
 
@@ -370,6 +348,9 @@ final class PeerMonitor {
           && partner.hasFlag(Flag.ACCEPTS_ENTRIES)
           && partner.status != null
           && partner.status.lostId() == thirdId
+          // A full disk might never store an exclusion that follows entries which it lacks.
+          && (!partner.hasFlag(Flag.DISK_FULL)
+              || partner.status.position().equals(store.getLastPosition()))
           && isLost(thirdId)) {
         return thirdId;
       }
@@ -410,81 +391,6 @@ final class PeerMonitor {
     return peers.keySet().stream().filter(id -> getPeer(id).retiring).toList();
   }
 
-  /**
-   * Returns whether a log that ends at {@code position} has all that the peers had at the restart,
-   * and all that damaged logs show.
-   */
-  boolean coversPeerLogs(LogPosition position) {
-    return peers.values().stream().noneMatch(peer -> hadLaterEntries(peer, position))
-        && listUncoveredDamagedIds(position).isEmpty();
-  }
-
-  private boolean hadLaterEntries(Peer peer, LogPosition position) {
-    return peer.position != null
-        && !position.isAtLeast(peer.position)
-        && (isReachable(peer) || !isDiskCurrent());
-  }
-
-  /**
-   * Returns the replicas whose damaged logs show entries that a log ending at {@code position}
-   * lacks. If only one replica lost data, the other two show whether its last entries committed.
-   */
-  List<Integer> listUncoveredDamagedIds(LogPosition position) {
-    Map<Integer, LogDamage> damages = new TreeMap<>();
-    if (!store.isTrusted()) {
-      damages.put(context.getConfig().replicaId(), store.getDamage());
-    }
-    peers.forEach(
-        (id, peer) -> {
-          if (peer.status != null && !peer.hasFlag(Flag.TRUSTED)) {
-            damages.put(id, peer.status.damage());
-          }
-        });
-    boolean majorityLostData = damages.size() > 1;
-    damages
-        .values()
-        .removeIf(
-            damage ->
-                damage.isCommitCoveredBy(position)
-                    && (!majorityLostData || position.isAtLeast(damage.end())));
-    return List.copyOf(damages.keySet());
-  }
-
-  /** Returns the end of the newest log among this replica and its reachable peers. */
-  LogPosition findNewestPosition() {
-    return getReachablePeerIds().stream()
-        .map(id -> Objects.requireNonNull(getPeer(id).status).position())
-        .reduce(
-            store.getLastPosition(), (first, second) -> first.isAtLeast(second) ? first : second);
-  }
-
-  /** Returns an unreachable peer without which the other two cannot continue, or none. */
-  int findRequiredAbsentId() {
-    List<Integer> reachableIds = getReachablePeerIds();
-    if (reachableIds.size() != 1) {
-      return Exclusions.NONE;
-    }
-    int absentId = getThirdId(reachableIds.get(0));
-    return store.findBlockedId() == reachableIds.get(0)
-            || hadLaterEntries(getPeer(absentId), findNewestPosition())
-        ? absentId
-        : Exclusions.NONE;
-  }
-
-  /** Returns whether both peers have intact logs that lack {@code entry}. */
-  boolean isLackedByAll(LogPosition entry) {
-    return !peers.isEmpty() && peers.keySet().stream().allMatch(id -> isLackedBy(id, entry));
-  }
-
-  /** A status of an earlier term may be outdated, unless no leader sends entries to that peer. */
-  private boolean isLackedBy(int replicaId, LogPosition entry) {
-    PeerStatus status = getPeer(replicaId).status;
-    return status != null
-        && isHeardWith(replicaId, Flag.TRUSTED)
-        && (status.term() == store.getTerm() || replicaId == store.findBlockedId())
-        && !status.position().isAtLeast(entry);
-  }
-
   /** Returns whether no peer can store a blob, but a full one can store entries without. */
   boolean acceptsOnlyEntries() {
     return peers.keySet().stream().noneMatch(this::acceptsBlobs)
@@ -512,8 +418,7 @@ final class PeerMonitor {
   }
 
   private boolean isDiskDegraded() {
-    return freeBytes < RESERVED_BYTES
-        || context.getSyncDurationUs() > ReplicaContext.STALLED_SYNC_US;
+    return freeBytes < RESERVED_BYTES || context.getSyncDurationUs() > STALLED_SYNC_US;
   }
 
   /** Returns the replicas whose full disks keep this one from storing a blob on a majority. */
@@ -534,11 +439,11 @@ final class PeerMonitor {
     return getPeer(replicaId).foreign;
   }
 
-  private boolean isReachable(Peer peer) {
+  boolean isReachable(Peer peer) {
     return context.getNowUs() - peer.heardAtUs < PEER_TIMEOUT_US;
   }
 
-  private Peer getPeer(int replicaId) {
+  Peer getPeer(int replicaId) {
     Peer peer = peers.get(replicaId);
     if (peer == null) {
       throw new MalformedMessageException("replica id " + replicaId + " is not a peer");

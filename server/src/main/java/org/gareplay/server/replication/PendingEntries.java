@@ -51,7 +51,7 @@ final class PendingEntries {
       BlobId blob = Operation.fromEntry(store.getEntry(index)).blob;
       if (blob != null
           && isBlocking(index, blob)
-          && peers.isLackedByAll(store.getPosition(index))) {
+          && peers.getLogs().isLackedByAll(store.getPosition(index))) {
         logger.warn(
             "Dropping the unacknowledged entries from index {}: no follower can store {}",
             index,

@@ -269,12 +269,14 @@ final class RaftDriver implements Transport, StateMachine {
   /** Returns false for the request of a candidate that may lack entries that this replica lost. */
   private boolean isSupportable(RaftMessage message) {
     if (message instanceof PreVoteRequest request) {
-      return peers.coversPeerLogs(
-          new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+      return peers
+          .getLogs()
+          .coversPeerLogs(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
     }
     return !(message instanceof VoteRequest request)
-        || peers.coversPeerLogs(
-            new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+        || peers
+            .getLogs()
+            .coversPeerLogs(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
   }
 
   private void onAppendRequest(AppendEntriesRequest request) {

@@ -8,8 +8,6 @@ import org.gareplay.server.storage.SyncQueue;
 
 /** The injected clock, disk, transport and randomness that the parts of one replica share. */
 public final class ReplicaContext {
-  static final long STALLED_SYNC_US = 1_000_000;
-
   private final ReplicaConfig config;
   private final Disk disk;
   private final SyncQueue syncQueue;
@@ -55,9 +53,8 @@ public final class ReplicaContext {
     return syncQueue.getSyncDurationUs(nowUs);
   }
 
-  /** Returns whether the running sync has exceeded {@link #STALLED_SYNC_US}. */
-  boolean isSyncStalled() {
-    return syncQueue.getRunningSyncDurationUs(nowUs) > STALLED_SYNC_US;
+  long getRunningSyncDurationUs() {
+    return syncQueue.getRunningSyncDurationUs(nowUs);
   }
 
   /** See {@link SyncQueue#estimateSyncDurationUs}. */

@@ -12,6 +12,8 @@ final class ReplicaProblems {
           + " commits with 'gareplay match backup' and 'gareplay match restore', each with"
           + " --allow-partial";
 
+  private static final long HUNG_SYNC_US = 3_000_000;
+
   private final ReplicaContext context;
   private final LogStore store;
   private final PeerMonitor peers;
@@ -34,17 +36,18 @@ final class ReplicaProblems {
               + " those replicas on the directories that it renamed")
           .formatted(retiringIds);
     }
-    if (context.isSyncStalled()) {
-      return "the disk has not completed an fsync for over 1 s";
+    if (context.getRunningSyncDurationUs() > HUNG_SYNC_US) {
+      return "the disk has not completed an fsync for over " + HUNG_SYNC_US / 1_000_000 + " s";
     }
     if (!joined) {
       return "waiting for replicas " + peers.listUnansweredPeerIds() + explainWait(startCommand);
     }
-    List<Integer> damagedIds = peers.listUncoveredDamagedIds(peers.findNewestPosition());
+    List<Integer> damagedIds =
+        peers.getLogs().listUncoveredDamagedIds(peers.getLogs().findNewestPosition());
     if (!damagedIds.isEmpty()) {
       return describeDamage(damagedIds);
     }
-    int absentId = peers.findRequiredAbsentId();
+    int absentId = peers.getLogs().findRequiredAbsentId();
     if (absentId != Exclusions.NONE) {
       return "no leader: replica %d may hold the latest data; %s"
           .formatted(absentId, describeReplacement(startCommand));

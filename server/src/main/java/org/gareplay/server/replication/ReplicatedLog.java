@@ -185,7 +185,7 @@ public final class ReplicatedLog {
   }
 
   private void updateRecovery() {
-    if (!peers.isCaughtUp() && peers.coversPeerLogs(store.getPosition(appliedIndex))) {
+    if (!peers.isCaughtUp() && peers.getLogs().coversPeerLogs(store.getPosition(appliedIndex))) {
       if (!store.isTrusted()) {
         store.setTrusted(true);
       }

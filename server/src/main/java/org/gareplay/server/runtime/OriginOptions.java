@@ -74,6 +74,6 @@ public record OriginOptions(
 
   /** Returns the directory for files that no restart needs. Each start empties it. */
   public Path getTemporaryDirectory() {
-    return dataDirectory.resolve("tmp");
+    return dataDirectory.resolve("gareplay-tmp");
   }
 }

@@ -62,6 +62,13 @@ public record KeyDirectory(Path path) {
         presented.getBytes(StandardCharsets.UTF_8), expected.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Returns the PEM text of {@code ca.crt}. Fails if it holds no certificate. */
+  public byte[] readAuthorityPem() throws IOException {
+    Path file = path.resolve(CA_CERTIFICATE);
+    readCertificates(file);
+    return (readText(file) + "\n").getBytes(StandardCharsets.UTF_8);
+  }
+
   /** Returns a context that trusts only the certificates in {@code ca.crt}. */
   public SSLContext createClientTlsContext() throws IOException {
     Path file = path.resolve(CA_CERTIFICATE);
@@ -121,10 +128,16 @@ public record KeyDirectory(Path path) {
     return path.resolve("tls").resolve(new Address(host, 0).host() + "." + extension);
   }
 
-  static Certificate[] readCertificates(Path file) throws IOException, GeneralSecurityException {
+  static Certificate[] readCertificates(Path file) throws IOException {
     byte[] pem = readText(file).getBytes(StandardCharsets.UTF_8);
-    Collection<? extends Certificate> certificates =
-        CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem));
+    Collection<? extends Certificate> certificates;
+    try {
+      certificates =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(new ByteArrayInputStream(pem));
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + ": invalid certificate: " + e.getMessage(), e);
+    }
     if (certificates.isEmpty()) {
       throw new IOException(file + ": expected a PEM certificate");
     }

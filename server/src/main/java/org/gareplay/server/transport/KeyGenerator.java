@@ -10,6 +10,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.SecureRandom;
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -69,10 +70,26 @@ public final class KeyGenerator {
       for (String host : hosts) {
         generateCertificate(authority, host);
         keys.createKeyManagerFactory(host);
+        checkIssuer(keys.getHostFile(host, "crt"));
       }
     } catch (GeneralSecurityException e) {
       throw new IOException(directory + ": cannot issue certificates: " + e.getMessage(), e);
     }
+  }
+
+  private void checkIssuer(Path file) throws IOException {
+    Certificate[] chain = KeyDirectory.readCertificates(file);
+    for (Certificate root :
+        KeyDirectory.readCertificates(keys.path().resolve(KeyDirectory.CA_CERTIFICATE))) {
+      try {
+        chain[chain.length - 1].verify(root.getPublicKey());
+        return;
+      } catch (GeneralSecurityException ignored) {
+        // Another certificate of the file may be the issuer.
+      }
+    }
+    throw new IOException(
+        file + " was not issued by ca.crt; remove it and its key to renew the certificate");
   }
 
   /** Writes a new file that only its owner can read; fails if {@code file} exists. */
@@ -104,11 +121,13 @@ public final class KeyGenerator {
       writeIfAbsent(directory.resolve(fileName), formatHexLine(secret), SECRET_MODE);
       keys.readHex(fileName);
     }
-    writeIfAbsent(
-        directory.resolve(KeyDirectory.PUBLIC_KEY),
-        formatHexLine(SignedRecord.derivePublicKey(keys.readSigningKey())),
-        PUBLIC_MODE);
-    keys.readPublicKeyHex();
+    Path publicFile = directory.resolve(KeyDirectory.PUBLIC_KEY);
+    String publicKeyLine = formatHexLine(SignedRecord.derivePublicKey(keys.readSigningKey()));
+    writeIfAbsent(publicFile, publicKeyLine, PUBLIC_MODE);
+    if (!keys.readPublicKeyHex().equals(publicKeyLine.strip())) {
+      throw new IOException(
+          publicFile + " does not belong to signing.key; remove it to derive it again");
+    }
   }
 
   private CertificateAuthority openAuthority(Path directory)

@@ -108,7 +108,7 @@ class ApiLimitsTest {
   @Test
   void shouldRemoveTheTemporaryFilesOfAKilledProcess() throws Exception {
     origins.servers[2].close();
-    Files.createFile(origins.getDataDirectory(2).resolve("tmp/upload1.tmp"));
+    Files.createFile(origins.getDataDirectory(2).resolve("gareplay-tmp/upload1.tmp"));
     origins.startServer(2);
     assertThat(listTemporaryFiles(2)).isEmpty();
     for (int id = 0; id < 3; id++) {
@@ -184,7 +184,7 @@ class ApiLimitsTest {
   }
 
   private static List<Path> listTemporaryFiles(int id) throws IOException {
-    try (Stream<Path> files = Files.list(origins.getDataDirectory(id).resolve("tmp"))) {
+    try (Stream<Path> files = Files.list(origins.getDataDirectory(id).resolve("gareplay-tmp"))) {
       return files.toList();
     }
   }

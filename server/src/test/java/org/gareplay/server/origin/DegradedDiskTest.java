@@ -12,6 +12,7 @@ import org.gareplay.server.replication.StartMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full, hung or unreadable disk must not stop the replicas that are healthy. */
 class DegradedDiskTest extends ThreeReplicaFixture {
@@ -56,6 +57,26 @@ class DegradedDiskTest extends ThreeReplicaFixture {
     restartNode(followerId);
     cluster.advanceMs(3000);
     assertServesFirstSegment();
+  }
+
+  /** The follower could not store the exclusion, so the returning replica would stay blocked. */
+  @Test
+  void shouldNotExcludeAReplicaBesideAFullFollowerThatLags() {
+    cluster.refusingConnections = true;
+    cluster.nodes.get(followerId).disk.setFreeBytes(130 << 10);
+    cluster.advanceMs(40_000);
+    loseReplica();
+    cluster.startNode(lostId);
+    cluster.assertPublishesWithin(6000);
+  }
+
+  @Test
+  @ExpectedToFail("Only the hung disk can record the end of the exclusion that its log proves")
+  void shouldIncludeAReturnedReplicaBesideAHungFollower() {
+    loseReplica();
+    cluster.nodes.get(followerId).syncHanging = true;
+    cluster.startNode(lostId);
+    cluster.assertPublishesWithin(6000);
   }
 
   @Test

@@ -1,0 +1,97 @@
+package org.gareplay.server.replication;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.gareplay.server.replication.PeerStatus.Flag;
+
+/** Compares a log with the entries that the other replicas have, had, or lost to damage. */
+final class PeerLogs {
+  private final ReplicaContext context;
+  private final LogStore store;
+  private final PeerMonitor monitor;
+  private final Map<Integer, Peer> peers;
+
+  PeerLogs(ReplicaContext context, LogStore store, PeerMonitor monitor, Map<Integer, Peer> peers) {
+    this.context = context;
+    this.store = store;
+    this.monitor = monitor;
+    this.peers = peers;
+  }
+
+  /**
+   * Returns whether a log that ends at {@code position} has all that the peers had at the restart,
+   * and all that damaged logs show.
+   */
+  boolean coversPeerLogs(LogPosition position) {
+    return peers.values().stream().noneMatch(peer -> hadLaterEntries(peer, position))
+        && listUncoveredDamagedIds(position).isEmpty();
+  }
+
+  private boolean hadLaterEntries(Peer peer, LogPosition position) {
+    return peer.position != null
+        && !position.isAtLeast(peer.position)
+        && (monitor.isReachable(peer) || !monitor.isDiskCurrent());
+  }
+
+  /**
+   * Returns the replicas whose damaged logs show entries that a log ending at {@code position}
+   * lacks. If only one replica lost data, the other two show whether its last entries committed.
+   */
+  List<Integer> listUncoveredDamagedIds(LogPosition position) {
+    Map<Integer, LogDamage> damages = new TreeMap<>();
+    if (!store.isTrusted()) {
+      damages.put(context.getConfig().replicaId(), store.getDamage());
+    }
+    peers.forEach(
+        (id, peer) -> {
+          if (peer.status != null && !peer.hasFlag(Flag.TRUSTED)) {
+            damages.put(id, peer.status.damage());
+          }
+        });
+    boolean majorityLostData = damages.size() > 1;
+    damages
+        .values()
+        .removeIf(
+            damage ->
+                damage.isCommitCoveredBy(position)
+                    && (!majorityLostData || position.isAtLeast(damage.end())));
+    return List.copyOf(damages.keySet());
+  }
+
+  /** Returns the end of the newest log among this replica and its reachable peers. */
+  LogPosition findNewestPosition() {
+    return monitor.getReachablePeerIds().stream()
+        .map(id -> Objects.requireNonNull(monitor.getPeer(id).status).position())
+        .reduce(
+            store.getLastPosition(), (first, second) -> first.isAtLeast(second) ? first : second);
+  }
+
+  /** Returns an unreachable peer without which the other two cannot continue, or none. */
+  int findRequiredAbsentId() {
+    List<Integer> reachableIds = monitor.getReachablePeerIds();
+    if (reachableIds.size() != 1) {
+      return Exclusions.NONE;
+    }
+    int absentId = monitor.getThirdId(reachableIds.get(0));
+    return store.findBlockedId() == reachableIds.get(0)
+            || hadLaterEntries(monitor.getPeer(absentId), findNewestPosition())
+        ? absentId
+        : Exclusions.NONE;
+  }
+
+  /** Returns whether both peers have intact logs that lack {@code entry}. */
+  boolean isLackedByAll(LogPosition entry) {
+    return !peers.isEmpty() && peers.keySet().stream().allMatch(id -> isLackedBy(id, entry));
+  }
+
+  /** A status of an earlier term may be outdated, unless no leader sends entries to that peer. */
+  private boolean isLackedBy(int replicaId, LogPosition entry) {
+    PeerStatus status = monitor.getPeer(replicaId).status;
+    return status != null
+        && monitor.isHeardWith(replicaId, Flag.TRUSTED)
+        && (status.term() == store.getTerm() || replicaId == store.findBlockedId())
+        && !status.position().isAtLeast(entry);
+  }
+}
