@@ -10,6 +10,9 @@ public final class Times {
   /** A time later than any event that is still safe to add to. */
   public static final long FOREVER_US = Long.MAX_VALUE / 4;
 
+  /** The largest magnitude of a valid time: 2,283 years. */
+  public static final long MAX_US = 1L << 56;
+
   private Times() {}
 
   /** Returns a duration in whole milliseconds, limited to the range of a 16-bit field. */

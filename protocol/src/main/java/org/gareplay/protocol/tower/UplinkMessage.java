@@ -12,7 +12,9 @@ import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordKey;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.venue.Ticket;
+import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.UnknownTypeException;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
@@ -46,7 +48,7 @@ public sealed interface UplinkMessage {
           new RelayReport(
               reader.readInt32(),
               reader.readUint16(),
-              reader.readInt32(),
+              reader.readInt32("queuedByteCount", 0, Integer.MAX_VALUE),
               reader.readUint16(),
               reader.readUint8(),
               reader.readUint16());
@@ -59,6 +61,16 @@ public sealed interface UplinkMessage {
           new TimeProofRequest(reader.readInt32(), reader.readUint16(), reader.readInt64());
       default -> throw new UnknownTypeException("uplink message", typeCode);
     };
+  }
+
+  /** Reads a time, and rejects one whose difference from a match time could overflow. */
+  private static long readTimeUs(WireReader reader, String field) {
+    long timeUs = reader.readInt64();
+    if (timeUs < -Times.MAX_US || timeUs > Times.MAX_US) {
+      throw new MalformedMessageException(
+          field + " is " + timeUs + ", expected a magnitude of at most " + Times.MAX_US);
+    }
+    return timeUs;
   }
 
   /**
@@ -135,7 +147,7 @@ public sealed interface UplinkMessage {
       int maxCount = DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
       return reader.readBoolean()
           ? new HeadClaim(
-              reader.readInt64(),
+              readTimeUs(reader, "stripedAtUs"),
               reader.readUint16(),
               reader.readUint8(),
               WireReader.checkRange("head count", reader.readUint8(), 1, maxCount),
@@ -180,7 +192,7 @@ public sealed interface UplinkMessage {
 
     static Status readFrom(WireReader reader) {
       long sentAtUs = reader.readInt64();
-      long requestedAtUs = reader.readInt64();
+      long requestedAtUs = readTimeUs(reader, "requestedAtUs");
       Ticket ticket = new Ticket(reader.readInt32(), reader.readUint16(), reader.readString());
       int block = reader.readUint16();
       int streamId = reader.readInt32();
@@ -290,8 +302,8 @@ public sealed interface UplinkMessage {
     static Heartbeat readFrom(WireReader reader) {
       return new Heartbeat(
           reader.readInt64(),
-          reader.readInt64(),
-          reader.readInt64(),
+          readTimeUs(reader, "clockUs"),
+          readTimeUs(reader, "receivedUpToUs"),
           reader.readUint16(),
           reader.readUint16(),
           reader.readInt32(),

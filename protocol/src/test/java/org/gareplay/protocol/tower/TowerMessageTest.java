@@ -144,6 +144,21 @@ class TowerMessageTest {
     checkParser(DownlinkMessage::parseMessage, hex, message);
   }
 
+  static Stream<UplinkMessage> listMessagesOutOfRange() {
+    return Stream.of(
+        createStatus(new UplinkMessage.HeadClaim(Long.MAX_VALUE, 1, 2, 5, true)),
+        new UplinkMessage.Heartbeat(1, Long.MIN_VALUE, 2, 0, 0, -1, 0, List.of(), List.of(), null),
+        new UplinkMessage.Heartbeat(1, 2, Long.MIN_VALUE, 0, 0, -1, 0, List.of(), List.of(), null),
+        new UplinkMessage.RelayReport(1, 0, -1, 0, 100, 0));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMessagesOutOfRange")
+  void shouldRejectUplinkFieldOutOfRange(UplinkMessage message) {
+    assertThatThrownBy(() -> UplinkMessage.parseMessage(message.toBytes()))
+        .isExactlyInstanceOf(MalformedMessageException.class);
+  }
+
   @Test
   void shouldNotCountStripeWithoutSymbolsAsVideo() {
     assertThat(

@@ -44,11 +44,7 @@ public final class DirectDownloads {
   public static final double DIRECT_BANDWIDTH_SHARE = 0.3;
 
   private record Request(
-      long receivedAtUs,
-      Session session,
-      boolean supplied,
-      UplinkMessage.SymbolRequest message,
-      int symbolCount) {}
+      long receivedAtUs, Session session, UplinkMessage.SymbolRequest message, int symbolCount) {}
 
   private final List<Request> waiting = new ArrayList<>();
   private final Map<Session, SavedTransfer> transfers = new LinkedHashMap<>();
@@ -88,26 +84,21 @@ public final class DirectDownloads {
     liveBytesPerSecond = Math.min(clusterCount * LIVE_BYTES_PER_SECOND, totalBytesPerSecond);
   }
 
-  /**
-   * Serves a request now, or soon if a slot frees. A {@code supplied} phone relays for others, and
-   * holds one anyway.
-   */
-  public void addRequest(
-      long nowUs, Session session, boolean supplied, UplinkMessage.SymbolRequest message) {
+  /** Serves a request now, or soon if a slot frees. */
+  public void addRequest(long nowUs, Session session, UplinkMessage.SymbolRequest message) {
     if (!catalogue.isLive(nowUs, message.segment())) {
       if (catalogue.isRecovery(nowUs, message.segment())) {
         recoveryTimesUs.put(session.phoneId, nowUs);
       }
       transfers
-          .computeIfAbsent(session, unused -> new SavedTransfer(nowUs, session))
-          .addRequest(nowUs, supplied, message);
+          .computeIfAbsent(session, unused -> new SavedTransfer(nowUs, session, downloaders))
+          .addRequest(nowUs, message);
       return;
     }
     Request request =
         new Request(
             nowUs,
             session,
-            supplied,
             message,
             message.deficits().stream().mapToInt(Deficit::symbolCount).sum());
     waiting.removeIf(
@@ -151,9 +142,7 @@ public final class DirectDownloads {
       transfer.recordBurst(nowUs, counts, bytes);
       counters.increment("direct_downloads");
       counters.add("direct_download_bytes", bytes);
-      if (!supplied) {
-        downloaders.endDownload(nowUs, session.phoneId);
-      }
+      downloaders.recordBurst(nowUs, session.phoneId);
       // The answer also reports the rate of the downlink.
       downlink.requestStatus(nowUs, session);
     }
@@ -165,9 +154,10 @@ public final class DirectDownloads {
    */
   private boolean serveRequest(long nowUs, Request request) {
     Session session = request.session;
+    boolean supplied = downloaders.isDownloading(session.phoneId);
     SegmentId segment = request.message.segment();
     if (congested
-        || !isAdmitted(nowUs, session, request.supplied, false)
+        || !isAdmitted(nowUs, session, supplied, false)
         || request.message.deficits().stream()
             .anyMatch(
                 deficit ->
@@ -175,16 +165,15 @@ public final class DirectDownloads {
       counters.add("direct_downloads_refused", nowUs == request.receivedAtUs ? 1 : 0);
       return false;
     }
-    int keyBytes = serveLayer(nowUs, session, request.supplied, request.message, true);
+    int keyBytes = serveLayer(nowUs, session, supplied, request.message, true);
     int sentBytes =
         keyBytes < 0
             ? 0
-            : keyBytes
-                + Math.max(0, serveLayer(nowUs, session, request.supplied, request.message, false));
+            : keyBytes + Math.max(0, serveLayer(nowUs, session, supplied, request.message, false));
     counters.increment(sentBytes > 0 ? "direct_downloads" : "direct_downloads_refused");
     counters.add("direct_download_bytes", sentBytes);
-    if (sentBytes > 0 && !request.supplied) {
-      downloaders.endDownload(nowUs, session.phoneId);
+    if (sentBytes > 0 && !supplied) {
+      downloaders.recordBurst(nowUs, session.phoneId);
       downlink.requestStatus(nowUs, session);
     }
     return true;

@@ -25,6 +25,9 @@ public final class DownloaderBudget {
   private static final long MAX_CREDIT_US = 400_000;
 
   private static final class Slot {
+    /** The continuous downloads in progress: a phone can be a supplier and a head at once. */
+    int referenceCount;
+
     /** When the last video was queued, until the phone confirms it. */
     long endedAtUs = Times.FOREVER_US;
 
@@ -120,28 +123,50 @@ public final class DownloaderBudget {
     return Math.max(0, Math.min(phoneIds.size(), settledLimit / 2) - heldCount);
   }
 
-  /** Counts the phone until {@link #endDownload}. */
-  public void beginDownload(int phoneId) {
-    slotsByPhoneId.put(phoneId, new Slot());
+  /** Returns whether the phone is between {@link #beginDownload} and {@link #endDownload}. */
+  public boolean isDownloading(int phoneId) {
+    Slot slot = slotsByPhoneId.get(phoneId);
+    return slot != null && slot.referenceCount > 0;
   }
 
-  /** Records that the last video for the phone has been queued. */
+  /** Counts the phone until the matching {@link #endDownload}. */
+  public void beginDownload(int phoneId) {
+    if (!isDownloading(phoneId)) {
+      slotsByPhoneId.put(phoneId, new Slot());
+    }
+    getSlot(phoneId).referenceCount++;
+  }
+
+  private Slot getSlot(int phoneId) {
+    return Objects.requireNonNull(slotsByPhoneId.get(phoneId));
+  }
+
+  /** Records that the last video of a continuous download has been queued. */
   public void endDownload(long nowUs, int phoneId) {
-    Slot slot = new Slot();
-    slot.endedAtUs = nowUs;
-    slot.expiresAtUs = nowUs + TRANSFER_TIMEOUT_US + WINDOW_US;
-    slotsByPhoneId.put(phoneId, slot);
+    assert isDownloading(phoneId) : "phone " + phoneId + " has no continuous download";
+    getSlot(phoneId).referenceCount--;
+    recordBurst(nowUs, phoneId);
+  }
+
+  /** Counts the phone at least until it has confirmed the video that is queued now. */
+  void recordBurst(long nowUs, int phoneId) {
+    if (!isDownloading(phoneId)) {
+      Slot slot = new Slot();
+      slot.endedAtUs = nowUs;
+      slot.expiresAtUs = nowUs + TRANSFER_TIMEOUT_US + WINDOW_US;
+      slotsByPhoneId.put(phoneId, slot);
+    }
   }
 
   /**
-   * Ends the download of a silent phone. If other phones answer, and this one does not although a
-   * stall would be over, its link has been down or its queue empty for a whole window.
+   * Shortens the wait for the ended download of a silent phone. If other phones answer, and this
+   * one does not although a stall would be over, its link has been down or its queue empty for a
+   * whole window.
    *
    * @param queueUs how long its messages may wait in the tower
    */
   public void abandonDownload(long nowUs, int phoneId, long queueUs) {
-    endDownload(nowUs, phoneId);
-    Objects.requireNonNull(slotsByPhoneId.get(phoneId)).answerDueUs = nowUs + WINDOW_US + queueUs;
+    getSlot(phoneId).answerDueUs = nowUs + WINDOW_US + queueUs;
   }
 
   /** Frees the slot of a head that continues at another edge, which counts it from now on. */
@@ -150,10 +175,12 @@ public final class DownloaderBudget {
   }
 
   /**
-   * Notes a message from a phone that has received everything up to {@code confirmedAtUs}. Returns
-   * whether its download has ended and may still be queued.
+   * Notes a message from a phone that has received everything up to {@code reportedAtUs}. Returns
+   * whether its download has ended and may still be queued. A time at which this edge cannot have
+   * sent a message confirms nothing.
    */
-  public boolean recordContact(long nowUs, int phoneId, long confirmedAtUs) {
+  public boolean recordContact(long nowUs, int phoneId, long reportedAtUs) {
+    long confirmedAtUs = reportedAtUs > 0 && reportedAtUs <= nowUs ? reportedAtUs : Times.NEVER_US;
     if (nowUs - confirmedAtUs < FailoverBudget.LIMIT_US) {
       responsiveAtUs = Math.max(responsiveAtUs, confirmedAtUs);
     }

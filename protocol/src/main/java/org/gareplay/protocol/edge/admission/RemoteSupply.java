@@ -79,7 +79,7 @@ public final class RemoteSupply {
     this.sessions = sessions;
   }
 
-  public boolean isSupplier(Session session) {
+  private boolean isSupplier(Session session) {
     return sharesBySupplier.containsKey(session);
   }
 
@@ -148,7 +148,7 @@ public final class RemoteSupply {
       if (!isEligible(session)
           || isHead.test(session)
           || (silent && nowUs - session.getStatusRequestedAtUs() > Session.CONGESTION_LAG_US)) {
-        removePhone(nowUs, session, isHead.test(session));
+        removePhone(nowUs, session);
       } else if (!silent && isSupplier(session)) {
         downlink.requestStatus(nowUs, session);
       }
@@ -166,7 +166,7 @@ public final class RemoteSupply {
     for (Session session : ranking) {
       double share = Math.min(remainingShare, getMaxShare(session));
       if (share <= 0) {
-        endSupply(nowUs, session, false);
+        endSupply(nowUs, session);
       } else if (downloaders.canAdmitWithMargin(session.phoneId)) {
         remainingShare -= share == 1 ? STRIPE_REDUNDANCY : share;
         if (sharesBySupplier.put(session, share) == null) {
@@ -183,14 +183,14 @@ public final class RemoteSupply {
     return kbps == 0 ? 0.5 : Math.min(1, DOWNLINK_SHARE * kbps / streamKbps);
   }
 
-  /** Ends the supply of {@code session}, if any. As a {@code head} it keeps its downloader slot. */
-  public void removePhone(long nowUs, Session session, boolean head) {
+  /** Ends the supply of {@code session}, if any. */
+  public void removePhone(long nowUs, Session session) {
     requestedAtUsByPhone.remove(session);
-    endSupply(nowUs, session, head);
+    endSupply(nowUs, session);
   }
 
-  private void endSupply(long nowUs, Session session, boolean head) {
-    if (sharesBySupplier.remove(session) != null && !head) {
+  private void endSupply(long nowUs, Session session) {
+    if (sharesBySupplier.remove(session) != null) {
       downloaders.endDownload(nowUs, session.phoneId);
       downlink.requestStatus(nowUs, session);
     }

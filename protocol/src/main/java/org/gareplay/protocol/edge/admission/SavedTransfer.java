@@ -53,13 +53,14 @@ final class SavedTransfer {
   private final Session session;
   private final Map<Long, Request> requestsByGenerationId = new LinkedHashMap<>();
   private final long createdAtUs;
-  private boolean supplied;
+  private final DownloaderBudget downloaders;
   private long startedAtUs;
   private long sentAtUs = Times.NEVER_US;
   private long busyUntilUs = Times.NEVER_US;
   private long relayedSymbolCount;
 
-  SavedTransfer(long nowUs, Session session) {
+  SavedTransfer(long nowUs, Session session, DownloaderBudget downloaders) {
+    this.downloaders = downloaders;
     createdAtUs = nowUs;
     this.session = session;
   }
@@ -68,14 +69,13 @@ final class SavedTransfer {
     return session;
   }
 
-  /** Returns whether the phone relayed for others at its latest request. */
+  /** Returns whether the phone relays for others, and so holds a slot anyway. */
   boolean isSupplied() {
-    return supplied;
+    return downloaders.isDownloading(session.phoneId);
   }
 
   /** Adds a request. A repeated one does not yet count the symbols that are on their way. */
-  void addRequest(long nowUs, boolean relaying, UplinkMessage.SymbolRequest message) {
-    supplied = relaying;
+  void addRequest(long nowUs, UplinkMessage.SymbolRequest message) {
     for (Deficit deficit : message.deficits()) {
       if (requestsByGenerationId.size() < MAX_GENERATION_COUNT) {
         requestsByGenerationId.putIfAbsent(deficit.generationId(), new Request(message.segment()));
@@ -126,7 +126,7 @@ final class SavedTransfer {
     int reportedKbps = session.getStatus().radio().downlinkKbps();
     int kbps = reportedKbps == 0 ? ASSUMED_KBPS : reportedKbps;
     double rampUs = isIdle(nowUs) ? 0 : nowUs - startedAtUs;
-    return supplied
+    return isSupplied()
         ? Math.min(RELAY_SHARE * kbps, RELAY_START_KBPS * StrictMath.pow(2, rampUs / 1e6))
         : kbps;
   }
@@ -138,7 +138,7 @@ final class SavedTransfer {
             Math.min(
                 UplinkMessage.SymbolRequest.MAX_LAYER_BYTES,
                 Math.max(RELAY_START_KBPS, getKbps(nowUs))
-                    * (supplied ? RELAY_BURST_US : BURST_US)
+                    * (isSupplied() ? RELAY_BURST_US : BURST_US)
                     / 8000);
     Map<ContentCatalogue.Entry, Integer> counts = new LinkedHashMap<>();
     for (Map.Entry<Long, Request> pending : requestsByGenerationId.entrySet()) {

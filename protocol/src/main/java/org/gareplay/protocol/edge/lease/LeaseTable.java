@@ -172,6 +172,8 @@ final class LeaseTable {
           lease.getHolder().supplied = true;
           downloaders.beginDownload(lease.getHolderId());
         }
+        assert !lease.getHolder().supplied || downloaders.isDownloading(lease.getHolderId())
+            : "head " + lease.getHolderId() + " downloads without a slot";
       }
     }
     if (!Head.isAnySupplied(reachableHeads)) {

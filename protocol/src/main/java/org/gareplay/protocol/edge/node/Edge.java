@@ -148,7 +148,7 @@ public final class Edge implements EdgeNode {
 
   /** Updates the phone's downloader slot, and repeats a request that an outage may have lost. */
   private void recordContact(long nowUs, Session session, long confirmedAtUs) {
-    if (downloaders.recordContact(nowUs, session.phoneId, Math.min(nowUs, confirmedAtUs))
+    if (downloaders.recordContact(nowUs, session.phoneId, confirmedAtUs)
         && nowUs - session.getStatusRequestedAtUs() > session.roundTrip.getTimeoutUs()) {
       downlink.requestStatus(nowUs, session);
     }
@@ -248,10 +248,8 @@ public final class Edge implements EdgeNode {
     } else if (message instanceof UplinkMessage.SymbolRequest request) {
       cluster.scheduler.onSymbolRequest(nowUs, session, request.segment());
       directDownloads.addRequest(
-          nowUs,
-          session,
-          cluster.scheduler.isSupplied(session),
-          cluster.scheduler.removeShedLayers(nowUs, request));
+          nowUs, session, cluster.scheduler.removeShedLayers(nowUs, request));
+
     } else if (message instanceof UplinkMessage.TimeProofRequest request) {
       downlink.sendMessage(
           session.connectionId,

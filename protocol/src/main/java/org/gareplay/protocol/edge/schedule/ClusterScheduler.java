@@ -171,7 +171,7 @@ public final class ClusterScheduler {
   }
 
   public void onSessionRemoved(long nowUs, Session session) {
-    remoteSupply.removePhone(nowUs, session, false);
+    remoteSupply.removePhone(nowUs, session);
     demandChanged = true;
   }
 
@@ -449,12 +449,6 @@ public final class ClusterScheduler {
           return entry == null || !entry.info.keyLayer();
         });
     return new UplinkMessage.SymbolRequest(segment, deficits);
-  }
-
-  /** Returns whether the phone downloads video for others, and so holds a downloader slot. */
-  public boolean isSupplied(Session session) {
-    Head head = leases.findHead(session.phoneId);
-    return head == null ? remoteSupply.isSupplier(session) : head.supplied;
   }
 
   /** Returns the summed rate, in Mbit/s, of the stream that each phone watches. */

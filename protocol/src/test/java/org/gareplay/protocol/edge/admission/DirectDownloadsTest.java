@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests wait for the only downloader slot that is open to them. */
 class DirectDownloadsTest {
@@ -89,8 +90,8 @@ class DirectDownloadsTest {
   void shouldReplaceOnlyWaitingRequestForSameGeneration(int firstIndex, int expectedStripeCount) {
     catalogue.addGeneration(nowUs, live.getGeneration(0), live.record(), live.contents().get(0));
     Session session = TestHeads.createSession(0);
-    downloads.addRequest(nowUs, session, false, createRequest(live, firstIndex, 1));
-    downloads.addRequest(nowUs, session, false, createRequest(live, 1, 1));
+    downloads.addRequest(nowUs, session, createRequest(live, firstIndex, 1));
+    downloads.addRequest(nowUs, session, createRequest(live, 1, 1));
     serveRequests(10_000, false);
 
     assertThat(phones.get(0).listDownlink(DownlinkMessage.Stripe.class))
@@ -104,8 +105,11 @@ class DirectDownloadsTest {
       boolean supplied, int stripedSymbolsPerTick, double expectedMbps) {
     List<TestSegment> clip = storeClip(12);
     Session session = TestHeads.createSession(0);
+    if (supplied) {
+      downloaders.beginDownload(session.phoneId);
+    }
     for (TestSegment segment : clip) {
-      downloads.addRequest(nowUs, session, supplied, createRequest(segment, 1, 0xffff));
+      downloads.addRequest(nowUs, session, createRequest(segment, 1, 0xffff));
     }
     Downlink stripes = new Downlink(host, new Counters());
     List<byte[]> symbols = Collections.nCopies(stripedSymbolsPerTick, new byte[1]);
@@ -127,7 +131,7 @@ class DirectDownloadsTest {
     Session session = TestHeads.createSession(0);
     downloaders.setLimits(10, 10);
     for (long elapsedUs = 0; elapsedUs < SECOND_US / 5; elapsedUs += TICK_US) {
-      downloads.addRequest(nowUs + elapsedUs, session, false, createRequest(saved, 1, 3));
+      downloads.addRequest(nowUs + elapsedUs, session, createRequest(saved, 1, 3));
       downloads.serveRequests(nowUs + elapsedUs, false);
     }
 
@@ -147,6 +151,27 @@ class DirectDownloadsTest {
     assertThat(getDownloadedBytes()).isZero();
     downloads.serveRequests(nowUs + SECOND_US, false);
     assertThat(getDownloadedBytes()).isEqualTo(saved.getGeneration(1).getSymbolBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepSlotOfPhoneThatBecameHeadWhileItsRequestWaited(boolean saved) {
+    addRequest(0, saved ? storeClip(1).get(0) : live, 1);
+    downloaders.beginDownload(0);
+
+    assertThat(serveRequests(10_000, false)).containsExactly(0);
+    downloaders.expireDownloaders(nowUs + 60 * SECOND_US);
+    assertThat(downloaders.holdsSlot(0)).isTrue();
+  }
+
+  @Test
+  void shouldNotServeFormerHeadWithoutSlot() {
+    downloaders.beginDownload(0);
+    addRequest(0, storeClip(1).get(0), 1);
+    downloaders.transferDownload(0);
+
+    downloads.serveRequests(nowUs + TICK_US, false);
+    assertThat(getDownloadedBytes()).isZero();
   }
 
   private long getDownloadedBytes() {
@@ -172,7 +197,7 @@ class DirectDownloadsTest {
 
   private void addRequest(int phoneId, TestSegment segment, int symbolCount) {
     downloads.addRequest(
-        nowUs, TestHeads.createSession(phoneId), false, createRequest(segment, 1, symbolCount));
+        nowUs, TestHeads.createSession(phoneId), createRequest(segment, 1, symbolCount));
   }
 
   private static UplinkMessage.SymbolRequest createRequest(

@@ -5,6 +5,8 @@ import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DownloaderBudgetTest {
   private static final int HEAD_ID = 1;
@@ -51,6 +53,7 @@ class DownloaderBudgetTest {
   @Test
   void shouldReleaseSlotOfSilentHeadOnlyAfterPromptRoundTrip() {
     long nowUs = ENDED_AT_US + 2 * SECOND_US;
+    budget.endDownload(ENDED_AT_US, HEAD_ID);
     budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
     budget.recordContact(ENDED_AT_US, OTHER_ID, ENDED_AT_US - 1);
     budget.recordContact(nowUs, OTHER_ID, ENDED_AT_US);
@@ -62,11 +65,33 @@ class DownloaderBudgetTest {
 
   @Test
   void shouldKeepSlotOfHeadThatAnswersAfterStall() {
+    budget.endDownload(ENDED_AT_US, HEAD_ID);
     budget.abandonDownload(ENDED_AT_US, HEAD_ID, QUEUE_US);
     budget.recordContact(ENDED_AT_US + 50_000, OTHER_ID, ENDED_AT_US);
     assertThat(isSlotFree(ENDED_AT_US + SECOND_US)).isFalse();
 
     assertThat(budget.recordContact(ENDED_AT_US + SECOND_US, HEAD_ID, 0)).isTrue();
     assertThat(isSlotFree(ENDED_AT_US + 3 * SECOND_US)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MIN_VALUE, Long.MIN_VALUE + 1, -1, Long.MAX_VALUE})
+  void shouldIgnoreConfirmationTimeOutOfRange(long reportedAtUs) {
+    budget.endDownload(ENDED_AT_US, HEAD_ID);
+    assertThat(budget.recordContact(ENDED_AT_US, HEAD_ID, reportedAtUs)).isTrue();
+    budget.recordContact(ENDED_AT_US + 50_000, HEAD_ID, ENDED_AT_US);
+
+    assertThat(isSlotFree(ENDED_AT_US + SECOND_US - 1)).isFalse();
+    assertThat(isSlotFree(ENDED_AT_US + SECOND_US)).isTrue();
+  }
+
+  @Test
+  void shouldKeepSlotUntilLastOfOverlappingDownloadsEnds() {
+    budget.beginDownload(HEAD_ID);
+    budget.endDownload(ENDED_AT_US, HEAD_ID);
+    assertThat(isSlotFree(2 * ENDED_AT_US)).isFalse();
+
+    budget.endDownload(2 * ENDED_AT_US, HEAD_ID);
+    assertThat(isSlotFree(3 * ENDED_AT_US)).isTrue();
   }
 }
