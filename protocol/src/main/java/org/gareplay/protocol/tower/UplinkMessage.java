@@ -276,6 +276,7 @@ public sealed interface UplinkMessage {
    * @param backlogMs age of the oldest stripe that is not completely transmitted
    * @param polluterId a head whose symbols were repeatedly wrong, or -1
    * @param silenceMs for how long the radio has received nothing
+   * @param peers a head also lists itself, with the video frames that it has sent
    * @param claim null for a standby
    */
   record Heartbeat(
@@ -298,6 +299,16 @@ public sealed interface UplinkMessage {
 
     public static final int MAX_PEER_COUNT = 3 * DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT;
     static final int TYPE_CODE = 3;
+
+    /** Returns the video frames that {@code peers} lists for {@code phoneId}, or 0. */
+    public int getFrameCount(int phoneId) {
+      for (PeerReport peer : peers) {
+        if (peer.phoneId == phoneId) {
+          return peer.frameCount;
+        }
+      }
+      return 0;
+    }
 
     static Heartbeat readFrom(WireReader reader) {
       return new Heartbeat(

@@ -10,8 +10,9 @@ import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
 import org.gareplay.protocol.tower.UplinkMessage.PeerReport;
 
 /**
- * Finds the heads that reach the standbys neither directly nor through another head. Heads that
- * have left their block together still witness each other, so their leases do not expire.
+ * Finds the heads whose video the standbys no longer receive, and those that reach them neither
+ * directly nor through another head. Beacons reach further than video, and heads that have left
+ * their block together still witness each other, so their leases do not expire.
  */
 final class AudienceMonitor {
   /** The mean covers four reports of each standby. */
@@ -20,8 +21,19 @@ final class AudienceMonitor {
   /** A head at the rim of a wide block has more than this part of the best head's audience. */
   private static final double MIN_RELATIVE_SHARE = 0.2;
 
+  /** A head whose delivery has fallen to this part of its earlier value is moving out of range. */
+  private static final double MIN_RETAINED_SHARE = 0.7;
+
+  /** The time constant of {@link #peakShare}; a fan walks out of range in less. */
+  private static final double PEAK_DECAY_US = 120e6;
+
   private final List<Head> heads;
   private final List<Session> sessions;
+
+  /** The recent maximum of the best head's delivery. */
+  private double peakShare;
+
+  private long peakUpdatedAtUs;
 
   /** Creates a monitor for the live lists of a cluster's heads and sessions. */
   AudienceMonitor(List<Head> heads, List<Session> sessions) {
@@ -31,12 +43,52 @@ final class AudienceMonitor {
 
   void onHeartbeat(long nowUs, Candidate reporter, Heartbeat heartbeat) {
     if (reporter.getDuty() == Duty.STANDBY && reporter.isReceiving()) {
-      addStandbyReport(nowUs, heartbeat);
+      addStandbyReport(nowUs, reporter.session.phoneId, heartbeat);
     }
     for (Head head : heads) {
-      if (head.candidate == reporter && isHeard(head)) {
-        markConnected(nowUs, head, heartbeat);
+      if (head.candidate == reporter) {
+        head.audience.addSentFrames(heartbeat.getFrameCount(head.session.phoneId));
+        if (head.audience.takeSample(nowUs)) {
+          checkDelivery(nowUs, head);
+        }
+        if (isHeard(head)) {
+          markConnected(nowUs, head, heartbeat);
+        }
       }
+    }
+  }
+
+  /**
+   * Compares a head's delivery with the best head's. If all have fallen, they have left together or
+   * the channel has changed. One is then replaced, and its successor's delivery shows which.
+   */
+  private void checkDelivery(long nowUs, Head head) {
+    double bestLowerShare = 0;
+    double bestUpperShare = 0;
+    for (Head other : heads) {
+      if (other.audience.isMeasured()) {
+        bestLowerShare = Math.max(bestLowerShare, other.audience.getLowerShare());
+        bestUpperShare = Math.max(bestUpperShare, other.audience.getUpperShare());
+      }
+    }
+    // A head that nobody hears has a fault, which its lease handles.
+    if (bestUpperShare == 0 || nowUs - head.candidate.getWitnessedAtUs() >= LIMIT_US) {
+      return;
+    }
+    AudienceMeter meter = head.audience;
+    meter.peakRelativeShare =
+        Math.max(meter.peakRelativeShare, meter.getLowerShare() / bestUpperShare);
+    peakShare =
+        Math.max(
+            bestLowerShare, peakShare * StrictMath.exp((peakUpdatedAtUs - nowUs) / PEAK_DECAY_US));
+    peakUpdatedAtUs = nowUs;
+    double minRelativeShare =
+        Math.max(MIN_RELATIVE_SHARE, MIN_RETAINED_SHARE * meter.peakRelativeShare);
+    if (meter.getUpperShare() < minRelativeShare * bestLowerShare) {
+      head.session.markIsolated(nowUs);
+    } else if (bestUpperShare < MIN_RETAINED_SHARE * peakShare) {
+      peakShare = bestUpperShare;
+      head.session.markIsolated(nowUs);
     }
   }
 
@@ -48,10 +100,11 @@ final class AudienceMonitor {
     }
   }
 
-  private void addStandbyReport(long nowUs, Heartbeat heartbeat) {
+  private void addStandbyReport(long nowUs, int reporterId, Heartbeat heartbeat) {
     for (Head head : heads) {
       // A head that nobody hears has a fault, which its lease handles.
       if (nowUs - head.candidate.getWitnessedAtUs() < LIMIT_US) {
+        head.audience.addReport(nowUs, reporterId, heartbeat.getFrameCount(head.session.phoneId));
         head.audienceShare +=
             ((isNamed(head, heartbeat) ? 1 : 0) - head.audienceShare) / REPORT_COUNT;
         if (nowUs - head.connectedAtUs > LIMIT_US && !isHeard(head)) {

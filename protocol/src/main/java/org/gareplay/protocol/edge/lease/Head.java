@@ -18,6 +18,7 @@ public final class Head {
   public final Session session;
   final Candidate candidate;
   final long appointedAtUs;
+  final AudienceMeter audience;
 
   /** Whether it was a downloader at the cluster's previous edge. */
   final boolean adopted;
@@ -60,6 +61,7 @@ public final class Head {
     this.adopted = adopted;
     session = candidate.session;
     appointedAtUs = nowUs;
+    audience = new AudienceMeter(nowUs);
     transmittedUpToUs = nowUs;
     countedSymbolCount = session.getRelayedSymbolCount();
   }

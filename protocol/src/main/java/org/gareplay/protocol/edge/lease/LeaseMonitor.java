@@ -90,10 +90,7 @@ final class LeaseMonitor {
         head.onHeartbeat(heartbeat);
         continue;
       }
-      int frameCount = 0;
-      for (PeerReport report : heartbeat.peers()) {
-        frameCount = report.phoneId() == head.session.phoneId ? report.frameCount() : frameCount;
-      }
+      int frameCount = heartbeat.getFrameCount(head.session.phoneId);
       // A head has at least one frame per cycle. Stripes that wait in the tower may expire there.
       boolean queued = head.getQueueDelayUs(nowUs) > MAX_QUEUE_DELAY_US;
       // A mute head must not look like a withholding one when its transmitter returns.

@@ -111,6 +111,11 @@ public final class HeadRelay {
     return symbols.getLiveByteCount();
   }
 
+  /** Returns the video frames that the phone has sent as a head since the previous call. */
+  public int takeSentFrameCount() {
+    return symbols.takeSentFrameCount();
+  }
+
   /** Sends the next video at once, out of turn. */
   public void startBurst() {
     transmitter.onAppointed();

@@ -58,6 +58,7 @@ final class SendQueue {
   private final boolean asHead;
   private Runnable quotaListener = () -> {};
   private long frameSequence;
+  private long takenSequence;
   private long sentByteCount;
   private long liveByteCount;
 
@@ -166,6 +167,12 @@ final class SendQueue {
 
   long getSentByteCount() {
     return sentByteCount;
+  }
+
+  int takeSentFrameCount() {
+    int frameCount = (int) Math.min(0xffff, frameSequence - takenSequence);
+    takenSequence = frameSequence;
+    return frameCount;
   }
 
   /** Returns the payload of the needed frames that wait. */

@@ -23,6 +23,7 @@ import org.gareplay.protocol.tower.DownlinkMessage.HeadAssignment;
 import org.gareplay.protocol.tower.Duty;
 import org.gareplay.protocol.tower.UplinkMessage.HeadClaim;
 import org.gareplay.protocol.tower.UplinkMessage.Heartbeat;
+import org.gareplay.protocol.tower.UplinkMessage.PeerReport;
 import org.jspecify.annotations.Nullable;
 
 /** A phone's {@link Duty}: its assignment, heartbeats, takeover and step-down. */
@@ -288,6 +289,11 @@ public final class HeadRole {
 
   private void sendHeartbeat() {
     long nowUs = timer.getNowUs();
+    List<PeerReport> reports = peers.takeReports(nowUs);
+    int sentFrameCount = relay.takeSentFrameCount();
+    if (sentFrameCount > 0) {
+      reports.add(new PeerReport(sender.getPhoneId(), 0, sentFrameCount));
+    }
     edge.sendRequest(
         new Heartbeat(
             nowUs,
@@ -297,7 +303,7 @@ public final class HeadRole {
             Times.toUint16Ms(relay.getBacklogUs()),
             receiver.getPolluterId(),
             Times.toUint16Ms(watcher.getSilenceUs()),
-            peers.takeReports(nowUs),
+            reports,
             peers.takeComparisons(),
             createClaim()));
     heartbeatDueUs = nowUs + (isActive() ? Heartbeat.INTERVAL_US : Heartbeat.STANDBY_INTERVAL_US);

@@ -60,7 +60,8 @@ final class PeerMonitor {
     peer.frameCount += frame.body() instanceof FrameBody.Data ? 1 : 0;
     // The mean of the last few frames has less fading.
     peer.pathLossDb += (pathLossDb - peer.pathLossDb) / (peer.pathLossDb == 0 ? 1 : 4);
-    if (peersById.size() > Heartbeat.MAX_PEER_COUNT) {
+    // One entry of a heartbeat is left for the phone itself.
+    if (peersById.size() >= Heartbeat.MAX_PEER_COUNT) {
       peersById.remove(peersById.keySet().iterator().next());
     }
   }
