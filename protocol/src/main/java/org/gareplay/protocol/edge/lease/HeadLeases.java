@@ -139,6 +139,7 @@ public final class HeadLeases {
     } else if (candidate.getDuty().isTransmitting()) {
       table.releaseSubstitute(nowUs, candidate);
     }
+    table.deputies.removeFormerDeputies(nowUs);
     pool.removeSession(session);
   }
 
@@ -183,6 +184,7 @@ public final class HeadLeases {
     if (candidate.getDuty() != Duty.MEMBER) {
       monitor.onHeartbeat(nowUs, candidate, heartbeat);
       audience.onHeartbeat(nowUs, candidate, heartbeat);
+      table.deputies.onHeartbeat(candidate, heartbeat);
       for (Comparison comparison : heartbeat.comparisons()) {
         Candidate peer = pool.findCandidate(comparison.phoneId());
         if (peer != null && peer != candidate && peer.getDuty() == Duty.STANDBY) {
@@ -301,6 +303,6 @@ public final class HeadLeases {
       selector.updateHeads(nowUs, nowUs - host.getInputLagUs(), headCount);
       sender.sendAssignments(nowUs, schedule);
     }
-    table.supplyHeads();
+    table.supplyHeads(nowUs);
   }
 }

@@ -22,10 +22,14 @@ final class LeaseTable {
 
   final List<Head> heads = new ArrayList<>();
 
-  /** The holders that can be sent stripes. The scheduler keeps a reference to this list. */
+  /**
+   * The holders and deputies that can be sent stripes. The scheduler keeps a reference to this
+   * list.
+   */
   final List<Head> reachableHeads = new ArrayList<>();
 
   final SubstituteMonitor substitutes = new SubstituteMonitor();
+  final DeputySupply deputies;
 
   private final EdgeHost host;
   private final CandidatePool pool;
@@ -38,6 +42,7 @@ final class LeaseTable {
     this.pool = pool;
     this.downloaders = downloaders;
     this.counters = counters;
+    deputies = new DeputySupply(leases, downloaders, head -> lossListener.accept(head));
   }
 
   void setLossListener(Consumer<Head> listener) {
@@ -161,9 +166,9 @@ final class LeaseTable {
 
   /**
    * Gives downloader slots to the heads that lack one, as far as the budget allows. A silent head
-   * keeps its slot, but gets stripes only if no other head can.
+   * keeps its slot, but gets stripes only if no other head and no deputy can.
    */
-  void supplyHeads() {
+  void supplyHeads(long nowUs) {
     reachableHeads.clear();
     for (Lease lease : leases) {
       if (lease.getState() == State.OFFERED || lease.getState() == State.ACTIVE) {
@@ -176,6 +181,13 @@ final class LeaseTable {
             : "head " + lease.getHolderId() + " downloads without a slot";
       }
     }
+    if (!Head.isAnySupplied(reachableHeads) && deputies.admitDeputies(nowUs)) {
+      leases.stream()
+          .filter(lease -> lease.getState() == State.SILENT)
+          .forEach(lease -> reportLoss(nowUs, lease));
+    }
+    deputies.removeFormerDeputies(nowUs);
+    deputies.addReceiversTo(reachableHeads);
     if (!Head.isAnySupplied(reachableHeads)) {
       reachableHeads.clear();
       reachableHeads.addAll(heads);

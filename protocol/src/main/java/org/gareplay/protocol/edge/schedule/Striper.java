@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.session.Downlink;
@@ -35,6 +37,8 @@ final class Striper {
 
   private record SentShare(Head head, long sentAtUs, Share share) {}
 
+  private record SentRecord(Head head, long sentAtUs, SignedRecord record, int broadcastCount) {}
+
   private record UnconfirmedBytes(Session session, long sentAtUs, int byteCount) {}
 
   private final Downlink downlink;
@@ -42,6 +46,11 @@ final class Striper {
   private final HeadLinks links;
   private final Deque<SentShare> history = new ArrayDeque<>();
   private final Deque<UnconfirmedBytes> unconfirmed = new ArrayDeque<>();
+
+  private final Deque<SentRecord> recordHistory = new ArrayDeque<>();
+
+  /** The broadcasts of each record that wait for a head. */
+  private final Map<SignedRecord, Integer> pendingRecords = new LinkedHashMap<>();
 
   /** Shares wait here for the tower, in whose queue they would delay every lease renewal. */
   private final List<Share> pending = new ArrayList<>();
@@ -59,7 +68,7 @@ final class Striper {
   }
 
   boolean hasPendingShares() {
-    return !pending.isEmpty();
+    return !pending.isEmpty() || !pendingRecords.isEmpty();
   }
 
   /** Returns whether nothing waits for the tower. */
@@ -69,6 +78,7 @@ final class Striper {
 
   /** Sends the shares for which the tower has bandwidth, live key layers first. */
   void sendShares(long nowUs, ClusterPart part, double towerKbps, List<HeadLink> senders) {
+    sendPendingRecords(nowUs, senders);
     while (!pending.isEmpty()) {
       Share share = selectNextShare();
       List<HeadLink> holders = new ArrayList<>(senders);
@@ -280,17 +290,50 @@ final class Striper {
 
   /** Sends a record to every head, and has those with the next turns broadcast it. */
   void broadcastRecord(long nowUs, SignedRecord record, int broadcastCount) {
-    List<HeadLink> order = sortByNextTurn(nowUs, links.listLinks());
-    for (int position = 0; position < order.size(); position++) {
-      downlink.sendRecord(
-          order.get(position).head.session,
-          record,
-          divideCount(broadcastCount, position, order.size()));
+    List<HeadLink> receivers = links.listLinks();
+    if (receivers.isEmpty()) {
+      expireRecords(nowUs);
+      pendingRecords.put(record, broadcastCount);
+    } else {
+      divideRecord(nowUs, record, broadcastCount, receivers);
     }
   }
 
-  /** Passes the live shares that {@code head} did not transmit to the other heads. */
+  private void divideRecord(
+      long nowUs, SignedRecord record, int broadcastCount, List<HeadLink> receivers) {
+    List<HeadLink> order = sortByNextTurn(nowUs, receivers);
+    for (int position = 0; position < order.size(); position++) {
+      Head head = order.get(position).head;
+      int count = divideCount(broadcastCount, position, order.size());
+      downlink.sendRecord(head.session, record, count);
+      if (count > 0) {
+        recordHistory.addLast(new SentRecord(head, nowUs, record, count));
+      }
+    }
+    while (!recordHistory.isEmpty() && nowUs - recordHistory.getFirst().sentAtUs > MAX_DELAY_US) {
+      recordHistory.removeFirst();
+    }
+  }
+
+  private void expireRecords(long nowUs) {
+    pendingRecords
+        .keySet()
+        .removeIf(record -> nowUs - 1000 * record.getSignedAtMs() > MAX_DELAY_US);
+  }
+
+  private void sendPendingRecords(long nowUs, List<HeadLink> senders) {
+    expireRecords(nowUs);
+    pendingRecords.forEach((record, count) -> divideRecord(nowUs, record, count, senders));
+    pendingRecords.clear();
+  }
+
+  /** Passes the records and live shares that {@code head} did not transmit to the other heads. */
   void onHeadLost(Head head) {
+    for (SentRecord sent : recordHistory) {
+      if (sent.head == head && sent.sentAtUs >= head.transmittedUpToUs) {
+        pendingRecords.merge(sent.record, sent.broadcastCount, Integer::sum);
+      }
+    }
     for (SentShare sent : history) {
       if (sent.head == head && sent.sentAtUs >= head.transmittedUpToUs) {
         pending.add(sent.share);
