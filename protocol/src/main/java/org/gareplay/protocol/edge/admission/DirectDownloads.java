@@ -11,10 +11,12 @@ import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.content.ContentEngine;
 import org.gareplay.protocol.edge.catalogue.ContentCatalogue;
 import org.gareplay.protocol.edge.session.Downlink;
+import org.gareplay.protocol.edge.session.SendWindow;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.edge.session.TokenBucket;
 import org.gareplay.protocol.radio.Deficit;
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.time.FailoverBudget;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.wire.Counters;
@@ -60,6 +62,8 @@ public final class DirectDownloads {
   /** The phones that are asking for missed live segments, and when each last did. */
   private final Map<Integer, Long> recoveryTimesUs = new HashMap<>();
 
+  private final SendWindow window = new SendWindow();
+  private long minWindowBytes;
   private double liveBytesPerSecond;
   private double totalBytesPerSecond;
 
@@ -82,6 +86,20 @@ public final class DirectDownloads {
   public void setBudget(int clusterCount, double availableMbps) {
     totalBytesPerSecond = availableMbps * 1e6 / 8;
     liveBytesPerSecond = Math.min(clusterCount * LIVE_BYTES_PER_SECOND, totalBytesPerSecond);
+  }
+
+  /** Sets the unconfirmed bytes that are allowed before any download has been confirmed. */
+  public void setMinWindowBytes(long minWindowBytes) {
+    this.minWindowBytes = minWindowBytes;
+  }
+
+  /**
+   * Returns whether further video may be queued. A phone that has fallen silent holds up no other.
+   */
+  private boolean hasWindowRoom(long nowUs) {
+    return window.countUnconfirmedBytes(
+            session -> nowUs - session.getHeardAtUs() < 2 * FailoverBudget.LIMIT_US)
+        < Math.max(minWindowBytes, window.getLimitBytes());
   }
 
   /** Serves a request now, or soon if a slot frees. */
@@ -118,6 +136,7 @@ public final class DirectDownloads {
   /** Gives free slots to the waiting requests: live video first, and there the cheapest rescue. */
   public void serveRequests(long nowUs, boolean towerCongested) {
     congested = towerCongested;
+    window.updateWindow(nowUs, congested);
     recoveryTimesUs.values().removeIf(atUs -> nowUs - atUs > 1e6 * BURST_SECONDS);
     waiting.sort(Comparator.comparingInt(Request::symbolCount));
     waiting.removeIf(
@@ -135,6 +154,7 @@ public final class DirectDownloads {
     Map<ContentCatalogue.Entry, Integer> counts = transfer.planBurst(nowUs, catalogue);
     int bytes = countBytes(counts);
     if (bytes > 0
+        && hasWindowRoom(nowUs)
         && !(supplied && hasQueue(session))
         && isAdmitted(nowUs, session, supplied, mayUseReserve(nowUs, transfer))
         && takeAllowances(nowUs, session, bytes, false, false)) {
@@ -157,6 +177,7 @@ public final class DirectDownloads {
     boolean supplied = downloaders.isDownloading(session.phoneId);
     SegmentId segment = request.message.segment();
     if (congested
+        || !hasWindowRoom(nowUs)
         || !isAdmitted(nowUs, session, supplied, false)
         || request.message.deficits().stream()
             .anyMatch(
@@ -255,6 +276,9 @@ public final class DirectDownloads {
 
   private void sendSymbols(
       long nowUs, Session session, Map<ContentCatalogue.Entry, Integer> counts) {
+    if (!counts.isEmpty()) {
+      window.addTransfer(nowUs, session, countBytes(counts));
+    }
     counts.forEach(
         (entry, count) -> {
           List<byte[]> symbols = new ArrayList<>();

@@ -356,11 +356,12 @@ public final class Edge implements EdgeNode {
     records.setCapacity(tower.getCautiousMbps() * sector.getServedShare());
     tower.addSample(
         nowUs,
-        scheduler.takeConfirmedBytes(),
+        scheduler.takeConfirmedBytes(nowUs),
         downlink.takeSentBytes(),
         sector.listHeads(),
         sector.getServedShare());
     scheduler.stripeVideo(nowUs);
+    directDownloads.setMinWindowBytes(scheduler.getWindowBytes());
     directDownloads.serveRequests(nowUs, tower.isCongested());
   }
 

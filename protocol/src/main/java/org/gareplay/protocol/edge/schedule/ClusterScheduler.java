@@ -157,8 +157,12 @@ public final class ClusterScheduler {
         ledger.listSamples(nowUs, sentCounts));
   }
 
-  long takeConfirmedBytes() {
-    return striper.takeConfirmedBytes();
+  long takeConfirmedBytes(long nowUs) {
+    return striper.takeConfirmedBytes(nowUs, leases.getHeads());
+  }
+
+  long getWindowBytes() {
+    return striper.getWindowBytes();
   }
 
   public void onHeadLost(Head head) {

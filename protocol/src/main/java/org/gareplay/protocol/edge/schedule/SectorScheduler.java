@@ -241,7 +241,14 @@ public final class SectorScheduler implements RenditionSelector {
   }
 
   /** Returns the bytes of stripes that heads have confirmed since the previous call. */
-  public long takeConfirmedBytes() {
-    return clustersByBlock.values().stream().mapToLong(ClusterScheduler::takeConfirmedBytes).sum();
+  public long takeConfirmedBytes(long nowUs) {
+    return clustersByBlock.values().stream()
+        .mapToLong(cluster -> cluster.takeConfirmedBytes(nowUs))
+        .sum();
+  }
+
+  /** Returns the sum of the clusters' send windows: a burst that the tower is known to carry. */
+  public long getWindowBytes() {
+    return clustersByBlock.values().stream().mapToLong(ClusterScheduler::getWindowBytes).sum();
   }
 }

@@ -34,4 +34,22 @@ record Share(
   int getSuppliedBytes() {
     return symbols.size() * entry.info.getSymbolBytes();
   }
+
+  /** Returns the first {@code symbolCount} symbols, with the record's broadcasts. */
+  Share takePrefix(int symbolCount) {
+    return new Share(
+        createdAtUs, entry, purpose, symbols.subList(0, symbolCount), 0, broadcastCount, holders);
+  }
+
+  /** Returns what {@link #takePrefix} leaves. */
+  Share dropPrefix(int symbolCount) {
+    return new Share(
+        createdAtUs,
+        entry,
+        purpose,
+        symbols.subList(symbolCount, symbols.size()),
+        recodedCount,
+        0,
+        holders);
+  }
 }

@@ -4,13 +4,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.gareplay.protocol.edge.lease.Head;
 import org.gareplay.protocol.edge.session.Downlink;
+import org.gareplay.protocol.edge.session.SendWindow;
 import org.gareplay.protocol.edge.session.Session;
 import org.gareplay.protocol.record.GenerationInfo;
 import org.gareplay.protocol.record.SignedRecord;
@@ -39,13 +39,11 @@ final class Striper {
 
   private record SentRecord(Head head, long sentAtUs, SignedRecord record, int broadcastCount) {}
 
-  private record UnconfirmedBytes(Session session, long sentAtUs, int byteCount) {}
-
   private final Downlink downlink;
   private final Counters counters;
   private final HeadLinks links;
   private final Deque<SentShare> history = new ArrayDeque<>();
-  private final Deque<UnconfirmedBytes> unconfirmed = new ArrayDeque<>();
+  private final SendWindow window = new SendWindow();
 
   private final Deque<SentRecord> recordHistory = new ArrayDeque<>();
 
@@ -84,20 +82,28 @@ final class Striper {
       List<HeadLink> holders = new ArrayList<>(senders);
       holders.removeIf(link -> !share.holders().test(link.head));
       boolean expired = isExpired(nowUs, share, holders);
+      int fittingCount = countFittingSymbols(share, part, senders);
       if (!expired
           && !share.symbols().isEmpty()
-          && (towerBusyUntilUs - nowUs >= MAX_BURST_US
+          && (fittingCount == 0
+              || towerBusyUntilUs - nowUs >= MAX_BURST_US
               || (!share.isLiveKeyLayer() && areMostLagging(nowUs, holders)))) {
         return;
       }
-      pending.remove(share);
+      int index = pending.indexOf(share);
+      pending.remove(index);
       if (expired) {
         counters.increment("stripes_withheld");
-      } else {
-        divideShare(nowUs, share, part, holders);
-        towerBusyUntilUs =
-            Math.max(nowUs, towerBusyUntilUs) + (long) (8e3 * share.getSuppliedBytes() / towerKbps);
+        continue;
       }
+      Share sent = share;
+      if (fittingCount < share.symbols().size()) {
+        sent = share.takePrefix(fittingCount);
+        pending.add(index, share.dropPrefix(fittingCount));
+      }
+      divideShare(nowUs, sent, part, holders);
+      towerBusyUntilUs =
+          Math.max(nowUs, towerBusyUntilUs) + (long) (8e3 * sent.getSuppliedBytes() / towerKbps);
     }
   }
 
@@ -262,10 +268,7 @@ final class Striper {
               symbols));
     }
     if (!share.symbols().isEmpty()) {
-      unconfirmed.addLast(new UnconfirmedBytes(link.head.session, nowUs, share.getSuppliedBytes()));
-      while (nowUs - unconfirmed.getFirst().sentAtUs > 4 * HISTORY_US) {
-        unconfirmed.removeFirst();
-      }
+      window.addTransfer(nowUs, link.head.session, share.getSuppliedBytes());
     }
     if (quota > 0 && share.purpose() == Share.Purpose.LIVE) {
       history.addLast(new SentShare(link.head, nowUs, share));
@@ -276,16 +279,32 @@ final class Striper {
   }
 
   /** Returns the bytes of the symbols that heads have confirmed since the previous call. */
-  long takeConfirmedBytes() {
-    long byteCount = 0;
-    for (Iterator<UnconfirmedBytes> iterator = unconfirmed.iterator(); iterator.hasNext(); ) {
-      UnconfirmedBytes sent = iterator.next();
-      if (sent.sentAtUs < sent.session.getConfirmedAtUs()) {
-        byteCount += sent.byteCount;
-        iterator.remove();
+  long takeConfirmedBytes(long nowUs, List<Head> heads) {
+    return window.updateWindow(nowUs, Head.areMostQueued(heads, window.getToleratedQueueUs()));
+  }
+
+  long getWindowBytes() {
+    return window.getLimitBytes();
+  }
+
+  /** Returns how many symbols of {@code share} fit the window, rounded up to whole aggregates. */
+  private int countFittingSymbols(Share share, ClusterPart part, List<HeadLink> senders) {
+    // A stalled or lost head is no sender, and must not hold up the others.
+    long freeBytes =
+        window.getLimitBytes()
+            - window.countUnconfirmedBytes(session -> containsSession(senders, session));
+    int aggregation = part.radio().getAggregation();
+    double aggregateBytes = aggregation * share.entry().info.getSymbolBytes();
+    return aggregation * (int) Math.ceil(Math.max(0, freeBytes) / aggregateBytes);
+  }
+
+  private static boolean containsSession(List<HeadLink> senders, Session session) {
+    for (HeadLink link : senders) {
+      if (link.head.session == session) {
+        return true;
       }
     }
-    return byteCount;
+    return false;
   }
 
   /** Sends a record to every head, and has those with the next turns broadcast it. */

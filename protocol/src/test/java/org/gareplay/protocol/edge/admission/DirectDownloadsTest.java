@@ -49,6 +49,7 @@ class DirectDownloadsTest {
   void closeSlots() {
     catalogue.addRecord(network.origin.publishDirectory(false));
     downloads.setBudget(1, 100);
+    downloads.setMinWindowBytes(Long.MAX_VALUE);
     downloaders.setLimits(0, 0);
   }
 
