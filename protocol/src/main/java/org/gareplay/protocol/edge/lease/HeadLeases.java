@@ -91,6 +91,21 @@ public final class HeadLeases {
     return headIds;
   }
 
+  /** Returns whether a holder has reported as a head within {@code SILENCE_US}. */
+  public boolean hasReportingHead(long nowUs) {
+    return table.heads.stream()
+        .anyMatch(
+            head ->
+                head.candidate.isClaiming() && nowUs - head.session.getHeardAtUs() < SILENCE_US);
+  }
+
+  /**
+   * Sets whether another edge has heads for the block. This one then only adopts those that arrive.
+   */
+  public void setOwnedElsewhere(boolean ownedElsewhere) {
+    selector.setOwnedElsewhere(ownedElsewhere);
+  }
+
   /** Returns whether the heads of a previous edge have had the time to enrol. */
   public boolean isReady(long nowUs) {
     return nowUs - createdAtUs >= Heartbeat.STANDBY_INTERVAL_US;

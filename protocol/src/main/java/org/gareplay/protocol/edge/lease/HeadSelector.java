@@ -39,6 +39,7 @@ final class HeadSelector {
   private final Counters counters;
   private long reviewedAtUs = Times.NEVER_US;
   private long jammedUntilUs = Times.NEVER_US;
+  private boolean ownedElsewhere;
 
   HeadSelector(
       LeaseTable table,
@@ -53,6 +54,10 @@ final class HeadSelector {
     this.counters = counters;
   }
 
+  void setOwnedElsewhere(boolean ownedElsewhere) {
+    this.ownedElsewhere = ownedElsewhere;
+  }
+
   /** Updates the leases from the messages that have been read up to {@code readUpToUs}. */
   void updateHeads(long nowUs, long readUpToUs, int targetCount) {
     boolean recruiting = false;
@@ -64,7 +69,7 @@ final class HeadSelector {
       if (lease.getState() != State.VACANT) {
         checkHolder(nowUs, readUpToUs, lease);
       }
-      if (lease.getState() == State.VACANT) {
+      if (lease.getState() == State.VACANT && !ownedElsewhere) {
         fillVacancy(nowUs, lease);
       }
       for (Candidate substitute : new ArrayList<>(lease.substitutes)) {
@@ -76,7 +81,7 @@ final class HeadSelector {
     if (table.substitutes.hasTerms()) {
       replaceLostSubstitutes(nowUs, readUpToUs);
     }
-    if (recruiting && tryRecruitment(nowUs)) {
+    if (recruiting && !ownedElsewhere && tryRecruitment(nowUs)) {
       pool.recruitMembers(nowUs);
     }
     if (nowUs - reviewedAtUs >= Heartbeat.STANDBY_INTERVAL_US || pool.standbys.isEmpty()) {
@@ -89,7 +94,7 @@ final class HeadSelector {
           nowUs,
           recruiting || table.leases.stream().anyMatch(lease -> lease.getState() == State.SILENT));
     }
-    while (table.leases.size() < targetCount) {
+    while (table.leases.size() < targetCount && !ownedElsewhere) {
       Candidate candidate = pool.findStandby(nowUs, standby -> canAddHead(standby.session));
       if (candidate == null) {
         break;

@@ -134,7 +134,9 @@ public final class Edge implements EdgeNode {
       downlink.sendMessage(connectionId, new DownlinkMessage.TicketRejected(Frame.VERSION));
     } else if (session != null) {
       onSessionMessage(nowUs, session, message);
-    } else if (!(message instanceof UplinkMessage.Leave)) {
+    } else if (message instanceof UplinkMessage.Leave) {
+      sector.confirmRedirect(connectionId);
+    } else {
       downlink.sendMessage(connectionId, new DownlinkMessage.StatusRequest(nowUs));
     }
   }
@@ -166,6 +168,11 @@ public final class Edge implements EdgeNode {
         || !session.getStatus().ticket().equals(status.ticket())
         || session.getStatus().block() != status.block()) {
       if (!keys.canCheckTicket(status.ticket()) || !admitTicket(connectionId, status)) {
+        return;
+      }
+      if (sector.precedesRedirect(connectionId, status)) {
+        // The answer enrols a phone that has missed its redirect, or has returned.
+        downlink.sendMessage(connectionId, new DownlinkMessage.StatusRequest(nowUs));
         return;
       }
       if (session != null && session.phoneId != status.ticket().phoneId()) {
@@ -335,7 +342,11 @@ public final class Edge implements EdgeNode {
 
   @Override
   public void onEdgeMessage(long nowUs, byte[] message) {
-    scheduler.onEdgeMessage(nowUs, message);
+    if (BlockOwners.isReport(message)) {
+      sector.onOwnerReport(nowUs, message);
+    } else {
+      scheduler.onEdgeMessage(nowUs, message);
+    }
   }
 
   @Override

@@ -24,10 +24,12 @@ import org.gareplay.protocol.edge.schedule.ClusterScheduler;
 import org.gareplay.protocol.edge.schedule.SectorScheduler;
 import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.time.Times;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.VenueMap;
 import org.gareplay.protocol.wire.Counters;
+import org.gareplay.protocol.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
 
 /** The clusters that one edge serves, and the division of the sector's capacity among them. */
@@ -48,6 +50,7 @@ final class Sector {
   private final long preferredBlockCount;
   private double cautiousMbps = Double.POSITIVE_INFINITY;
   private final DownloaderShares shares;
+  private final BlockOwners owners;
   private long preferredClusterCount;
   private final DirectDownloads directDownloads;
   private final Map<Integer, Cluster> clusters = new TreeMap<>();
@@ -60,6 +63,9 @@ final class Sector {
 
   /** Includes ended sessions until they time out, so that leaving resets no limit or penalty. */
   private final Map<Integer, Session> sessionsByPhoneId = new HashMap<>();
+
+  /** By connection, when a redirect was sent that the phone has not answered by leaving. */
+  private final Map<Integer, Long> redirectTimesUs = new HashMap<>();
 
   Sector(
       EdgeConfig config,
@@ -89,6 +95,7 @@ final class Sector {
             Math.max(1, venue.blocks().stream().filter(block -> block.sector() == sector).count());
     this.scheduler = scheduler;
     shares = new DownloaderShares(blockCount);
+    owners = new BlockOwners(config, host);
     preferredBlockCount =
         IntStream.range(0, venue.blocks().size()).filter(this::isPreferredEdge).count();
   }
@@ -179,6 +186,7 @@ final class Sector {
     for (Session leaving :
         wholeCluster ? new ArrayList<>(leases.getSessions()) : Collections.singletonList(session)) {
       if (leaving != session) {
+        redirectTimesUs.put(leaving.connectionId, nowUs);
         downlink.sendMessage(leaving.connectionId, new DownlinkMessage.Redirect(leave.choice()));
       }
       boolean transferred = wholeCluster && leases.isHead(leaving);
@@ -231,8 +239,29 @@ final class Sector {
                   Math.min(
                       DownlinkMessage.HeadAssignment.MAX_HEAD_COUNT,
                       getDownloaderShare(entry.getKey()) / 2));
+      entry.getValue().leases.setOwnedElsewhere(owners.isOwnedElsewhere(nowUs, entry.getKey()));
       entry.getValue().updateHeads(nowUs, headCount);
     }
+    owners.sendDueReport(nowUs, clusters);
+  }
+
+  void onOwnerReport(long nowUs, byte[] message) {
+    try {
+      owners.onReport(nowUs, message);
+    } catch (MalformedMessageException e) {
+      counters.countDrop("edge_messages", e);
+    }
+  }
+
+  /**
+   * Returns whether a phone sent {@code status} before it received its redirect to another edge.
+   */
+  boolean precedesRedirect(int connectionId, UplinkMessage.Status status) {
+    return status.requestedAtUs() < redirectTimesUs.getOrDefault(connectionId, Times.NEVER_US);
+  }
+
+  void confirmRedirect(int connectionId) {
+    redirectTimesUs.remove(connectionId);
   }
 
   /**
@@ -255,6 +284,7 @@ final class Sector {
 
   /** Expires silent sessions, and reviews the demand. */
   void reviewSessions(long nowUs) {
+    redirectTimesUs.values().removeIf(timeUs -> nowUs - timeUs > SESSION_TIMEOUT_US);
     for (Session session : listSessions()) {
       if (nowUs - session.getHeardAtUs() > SESSION_TIMEOUT_US) {
         removeSession(nowUs, session, false);

@@ -1,0 +1,81 @@
+package org.gareplay.protocol.edge.node;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.gareplay.protocol.edge.EdgeConfig;
+import org.gareplay.protocol.edge.EdgeHost;
+import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+
+/**
+ * Tells the other edges of the sector which blocks have working heads here, and remembers theirs.
+ * Phones change edges one by one, and the first to arrive must not become a second set of heads.
+ */
+final class BlockOwners {
+  /** Follows the message types of the coordinator. */
+  private static final int MESSAGE_TYPE = 3;
+
+  private static final long INTERVAL_US = 100_000;
+
+  /** Phones take longer than this to leave an edge that has failed. */
+  private static final long TIMEOUT_US = 3 * INTERVAL_US;
+
+  private final EdgeHost host;
+  private final int edgeId;
+  private final int edgeCount;
+
+  /** By block, when another edge last reported heads for it. */
+  private final long[] reportedAtUs;
+
+  private long sentAtUs = Times.NEVER_US;
+
+  BlockOwners(EdgeConfig config, EdgeHost host) {
+    this.host = host;
+    edgeId = config.edgeId();
+    edgeCount = config.venue().edgesPerSector();
+    reportedAtUs = new long[config.venue().blocks().size()];
+    Arrays.fill(reportedAtUs, Times.NEVER_US);
+  }
+
+  static boolean isReport(byte[] message) {
+    return message.length > 0 && message[0] == MESSAGE_TYPE;
+  }
+
+  void onReport(long nowUs, byte[] message) {
+    new WireReader(message, 1, message.length)
+        .readList(
+            reportedAtUs.length,
+            in -> WireReader.checkRange("block", in.readUint16(), 0, reportedAtUs.length - 1))
+        .forEach(block -> reportedAtUs[block] = nowUs);
+  }
+
+  boolean isOwnedElsewhere(long nowUs, int block) {
+    return nowUs - reportedAtUs[block] < TIMEOUT_US;
+  }
+
+  void sendDueReport(long nowUs, Map<Integer, Cluster> clustersByBlock) {
+    if (nowUs - sentAtUs < INTERVAL_US) {
+      return;
+    }
+    sentAtUs = nowUs;
+    List<Integer> blocks =
+        clustersByBlock.entrySet().stream()
+            .filter(entry -> entry.getValue().leases.hasReportingHead(nowUs))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toList());
+    byte[] message =
+        new WireWriter()
+            .writeInt8(MESSAGE_TYPE)
+            .writeList(blocks, WireWriter::writeInt16)
+            .toByteArray();
+    int firstId = edgeId - edgeId % edgeCount;
+    for (int peerId = firstId; peerId < firstId + edgeCount && !blocks.isEmpty(); peerId++) {
+      if (peerId != edgeId) {
+        host.sendToEdges(peerId, message);
+      }
+    }
+  }
+}
