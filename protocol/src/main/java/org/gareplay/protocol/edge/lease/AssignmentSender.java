@@ -18,14 +18,10 @@ final class AssignmentSender {
   private final Downlink downlink;
   private final List<Lease> leases;
   private final CandidatePool pool;
-  private final LeaseMonitor monitor;
-  private long warnedAtUs = Times.NEVER_US;
   private List<LeaseRenewals.Renewal> sentRenewals = new ArrayList<>();
   private long sentAtUs = Times.NEVER_US;
 
-  AssignmentSender(
-      Downlink downlink, List<Lease> leases, CandidatePool pool, LeaseMonitor monitor) {
-    this.monitor = monitor;
+  AssignmentSender(Downlink downlink, List<Lease> leases, CandidatePool pool) {
     this.downlink = downlink;
     this.leases = leases;
     this.pool = pool;
@@ -60,16 +56,9 @@ final class AssignmentSender {
         downlink.sendMessage(standby.session.connectionId, new LeaseRenewals(renewals));
       }
     }
-    boolean warning = nowUs - warnedAtUs >= SILENCE_US;
-    warnedAtUs = warning ? nowUs : warnedAtUs;
     for (Lease lease : leases) {
       if (lease.getState() != Lease.State.VACANT) {
-        Head head = lease.getHolder();
-        downlink.sendAssignment(head.session, assignment);
-        // A head cannot detect a fault of its own transmitter.
-        if (warning && monitor.hasFallenMute(head.candidate)) {
-          downlink.sendMessage(head.session.connectionId, new LeaseRenewals(renewals));
-        }
+        downlink.sendAssignment(lease.getHolder().session, assignment);
       }
     }
   }

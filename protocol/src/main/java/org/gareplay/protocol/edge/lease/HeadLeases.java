@@ -56,7 +56,7 @@ public final class HeadLeases {
     monitor = new LeaseMonitor(table.heads, pool);
     audience = new AudienceMonitor(table.heads, pool.sessions);
     selector = new HeadSelector(table, pool, monitor, downloaders, counters);
-    sender = new AssignmentSender(downlink, table.leases, pool, monitor);
+    sender = new AssignmentSender(downlink, table.leases, pool);
     createdAtUs = nowUs;
     arrivedAtUs = nowUs;
     monitor.resetEvidence(nowUs);

@@ -101,16 +101,6 @@ public final class HeadRelay {
     return symbols.getBacklogUs();
   }
 
-  /** Returns the payload of all video frames that the phone has sent as a head. */
-  public long getSentByteCount() {
-    return symbols.getSentByteCount();
-  }
-
-  /** Returns the part of {@link #getSentByteCount} that live stripes have asked for. */
-  public long getLiveByteCount() {
-    return symbols.getLiveByteCount();
-  }
-
   /** Returns the video frames that the phone has sent as a head since the previous call. */
   public int takeSentFrameCount() {
     return symbols.takeSentFrameCount();

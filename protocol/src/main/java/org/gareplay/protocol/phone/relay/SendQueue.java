@@ -59,8 +59,6 @@ final class SendQueue {
   private Runnable quotaListener = () -> {};
   private long frameSequence;
   private long takenSequence;
-  private long sentByteCount;
-  private long liveByteCount;
 
   SendQueue(
       ContentEngine engine,
@@ -159,14 +157,6 @@ final class SendQueue {
     entry.expiresAtUs = timer.getNowUs() + LIVE_LIFETIME_US;
     entries.add(entry);
     return entry;
-  }
-
-  long getLiveByteCount() {
-    return liveByteCount;
-  }
-
-  long getSentByteCount() {
-    return sentByteCount;
   }
 
   int takeSentFrameCount() {
@@ -301,8 +291,6 @@ final class SendQueue {
               ? "proactive_frames_sent"
               : asHead ? "repair_frames_sent" : "member_frames_sent");
       entry.sentSequence = ++frameSequence;
-      sentByteCount += symbol.length;
-      liveByteCount += entry.isLiveQuota() ? symbol.length : 0;
       if (entry.quota > 0) {
         entry.quota--;
       } else {

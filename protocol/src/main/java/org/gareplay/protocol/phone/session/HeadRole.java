@@ -56,7 +56,6 @@ public final class HeadRole {
 
   private long heartbeatDueUs;
   private long resumedAtUs = Times.NEVER_US;
-  private long silenceEndUs = Times.NEVER_US;
   private long replyEdgeTimeUs;
   private long replyAtUs;
   private boolean probeRequested;
@@ -137,11 +136,9 @@ public final class HeadRole {
         duty == Duty.HEAD ? 0 : MAX_TURN_SHIFT_US - random.nextInt(MAX_TURN_SHIFT_US - 10));
     if (starting) {
       stripedAtUs = 0;
-      silenceEndUs = timer.getNowUs();
       successorFrameCount = 0;
       recoder.setRunning(false);
       burstDueUs = timer.getNowUs() + (urgent ? 0 : SILENCE_US / 2);
-      recoder.beginStartup(urgent);
     }
   }
 
@@ -188,11 +185,7 @@ public final class HeadRole {
     setDuty(Duty.MEMBER, -1, false);
   }
 
-  /** A holder gets renewals only while it is unheard, and prepares for its transmitter's return. */
   public void onRenewals(DownlinkMessage.LeaseRenewals renewals) {
-    if (duty == Duty.HEAD) {
-      recoder.beginStartup(false);
-    }
     watcher.onRenewals(renewals, clock.getTimeUs(timer.getNowUs()) - timer.getNowUs());
   }
 
@@ -205,9 +198,6 @@ public final class HeadRole {
   }
 
   public void onTimeReply(DownlinkMessage.TimeReply reply) {
-    if (isActive() && timer.getNowUs() - replyAtUs > SILENCE_US) {
-      recoder.beginStartup(false); // The edge has stopped its stripes meanwhile.
-    }
     replyEdgeTimeUs = reply.edgeTimeUs();
     replyAtUs = timer.getNowUs();
   }
@@ -215,13 +205,6 @@ public final class HeadRole {
   public void onFrame(Frame frame, long receivedAtUs, float rssiDbm) {
     int pathLossDb = PeerMonitor.getPathLossDb(frame, rssiDbm);
     peers.onFrame(frame, pathLossDb);
-    if (isActive() && watcher.getSilenceUs() > SILENCE_US) {
-      // A radio that seldom receives anything has not returned from a fault.
-      if (receivedAtUs - watcher.getSilenceUs() - silenceEndUs > 2 * LIMIT_US) {
-        recoder.beginStartup(true);
-      }
-      silenceEndUs = receivedAtUs;
-    }
     watcher.onFrame(frame, receivedAtUs);
     // A delayed or replayed copy says nothing about its sender's health.
     if (frame.block() != locality.getBlock()
@@ -229,13 +212,7 @@ public final class HeadRole {
         || !clock.checkFrameTime(receivedAtUs, frame.clockUs())) {
       return;
     }
-    long queriedAtUs = watcher.getQueriedAtUs();
     watcher.onPeerFrame(frame, receivedAtUs);
-    // After a quiet time, a query shows a fault of the transmitter, which may just have ended.
-    if (duty == Duty.HEAD && watcher.getQueriedAtUs() - queriedAtUs > 10 * LIMIT_US) {
-      recoder.beginStartup(true);
-      burstDueUs = timer.getNowUs();
-    }
     if (frame.body() instanceof FrameBody.Probe probe && isActive()) {
       peers.onProbe(frame.senderId(), probe, pathLossDb, sender.getPhoneId());
     } else if (frame.fromHead()) {
@@ -263,9 +240,6 @@ public final class HeadRole {
     long nowUs = timer.getNowUs();
     // A suspended phone could not hear its edge, whose messages may be waiting.
     resumedAtUs = nowUs - heartbeatDueUs > Heartbeat.STANDBY_INTERVAL_US ? nowUs : resumedAtUs;
-    if (isActive() && nowUs - heartbeatDueUs > Heartbeat.INTERVAL_US) {
-      recoder.beginStartup(true); // It has missed its turns while it was suspended.
-    }
     // After more than a stall without any edge, the phone has been replaced.
     if (duty != Duty.MEMBER
         && nowUs - Math.max(resumedAtUs, edge.getHeardAtUs())

@@ -74,7 +74,6 @@ final class LeaseWatcher {
   private long coveredAtUs = Times.NEVER_US;
   private long sentAtUs = Times.NEVER_US;
   private long queryHeardAtUs = Times.NEVER_US;
-  private long queriedAtUs = Times.NEVER_US;
   private long answerDueUs = Times.FOREVER_US;
   private int queriedPosition = Integer.MAX_VALUE;
   private int repeatCount;
@@ -144,11 +143,6 @@ final class LeaseWatcher {
     return timer.getNowUs() - receivedAtUs;
   }
 
-  /** Returns when a standby last asked for the lease at the own position. */
-  long getQueriedAtUs() {
-    return queriedAtUs;
-  }
-
   /** Notes a frame of any cluster. */
   void onFrame(Frame frame, long frameAtUs) {
     receivedAtUs = frameAtUs;
@@ -205,7 +199,6 @@ final class LeaseWatcher {
         // The holder answers first, and its peers only if that has not reached the standby.
         if (index == position) {
           delayUs = 0;
-          queriedAtUs = frameAtUs;
         } else if (ageUs >= OVERDUE_US + QUERY_INTERVAL_US
             && ageUs < 2 * LIMIT_US
             && getAgeUs(index) < IMPAIRED_US) {
