@@ -106,6 +106,40 @@ class EdgeFailoverTest {
   }
 
   @Test
+  void shouldNotAppointHeadsWhileBackupStillHasThem() {
+    preferred.running = false;
+    network.streamSegments(1);
+    preferred.restartNode();
+    preferred.running = true;
+    network
+        .listHeads()
+        .forEach(
+            head ->
+                head.uplinkFilter =
+                    message ->
+                        message instanceof UplinkMessage.Ping
+                            ? new UplinkMessage.Leave(1)
+                            : message);
+    network.enrolViewers(2);
+
+    assertThat(backup.listHeadIds()).hasSize(5);
+    assertThat(preferred.listClusters()).isNotEmpty();
+    assertThat(preferred.listHeadIds()).isEmpty();
+  }
+
+  @Test
+  void shouldNotEnrolPhoneWhoseStatusCrossesItsRedirect() {
+    TestPhone member = network.enrolMembers(1).get(0);
+    member.downlinkDelayUs = SECOND_US;
+    preferred.originConnected = false;
+    network.runUntil(() -> preferred.listClusters().isEmpty(), SECOND_US);
+    member.sendToEdge(0, member.listUplink(UplinkMessage.Status.class).get(0).toBytes());
+    network.runFor(2 * TestNetwork.TOWER_DELAY_US);
+
+    assertThat(preferred.listClusters()).isEmpty();
+  }
+
+  @Test
   void shouldLeaveStaleEdgeWithinOneSecondAndReturn() {
     List<Integer> headIds = preferred.listHeadIds();
     preferred.originConnected = false;

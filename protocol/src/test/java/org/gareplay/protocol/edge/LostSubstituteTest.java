@@ -234,7 +234,7 @@ class LostSubstituteTest {
   }
 
   @Test
-  void shouldHaveMuteHeadRecodeSoThatItSendsAShareOnItsReturn() {
+  void shouldRelayStripesThroughMuteHeadOnItsReturn() {
     network.enrolViewers(2);
     network.streamSegments(2);
     TestPhone head = network.listHeads().get(0);
@@ -246,7 +246,7 @@ class LostSubstituteTest {
     network.startLiveSegment();
     network.runFor(SECOND_US / 2);
 
-    assertThat(head.listBroadcasts(FrameBody.Data.class)).anyMatch(frame -> frame.probe() == null);
+    assertThat(head.listBroadcasts(FrameBody.Data.class)).anyMatch(frame -> frame.probe() != null);
     assertThat(edge.listFailedHeadIds()).isEmpty();
   }
 }

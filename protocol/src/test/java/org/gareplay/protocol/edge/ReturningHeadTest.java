@@ -5,12 +5,13 @@ import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.testing.TestNetwork;
-import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A head that is its own replacement must have video to send when its fault ends. */
+/** A head that returns from a fault gets the stripes that it missed, and sends no padding. */
 class ReturningHeadTest {
   private static final int SCENE_BYTES = 400_000;
 
@@ -19,17 +20,11 @@ class ReturningHeadTest {
   private TestPhone startHead(int phoneCount) {
     network.enrolViewers(phoneCount);
     for (int count = 0; count < 3; count++) {
-      streamSegment(SCENE_BYTES);
+      network.streamSegment(SCENE_BYTES);
     }
     TestPhone head = network.listHeads().get(0);
     head.clearTraffic();
     return head;
-  }
-
-  private void streamSegment(int byteCount) {
-    network.origin.publishSegment(
-        network.origin.captureSegment(TestOrigin.LIVE_ID, byteCount, false));
-    network.runFor(TestNetwork.SEGMENT_US);
   }
 
   /** Returns the payload that {@code head} has recoded without a stripe. */
@@ -40,23 +35,11 @@ class ReturningHeadTest {
         .sum();
   }
 
-  @Test
-  void shouldRepeatLiveVideoInQuietSceneWithoutStandby() {
-    TestPhone head = startHead(1);
-    streamSegment(SCENE_BYTES);
-    assertThat(countRecodedBytes(head)).isZero();
-    int byteCount =
-        head.listBroadcasts(FrameBody.Data.class).stream().mapToInt(FrameBody.Data::length).sum();
-    head.clearTraffic();
-
-    streamSegment(SCENE_BYTES / 50);
-    assertThat(countRecodedBytes(head)).isBetween(byteCount / 16, byteCount / 2);
-  }
-
-  @Test
-  void shouldRepeatNothingInQuietSceneBesideStandbys() {
-    TestPhone head = startHead(12);
-    streamSegment(SCENE_BYTES / 50);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void shouldRepeatNothingInQuietScene(int phoneCount) {
+    TestPhone head = startHead(phoneCount);
+    network.streamSegment(SCENE_BYTES / 50);
 
     assertThat(countRecodedBytes(head)).isZero();
   }
@@ -72,18 +55,18 @@ class ReturningHeadTest {
   }
 
   @Test
-  void shouldRecodeAfterShortSuspension() {
+  void shouldRepeatNothingAfterShortSuspension() {
     TestPhone head = startHead(12);
     head.running = false;
     network.runFor(120_000);
     head.running = true;
     network.runFor(SECOND_US / 4);
 
-    assertThat(countRecodedBytes(head)).isPositive();
+    assertThat(countRecodedBytes(head)).isZero();
   }
 
   @Test
-  void shouldRecodeExpiredVideoWhenReceiverReturnsInGapOfStream() {
+  void shouldNotRecodeExpiredVideoWhenReceiverReturnsInGapOfStream() {
     network.enrolViewers(2);
     network.runFor(3 * SECOND_US);
     network.startLiveSegment();
@@ -95,7 +78,7 @@ class ReturningHeadTest {
     head.receiveFilter = frame -> true;
     network.runFor(SECOND_US / 2);
 
-    assertThat(countRecodedBytes(head)).isPositive();
+    assertThat(countRecodedBytes(head)).isZero();
   }
 
   @Test

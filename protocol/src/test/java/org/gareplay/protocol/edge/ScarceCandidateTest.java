@@ -55,14 +55,13 @@ class ScarceCandidateTest {
   }
 
   @Test
-  void shouldSupplementFewStripesOnlyDuringStartupOfReplacement() {
+  void shouldStopRecodingWhenStripesReachReplacement() {
     startStream(6);
     network.startLiveSegment();
     TestPhone replacement = members.get(0);
     heads.forEach(phone -> phone.running = false);
     network.runUntil(() -> replacement.getStatus().head(), SECOND_US);
     network.runFor(SECOND_US / 2);
-    assertThat(countRecodedFramesOfNextSegment(replacement)).isPositive();
     assertThat(countRecodedFramesOfNextSegment(replacement)).isZero();
   }
 

@@ -183,6 +183,12 @@ public final class TestNetwork {
     return segments;
   }
 
+  /** Publishes a segment of {@code byteCount} bytes, and runs until its deadline. */
+  public void streamSegment(int byteCount) {
+    origin.publishSegment(origin.captureSegment(TestOrigin.LIVE_ID, byteCount, false));
+    runFor(SEGMENT_US);
+  }
+
   /** Publishes a segment, and runs until the phones hold it; it stays live for another 1.8 s. */
   public void startLiveSegment() {
     origin.publishSegment(origin.captureSegment());

@@ -240,7 +240,11 @@ final class HeadSelector {
     // The first ranks may be taking over leases that were lost with the substitute.
     Candidate deputy =
         pool.findStandby(
-            nowUs, reachable.and(standby -> pool.standbys.indexOf(standby) >= table.leases.size()));
+            nowUs,
+            reachable.and(
+                standby ->
+                    standby != term.candidate
+                        && pool.standbys.indexOf(standby) >= table.leases.size()));
     deputy = deputy == null ? pool.findStandby(nowUs, reachable) : deputy;
     if (deputy != null && table.substitutes.tryReplacement(nowUs, term)) {
       counters.increment("head_failures_substitute");

@@ -291,7 +291,7 @@ public final class HeadRole {
       } else if (nowUs - edge.getHeardAtUs() > SILENCE_US) {
         recoder.setRunning(true);
       }
-      recoder.queueFrames(current);
+      recoder.queueFrames(current, edge.getRoundTrip().getMinimumUs() / 2);
       relay.onHeartbeatSent(nowUs);
     }
   }

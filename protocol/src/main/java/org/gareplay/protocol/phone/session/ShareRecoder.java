@@ -55,8 +55,12 @@ final class ShareRecoder {
     this.running = running;
   }
 
-  /** Queues the frames of one heartbeat interval. */
-  void queueFrames(DownlinkMessage.HeadAssignment assignment) {
+  /**
+   * Queues the frames of one heartbeat interval.
+   *
+   * @param deadlineMarginUs by how much this phone's deadlines precede the signed ones
+   */
+  void queueFrames(DownlinkMessage.HeadAssignment assignment, long deadlineMarginUs) {
     if (!running) {
       frameCounts.clear();
       return;
@@ -69,17 +73,7 @@ final class ShareRecoder {
             * schedule.slots().size()
             / schedule.slotCount()
             / assignment.headIds().size();
-    queueShareFrames(schedule, assignment.headIds().size(), framesPerUs);
-  }
-
-  /** The queue holds back recoded frames of a generation that is still arriving. */
-  private boolean isArriving(GenerationState generation) {
-    return !generation.complete
-        && timer.getNowUs() - generation.progressAtUs < FailoverBudget.SILENCE_US;
-  }
-
-  /** Queues the head's part of each recent generation, newest first. */
-  private void queueShareFrames(ClusterSchedule schedule, int headCount, double framesPerUs) {
+    int headCount = assignment.headIds().size();
     long nowUs = timer.getNowUs();
     RadioProfile radio = sender.getProfile();
 
@@ -92,7 +86,8 @@ final class ShareRecoder {
       return;
     }
     List<GenerationState> recent = cache.listRecentGenerations(nowUs - MAX_AGE_US);
-    recent.removeIf(generation -> generation.getUrgency(nowUs) == Urgency.REPLAY);
+    recent.removeIf(
+        generation -> generation.getUrgency(nowUs - deadlineMarginUs) == Urgency.REPLAY);
     frameCounts.keySet().retainAll(recent);
     for (GenerationState generation : recent) {
       // A head's share is at most its part of the generation and as much redundancy.
@@ -111,5 +106,11 @@ final class ShareRecoder {
         relay.addRecodingQuota(generation, count);
       }
     }
+  }
+
+  /** The queue holds back recoded frames of a generation that is still arriving. */
+  private boolean isArriving(GenerationState generation) {
+    return !generation.complete
+        && timer.getNowUs() - generation.progressAtUs < FailoverBudget.SILENCE_US;
   }
 }

@@ -1,0 +1,69 @@
+package org.gareplay.protocol.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import org.gareplay.protocol.testing.TestEdge;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the tower sends when heads are lost, or do not confirm their stripes. */
+class ReplacementSupplyTest {
+  private final TestNetwork network = new TestNetwork();
+  private final TestEdge edge = network.edges.get(0);
+  private List<TestPhone> heads;
+
+  @BeforeEach
+  void startStream() {
+    network.enrolViewers(12);
+    network.streamSegments(2);
+    heads = network.listHeads();
+    network.phones.forEach(TestPhone::clearTraffic);
+  }
+
+  @Test
+  void shouldStripeToDeputiesWhileAllHoldersAreSilent() {
+    heads.forEach(head -> head.towerConnected = false);
+    network.runFor(SECOND_US / 2);
+    network.origin.publishSegment(network.origin.captureSegment());
+    network.runFor(SECOND_US / 2);
+
+    assertThat(edge.listFailedHeadIds()).isEmpty();
+    assertThat(network.phones)
+        .flatMap(phone -> phone.listDownlink(DownlinkMessage.Stripe.class))
+        .anyMatch(stripe -> stripe.live() && !stripe.symbols().isEmpty());
+  }
+
+  @Test
+  void shouldHaveSuccessorsBroadcastManifestOfCrashedHeads() {
+    heads.forEach(head -> head.running = false);
+    TestSegment segment = network.origin.publishSegment(network.origin.captureSegment());
+    network.runFor(SECOND_US);
+
+    assertThat(network.phones)
+        .flatMap(phone -> phone.listDownlink(DownlinkMessage.RecordDelivery.class))
+        .anyMatch(
+            delivery ->
+                delivery.broadcastCount() > 0
+                    && delivery.record().getBody().equals(segment.getManifest()));
+  }
+
+  @Test
+  void shouldQueueLittleVideoUntilHeadsConfirmIt() {
+    heads.forEach(head -> head.uplinkFilter = HeartbeatEdits.removeDownlinkProgress());
+    network.origin.publishSegment(
+        network.origin.captureSegment(TestOrigin.LIVE_ID, 400_000, false));
+    network.runFor(SECOND_US / 4);
+    assertThat(network.sumTowerVideoBytes()).isBetween(10_000L, 60_000L);
+
+    heads.forEach(head -> head.uplinkFilter = message -> message);
+    network.runFor(7 * SECOND_US / 4);
+    network.assertAllSegmentsFull(3);
+  }
+}
