@@ -57,6 +57,11 @@ public record ClusterSchedule(
     return spare.writeTo(writer.writeInt8(probeInterval));
   }
 
+  public ClusterSchedule withSpare(SpareAirtime newSpare) {
+    return new ClusterSchedule(
+        slotCount, slotUs, slots, rate, powerDbm, watchedMask, probeInterval, newSpare);
+  }
+
   public int getCycleUs() {
     return slotCount * slotUs;
   }

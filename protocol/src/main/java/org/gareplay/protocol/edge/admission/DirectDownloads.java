@@ -43,6 +43,9 @@ public final class DirectDownloads {
 
   private static final int MAX_WAITING_COUNT = 256;
 
+  /** With fewer slots in use, live downloads may take half of the heads' reserve. */
+  private static final int MIN_TOP_UP_SLOT_COUNT = 3;
+
   public static final double DIRECT_BANDWIDTH_SHARE = 0.3;
 
   private record Request(
@@ -142,9 +145,13 @@ public final class DirectDownloads {
     waiting.removeIf(
         request -> nowUs - request.receivedAtUs > MAX_WAIT_US || serveRequest(nowUs, request));
     transfers.values().removeIf(transfer -> transfer.expireRequests(nowUs));
+    downloaders.setRecoveryPending(
+        !recoveryTimesUs.keySet().stream().allMatch(downloaders::isDownloading));
     transfers.values().stream()
         .filter(transfer -> !congested && transfer.getDueUs(nowUs) <= nowUs)
-        .sorted(Comparator.comparingInt(SavedTransfer::getSymbolCount))
+        .sorted(
+            Comparator.comparingLong((SavedTransfer transfer) -> -transfer.countWaitPeriods(nowUs))
+                .thenComparingInt(SavedTransfer::getSymbolCount))
         .forEachOrdered(transfer -> serveTransfer(nowUs, transfer));
   }
 
@@ -178,7 +185,7 @@ public final class DirectDownloads {
     SegmentId segment = request.message.segment();
     if (congested
         || !hasWindowRoom(nowUs)
-        || !isAdmitted(nowUs, session, supplied, false)
+        || !isAdmitted(nowUs, session, supplied, mayTopUpFromReserve())
         || request.message.deficits().stream()
             .anyMatch(
                 deficit ->
@@ -205,6 +212,14 @@ public final class DirectDownloads {
     return transfer.isOverdue(nowUs)
         && transfers.values().stream()
             .allMatch(other -> other == transfer || other.isSupplied() || other.isIdle(nowUs));
+  }
+
+  /**
+   * Heads and suppliers can hold all optional slots, and those of a small edge round down to none.
+   */
+  private boolean mayTopUpFromReserve() {
+    return !downloaders.isRecoveryPending()
+        && downloaders.countBurstSlots() < MIN_TOP_UP_SLOT_COUNT;
   }
 
   private boolean isAdmitted(long nowUs, Session session, boolean supplied, boolean reserve) {

@@ -45,6 +45,7 @@ public final class DownloaderBudget {
   private double limit;
   private double settledLimit;
   private double totalLimit;
+  private boolean recoveryPending;
 
   /** The edge time of the newest message that any phone confirmed within a stall's duration. */
   private long responsiveAtUs = Times.NEVER_US;
@@ -115,6 +116,28 @@ public final class DownloaderBudget {
    */
   public static double getOptionalLimit(double slotCount) {
     return slotCount * (1 - RESERVED_SHARE);
+  }
+
+  /**
+   * Returns how many further continuous downloads leave one optional slot for direct downloads,
+   * which would otherwise starve. The count is negative if there are too many already.
+   */
+  int countFreeContinuousSlots() {
+    return (int) getOptionalLimit(totalLimit) - 1 - (slotsByPhoneId.size() - countBurstSlots());
+  }
+
+  /** Returns how many slots are held for video that has already been queued. */
+  int countBurstSlots() {
+    return (int) slotsByPhoneId.values().stream().filter(slot -> slot.referenceCount == 0).count();
+  }
+
+  /** Sets whether a phone that relays nothing is asking for missed segments. */
+  void setRecoveryPending(boolean recoveryPending) {
+    this.recoveryPending = recoveryPending;
+  }
+
+  boolean isRecoveryPending() {
+    return recoveryPending;
   }
 
   /** Returns how many of {@code phoneIds} lack a slot, as far as half of the limit holds them. */

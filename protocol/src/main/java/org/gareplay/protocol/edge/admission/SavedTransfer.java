@@ -118,6 +118,11 @@ final class SavedTransfer {
     return nowUs - createdAtUs > 3 * LIFETIME_US / 4;
   }
 
+  /** Returns how many request lifetimes have passed since its creation or its latest burst. */
+  long countWaitPeriods(long nowUs) {
+    return (nowUs - Math.max(createdAtUs, sentAtUs)) / LIFETIME_US;
+  }
+
   boolean isIdle(long nowUs) {
     return nowUs - sentAtUs > LIFETIME_US;
   }

@@ -52,7 +52,9 @@ final class AssignmentSender {
     for (Candidate standby : pool.standbys) {
       HeadAssignment update =
           standby.isAppointedDeputy() ? createDeputyAssignment(assignment, standby) : assignment;
-      if (downlink.sendAssignment(standby.session, update) || due) {
+      boolean sent =
+          needsAssignment(standby, update) && downlink.sendAssignment(standby.session, update);
+      if (sent || due) {
         downlink.sendMessage(standby.session.connectionId, new LeaseRenewals(renewals));
       }
     }
@@ -61,6 +63,18 @@ final class AssignmentSender {
         downlink.sendAssignment(lease.getHolder().session, assignment);
       }
     }
+  }
+
+  /** The spare airtime changes often, and a standby learns it from the heads' beacons. */
+  private static boolean needsAssignment(Candidate standby, HeadAssignment update) {
+    HeadAssignment held = standby.session.getAssignment();
+    return held == null
+        || standby.getDuty().isTransmitting()
+        || !held.equals(
+            new HeadAssignment(
+                update.schedule().withSpare(held.schedule().spare()),
+                update.headIds(),
+                update.standbyIds()));
   }
 
   /** Lists {@code deputy} both at its lease's position and as a standby, which appoints it. */

@@ -15,6 +15,9 @@ public final class Head {
    */
   private static final double MIN_DELIVERED_SHARE = 0.125;
 
+  /** Fewer unheard symbols than this may be one burst of loss. */
+  private static final int MIN_WITHHELD_COUNT = 8;
+
   public final Session session;
   final Candidate candidate;
   final long appointedAtUs;
@@ -47,11 +50,14 @@ public final class Head {
   private long reportingSinceUs;
 
   private long heartbeatAtUs = Times.NEVER_US;
+  private long queuedAtUs = Times.NEVER_US;
   private int accusedPhoneId = -1;
   private long countedSymbolCount;
 
   /** Frames that peers must still hear for the symbols that it was sent, and since when. */
   private double owedFrameCount;
+
+  private long owedSymbolCount;
 
   private long owedSinceUs = Times.FOREVER_US;
   private long paidAtUs = Times.NEVER_US;
@@ -115,6 +121,7 @@ public final class Head {
     long nowUs = session.getHeardAtUs();
     reportingSinceUs = nowUs - heartbeatAtUs > FailoverBudget.SILENCE_US ? nowUs : reportingSinceUs;
     heartbeatAtUs = nowUs;
+    queuedAtUs = isQueued(LeaseMonitor.MAX_QUEUE_DELAY_US / 2) ? nowUs : queuedAtUs;
     accusedPhoneId = heartbeat.polluterId();
     if (candidate.getWitnessedAtUs() >= claimedAtUs) {
       transmittedUpToUs = Math.max(transmittedUpToUs, claimedUpToUs);
@@ -131,7 +138,8 @@ public final class Head {
 
   /** Adds the symbols sent since the last call to the debt, and subtracts the heard frames. */
   void updateDebt(long nowUs, double heardFrameCount, int maxOwedSymbolCount) {
-    owedFrameCount += MIN_DELIVERED_SHARE * (session.getRelayedSymbolCount() - countedSymbolCount);
+    long symbolCount = session.getRelayedSymbolCount() - countedSymbolCount;
+    owedFrameCount += MIN_DELIVERED_SHARE * symbolCount;
     countedSymbolCount = session.getRelayedSymbolCount();
     paidAtUs = owedFrameCount > 0 && owedFrameCount <= heardFrameCount ? nowUs : paidAtUs;
     owedFrameCount =
@@ -139,6 +147,16 @@ public final class Head {
             0,
             Math.min(MIN_DELIVERED_SHARE * maxOwedSymbolCount, owedFrameCount - heardFrameCount));
     owedSinceUs = owedFrameCount == 0 ? Times.FOREVER_US : Math.min(owedSinceUs, nowUs);
+    owedSymbolCount = owedFrameCount == 0 ? 0 : owedSymbolCount + symbolCount;
+  }
+
+  boolean hasSignificantDebt() {
+    return owedSymbolCount >= MIN_WITHHELD_COUNT;
+  }
+
+  /** Returns when a heartbeat last showed a queue in its downlink. */
+  long getQueuedAtUs() {
+    return queuedAtUs;
   }
 
   long getOwedSinceUs() {

@@ -176,6 +176,7 @@ final class LeaseMonitor {
   @Nullable Fault findDeliveryFault(long nowUs, Head head) {
     int accuserCount = 0;
     int debtorCount = 0;
+    int queuedPeerCount = 0;
     boolean hasDeliveringPeer = false;
     long peerLagUs = -1;
     for (Head peer : heads) {
@@ -187,6 +188,7 @@ final class LeaseMonitor {
                 ? nowUs - peer.session.getConfirmedAtUs()
                 : LIMIT_US;
         peerLagUs = Math.max(peerLagUs, Math.max(lagUs, peer.session.roundTrip.getTimeoutUs()));
+        queuedPeerCount += nowUs - peer.getQueuedAtUs() < 3 * LIMIT_US ? 1 : 0;
         hasDeliveringPeer |= !inDebt && peer.getPaidAtUs() >= head.getOwedSinceUs();
       }
       debtorCount += inDebt ? 1 : 0;
@@ -197,7 +199,11 @@ final class LeaseMonitor {
     long lagUs =
         session.getHeardAtUs()
             - Math.max(resetAtUs, Math.max(head.activeSinceUs, session.getConfirmedAtUs()));
-    boolean slow = peerLagUs >= 0 && lagUs > Math.max(MAX_QUEUE_DELAY_US, 4 * peerLagUs);
+    // On a congested tower, some head is the last to drain each burst.
+    boolean slow =
+        peerLagUs >= 0
+            && 2 * queuedPeerCount < heads.size() - 1
+            && lagUs > Math.max(MAX_QUEUE_DELAY_US, 4 * peerLagUs);
     // Stripes that no head sends may have arrived too late, but not for long without a queue.
     long owedSinceUs = Math.max(resetAtUs, head.getOwedSinceUs());
     boolean persistent =
@@ -205,6 +211,7 @@ final class LeaseMonitor {
             && head.candidate.getWitnessedAtUs() - owedSinceUs > LIMIT_US;
     boolean withholding =
         (debtorCount == 1 || hasDeliveringPeer || persistent)
+            && head.hasSignificantDebt()
             && session.getConfirmedAtUs() - owedSinceUs > getDebtTimeoutUs()
             && head.candidate.getWitnessedAtUs() - owedSinceUs > getDebtTimeoutUs();
     if (slow || withholding) {

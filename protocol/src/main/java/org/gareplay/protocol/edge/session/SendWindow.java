@@ -63,7 +63,9 @@ public final class SendWindow {
     for (Iterator<Transfer> iterator = unconfirmed.iterator(); iterator.hasNext(); ) {
       Transfer sent = iterator.next();
       if (sent.timeUs <= sent.session.getConfirmedAtUs()) {
-        confirmed.addLast(new Transfer(sent.session, nowUs, sent.byteCount));
+        // A slow transfer is confirmed at once, but only a part of it passed within the interval.
+        double share = Math.min(1, (double) getIntervalUs() / (nowUs - sent.timeUs));
+        confirmed.addLast(new Transfer(sent.session, nowUs, (int) (share * sent.byteCount)));
         byteCount += sent.byteCount;
         iterator.remove();
       } else if (nowUs - sent.timeUs > EXPIRY_US) {
