@@ -96,13 +96,13 @@ public final class DirectDownloads {
     this.minWindowBytes = minWindowBytes;
   }
 
-  /**
-   * Returns whether further video may be queued. A phone that has fallen silent holds up no other.
-   */
-  private boolean hasWindowRoom(long nowUs) {
-    return window.countUnconfirmedBytes(
-            session -> nowUs - session.getHeardAtUs() < 2 * FailoverBudget.LIMIT_US)
-        < Math.max(minWindowBytes, window.getLimitBytes());
+  /** Returns how much more may be queued. A phone that has fallen silent holds up no other. */
+  private long getFreeWindowBytes(long nowUs) {
+    return Math.max(minWindowBytes, window.getLimitBytes())
+        - window.countUnconfirmedBytes(
+            session ->
+                nowUs - Math.max(session.getHeardAtUs(), session.getStatusRequestedAtUs())
+                    < 2 * FailoverBudget.LIMIT_US);
   }
 
   /** Serves a request now, or soon if a slot frees. */
@@ -161,7 +161,7 @@ public final class DirectDownloads {
     Map<ContentCatalogue.Entry, Integer> counts = transfer.planBurst(nowUs, catalogue);
     int bytes = countBytes(counts);
     if (bytes > 0
-        && hasWindowRoom(nowUs)
+        && getFreeWindowBytes(nowUs) > 0
         && !(supplied && hasQueue(session))
         && isAdmitted(nowUs, session, supplied, mayUseReserve(nowUs, transfer))
         && takeAllowances(nowUs, session, bytes, false, false)) {
@@ -184,7 +184,7 @@ public final class DirectDownloads {
     boolean supplied = downloaders.isDownloading(session.phoneId);
     SegmentId segment = request.message.segment();
     if (congested
-        || !hasWindowRoom(nowUs)
+        || getFreeWindowBytes(nowUs) <= 0
         || !isAdmitted(nowUs, session, supplied, mayTopUpFromReserve())
         || request.message.deficits().stream()
             .anyMatch(

@@ -15,9 +15,6 @@ public final class Head {
    */
   private static final double MIN_DELIVERED_SHARE = 0.125;
 
-  /** Fewer unheard symbols than this may be one burst of loss. */
-  private static final int MIN_WITHHELD_COUNT = 8;
-
   public final Session session;
   final Candidate candidate;
   final long appointedAtUs;
@@ -56,8 +53,6 @@ public final class Head {
 
   /** Frames that peers must still hear for the symbols that it was sent, and since when. */
   private double owedFrameCount;
-
-  private long owedSymbolCount;
 
   private long owedSinceUs = Times.FOREVER_US;
   private long paidAtUs = Times.NEVER_US;
@@ -138,8 +133,7 @@ public final class Head {
 
   /** Adds the symbols sent since the last call to the debt, and subtracts the heard frames. */
   void updateDebt(long nowUs, double heardFrameCount, int maxOwedSymbolCount) {
-    long symbolCount = session.getRelayedSymbolCount() - countedSymbolCount;
-    owedFrameCount += MIN_DELIVERED_SHARE * symbolCount;
+    owedFrameCount += MIN_DELIVERED_SHARE * (session.getRelayedSymbolCount() - countedSymbolCount);
     countedSymbolCount = session.getRelayedSymbolCount();
     paidAtUs = owedFrameCount > 0 && owedFrameCount <= heardFrameCount ? nowUs : paidAtUs;
     owedFrameCount =
@@ -147,11 +141,6 @@ public final class Head {
             0,
             Math.min(MIN_DELIVERED_SHARE * maxOwedSymbolCount, owedFrameCount - heardFrameCount));
     owedSinceUs = owedFrameCount == 0 ? Times.FOREVER_US : Math.min(owedSinceUs, nowUs);
-    owedSymbolCount = owedFrameCount == 0 ? 0 : owedSymbolCount + symbolCount;
-  }
-
-  boolean hasSignificantDebt() {
-    return owedSymbolCount >= MIN_WITHHELD_COUNT;
   }
 
   /** Returns when a heartbeat last showed a queue in its downlink. */

@@ -211,7 +211,6 @@ final class LeaseMonitor {
             && head.candidate.getWitnessedAtUs() - owedSinceUs > LIMIT_US;
     boolean withholding =
         (debtorCount == 1 || hasDeliveringPeer || persistent)
-            && head.hasSignificantDebt()
             && session.getConfirmedAtUs() - owedSinceUs > getDebtTimeoutUs()
             && head.candidate.getWitnessedAtUs() - owedSinceUs > getDebtTimeoutUs();
     if (slow || withholding) {

@@ -364,7 +364,7 @@ public final class Edge implements EdgeNode {
       sector.reviewSessions(nowUs);
     }
     sector.updateHeads(nowUs, tower.getCautiousMbps());
-    records.setCapacity(tower.getCautiousMbps() * sector.getServedShare());
+    records.setCapacity(tower.getRecordMbps() * sector.getServedShare());
     tower.addSample(
         nowUs,
         scheduler.takeConfirmedBytes(nowUs),

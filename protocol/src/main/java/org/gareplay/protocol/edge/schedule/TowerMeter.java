@@ -2,6 +2,7 @@ package org.gareplay.protocol.edge.schedule;
 
 import java.util.List;
 import org.gareplay.protocol.edge.lease.Head;
+import org.gareplay.protocol.time.Times;
 
 /**
  * Measures what the sector really carries. While most heads lag behind the edge, its downlink is
@@ -25,6 +26,10 @@ public final class TowerMeter {
   /** The time constant of the sent bitrate: a key frame's burst and the lag that follows it. */
   private static final double AVERAGING_US = 1_000_000;
 
+  /** What a new edge assumes for records. It doubles each second, as fast as a queue can show. */
+  private static final double START_MBPS = 3;
+
+  private long startedAtUs = Times.FOREVER_US;
   private double sentMbps;
   private double cautiousMbps = Double.POSITIVE_INFINITY;
   private double mbps = Double.POSITIVE_INFINITY;
@@ -50,6 +55,18 @@ public final class TowerMeter {
     return Math.min(mbps, cautiousMbps);
   }
 
+  /**
+   * Like {@link #getCautiousMbps}, but with a slow start: all phones ask a new edge for records.
+   */
+  public double getRecordMbps() {
+    double elapsedSeconds = Math.max(0, updatedAtUs - startedAtUs) / 1e6;
+    return Math.min(
+        getCautiousMbps(),
+        elapsedSeconds > 10
+            ? Double.POSITIVE_INFINITY
+            : START_MBPS * StrictMath.pow(2, elapsedSeconds));
+  }
+
   public boolean isCongested() {
     return congested;
   }
@@ -64,6 +81,7 @@ public final class TowerMeter {
   public void addSample(
       long nowUs, long byteCount, long sentByteCount, List<Head> heads, double servedShare) {
     long elapsedUs = nowUs - updatedAtUs;
+    startedAtUs = Math.min(startedAtUs, nowUs);
     sentMbps =
         sentMbps * StrictMath.exp(-elapsedUs / AVERAGING_US)
             + Byte.SIZE * sentByteCount / AVERAGING_US;
