@@ -29,6 +29,7 @@
     <lint.failOnWarning>true</lint.failOnWarning>
     <archunit.version>1.5.1</archunit.version>
     <bouncycastle.version>1.87</bouncycastle.version>
+    <jna.version>5.19.1</jna.version>
   </properties>
 
   <dependencyManagement>

@@ -1,5 +1,6 @@
 package org.gareplay.server.ingest;
 
+import com.sun.jna.Platform;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,7 +42,9 @@ final class FfmpegProcess implements AutoCloseable {
   private static final int MAX_LINE_LENGTH = 1 << 16;
   private static final Set<String> SUPPORTED_PROGRAMS = ConcurrentHashMap.newKeySet();
 
-  private final Process process;
+  private static final Set<String> CONFINABLE_PROGRAMS = ConcurrentHashMap.newKeySet();
+
+ private final Process process;
   private final List<InputUrl> urls;
   private final CompletableFuture<String> lastError = new CompletableFuture<>();
   private volatile @Nullable Duration expiredTimeout;
@@ -49,19 +52,22 @@ final class FfmpegProcess implements AutoCloseable {
   private volatile boolean errorLogged;
 
   FfmpegProcess(String program, List<String> arguments) throws IOException {
-    this(program, arguments, line -> {}, () -> {});
+    this(program, arguments, /* confined= */ false, line -> {}, () -> {});
   }
 
-  /** Calls {@code logListener} with each line of the log and then {@code endListener}. */
+  /** Calls {@code logListener} with each line of the log and then {@code endListener}. A {@code confined} process runs in the {@link Sandbox}. */
   FfmpegProcess(
-      String program, List<String> arguments, Consumer<String> logListener, Runnable endListener)
+      String program, List<String> arguments, boolean confined, Consumer<String> logListener, Runnable endListener)
       throws IOException {
     checkVersion(program);
+ if (confined) {
+ checkSandbox(program);
+ }
     List<String> command =
         new ArrayList<>(List.of(program, "-hide_banner", "-loglevel", "repeat+level+info"));
     command.addAll(arguments);
     urls = arguments.stream().map(InputUrl::parseUrl).filter(Objects::nonNull).toList();
-    process = startProcess(command);
+    process = startProcess(command, confined);
     Thread reader = new Thread(() -> readLog(logListener, endListener), program + "-log");
     reader.setDaemon(true);
     reader.start();
@@ -132,7 +138,7 @@ final class FfmpegProcess implements AutoCloseable {
       return;
     }
     String output;
-    try (InputStream stream = startProcess(List.of(program, "-version")).getInputStream()) {
+    try (InputStream stream = startProcess(List.of(program, "-version"), /* confined= */ false).getInputStream()) {
       output = new String(stream.readAllBytes(), StandardCharsets.UTF_8);
     }
     Matcher version = LIBRARY_VERSION.matcher(output);
@@ -146,9 +152,25 @@ final class FfmpegProcess implements AutoCloseable {
     SUPPORTED_PROGRAMS.add(program);
   }
 
-  private static Process startProcess(List<String> command) throws FfmpegMissingException {
+  /** Keeps a failure of the sandbox from being blamed on a fan's video. */
+  private static void checkSandbox(String program) throws IOException {
+    if (CONFINABLE_PROGRAMS.contains(program)) {
+      return;
+    }
+    Process trial = startProcess(List.of(program, "-version"), /* confined= */ true);
+    String error = new String(trial.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+    if (trial.onExit().join().exitValue() != 0) {
+      LOGGER.atWarn().addKeyValue("reason", error).log("cannot run {} in its sandbox", program);
+      throw new FfmpegMissingException("cannot run " + program + " in its sandbox");
+    }
+    if (CONFINABLE_PROGRAMS.add(program) && (!Platform.isLinux() || error.startsWith(Sandbox.UNAVAILABLE))) {
+      LOGGER.warn("{} reads fans' video without a sandbox, because this system has no Landlock", program);
+    }
+  }
+
+  private static Process startProcess(List<String> command, boolean confined) throws FfmpegMissingException {
     try {
-      ProcessBuilder builder = new ProcessBuilder(command);
+      ProcessBuilder builder = confined ? Sandbox.confineCommand(command) : new ProcessBuilder(command);
       builder.environment().put("AV_LOG_FORCE_NOCOLOR", "1");
       return builder.start();
     } catch (IOException e) {
