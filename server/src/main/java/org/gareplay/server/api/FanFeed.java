@@ -2,47 +2,41 @@ package org.gareplay.server.api;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.concurrent.locks.LockSupport;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
-import org.gareplay.protocol.record.Manifest;
 import org.gareplay.server.ingest.UploadCamera;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.CommandException;
-import org.gareplay.server.origin.CommandResult;
-import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
-import org.gareplay.server.runtime.PublisherClient;
-import org.gareplay.server.storage.Directories;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A fan's live camera. It is transcoded from the start so that the operator can preview it, but
- * only segments that begin after the approval are published.
+ * One recording of a fan's live camera. It is transcoded from the start so that the operator can
+ * preview it, but only segments that begin after the approval are published.
  */
 final class FanFeed {
   static final String STOPPED_REASON = "the camera was stopped";
 
   private static final Logger logger = LoggerFactory.getLogger(FanFeed.class);
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
+  private static final String FAILED_REASON = "the camera's video could not be processed";
+  private static final int IDLE_TIMEOUT_SECONDS = 15;
   private static final Duration APPROVAL_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration MAX_DURATION = Duration.ofMinutes(15);
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
-  private static final long MAX_INPUT_BYTES = 1L << 30;
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Video leaves the transcoder in real time, so this bounds how far a sender may be ahead. */
+  private static final int FLUSH_TIMEOUT_SECONDS = 75;
 
   private static final int RECENT_SEGMENT_COUNT = 3;
 
@@ -68,37 +62,46 @@ final class FanFeed {
 
   private final OriginReplica replica;
   private final String name;
-  private final int phoneId;
+  private final Clip initialClip;
   private final UploadCamera camera;
   private final Thread thread;
-  private final Semaphore writePermit = new Semaphore(1);
+  private final FeedInput input;
 
   /** The creation of the feed, so that a resumption extends no limit. */
   private final long startNs;
 
-  private volatile long lastInputNs = System.nanoTime();
+  private final AtomicInteger idleSeconds = new AtomicInteger();
   private volatile RecentVideo recentVideo = new RecentVideo(List.of(), 0);
-  private volatile boolean approved;
+  private volatile Clip.State state;
 
   /** Whether the feed is left open for another transcoder. */
   private volatile boolean released;
 
   private final AtomicReference<@Nullable String> abortReason = new AtomicReference<>();
-  private long inputBytes;
+  private volatile boolean replicaStopping;
+  private volatile boolean cancelled;
+  private boolean failed;
+  private final ByteArrayOutputStream openSegment = new ByteArrayOutputStream();
+  private int flushSeconds;
+
+  /** The feed's earlier recording on this replica, whose video is published first. */
+  private @Nullable FanFeed predecessor;
 
   FanFeed(OriginReplica replica, Clip clip) throws IOException {
     this.replica = replica;
     name = clip.name();
-    phoneId = clip.phoneId();
-    approved = clip.state() == Clip.State.PUBLISHED;
+    initialClip = clip;
+    state = clip.state();
     long ageUs = replica.getOptions().hooks().clockUs().getAsLong() - 1000 * clip.createdAtMs();
     startNs = System.nanoTime() - 1000 * Math.max(0, ageUs);
     camera = UploadCamera.open();
+    input = new FeedInput(camera);
     thread = new Thread(this::runFeed, name);
     thread.setDaemon(true);
   }
 
-  void start() {
+  void start(@Nullable FanFeed previous) {
+    predecessor = previous;
     thread.start();
   }
 
@@ -107,7 +110,11 @@ final class FanFeed {
   }
 
   int getPhoneId() {
-    return phoneId;
+    return initialClip.phoneId();
+  }
+
+  long getCreatedAtMs() {
+    return initialClip.createdAtMs();
   }
 
   RecentVideo getRecentVideo() {
@@ -123,36 +130,17 @@ final class FanFeed {
     return abortReason.get();
   }
 
-  /**
-   * Blocks while the input is ahead of real time.
-   *
-   * @param offset the piece's position in the input, or -1 for its end; a repeated piece is ignored
-   */
-  void appendInput(int offset, Callable<byte[]> pieceReader) throws Exception {
-    if (!writePermit.tryAcquire()) {
-      throw new CommandException(
-          CommandResult.Status.CONFLICT,
-          "the pieces of feed \"" + name + "\" must be sent one at a time");
+  /** See {@link FeedInput#appendPiece}. */
+  FeedInput.Result appendInput(int offset, byte[] piece) throws IOException {
+    FeedInput.Result result = input.appendPiece(offset, piece);
+    if (result == FeedInput.Result.ACCEPTED) {
+      idleSeconds.set(0);
+    } else if (result == FeedInput.Result.MISMATCHED) {
+      idleSeconds.set(IDLE_TIMEOUT_SECONDS - (int) FeedHost.RESUME_TIMEOUT.toSeconds());
+    } else if (result == FeedInput.Result.TOO_LARGE) {
+      abort("the camera reached the limit of " + (FeedInput.MAX_BYTES >> 30) + " GiB");
     }
-    try {
-      byte[] piece = pieceReader.call();
-      if (offset >= 0 && offset != inputBytes) {
-        if ((long) offset + piece.length <= inputBytes) {
-          return;
-        }
-        throw new IllegalArgumentException("offset is " + offset + ", expected " + inputBytes);
-      }
-      inputBytes += piece.length;
-      Requests.checkBodySize(inputBytes, MAX_INPUT_BYTES);
-      lastInputNs = System.nanoTime();
-      camera.writeInput(piece);
-    } finally {
-      writePermit.release();
-    }
-  }
-
-  void endInput() throws IOException {
-    camera.endInput();
+    return result;
   }
 
   boolean isRunning() {
@@ -163,114 +151,173 @@ final class FanFeed {
     return thread.getState() == Thread.State.TERMINATED;
   }
 
-  void abortIfTimedOut() {
-    long nowNs = System.nanoTime();
-    if (nowNs - lastInputNs > IDLE_TIMEOUT.toNanos()) {
-      abort("the camera sent no video for " + IDLE_TIMEOUT.toSeconds() + " s");
-    } else if (!approved && nowNs - startNs > APPROVAL_TIMEOUT.toNanos()) {
+  /**
+   * Must be called once a second. Idle time is counted in these calls, so that neither a pause of
+   * this process nor an outage counts against the sender.
+   *
+   * @param available whether this replica accepts pieces now
+   */
+  void abortIfTimedOut(boolean available) {
+    long ageNs = System.nanoTime() - startNs;
+    Clip.State currentState = readState();
+    if (released || abortReason.get() != null) {
+      if (available && ++flushSeconds > FLUSH_TIMEOUT_SECONDS) {
+        cancelTranscoding();
+      }
+    } else if (idleSeconds.updateAndGet(seconds -> available ? seconds + 1 : Math.min(seconds, 0))
+        > IDLE_TIMEOUT_SECONDS) {
+      abort("the camera sent no video for " + IDLE_TIMEOUT_SECONDS + " s");
+    } else if (currentState == Clip.State.PENDING && ageNs > APPROVAL_TIMEOUT.toNanos()) {
       abort("the camera was not approved within " + APPROVAL_TIMEOUT.toMinutes() + " minutes");
-    } else if (nowNs - startNs > MAX_DURATION.toNanos()) {
+    } else if (ageNs > MAX_DURATION.toNanos()) {
       abort("the camera reached the limit of " + MAX_DURATION.toMinutes() + " minutes");
     }
   }
 
-  /** Ends the feed for good. The fan sees {@code reason}. */
+  /** Ends the feed for good, once its accepted video is saved. The fan sees {@code reason}. */
   void abort(String reason) {
     abortReason.compareAndSet(null, reason);
-    camera.close();
+    endInput();
   }
 
-  /** Stops transcoding without ending the feed, which the fan may resume elsewhere. */
+  /** Saves the accepted video without ending the feed, which the fan may resume elsewhere. */
   void release() {
     released = true;
+    endInput();
+  }
+
+  /** Discards the video that is not transcoded yet. */
+  void cancelTranscoding() {
+    cancelled = true;
     camera.close();
   }
 
-  void awaitFinished() throws InterruptedException {
-    thread.join(DRAIN_TIMEOUT.toMillis());
+  /** Follows {@link #release} when the replica stops. Unsaved video stays in the spool. */
+  void awaitShutdown(long shutdownStartNs) throws InterruptedException {
+    awaitFinished(SHUTDOWN_TIMEOUT.minusNanos(System.nanoTime() - shutdownStartNs));
+    replicaStopping = true;
+    cancelTranscoding();
+    awaitFinished(SHUTDOWN_TIMEOUT);
+  }
+
+  void awaitFinished(Duration timeout) throws InterruptedException {
+    TimeUnit.NANOSECONDS.timedJoin(thread, timeout.toNanos());
+  }
+
+  private void endInput() {
+    input.endInput();
+    if (readState() != Clip.State.PUBLISHED) {
+      camera.close();
+    }
   }
 
   private void runFeed() {
-    String reason = STOPPED_REASON;
+    String loss = "";
     try (camera) {
-      boolean open = true;
-      while (open && readState() == Clip.State.PENDING) {
-        open = readSegment(chunk -> {});
+      CaptureChunk first = readFirstApprovedChunk();
+      FanFeed previous = predecessor;
+      predecessor = null;
+      if (previous != null) {
+        previous.thread.join();
       }
-      if (open && readState() == Clip.State.PUBLISHED) {
-        approved = true;
-        publishSegments();
-      }
+      loss = first == null ? "" : publishChunks(first);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      reason = "the camera's video could not be processed";
-      logger
-          .atWarn()
-          .addKeyValue("feed", name)
-          .addKeyValue("reason", e.getMessage())
-          .log("fan feed failed");
+      reportFailure(e);
+      loss = "; its last video was not saved";
     }
-    if (!released) {
-      endFeed(Objects.requireNonNullElse(abortReason.get(), reason));
-    }
+    abortReason.compareAndSet(null, released ? null : FAILED_REASON);
+    input.endInput();
+    endFeed((failed ? FAILED_REASON : abortReason.get()) + loss);
   }
 
-  private void endFeed(String reason) {
-    CommandResult result =
-        replica
-            .submitCommand(
-                new Command.EndFeed(name, new Clip.Feed(replica.getOptions().replicaId(), reason)))
-            .exceptionally(
-                failure -> new CommandResult(CommandResult.Status.UNAVAILABLE, failure.toString()))
-            .join();
+  private void reportFailure(Exception failure) {
+    failed = true;
     logger
-        .atInfo()
+        .atWarn()
         .addKeyValue("feed", name)
-        .addKeyValue("reason", reason)
-        .addKeyValue("recorded", result.isOk())
-        .log("fan feed ended");
+        .addKeyValue("reason", failure.getMessage())
+        .log("fan feed failed");
   }
 
-  private void publishSegments() throws IOException, InterruptedException {
-    OriginOptions options = replica.getOptions();
-    Path spool = Files.createTempDirectory(options.getTemporaryDirectory(), "feed");
-    try (PublisherClient publisher =
-        PublisherClient.start(
-            options.venue(), options.keys(), name, camera.getFormat(), spool, manifest -> {})) {
-      boolean open = true;
-      while (open && readState() == Clip.State.PUBLISHED) {
-        open = readSegment(chunk -> publisher.addChunk(chunk, chunk.getDurationMs() == 0));
+  /** Repeats the command through an outage, so that the fan gets the true reason. */
+  private void endFeed(String reason) {
+    Command command =
+        new Command.EndFeed(name, new Clip.Feed(replica.getOptions().replicaId(), reason));
+    while (!released) {
+      try {
+        replica.executeCommand(command);
+        logger
+            .atInfo()
+            .addKeyValue("feed", name)
+            .addKeyValue("reason", reason)
+            .log("fan feed ended");
+        return;
+      } catch (CommandException e) {
+        logger.debug("cannot end feed {} now: {}", name, e.getMessage());
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
       }
-      if (!open
-          && !released
-          && abortReason.get() == null
-          && publisher.awaitDrained(DRAIN_TIMEOUT)) {
-        // The end removes the stream at once, so the last segment must have played by then.
-        Thread.sleep(options.playoutDelayMs() + (long) Manifest.NOMINAL_DURATION_MS);
-      }
-    } finally {
-      Directories.deleteRecursively(spool);
     }
   }
 
-  /**
-   * Passes the chunks of the next segment to {@code sink}; returns false at the end of the input.
-   */
-  private boolean readSegment(Consumer<CaptureChunk> sink) throws IOException {
-    ByteArrayOutputStream segment = new ByteArrayOutputStream();
-    for (CaptureChunk capture = camera.readChunk(); capture != null; capture = camera.readChunk()) {
+  /** Returns null if the input ends before a segment begins with the feed approved. */
+  private @Nullable CaptureChunk readFirstApprovedChunk() {
+    boolean segmentStart = true;
+    CaptureChunk chunk;
+    while ((chunk = readChunk()) != null
+        && !(segmentStart && readState() == Clip.State.PUBLISHED)) {
+      segmentStart = chunk.isEndOfSegment();
+    }
+    return chunk;
+  }
+
+  /** Returns what was lost as a suffix of the end reason, or "". */
+  private String publishChunks(CaptureChunk first) throws IOException {
+    try (FeedSpool spool =
+        new FeedSpool(replica, FeedSpool.createDirectory(replica.getOptions(), name))) {
+      CaptureChunk chunk = first;
+      while (chunk != null) {
+        spool.addChunk(chunk, chunk.getDurationMs() == 0 && !released);
+        chunk = chunk.isEndOfSegment() && readState() != Clip.State.PUBLISHED ? null : readChunk();
+      }
+      String loss = cancelled ? "; video that was sent far ahead of real time was not saved" : "";
+      spool.awaitSaved(() -> replicaStopping);
+      long unsavedMs = spool.getUnsavedMs();
+      return unsavedMs > 0
+          ? loss + "; " + unsavedMs / 1000.0 + " s of its video were not saved"
+          : loss;
+    }
+  }
+
+  /** Also updates the preview. Returns null once the transcoder has ended or failed. */
+  private @Nullable CaptureChunk readChunk() {
+    CaptureChunk capture;
+    try {
+      capture = camera.readChunk();
+    } catch (IOException e) {
+      if (!input.isEmpty()) {
+        reportFailure(e);
+      }
+      return null;
+    }
+    if (capture != null) {
       LayerChunk chunk = capture.renditions().get(0);
-      lastInputNs = System.nanoTime();
-      sink.accept(capture);
-      segment.writeBytes(Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes()));
+      idleSeconds.updateAndGet(seconds -> Math.min(seconds, 0));
+      openSegment.writeBytes(Layers.joinLayers(chunk.keyBytes(), chunk.dependentBytes()));
       if (chunk.endOfSegment()) {
-        recentVideo = recentVideo.addSegment(segment.toByteArray());
-        return true;
+        recentVideo = recentVideo.addSegment(openSegment.toByteArray());
+        openSegment.reset();
       }
     }
-    return false;
+    return capture;
   }
 
+  /** Returns the last known state while the replica is catching up. */
   private Clip.State readState() {
-    return replica.queryMatch(match -> match.getCatalogue().getClip(name).state());
+    try {
+      state = replica.queryMatch(match -> match.getCatalogue().getClip(name).state());
+    } catch (CommandException e) {
+      logger.debug("cannot read feed {} now: {}", name, e.getMessage());
+    }
+    return state;
   }
 }

@@ -3,18 +3,22 @@ package org.gareplay.server.api;
 import io.javalin.http.TooManyRequestsResponse;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.gareplay.server.origin.Clip;
 import org.gareplay.server.origin.Command;
+import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.gareplay.server.runtime.OriginReplica;
+import org.gareplay.server.storage.Directories;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,23 +28,40 @@ final class FeedHost implements AutoCloseable {
   /** How long a fan has to resume a feed whose transcoder was lost. */
   static final Duration RESUME_TIMEOUT = Duration.ofSeconds(30);
 
+  static final String LOST_REASON =
+      "the connection to the venue's server was lost; the last video may not have been saved";
+
   private static final Logger logger = LoggerFactory.getLogger(FeedHost.class);
   private static final int MAX_FEED_COUNT = 4;
 
+  /** Of one ticket, including those that only save their remaining video. */
+  private static final int MAX_TRANSCODER_COUNT = 3;
+
   private final OriginReplica replica;
   private final int replicaId;
+
+  /** The latest recording of each feed. */
   private final Map<String, FanFeed> feeds = new ConcurrentHashMap<>();
+
+  /** All recordings from their admission until their video is saved, oldest first. */
+  private final List<FanFeed> recordings = new CopyOnWriteArrayList<>();
+
+  /** The spools that an earlier process left. */
+  private final List<Path> recoveredSpools;
+
   private final ScheduledExecutorService watchdog =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("feed-watchdog", true));
+      Executors.newScheduledThreadPool(2, new DefaultThreadFactory("feed-watchdog", true));
 
-  /** Used only by the watchdog. */
-  private Map<Clip, Long> orphanedAtNsByClip = Map.of();
+  /** Used only by {@link #checkFeeds}. */
+  private Map<Clip, Integer> orphanSecondsByClip = Map.of();
 
-  @SuppressWarnings("FutureReturnValueIgnored") // checkFeeds handles its own failures.
-  FeedHost(OriginReplica replica) {
+  @SuppressWarnings("FutureReturnValueIgnored") // The tasks handle their own failures.
+  FeedHost(OriginReplica replica) throws IOException {
     this.replica = replica;
     replicaId = replica.getOptions().replicaId();
+    recoveredSpools = new CopyOnWriteArrayList<>(FeedSpool.listDirectories(replica.getOptions()));
     watchdog.scheduleWithFixedDelay(this::checkFeeds, 1, 1, TimeUnit.SECONDS);
+    watchdog.scheduleWithFixedDelay(this::saveRecoveredSpools, 0, 1, TimeUnit.SECONDS);
   }
 
   /**
@@ -53,34 +74,85 @@ final class FeedHost implements AutoCloseable {
     try {
       replica.executeCommand(command);
     } catch (RuntimeException e) {
-      feeds.remove(clip.name(), feed);
-      feed.release();
+      recordings.remove(feed);
+      feed.cancelTranscoding();
       throw e;
     }
-    feed.start();
+    activateFeed(feed);
   }
 
   private synchronized FanFeed admitFeed(Clip clip, Runnable admission) throws IOException {
-    feeds.values().removeIf(FanFeed::isFinished);
-    if (feeds.values().stream().filter(feed -> feed.getPhoneId() != clip.phoneId()).count()
+    recordings.removeIf(FanFeed::isFinished);
+    if (recordings.stream()
+            .map(FanFeed::getPhoneId)
+            .filter(id -> id != clip.phoneId())
+            .distinct()
+            .count()
         >= MAX_FEED_COUNT) {
       throw new TooManyRequestsResponse(
           "this replica already hosts its limit of " + MAX_FEED_COUNT + " live feeds");
     }
     admission.run();
     FanFeed feed = new FanFeed(replica, clip);
-    FanFeed previous = feeds.put(clip.name(), feed);
+    recordings.add(feed);
+    return feed;
+  }
+
+  private synchronized void activateFeed(FanFeed feed) {
+    FanFeed previous = feeds.put(feed.getName(), feed);
     if (previous != null) {
       previous.release();
     }
-    // A fan who reloads the page replaces the earlier feed.
-    feeds.forEach(
-        (name, other) -> {
-          if (other.getPhoneId() == clip.phoneId() && !name.equals(clip.name())) {
-            other.abort("the same ticket started another camera");
+    feed.start(previous);
+    List<FanFeed> ofTicket =
+        recordings.stream()
+            .filter(other -> other.getPhoneId() == feed.getPhoneId() && other.isRunning())
+            .toList();
+    // A fan who reloads the page replaces the earlier feed, also if its resumption arrives late.
+    FanFeed newest =
+        ofTicket.stream()
+            .reduce(
+                feed,
+                (best, other) -> other.getCreatedAtMs() > best.getCreatedAtMs() ? other : best);
+    for (FanFeed other : ofTicket) {
+      if (!other.getName().equals(newest.getName())) {
+        other.abort("the same ticket started another camera");
+      }
+    }
+    ofTicket.stream()
+        .filter(other -> other.isReleased() || other.getAbortReason() != null)
+        .limit(Math.max(0, ofTicket.size() - MAX_TRANSCODER_COUNT))
+        .forEach(FanFeed::cancelTranscoding);
+  }
+
+  /** Returns whether video of the feed from before this replica's start is still unsaved. */
+  boolean isRecovering(String name) {
+    return recoveredSpools.stream().map(FeedSpool::getFeedName).anyMatch(name::equals);
+  }
+
+  private void saveRecoveredSpools() {
+    for (Path directory : recoveredSpools) {
+      String name = FeedSpool.getFeedName(directory);
+      try {
+        replica.awaitCurrent();
+        if (isHostedHere(name, listOpenClips())) {
+          try (FeedSpool spool = new FeedSpool(replica, directory)) {
+            spool.awaitSaved(() -> watchdog.isShutdown() || findFeed(name) != null);
           }
-        });
-    return feed;
+        } else {
+          Directories.deleteRecursively(directory);
+        }
+      } catch (CommandException unavailable) {
+        return;
+      } catch (IOException | RuntimeException e) {
+        logger
+            .atWarn()
+            .addKeyValue("feed", name)
+            .addKeyValue("reason", e.getMessage())
+            .log("cannot save the spool of a fan feed");
+      }
+      recoveredSpools.remove(directory);
+    }
   }
 
   /** Returns null if this replica has no transcoder for the feed. */
@@ -92,50 +164,64 @@ final class FeedHost implements AutoCloseable {
   private void checkFeeds() {
     try {
       feeds.values().removeIf(FanFeed::isFinished);
-      feeds.values().forEach(FanFeed::abortIfTimedOut);
-      // A feed that has started by now is in the list below, with its current host.
-      List<FanFeed> started = feeds.values().stream().filter(FanFeed::isRunning).toList();
-      List<Clip> openClips =
-          replica.queryMatch(
-              match ->
-                  match
-                      .getCatalogue()
-                      .listClips(clip -> clip.kind() == Clip.Kind.FAN_FEED && clip.isOpen()));
-      for (FanFeed feed : started) {
-        if (openClips.stream()
-            .noneMatch(
-                clip -> clip.name().equals(feed.getName()) && clip.feed().hostId() == replicaId)) {
-          feed.release();
-        }
+      recordings.removeIf(FanFeed::isFinished);
+      if (recordings.isEmpty() && listOpenClips().isEmpty()) {
+        return;
       }
-      endOrphans(openClips);
+      // A feed that has started by now is in the list below, with its current host.
+      List<FanFeed> started = recordings.stream().filter(FanFeed::isRunning).toList();
+      boolean available = isAvailable();
+      started.forEach(feed -> feed.abortIfTimedOut(available));
+      List<Clip> openClips = listOpenClips();
+      started.stream()
+          .filter(feed -> !isHostedHere(feed.getName(), openClips))
+          .forEach(FanFeed::release);
+      endOrphans(available ? openClips : List.of());
     } catch (RuntimeException e) {
       logger.debug("cannot check the feeds now", e);
     }
   }
 
+  private boolean isAvailable() {
+    try {
+      replica.awaitCurrent();
+      return true;
+    } catch (CommandException e) {
+      return false;
+    }
+  }
+
+  private List<Clip> listOpenClips() {
+    return replica.queryMatch(
+        match ->
+            match
+                .getCatalogue()
+                .listClips(clip -> clip.kind() == Clip.Kind.FAN_FEED && clip.isOpen()));
+  }
+
+  private boolean isHostedHere(String name, List<Clip> openClips) {
+    return openClips.stream()
+        .anyMatch(clip -> clip.name().equals(name) && clip.feed().hostId() == replicaId);
+  }
+
   private void endOrphans(List<Clip> openClips) {
     ReplicaStatus status = replica.getStatus().replica();
-    long nowNs = System.nanoTime();
-    Map<Clip, Long> orphans = new HashMap<>();
+    Map<Clip, Integer> orphans = new HashMap<>();
     for (Clip clip : openClips) {
       int hostId = clip.feed().hostId();
       if (hostId == replicaId
-          ? findFeed(clip.name()) == null
+          ? findFeed(clip.name()) == null && !isRecovering(clip.name())
           : status.role() == ReplicaStatus.Role.LEADER
               && !status.reachablePeerIds().contains(hostId)) {
-        orphans.put(clip, orphanedAtNsByClip.getOrDefault(clip, nowNs));
+        orphans.put(clip, orphanSecondsByClip.getOrDefault(clip, 0) + 1);
       }
     }
-    orphanedAtNsByClip = orphans;
+    orphanSecondsByClip = orphans;
     orphans.forEach(
-        (clip, orphanedAtNs) -> {
-          if (nowNs - orphanedAtNs > RESUME_TIMEOUT.toNanos()) {
+        (clip, seconds) -> {
+          if (seconds > RESUME_TIMEOUT.toSeconds()) {
             replica.executeCommand(
-                new Command.EndFeed(
-                    clip.name(),
-                    new Clip.Feed(
-                        clip.feed().hostId(), "the connection to the venue's server was lost")));
+                new Command.EndFeed(clip.name(), new Clip.Feed(clip.feed().hostId(), LOST_REASON)));
           }
         });
   }
@@ -144,10 +230,11 @@ final class FeedHost implements AutoCloseable {
   @Override
   public void close() {
     watchdog.shutdown();
-    feeds.values().forEach(FanFeed::release);
+    long startNs = System.nanoTime();
+    recordings.forEach(FanFeed::release);
     try {
-      for (FanFeed feed : feeds.values()) {
-        feed.awaitFinished();
+      for (FanFeed feed : recordings) {
+        feed.awaitShutdown(startNs);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

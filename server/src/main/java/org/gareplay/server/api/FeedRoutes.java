@@ -31,17 +31,19 @@ final class FeedRoutes implements AutoCloseable {
    */
   private static final Pattern FEED_NAME = Pattern.compile("fan-([0-2])[0-9a-f]{10}");
 
-  private static final int MAX_PIECE_BYTES = 4 << 20;
+  /** Below the timeouts of a forwarding replica and of the player. */
+  private static final Duration END_TIMEOUT = Duration.ofSeconds(20);
 
   private final OriginReplica replica;
   private final OriginOptions options;
   private final FeedHost host;
   private final PeerForwarder forwarder;
+  private final PieceReader pieces = new PieceReader(Runtime.getRuntime().maxMemory());
   private final RateLimiter startLimiter = new RateLimiter("live feeds", 3, Duration.ofMinutes(5));
   private final RateLimiter resumeLimiter =
       new RateLimiter("resumptions", 5, Duration.ofSeconds(10));
 
-  FeedRoutes(OriginReplica replica) {
+  FeedRoutes(OriginReplica replica) throws IOException {
     this.replica = replica;
     options = replica.getOptions();
     host = new FeedHost(replica);
@@ -51,7 +53,7 @@ final class FeedRoutes implements AutoCloseable {
   void addRoutes(ApiRouter router) {
     router.addFanRoute("POST feeds", this::startFeed);
     router.addFanRoute("POST feeds/{name}/resume", this::resumeFeed);
-    router.addTransferRoute("POST feeds/{name}/data", routeToHost(this::appendPiece));
+    router.addTransferRoute("POST feeds/{name}/data", this::receivePiece);
     router.addFanRoute("DELETE feeds/{name}", routeToHost(this::endFeed));
   }
 
@@ -79,37 +81,73 @@ final class FeedRoutes implements AutoCloseable {
     ClipRoutes.sendClip(replica, context, clip.name());
   }
 
-  private void appendPiece(Context context) throws Exception {
+  private void receivePiece(Context context) throws Exception {
+    pieces.readPiece(
+        context, piece -> runOnHost(context, piece, local -> appendPiece(local, piece)));
+  }
+
+  private void appendPiece(Context context, byte[] piece) throws IOException {
     int offset = Requests.readQueryInteger(context, "offset", 0, Integer.MAX_VALUE, -1);
-    String name = getOwnClip(context).name();
-    FanFeed feed = getTranscoder(name);
+    Clip clip = getOwnClip(context);
+    String name = clip.name();
+    FanFeed feed = getTranscoder(clip);
+    FeedInput.Result result;
     try {
-      feed.appendInput(offset, () -> Requests.readBody(context, MAX_PIECE_BYTES));
-    } catch (IOException | RuntimeException e) {
+      result = feed.appendInput(offset, piece);
+    } catch (IOException e) {
       // If the transcoder was closed meanwhile, its cause is the better answer.
-      String reason = feed.getAbortReason();
-      if (reason != null) {
-        throw new GoneResponse(reason);
-      }
-      if (feed.isReleased()) {
-        throw createLossError(name);
-      }
+      checkInputIsOpen(feed);
       throw e;
+    }
+    if (result == FeedInput.Result.BUSY) {
+      throw new CommandException(
+          CommandResult.Status.CONFLICT,
+          "the pieces of feed \"" + name + "\" must be sent one at a time");
+    }
+    if (result != FeedInput.Result.ACCEPTED) {
+      checkInputIsOpen(feed);
+      throw createResumeError(
+          "the piece at offset %d does not belong to the recording of feed \"%s\""
+              .formatted(offset, name));
     }
     ClipRoutes.sendClip(replica, context, name);
   }
 
-  private void endFeed(Context context) throws IOException {
-    Clip clip = getOwnClip(context);
-    FanFeed feed = host.findFeed(clip.name());
-    if (feed == null) {
-      replica.executeCommand(
-          new Command.EndFeed(
-              clip.name(), new Clip.Feed(clip.feed().hostId(), FanFeed.STOPPED_REASON)));
-    } else {
-      feed.endInput();
+  private void checkInputIsOpen(FanFeed feed) {
+    String reason = feed.getAbortReason();
+    if (feed.isReleased()) {
+      throw createLossError(feed.getName());
     }
-    ClipRoutes.sendClip(replica, context, clip.name());
+    if (reason != null) {
+      throw new GoneResponse(reason);
+    }
+  }
+
+  /** Succeeds only once the feed has ended with all of its recording saved. */
+  private void endFeed(Context context) throws InterruptedException {
+    Clip clip = getOwnClip(context);
+    String name = clip.name();
+    int hostId = clip.feed().hostId();
+    FanFeed feed = hostId == options.replicaId() ? host.findFeed(name) : null;
+    if (feed != null) {
+      feed.abort(FanFeed.STOPPED_REASON);
+      feed.awaitFinished(END_TIMEOUT);
+    } else if (clip.state() == Clip.State.PENDING) {
+      replica.executeCommand(
+          new Command.EndFeed(name, new Clip.Feed(hostId, FanFeed.STOPPED_REASON)));
+    } else if (hostId == options.replicaId() && !host.isRecovering(name)) {
+      replica.executeCommand(
+          new Command.EndFeed(name, new Clip.Feed(hostId, FeedHost.LOST_REASON)));
+    }
+    Clip result = replica.queryMatch(match -> match.getCatalogue().getClip(name));
+    if (!result.feed().endReason().equals(FanFeed.STOPPED_REASON)) {
+      checkOpenFeed(result);
+      throw new CommandException(
+          CommandResult.Status.UNAVAILABLE,
+          "replica %d has not saved the last video of feed \"%s\" yet; repeat the request"
+              .formatted(hostId, name));
+    }
+    ClipRoutes.sendClip(replica, context, name);
   }
 
   private Clip getOwnClip(Context context) {
@@ -134,13 +172,13 @@ final class FeedRoutes implements AutoCloseable {
   }
 
   /** A replica that is cut off must neither swallow video nor declare the others lost. */
-  private FanFeed getTranscoder(String name) {
+  private FanFeed getTranscoder(Clip clip) {
     if (replica.getStatus().replica().leaderId() < 0) {
       throw new CommandException(CommandResult.Status.UNAVAILABLE, "the replica knows no leader");
     }
-    FanFeed feed = host.findFeed(name);
-    if (feed == null) {
-      throw createLossError(name);
+    FanFeed feed = host.findFeed(clip.name());
+    if (feed == null || clip.feed().hostId() != options.replicaId()) {
+      throw createLossError(clip.name());
     }
     return feed;
   }
@@ -148,14 +186,19 @@ final class FeedRoutes implements AutoCloseable {
   /** A transcoder also disappears when its feed ends, which may be since the request began. */
   private HttpResponseException createLossError(String name) {
     checkOpenFeed(replica.queryMatch(match -> match.getCatalogue().getClip(name)));
+    return createResumeError(
+        "the transcoder of feed \"" + name + "\" was lost with its unsaved video");
+  }
+
+  private static HttpResponseException createResumeError(String cause) {
     return new HttpResponseException(
         HttpStatus.PRECONDITION_FAILED.getCode(),
-        "the transcoder of feed \"%s\" was lost; resume it within %d s, and send a new recording"
-            .formatted(name, FeedHost.RESUME_TIMEOUT.toSeconds()));
+        "%s; resume it within %d s, and send a new recording"
+            .formatted(cause, FeedHost.RESUME_TIMEOUT.toSeconds()));
   }
 
   FanFeed.RecentVideo getRecentVideo(Clip clip) {
-    FanFeed.RecentVideo video = getTranscoder(checkOpenFeed(clip).name()).getRecentVideo();
+    FanFeed.RecentVideo video = getTranscoder(checkOpenFeed(clip)).getRecentVideo();
     if (video.segments().isEmpty()) {
       throw new NotFoundResponse("feed \"" + clip.name() + "\" has no video yet");
     }
@@ -166,14 +209,16 @@ final class FeedRoutes implements AutoCloseable {
    * Runs {@code handler} here, unless the path parameter {@code name} is a reachable peer's feed.
    */
   Handler routeToHost(Handler handler) {
-    return context -> {
-      int hostId = findHostId(context.pathParam("name"));
-      if (hostId != options.replicaId() && forwarder.isReachable(hostId)) {
-        forwarder.forwardRequest(context, hostId, Requests.readBody(context, MAX_PIECE_BYTES));
-      } else {
-        handler.handle(context);
-      }
-    };
+    return context -> runOnHost(context, new byte[0], handler);
+  }
+
+  private void runOnHost(Context context, byte[] body, Handler handler) throws Exception {
+    int hostId = findHostId(context.pathParam("name"));
+    if (hostId != options.replicaId() && forwarder.isReachable(hostId)) {
+      forwarder.forwardRequest(context, hostId, body);
+    } else {
+      handler.handle(context);
+    }
   }
 
   private int findHostId(String name) {

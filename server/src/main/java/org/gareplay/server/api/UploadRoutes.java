@@ -1,6 +1,7 @@
 package org.gareplay.server.api;
 
 import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.RequestTimeoutResponse;
 import io.javalin.http.TooManyRequestsResponse;
@@ -12,16 +13,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import org.gareplay.server.ingest.Recording;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.server.ingest.UploadNormaliser;
+import org.gareplay.server.ingest.VideoFormat;
 import org.gareplay.server.origin.Clip;
+import org.gareplay.server.origin.Command;
 import org.gareplay.server.origin.CommandException;
 import org.gareplay.server.origin.CommandResult;
 import org.gareplay.server.origin.Names;
 import org.gareplay.server.origin.Upload;
+import org.gareplay.server.runtime.OriginOptions;
 import org.gareplay.server.runtime.OriginReplica;
+import org.gareplay.server.storage.Directories;
 
 /** Receives a video file, normalises it and stores it as a clip. A fan's clip awaits approval. */
 final class UploadRoutes {
@@ -29,9 +36,10 @@ final class UploadRoutes {
   private static final int MAX_PENDING_COUNT = 200;
   private static final Duration RECEIVE_TIMEOUT = Duration.ofMinutes(15);
 
-  /** Uploads share the disk with the match, and must leave it several minutes of live video. */
-  private static final long MIN_FREE_BYTES = 256 << 20;
+  /** About twice what one upload takes while it is transcoded or committed. */
+  private static final long HEAP_BYTES_PER_TRANSCODER = 112 << 20;
 
+  private final long heapBytes = Runtime.getRuntime().maxMemory();
   private final OriginReplica replica;
   private final Path temporaryDirectory;
   private final RateLimiter limiter = new RateLimiter("uploads", 3, Duration.ofMinutes(2));
@@ -42,10 +50,13 @@ final class UploadRoutes {
 
   private final Set<Integer> uploadingPhoneIds = new HashSet<>();
 
-  /** Separate queues keep the operator's replay from waiting behind fans' files. */
+  /**
+   * Separate queues keep the operator's replay from waiting behind fans' files, heap permitting.
+   */
   private final Semaphore fanTranscoder = new Semaphore(1, true);
 
-  private final Semaphore operatorTranscoder = new Semaphore(1, true);
+  private final Semaphore operatorTranscoder =
+      heapBytes < 2 * HEAP_BYTES_PER_TRANSCODER ? fanTranscoder : new Semaphore(1, true);
 
   UploadRoutes(OriginReplica replica, Path temporaryDirectory) {
     this.replica = replica;
@@ -62,25 +73,14 @@ final class UploadRoutes {
     String title = Requests.readTitle(context, operator ? "Replay" : "Fan video");
     String name = chooseName(context);
     Requests.checkBodySize(context.req().getContentLengthLong(), UploadNormaliser.MAX_UPLOAD_BYTES);
+    checkHeapSize();
     if (!operator) {
       checkPendingCount();
       admitFan(context);
     }
     try {
-      Recording recording =
-          receiveRecording(context, name, operator ? operatorTranscoder : fanTranscoder);
-      Upload upload =
-          new Upload(
-              name,
-              title,
-              phoneId,
-              operator ? Clip.State.PUBLISHED : Clip.State.PENDING,
-              recording.format(),
-              recording.getWholeSegments());
-      ClipRoutes.sendClip(
-          replica,
-          context.status(HttpStatus.CREATED),
-          replica.uploadClip(upload).join().requireOk());
+      receiveUpload(context, name, title);
+      ClipRoutes.sendClip(replica, context.status(HttpStatus.CREATED), name);
     } catch (IOException | RuntimeException e) {
       limiter.refundToken(context);
       throw e;
@@ -132,20 +132,52 @@ final class UploadRoutes {
     uploadingPhoneIds.remove(phoneId);
   }
 
-  private Recording receiveRecording(Context context, String name, Semaphore transcoder)
+  private void checkHeapSize() {
+    if (heapBytes < HEAP_BYTES_PER_TRANSCODER) {
+      throw new HttpResponseException(
+          HttpStatus.INSUFFICIENT_STORAGE.getCode(),
+          "uploads need a heap of %d MiB, and this replica has %d MiB"
+              .formatted(HEAP_BYTES_PER_TRANSCODER >> 20, heapBytes >> 20));
+    }
+  }
+
+  private void receiveUpload(Context context, String name, String title)
       throws IOException, InterruptedException {
-    Path file = Files.createTempFile(temporaryDirectory, "upload", null);
+    Semaphore transcoder = ApiRouter.isOperator(context) ? operatorTranscoder : fanTranscoder;
+    Path directory = Files.createTempDirectory(temporaryDirectory, "upload");
     try {
+      Path file = Files.createFile(directory.resolve("source"));
       saveBody(context, file);
       checkNameIsFree(name);
       transcoder.acquire();
       try {
-        return UploadNormaliser.normaliseUpload(file);
+        List<CaptureChunk> segments = new SegmentFiles(directory);
+        UploadNormaliser.normaliseUpload(file, segments);
+        storeClip(context, name, title, segments);
       } finally {
         transcoder.release();
       }
     } finally {
-      Files.delete(file);
+      Directories.deleteRecursively(directory);
+    }
+  }
+
+  private void storeClip(Context context, String name, String title, List<CaptureChunk> segments) {
+    Clip.State state = ApiRouter.isOperator(context) ? Clip.State.PUBLISHED : Clip.State.PENDING;
+    OriginOptions.Hooks hooks = replica.getOptions().hooks();
+    long createdAtMs = (hooks.clockUs().getAsLong() + hooks.wallClockOffsetUs().getAsLong()) / 1000;
+    Iterator<Command> commands =
+        new Upload(
+                name,
+                title,
+                ApiRouter.getPhoneId(context),
+                state,
+                VideoFormat.DEFAULT.stream(),
+                segments)
+            .createCommands(replica.drawStreamId(), createdAtMs);
+    while (commands.hasNext()) {
+      ApiRouter.recheckCaller(context);
+      replica.executeCommand(commands.next());
     }
   }
 
@@ -163,11 +195,7 @@ final class UploadRoutes {
           throw new RequestTimeoutResponse(
               "the upload took longer than " + RECEIVE_TIMEOUT.toMinutes() + " minutes");
         }
-        if (fileStore.getUsableSpace() < MIN_FREE_BYTES) {
-          throw new CommandException(
-              CommandResult.Status.DISK_FULL,
-              "disk full: an upload needs " + (MIN_FREE_BYTES >> 20) + " MiB to stay free");
-        }
+        SegmentFiles.checkFreeSpace(fileStore);
         output.write(buffer, 0, length);
       }
     }

@@ -68,7 +68,9 @@ final class Decoder implements AutoCloseable {
     DecoderLog log = new DecoderLog(events::addItem);
     List<String> arguments = buildArguments(input, format, log, socket.getUrl());
     try {
-      process = new FfmpegProcess("ffmpeg", arguments, !input.trusted(), log::parseLine, events::endItems);
+      process =
+          new FfmpegProcess(
+              "ffmpeg", arguments, !input.trusted(), log::parseLine, events::endItems);
     } catch (IOException e) {
       socket.close();
       throw e;

@@ -44,7 +44,7 @@ final class FfmpegProcess implements AutoCloseable {
 
   private static final Set<String> CONFINABLE_PROGRAMS = ConcurrentHashMap.newKeySet();
 
- private final Process process;
+  private final Process process;
   private final List<InputUrl> urls;
   private final CompletableFuture<String> lastError = new CompletableFuture<>();
   private volatile @Nullable Duration expiredTimeout;
@@ -55,14 +55,21 @@ final class FfmpegProcess implements AutoCloseable {
     this(program, arguments, /* confined= */ false, line -> {}, () -> {});
   }
 
-  /** Calls {@code logListener} with each line of the log and then {@code endListener}. A {@code confined} process runs in the {@link Sandbox}. */
+  /**
+   * Calls {@code logListener} with each line of the log and then {@code endListener}. A {@code
+   * confined} process runs in the {@link Sandbox}.
+   */
   FfmpegProcess(
-      String program, List<String> arguments, boolean confined, Consumer<String> logListener, Runnable endListener)
+      String program,
+      List<String> arguments,
+      boolean confined,
+      Consumer<String> logListener,
+      Runnable endListener)
       throws IOException {
     checkVersion(program);
- if (confined) {
- checkSandbox(program);
- }
+    if (confined) {
+      checkSandbox(program);
+    }
     List<String> command =
         new ArrayList<>(List.of(program, "-hide_banner", "-loglevel", "repeat+level+info"));
     command.addAll(arguments);
@@ -138,7 +145,8 @@ final class FfmpegProcess implements AutoCloseable {
       return;
     }
     String output;
-    try (InputStream stream = startProcess(List.of(program, "-version"), /* confined= */ false).getInputStream()) {
+    try (InputStream stream =
+        startProcess(List.of(program, "-version"), /* confined= */ false).getInputStream()) {
       output = new String(stream.readAllBytes(), StandardCharsets.UTF_8);
     }
     Matcher version = LIBRARY_VERSION.matcher(output);
@@ -163,14 +171,18 @@ final class FfmpegProcess implements AutoCloseable {
       LOGGER.atWarn().addKeyValue("reason", error).log("cannot run {} in its sandbox", program);
       throw new FfmpegMissingException("cannot run " + program + " in its sandbox");
     }
-    if (CONFINABLE_PROGRAMS.add(program) && (!Platform.isLinux() || error.startsWith(Sandbox.UNAVAILABLE))) {
-      LOGGER.warn("{} reads fans' video without a sandbox, because this system has no Landlock", program);
+    if (CONFINABLE_PROGRAMS.add(program)
+        && (!Platform.isLinux() || error.startsWith(Sandbox.UNAVAILABLE))) {
+      LOGGER.warn(
+          "{} reads fans' video without a sandbox, because this system has no Landlock", program);
     }
   }
 
-  private static Process startProcess(List<String> command, boolean confined) throws FfmpegMissingException {
+  private static Process startProcess(List<String> command, boolean confined)
+      throws FfmpegMissingException {
     try {
-      ProcessBuilder builder = confined ? Sandbox.confineCommand(command) : new ProcessBuilder(command);
+      ProcessBuilder builder =
+          confined ? Sandbox.confineCommand(command) : new ProcessBuilder(command);
       builder.environment().put("AV_LOG_FORCE_NOCOLOR", "1");
       return builder.start();
     } catch (IOException e) {

@@ -18,23 +18,36 @@ import org.gareplay.media.StreamFormat;
  * @param segments the non-empty chunks of each segment
  */
 public record Recording(StreamFormat format, List<List<CaptureChunk>> segments) {
+  /** Receives the non-empty chunks of each segment. */
+  interface SegmentSink {
+    void addSegment(List<CaptureChunk> chunks) throws IOException;
+  }
+
   static Recording readSegments(
       StreamFormat format, Channel.Producer<CaptureChunk> source, int maxSegmentCount)
       throws IOException {
     List<List<CaptureChunk>> segments = new ArrayList<>();
+    copySegments(source, maxSegmentCount, segments::add);
+    return new Recording(format, segments);
+  }
+
+  static void copySegments(
+      Channel.Producer<CaptureChunk> source, int maxSegmentCount, SegmentSink sink)
+      throws IOException {
+    int segmentCount = 0;
     List<CaptureChunk> chunks = new ArrayList<>();
     CaptureChunk chunk;
-    while (segments.size() < maxSegmentCount && (chunk = source.readItem()) != null) {
+    while (segmentCount < maxSegmentCount && (chunk = source.readItem()) != null) {
       chunks.add(
           chunk.getDurationMs() > 0
               ? chunk
               : mergeChunks(List.of(chunks.remove(chunks.size() - 1), chunk)));
       if (chunk.isEndOfSegment()) {
-        segments.add(List.copyOf(chunks));
+        sink.addSegment(List.copyOf(chunks));
+        segmentCount++;
         chunks.clear();
       }
     }
-    return new Recording(format, segments);
   }
 
   public int getDurationMs() {
@@ -69,7 +82,7 @@ public record Recording(StreamFormat format, List<List<CaptureChunk>> segments) 
     return file.toByteArray();
   }
 
-  private static CaptureChunk mergeChunks(List<CaptureChunk> chunks) {
+  static CaptureChunk mergeChunks(List<CaptureChunk> chunks) {
     CaptureChunk first = chunks.get(0);
     return new CaptureChunk(
         IntStream.range(0, first.renditions().size())

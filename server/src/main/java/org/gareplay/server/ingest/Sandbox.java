@@ -1,22 +1,22 @@
 package org.gareplay.server.ingest;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.List;
-import java.io.File;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.nio.file.Path;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Library;
 import com.sun.jna.Native;
 import com.sun.jna.NativeLong;
 import com.sun.jna.Platform;
+import java.io.File;
+import java.io.IOException;
 import java.net.URISyntaxException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Confines a program with Linux's Landlock, which needs no privileges. The program may read its own
@@ -31,8 +31,19 @@ final class Sandbox {
   static final String UNAVAILABLE = "Landlock is unavailable";
 
   private static final List<String> SYSTEM_PATHS =
-      List.of("/bin", "/lib", "/lib64", "/usr/bin", "/usr/lib", "/usr/lib64", "/usr/local/lib", "/nix/store",
-          "/etc/ld.so.cache", "/dev/null", "/dev/urandom", "/sys/devices/system");
+      List.of(
+          "/bin",
+          "/lib",
+          "/lib64",
+          "/usr/bin",
+          "/usr/lib",
+          "/usr/lib64",
+          "/usr/local/lib",
+          "/nix/store",
+          "/etc/ld.so.cache",
+          "/dev/null",
+          "/dev/urandom",
+          "/sys/devices/system");
 
   // The values of linux/landlock.h, linux/prctl.h and the system calls, on x86 and Arm alike.
   private static final NativeLong CREATE_RULESET = new NativeLong(444);
@@ -60,27 +71,44 @@ final class Sandbox {
 
   private Sandbox() {}
 
-  /** Returns a builder that runs {@code command} confined. Only its {@code file:} arguments are readable. */
+  /**
+   * Returns a builder that runs {@code command} confined. Only its {@code file:} arguments are
+   * readable.
+   */
   static ProcessBuilder confineCommand(List<String> command) {
     if (!Platform.isLinux()) {
       return new ProcessBuilder(command);
     }
-    ProcessBuilder builder = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    builder.command().addAll(FfmpegProcess.formatArguments(
-        "-Xmx32m -Xlog:disable -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData -cp"));
-    builder.command().add(findCodeSource(Sandbox.class) + File.pathSeparator + findCodeSource(Native.class));
+    ProcessBuilder builder =
+        new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    builder
+        .command()
+        .addAll(
+            FfmpegProcess.formatArguments(
+                "-Xmx32m -Xlog:disable -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData -cp"));
+    builder
+        .command()
+        .add(findCodeSource(Sandbox.class) + File.pathSeparator + findCodeSource(Native.class));
     builder.command().add("-Djna.tmpdir=" + System.getProperty("java.io.tmpdir"));
     builder.command().add(Sandbox.class.getName());
     builder.command().addAll(command);
-    builder.environment().keySet().retainAll(Set.of("PATH", "LD_LIBRARY_PATH", "LANG", "LC_ALL", "LC_CTYPE"));
+    builder
+        .environment()
+        .keySet()
+        .retainAll(Set.of("PATH", "LD_LIBRARY_PATH", "LANG", "LC_ALL", "LC_CTYPE"));
     return builder;
   }
 
   /** Replaces this process with {@code command}. */
   public static void main(String[] command) throws IOException {
     Path program =
-        listSearchPath("PATH").map(directory -> directory.resolve(command[0])).filter(Files::isExecutable).findFirst().orElseThrow();
-    List<Path> readablePaths = new ArrayList<>(List.of(program, program.toRealPath().resolveSibling("../lib")));
+        listSearchPath("PATH")
+            .map(directory -> directory.resolve(command[0]))
+            .filter(Files::isExecutable)
+            .findFirst()
+            .orElseThrow();
+    List<Path> readablePaths =
+        new ArrayList<>(List.of(program, program.toRealPath().resolveSibling("../lib")));
     SYSTEM_PATHS.forEach(path -> readablePaths.add(Path.of(path)));
     listSearchPath("LD_LIBRARY_PATH").forEach(readablePaths::add);
     for (String argument : command) {
@@ -102,13 +130,22 @@ final class Sandbox {
       return;
     }
     // Version 1 has 13 rights on files; 2 and 3 add renaming and truncation.
-    byte[] deniedRights = encodeFields((1L << (12 + Math.min(version, 3))) - 1,
-            version >= 4 ? BIND_AND_CONNECT_TCP : 0, version >= 6 ? ABSTRACT_SOCKETS_AND_SIGNALS : 0);
-    int ruleset = system.syscall(CREATE_RULESET, deniedRights, new NativeLong(deniedRights.length), 0);
+    byte[] deniedRights =
+        encodeFields(
+            (1L << (12 + Math.min(version, 3))) - 1,
+            version >= 4 ? BIND_AND_CONNECT_TCP : 0,
+            version >= 6 ? ABSTRACT_SOCKETS_AND_SIGNALS : 0);
+    int ruleset =
+        system.syscall(CREATE_RULESET, deniedRights, new NativeLong(deniedRights.length), 0);
     for (Path path : readablePaths) {
       if (Files.exists(path)) {
         int descriptor = system.open(path.toString(), OPEN_PATH_AND_CLOSE_ON_EXEC);
-        byte[] rule = ByteBuffer.allocate(12).order(ByteOrder.nativeOrder()).putLong(EXECUTE_AND_READ_FILE).putInt(descriptor).array();
+        byte[] rule =
+            ByteBuffer.allocate(12)
+                .order(ByteOrder.nativeOrder())
+                .putLong(EXECUTE_AND_READ_FILE)
+                .putInt(descriptor)
+                .array();
         system.syscall(ADD_RULE, ruleset, RULE_PATH_BENEATH, rule, 0);
       }
     }
@@ -117,13 +154,16 @@ final class Sandbox {
   }
 
   private static byte[] encodeFields(long... fields) {
-    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * fields.length).order(ByteOrder.nativeOrder());
+    ByteBuffer bytes =
+        ByteBuffer.allocate(Long.BYTES * fields.length).order(ByteOrder.nativeOrder());
     bytes.asLongBuffer().put(fields);
     return bytes.array();
   }
 
   private static Stream<Path> listSearchPath(String variable) {
-    return Stream.of(System.getenv().getOrDefault(variable, "").split(File.pathSeparator, -1)).map(Path::of).filter(Path::isAbsolute);
+    return Stream.of(System.getenv().getOrDefault(variable, "").split(File.pathSeparator, -1))
+        .map(Path::of)
+        .filter(Path::isAbsolute);
   }
 
   private static Path findCodeSource(Class<?> type) {

@@ -3,9 +3,11 @@ package org.gareplay.server.ingest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.gareplay.media.CaptureChunk;
 
-/** Transcodes a whole file into segments in memory, as fast as the CPU allows. */
+/** Transcodes a whole file into segments, as fast as the CPU allows. */
 public final class Transcoder {
   /** Processing time allowed per second of video. */
   private static final int MAX_SLOWDOWN = 3;
@@ -23,11 +25,18 @@ public final class Transcoder {
   public static Recording transcodeFile(Path file, VideoFormat limits, int maxSegmentCount)
       throws IOException {
     Input input = Input.ofFile(file.toString(), true, List.of(), file);
-    return transcodeInput(input, VideoProbe.probeInput(input), limits, maxSegmentCount);
+    List<List<CaptureChunk>> segments = new ArrayList<>();
+    transcodeInput(input, VideoProbe.probeInput(input), limits, maxSegmentCount, segments::add);
+    return new Recording(limits.stream(), segments);
   }
 
-  static Recording transcodeInput(
-      Input input, VideoProbe probe, VideoFormat limits, int maxSegmentCount) throws IOException {
+  static void transcodeInput(
+      Input input,
+      VideoProbe probe,
+      VideoFormat limits,
+      int maxSegmentCount,
+      Recording.SegmentSink sink)
+      throws IOException {
     Duration maxDuration = Duration.ofMillis((long) maxSegmentCount * limits.stream().segmentMs());
     AudioChannels channels = probe.surround() ? AudioChannels.MIX : AudioChannels.FIRST_PAIR;
     try (Pipeline pipeline =
@@ -35,7 +44,7 @@ public final class Transcoder {
       pipeline
           .getDecoder()
           .setTimeout(maxDuration.multipliedBy(MAX_SLOWDOWN).plus(STARTUP_TIMEOUT));
-      return Recording.readSegments(limits.stream(), pipeline::readChunk, maxSegmentCount);
+      Recording.copySegments(pipeline::readChunk, maxSegmentCount, sink);
     }
   }
 }

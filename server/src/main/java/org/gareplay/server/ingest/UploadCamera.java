@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * input is as restricted as that of {@link UploadNormaliser}.
  */
 public final class UploadCamera implements Camera {
-  private static final VideoFormat FORMAT =
-      new VideoFormat(960, 540, new StreamFormat(2000, 2000, List.of(1000, 400)));
+  public static final StreamFormat STREAM_FORMAT = new StreamFormat(2000, 2000, List.of(1000, 400));
+
+  private static final VideoFormat FORMAT = new VideoFormat(960, 540, STREAM_FORMAT);
   private static final String INPUT_NAME = "the camera feed";
 
   /** Lets a feed catch up on the pieces that arrived while ffmpeg started. */
@@ -55,13 +56,17 @@ public final class UploadCamera implements Camera {
   }
 
   /** Ends the input; {@link #readChunk} still returns the remaining chunks. */
-  public void endInput() throws IOException {
-    inputStream.close();
+  public void endInput() {
+    try {
+      inputStream.close();
+    } catch (IOException brokenPipe) {
+      // The decoder has exited, which readChunk reports.
+    }
   }
 
   @Override
   public StreamFormat getFormat() {
-    return FORMAT.stream();
+    return STREAM_FORMAT;
   }
 
   @Override

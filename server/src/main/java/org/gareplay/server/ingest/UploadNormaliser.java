@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gareplay.media.CaptureChunk;
 
 /**
  * Turns an untrusted upload into a clip: upright, at a constant frame rate, in standard dynamic
@@ -24,11 +26,12 @@ public final class UploadNormaliser {
   private UploadNormaliser() {}
 
   /**
-   * Blocks for at most 4 minutes.
+   * Adds the clip's segments, in {@link VideoFormat#DEFAULT}, to {@code output}. Blocks for at most
+   * 5 minutes.
    *
    * @throws InvalidVideoException if the file is not a supported video or exceeds a limit
    */
-  public static Recording normaliseUpload(Path file) throws IOException {
+  public static void normaliseUpload(Path file, List<CaptureChunk> output) throws IOException {
     if (Files.size(file) > MAX_UPLOAD_BYTES) {
       throw new InvalidVideoException(
           "the upload has " + Files.size(file) + " bytes; the limit is " + MAX_UPLOAD_BYTES);
@@ -49,12 +52,19 @@ public final class UploadNormaliser {
     // Headers can omit or understate the duration, so one surplus segment is transcoded.
     VideoFormat limits = VideoFormat.DEFAULT;
     int segmentCount = MAX_DURATION_SECONDS * 1000 / limits.stream().segmentMs();
-    Recording recording =
-        Transcoder.transcodeInput(
-            createInput(file, MAX_PIXEL_COUNT), probe, limits, segmentCount + 1);
-    checkDuration(recording.getDurationMs() / 1000.0);
-    return new Recording(
-        recording.format(), recording.segments().stream().limit(segmentCount).toList());
+    AtomicInteger durationMs = new AtomicInteger();
+    Transcoder.transcodeInput(
+        createInput(file, MAX_PIXEL_COUNT),
+        probe,
+        limits,
+        segmentCount + 1,
+        chunks -> {
+          CaptureChunk segment = Recording.mergeChunks(chunks);
+          checkDuration(durationMs.addAndGet(segment.getDurationMs()) / 1000.0);
+          if (output.size() < segmentCount) {
+            output.add(segment);
+          }
+        });
   }
 
   /**

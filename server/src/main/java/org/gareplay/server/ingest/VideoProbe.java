@@ -66,7 +66,9 @@ record VideoProbe(
                 + ",duration,nb_frames,r_frame_rate,sample_fmt,channels,codec_name,channel_layout"
                 + ":stream_side_data=rotation"
                 + ":stream_disposition=default,attached_pic:format=format_name"));
-    try (FfmpegProcess process = new FfmpegProcess("ffprobe", arguments, !input.trusted(), line -> {}, () -> {}).setTimeout(TIMEOUT)) {
+    try (FfmpegProcess process =
+        new FfmpegProcess("ffprobe", arguments, !input.trusted(), line -> {}, () -> {})
+            .setTimeout(TIMEOUT)) {
       byte[] output = process.getStandardOutput().readAllBytes();
       process.checkExit(input);
       return JSON.readTree(output);

@@ -170,8 +170,12 @@ public final class Origin {
         nowUs,
         () ->
             commands.submitInOrder(
-                upload.createCommands(commands.drawStreamId(), time.getWallClockMs()).iterator(),
-                callback));
+                upload.createCommands(commands.drawStreamId(), time.getWallClockMs()), callback));
+  }
+
+  /** Returns an unused stream id for {@link Upload#createCommands}. */
+  public int drawStreamId() {
+    return commands.drawStreamId();
   }
 
   /**

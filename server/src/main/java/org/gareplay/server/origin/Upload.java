@@ -1,7 +1,8 @@
 package org.gareplay.server.origin;
 
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.ClipEntry;
@@ -31,23 +32,23 @@ public record Upload(
     }
   }
 
-  List<Command> createCommands(int streamId, long createdAtMs) {
-    List<Command> commands = new ArrayList<>();
-    for (int number = 0; number < segments.size(); number++) {
-      commands.add(
-          new Command.StoreSegment(
-              new SegmentId(streamId, number),
-              number == segments.size() - 1,
-              format,
-              segments.get(number)));
-    }
+  /** Reads each element of {@link #segments} only when the iterator reaches its command. */
+  public Iterator<Command> createCommands(int streamId, long createdAtMs) {
+    int count = segments.size();
     int durationMs = segments.stream().mapToInt(CaptureChunk::getDurationMs).sum();
     Clip.Content content =
-        new Clip.Content(
-            streamId, format, List.of(new ClipEntry.Run(0, segments.size())), durationMs);
-    commands.add(
-        new Command.AddClip(
-            new Clip(name, title, Clip.Kind.UPLOAD, state, phoneId, createdAtMs, content)));
-    return commands;
+        new Clip.Content(streamId, format, List.of(new ClipEntry.Run(0, count)), durationMs);
+    Clip clip = new Clip(name, title, Clip.Kind.UPLOAD, state, phoneId, createdAtMs, content);
+    return IntStream.rangeClosed(0, count)
+        .<Command>mapToObj(
+            number ->
+                number == count
+                    ? new Command.AddClip(clip)
+                    : new Command.StoreSegment(
+                        new SegmentId(streamId, number),
+                        number == count - 1,
+                        format,
+                        segments.get(number)))
+        .iterator();
   }
 }

@@ -139,6 +139,11 @@ public final class OriginReplica implements AutoCloseable {
     return callOrigin((nowUs, result) -> origin.uploadClip(nowUs, upload, result::complete));
   }
 
+  /** Blocks; returns an unused stream id for {@link Upload#createCommands}. */
+  public int drawStreamId() {
+    return queryMatch(match -> origin.drawStreamId());
+  }
+
   /**
    * Blocks until {@code command} has taken effect, and returns the result's message.
    *

@@ -229,7 +229,7 @@ class OriginServerTest {
     }
     assertThat(origins.sendRequest(1, fan, request + 2 * splitOffset, firstPiece).statusCode())
         .as("the repeated piece was ignored")
-        .isEqualTo(400);
+        .isEqualTo(412);
     waitUntil(
         () ->
             origins

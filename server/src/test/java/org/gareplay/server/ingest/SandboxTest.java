@@ -1,18 +1,19 @@
 package org.gareplay.server.ingest;
 
-import java.nio.file.Path;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assumptions.assumeThat;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 @EnabledOnOs(OS.LINUX)
 class SandboxTest {
@@ -28,7 +29,9 @@ class SandboxTest {
     Path input = Files.writeString(directory.resolve("input"), "video");
     Path key = Files.writeString(directory.resolve("key"), "secret");
     String script = "cat %1$s %2$s; echo changed > %1$s; rm %2$s".formatted(input, key);
-    assertThat(runConfined("sh", "-c", script, "file:" + input)).startsWith("video").doesNotContain("secret");
+    assertThat(runConfined("sh", "-c", script, "file:" + input))
+        .startsWith("video")
+        .doesNotContain("secret");
     assertThat(input).hasContent("video");
     assertThat(key).exists();
   }
@@ -37,16 +40,26 @@ class SandboxTest {
   @Test
   void confinesTheProbeAndTheDecoderOfAnUntrustedInput() throws IOException {
     TestVideos.createVideo(directory.resolve("private.mp4"), "-f lavfi -i testsrc2=s=64x36:d=0.2");
-    Path playlist = Files.writeString(directory.resolve("playlist"), "ffconcat version 1.0\nfile private.mp4\n");
-    assertThat(VideoProbe.probeInput(Input.ofFile("input", true, List.of(), playlist)).width()).isEqualTo(64);
+    Path playlist =
+        Files.writeString(
+            directory.resolve("playlist"), "ffconcat version 1.0\nfile private.mp4\n");
+    assertThat(VideoProbe.probeInput(Input.ofFile("input", true, List.of(), playlist)).width())
+        .isEqualTo(64);
     Input untrusted = Input.ofFile("input", false, List.of(), playlist);
-    assertThatThrownBy(() -> VideoProbe.probeInput(untrusted)).isInstanceOf(InvalidVideoException.class);
+    assertThatThrownBy(() -> VideoProbe.probeInput(untrusted))
+        .isInstanceOf(InvalidVideoException.class);
     try (Decoder decoder = new Decoder(untrusted, TestVideos.SMALL_FORMAT)) {
       assertThatThrownBy(decoder::readFrame).isInstanceOf(InvalidVideoException.class);
     }
   }
 
   private static String runConfined(String... command) throws IOException {
-    return new String(Sandbox.confineCommand(List.of(command)).redirectErrorStream(true).start().getInputStream().readAllBytes(), UTF_8);
+    return new String(
+        Sandbox.confineCommand(List.of(command))
+            .redirectErrorStream(true)
+            .start()
+            .getInputStream()
+            .readAllBytes(),
+        UTF_8);
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.StreamFormat;
 
 final class TestVideos {
@@ -25,7 +26,9 @@ final class TestVideos {
   }
 
   static Recording normaliseUpload(Path file) throws IOException {
-    return UploadNormaliser.normaliseUpload(file);
+    List<CaptureChunk> segments = new ArrayList<>();
+    UploadNormaliser.normaliseUpload(file, segments);
+    return new Recording(VideoFormat.DEFAULT.stream(), segments.stream().map(List::of).toList());
   }
 
   static Path saveRecording(Path directory, Recording recording) throws IOException {

@@ -55,7 +55,7 @@ class TimestampTest {
                 + jump
                 + "-fps_mode passthrough -f "
                 + container);
-    assertResult(UploadNormaliser.normaliseUpload(upload), "..##");
+    assertResult(TestVideos.normaliseUpload(upload), "..##");
   }
 
   @ParameterizedTest
@@ -75,13 +75,13 @@ class TimestampTest {
                 + H264
                 + filter
                 + " -f mpegts");
-    assertResult(UploadNormaliser.normaliseUpload(upload), expectedSound);
+    assertResult(TestVideos.normaliseUpload(upload), expectedSound);
   }
 
   @Test
   void keepsLastPictureOfSlowSourceForItsDuration() throws IOException {
     Path upload = createUpload("-f lavfi -i testsrc2=s=64x36:r=1:d=2 -f mp4");
-    assertResult(UploadNormaliser.normaliseUpload(upload), "....");
+    assertResult(TestVideos.normaliseUpload(upload), "....");
   }
 
   private Path createUpload(String options) throws IOException {

@@ -39,7 +39,7 @@ class UploadNormaliserTest {
       })
   void keepsVideoDurationWithAnyAudioAndContainer(String options) throws IOException {
     Recording recording =
-        UploadNormaliser.normaliseUpload(
+        TestVideos.normaliseUpload(
             createUpload("-f lavfi -i testsrc2=s=160x90:r=50:d=0.5 " + options));
     assertThat(recording.getDurationMs()).isBetween(450, 550);
     assertThat(TestVideos.convertVideo(saveRecording(recording), "-vn -ac 1 -ar 1000 -f u8").length)
@@ -81,7 +81,7 @@ class UploadNormaliserTest {
                 tagged.toString()))) {
       assertThat(process.awaitFailure()).isNull();
     }
-    Recording recording = UploadNormaliser.normaliseUpload(tagged);
+    Recording recording = TestVideos.normaliseUpload(tagged);
     assertThat(recording.getDurationMs()).isEqualTo(1000);
     assertThat(TestVideos.describeSound(saveRecording(recording))).isEqualTo("##");
   }
@@ -94,7 +94,7 @@ class UploadNormaliserTest {
         createUpload(
             "-f lavfi -i color=s=64x36:d=0.5 -f lavfi -i aevalsrc=0|0|sin(3000*t)/2|0|0|0:d=0.5 -f mov -c:a "
                 + codec);
-    assertThat(TestVideos.describeSound(saveRecording(UploadNormaliser.normaliseUpload(upload))))
+    assertThat(TestVideos.describeSound(saveRecording(TestVideos.normaliseUpload(upload))))
         .isEqualTo(expectedSound);
   }
 
@@ -110,7 +110,7 @@ class UploadNormaliserTest {
         .position(text.indexOf("tkhd") + 44)
         .asIntBuffer()
         .put(new int[] {0, 1 << 16, 0, -1 << 16, 0});
-    byte[] output = UploadNormaliser.normaliseUpload(Files.write(upload, bytes)).toMp4();
+    byte[] output = TestVideos.normaliseUpload(Files.write(upload, bytes)).toMp4();
 
     assertThat(text).contains("51.5334");
     assertThat(new String(output, StandardCharsets.ISO_8859_1)).doesNotContain("51.5334", "loci");
@@ -132,14 +132,14 @@ class UploadNormaliserTest {
                 + " -f mov");
     String text = Files.readString(upload, StandardCharsets.ISO_8859_1);
     Files.writeString(upload, text.replace("alac", "apac"), StandardCharsets.ISO_8859_1);
-    assertThat(TestVideos.describeSound(saveRecording(UploadNormaliser.normaliseUpload(upload))))
+    assertThat(TestVideos.describeSound(saveRecording(TestVideos.normaliseUpload(upload))))
         .isEqualTo("##");
   }
 
   @Test
   void encodesLadderWithinBitratesAndWithCommonKeyFrames() throws IOException {
     Recording recording =
-        UploadNormaliser.normaliseUpload(
+        TestVideos.normaliseUpload(
             createUpload(
                 "-f lavfi -i color=s=320x180:d=4,noise=alls=40:allf=t -f lavfi -i anoisesrc=d=4"
                     + TestVideos.H264
@@ -176,7 +176,7 @@ class UploadNormaliserTest {
   @ValueSource(strings = {"60", "30000/1001"})
   void acceptsUploadOfMaximumDuration(String frameRate) throws IOException {
     Path upload = createUpload("-f lavfi -i color=s=16x16:d=64:r=" + frameRate + " -f mp4");
-    assertThat(UploadNormaliser.normaliseUpload(upload).getDurationMs()).isEqualTo(64_000);
+    assertThat(TestVideos.normaliseUpload(upload).getDurationMs()).isEqualTo(64_000);
   }
 
   @Test
@@ -216,7 +216,7 @@ class UploadNormaliserTest {
   }
 
   private void assertRejected(Path upload, String expectedMessage) {
-    assertThatThrownBy(() -> UploadNormaliser.normaliseUpload(upload))
+    assertThatThrownBy(() -> TestVideos.normaliseUpload(upload))
         .isInstanceOf(InvalidVideoException.class)
         .hasMessageContaining(expectedMessage)
         .hasMessageNotContainingAny(directory.toString(), "Invalid");

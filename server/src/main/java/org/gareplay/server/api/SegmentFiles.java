@@ -1,0 +1,69 @@
+package org.gareplay.server.api;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.AbstractList;
+import java.util.Objects;
+import org.gareplay.media.CaptureChunk;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.origin.CommandException;
+import org.gareplay.server.origin.CommandResult;
+import org.gareplay.server.origin.OriginMessage;
+
+/** The transcoded segments of an upload, one file each, so that only one is in memory at a time. */
+final class SegmentFiles extends AbstractList<CaptureChunk> {
+  /** Uploads share the disk with the match, and must leave it several minutes of live video. */
+  private static final long MIN_FREE_BYTES = 256 << 20;
+
+  private final Path directory;
+  private int segmentCount;
+
+  /** The caller deletes {@code directory}. */
+  SegmentFiles(Path directory) {
+    this.directory = directory;
+  }
+
+  static void checkFreeSpace(FileStore fileStore) throws IOException {
+    if (fileStore.getUsableSpace() < MIN_FREE_BYTES) {
+      throw new CommandException(
+          CommandResult.Status.DISK_FULL,
+          "disk full: an upload needs " + (MIN_FREE_BYTES >> 20) + " MiB to stay free");
+    }
+  }
+
+  @Override
+  public boolean add(CaptureChunk segment) {
+    try {
+      checkFreeSpace(Files.getFileStore(directory));
+      Files.write(
+          getFile(segmentCount), OriginMessage.writeChunk(new WireWriter(), segment).toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    segmentCount++;
+    return true;
+  }
+
+  @Override
+  public CaptureChunk get(int index) {
+    try {
+      return OriginMessage.readChunk(
+          new WireReader(Files.readAllBytes(getFile(Objects.checkIndex(index, segmentCount)))));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public int size() {
+    return segmentCount;
+  }
+
+  private Path getFile(int index) {
+    return directory.resolve("segment-" + index);
+  }
+}

@@ -1,0 +1,156 @@
+package org.gareplay.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.server.api.LoopbackOrigins.waitUntil;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.gareplay.server.ingest.BuiltInCamera;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks that each 200 of an approved feed on replica 0 is true. */
+@Timeout(120)
+class FeedDurabilityTest {
+  private static final byte[] VIDEO =
+      BuiltInCamera.createRecording(BuiltInCamera.View.MAIN, 0.4, 4).toMp4();
+  private static final int SEGMENT_COUNT = 4;
+
+  @TempDir Path directory;
+  private LoopbackOrigins origins;
+  private String fan;
+  private String name;
+
+  @BeforeEach
+  void startFeed() throws Exception {
+    origins = new LoopbackOrigins(directory);
+    fan = origins.issueTicket(1);
+    name = origins.requestJson(0, fan, "POST feeds", "").path("name").asText();
+    origins.requestAsOperator(0, "POST clips/" + name + "/approve");
+  }
+
+  @AfterEach
+  void stopOrigins() {
+    origins.close();
+  }
+
+  @Test
+  void shouldAnswerTheEndOnlyOnceAllVideoIsSaved() throws Exception {
+    assertThat(sendPiece(0, VIDEO)).isEqualTo(200);
+    origins.requestJson(0, fan, "DELETE feeds/" + name, "");
+    assertThat(countSavedSegments()).isEqualTo(SEGMENT_COUNT);
+  }
+
+  @Test
+  void shouldSaveAcceptedVideoOfAFeedThatIsAborted() throws Exception {
+    assertThat(sendPiece(0, VIDEO)).isEqualTo(200);
+    origins.requestJson(0, fan, "POST feeds", "");
+    waitUntil(() -> readClip().path("state").asText().equals("ended"));
+    assertThat(readClip().path("end_reason").asText())
+        .isEqualTo("the same ticket started another camera");
+    assertThat(countSavedSegments()).isEqualTo(SEGMENT_COUNT);
+  }
+
+  @Test
+  void shouldSaveAcceptedVideoAndAskForANewRecordingAfterALateResumption() throws Exception {
+    assertThat(sendPiece(0, VIDEO)).isEqualTo(200);
+    origins.requestJson(0, fan, "POST feeds/" + name + "/resume", "");
+    assertThat(sendPiece(VIDEO.length, new byte[100])).isEqualTo(412);
+    origins.requestJson(0, fan, "DELETE feeds/" + name, "");
+    assertThat(countSavedSegments()).isEqualTo(SEGMENT_COUNT);
+  }
+
+  @Test
+  void shouldKeepTheSpoolThroughAnOutageAndARestart() throws Exception {
+    assertThat(sendPiece(0, VIDEO)).isEqualTo(200);
+    origins.requestJson(0, fan, "POST feeds", "");
+    origins.servers[1].close();
+    origins.servers[2].close();
+    waitUntil(() -> countSpoolFiles() + countSavedSegments() >= SEGMENT_COUNT);
+    origins.servers[0].close();
+    origins.startServers();
+    waitUntil(() -> countSavedSegments() == SEGMENT_COUNT);
+  }
+
+  @Test
+  void shouldNotTakeAPieceOfAnotherRecordingForARepetition() throws Exception {
+    assertThat(sendPiece(0, Arrays.copyOf(VIDEO, 2000))).isEqualTo(200);
+    assertThat(sendPiece(0, Arrays.copyOf(VIDEO, 2000))).isEqualTo(200);
+    assertThat(sendPiece(0, new byte[2000])).isEqualTo(412);
+    assertThat(sendPiece(1000, new byte[500])).isEqualTo(412);
+  }
+
+  @Test
+  void shouldNotAcceptTheRepetitionOfARefusedPiece() throws Exception {
+    byte[] notVideo = new byte[4 << 20];
+    assertThat(sendPiece(0, notVideo)).isIn(410, 422);
+    assertThat(sendPiece(0, notVideo)).isIn(410, 422);
+  }
+
+  @Test
+  void shouldAcceptARepetitionWhileTheFirstAttemptIsStalled() throws Exception {
+    try (Socket stalled =
+        new Socket(InetAddress.getLoopbackAddress(), origins.servers[0].getHttpPort())) {
+      String request =
+          "POST /api/v1/feeds/%s/data?offset=0 HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: 2000\r\nExpect: 100-continue\r\n\r\n"
+              .formatted(name, fan);
+      stalled.getOutputStream().write(request.getBytes(UTF_8));
+      BufferedReader response =
+          new BufferedReader(new InputStreamReader(stalled.getInputStream(), UTF_8));
+      assertThat(response.readLine() + response.readLine()).startsWith("HTTP/1.1 100");
+      assertThat(sendPiece(0, Arrays.copyOf(VIDEO, 2000))).isEqualTo(200);
+      assertThat(response.readLine()).startsWith("HTTP/1.1 503");
+    }
+  }
+
+  @Test
+  void shouldNameTheLossInTheAnswerAndInTheEndReason() throws Exception {
+    assertThat(sendPiece(0, Arrays.copyOf(VIDEO, VIDEO.length / 2))).isEqualTo(200);
+    waitUntil(() -> countSavedSegments() > 0);
+    origins.requestAsOperator(0, "POST streams/" + name + "/stop");
+    assertThat(
+            sendPiece(VIDEO.length / 2, Arrays.copyOfRange(VIDEO, VIDEO.length / 2, VIDEO.length)))
+        .isEqualTo(200);
+    HttpResponse<byte[]> response = origins.sendRequest(0, fan, "DELETE feeds/" + name);
+    assertThat(response.statusCode()).isEqualTo(410);
+    assertThat(response.body())
+        .asString()
+        .contains(readClip().path("end_reason").asText(), "s of its video were not saved");
+  }
+
+  private int sendPiece(int offset, byte[] piece) throws Exception {
+    return origins
+        .sendRequest(0, fan, "POST feeds/" + name + "/data?offset=" + offset, piece)
+        .statusCode();
+  }
+
+  private JsonNode readClip() throws Exception {
+    return origins.requestAsOperator(0, "GET clips/" + name);
+  }
+
+  private long countSavedSegments() {
+    return origins.servers[0].getReplica().getStatus().segmentCount();
+  }
+
+  private long countSpoolFiles() throws IOException {
+    try (Stream<Path> paths = Files.walk(origins.getDataDirectory(0))) {
+      return paths.filter(path -> path.toString().endsWith(".spool")).count();
+    } catch (UncheckedIOException deletedDuringWalk) {
+      return 0;
+    }
+  }
+}
