@@ -95,7 +95,9 @@ class BaselineTest {
 
   @Test
   void unicastCollapsesTheTower() throws IOException {
-    Report report = runCluster("protocol=unicast");
+    Report report = simulateCluster("protocol=unicast");
+    assertThat(report.formatViolations()).singleElement().asString().contains("played none");
+    assertThat(report.formatSummary()).contains("sector collapsed");
     assertThat(report.getNumber("tower_collapses")).isPositive();
     assertThat(report.getNumber("full_share")).isZero();
   }
@@ -108,12 +110,13 @@ class BaselineTest {
   }
 
   private Report runCluster(String... overrides) throws IOException {
-    Report report =
-        Simulation.runSimulation(
-            ScenarioParser.parseJson(CLUSTER, outputDirectory, List.of(overrides)),
-            outputDirectory,
-            1);
+    Report report = simulateCluster(overrides);
     assertThat(report.formatViolations()).isEmpty();
     return report;
+  }
+
+  private Report simulateCluster(String... overrides) throws IOException {
+    return Simulation.runSimulation(
+        ScenarioParser.parseJson(CLUSTER, outputDirectory, List.of(overrides)), outputDirectory, 1);
   }
 }
