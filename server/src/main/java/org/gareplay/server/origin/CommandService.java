@@ -216,7 +216,7 @@ final class CommandService {
   }
 
   private void checkSpace(boolean withBlob) {
-    String problem = log.findSpaceProblem(withBlob);
+    String problem = log.findCommandSpaceProblem(withBlob);
     if (problem != null) {
       throw new CommandException(Status.DISK_FULL, problem);
     }

@@ -19,8 +19,16 @@ import org.slf4j.LoggerFactory;
 public final class ReplicatedLog {
   private static final Logger logger = LoggerFactory.getLogger(ReplicatedLog.class);
 
-  /** Leaves room in {@link RaftDriver#LOG_CAPACITY} for the entry that starts each further term. */
+  /** No video is accepted from this size of the log on. */
   private static final int MAX_ENTRY_COUNT = 2_000_000;
+
+  private static final int MAX_COMMAND_ENTRY_COUNT = 2_020_000;
+
+  /**
+   * Saved video is served only while the leader can log the time and release keys. This leaves room
+   * in {@link RaftDriver#LOG_CAPACITY} for the entry that starts each further term.
+   */
+  private static final int MAX_MAINTENANCE_ENTRY_COUNT = 2_090_000;
 
   private static final long WAIT_WARNING_INTERVAL_US = 10_000_000;
 
@@ -271,9 +279,19 @@ public final class ReplicatedLog {
 
   /** Returns why the leader has no space for another entry, or null if it has. */
   public @Nullable String findSpaceProblem(boolean withBlob) {
-    if (store.getEntries().size() >= MAX_ENTRY_COUNT) {
+    return findSpaceProblem(withBlob, MAX_MAINTENANCE_ENTRY_COUNT);
+  }
+
+  /** Like {@link #findSpaceProblem(boolean)}, but leaves room for the leader's own entries. */
+  public @Nullable String findCommandSpaceProblem(boolean withBlob) {
+    return findSpaceProblem(withBlob, MAX_COMMAND_ENTRY_COUNT);
+  }
+
+  private @Nullable String findSpaceProblem(boolean withBlob, int maxCountWithoutBlob) {
+    int maxCount = withBlob ? MAX_ENTRY_COUNT : maxCountWithoutBlob;
+    if (store.getEntries().size() >= maxCount) {
       return "the log has reached its limit of "
-          + MAX_ENTRY_COUNT
+          + maxCount
           + " entries; start a new match in new data directories";
     }
     boolean needsSpace = withBlob || context.getDisk().getFreeBytes() < RaftDriver.MIN_FREE_BYTES;

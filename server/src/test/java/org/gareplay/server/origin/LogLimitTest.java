@@ -1,0 +1,43 @@
+package org.gareplay.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
+
+import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.replication.ReplicaStatus;
+import org.gareplay.server.replication.StartMode;
+import org.gareplay.server.storage.Frames;
+import org.junit.jupiter.api.Test;
+
+class LogLimitTest {
+  @Test
+  void shouldRefuseVideoButServeAndModerateAfterARestartAtTheLimit() {
+    try (VirtualCluster cluster = new VirtualCluster(1, 1)) {
+      cluster.advanceMs(3000);
+      cluster.crashNode(0);
+      appendEmptyEntries(cluster, 2_000_000);
+      cluster.restartNode(VirtualCluster.EDGE, StartMode.NORMAL);
+      cluster.restartNode(PUBLISHER, StartMode.NORMAL);
+      cluster.startNode(0);
+
+      cluster.assertPublishesNothing();
+      assertThat(cluster.getProblem(0)).contains("limit of 2000000 entries");
+      assertThat(cluster.edge.timelinesByArrivalUs).isNotEmpty();
+      cluster.feed.fetchSegment(cluster.acknowledged.get(0).segment());
+      cluster.executeCommand(0, new Command.SetStreamTitle("live", "Main")).requireOk();
+      assertThat(cluster.edge.fetchedHashes).hasSize(1);
+    }
+  }
+
+  private static void appendEmptyEntries(VirtualCluster cluster, int lastIndex) {
+    ReplicaStatus status = cluster.getOrigin(0).getStatus().replica();
+    WireWriter frames = new WireWriter();
+    for (int index = (int) status.appliedIndex() + 1; index <= lastIndex; index++) {
+      // Version, durable size and type; position and commit index; no attachment and no payload.
+      WireWriter record = new WireWriter().writeInt8(1).writeInt64(0).writeInt8(2);
+      record.writeInt32(status.term()).writeInt32(index).writeInt32(0).writeInt8(0).writeInt32(0);
+      frames.writeBytes(Frames.encodeFrame(record.toByteArray()));
+    }
+    cluster.nodes.get(0).disk.appendBytes("log", frames.toByteArray());
+  }
+}
