@@ -39,9 +39,9 @@ public final class SuspendSwitch {
     target.accept(suspended);
   }
 
-  /** Converts a {@link System#nanoTime} value to the phone's microseconds. */
+  /** Converts a {@link System#nanoTime} value to microseconds of the boot clock, on which a cached checkpoint stays valid across restarts. */
   long convertTime(long timeNs) {
-    return (timeNs + sleptNs) / 1000;
+    return (timeNs + initialOffsetNs + sleptNs) / 1000;
   }
 
   private long measureOffsetNs() {

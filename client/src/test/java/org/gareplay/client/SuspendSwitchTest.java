@@ -28,15 +28,15 @@ class SuspendSwitchTest {
       suspendSwitch.setSuspended(false);
     }
 
-    assertThat(hoursAtResume).containsExactly(1L, 3L);
+    assertThat(hoursAtResume).containsExactly(73L, 75L);
   }
 
   @Test
-  void clockNeverStepsBack() {
+  void clockNeverStepsBack() { long earlierUs = suspendSwitch.convertTime(5000);
     suspendSwitch.setSuspended(true);
     bootClockOffsetNs -= TimeUnit.HOURS.toNanos(1);
     suspendSwitch.setSuspended(false);
 
-    assertThat(suspendSwitch.convertTime(5000)).isEqualTo(5);
+    assertThat(suspendSwitch.convertTime(5000)).isEqualTo(earlierUs);
   }
 }

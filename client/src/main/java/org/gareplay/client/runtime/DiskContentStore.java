@@ -1,4 +1,6 @@
 package org.gareplay.client.runtime;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,12 +28,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A write-behind {@link ContentStore} with one file per generation, named {@code SEQUENCE-ID.v1}.
- * Writes and deletions run on an executor and are never synced: the phone verifies what it finds. A
- * slow or full disk loses entries instead of delaying the caller. The only synchronous I/O is the
+ * Writes and deletions run on an executor and are never synced: the phone verifies what it finds. What a slow or failing disk does not take stays in bounded memory. The only synchronous I/O is the
  * read of one generation that has already been written.
  */
 public final class DiskContentStore implements ContentStore, Closeable {
   static final int MAX_UNWRITTEN_BYTES = 8 << 20;
+
+ /** The longest clip at 4 Mbit/s, and the live video beside its download. */
+ static final int MAX_MEMORY_BYTES = 40 << 20;
+
+
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskContentStore.class);
   private static final Pattern FILE_NAME = Pattern.compile("(\\d{12})-([0-9a-f]{16})\\.v1");
@@ -51,26 +57,22 @@ public final class DiskContentStore implements ContentStore, Closeable {
 
   private final Path directory;
   private final Executor diskExecutor;
-  private final FileChannel lockChannel;
+  private final DirectoryLock lock;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private final AtomicLong unwrittenBytes = new AtomicLong();
-  private long nextSequence;
+  
+/** The newest entries. Only these keep content that has not reached the disk. */
+ private final Deque<Entry> recentEntries = new ArrayDeque<>();
+
+ private long recentBytes;
+private long nextSequence;
   private boolean lastWriteFailed;
 
   /** Opens or creates the store. {@code diskExecutor} must run its tasks in order. */
   public DiskContentStore(Path directory, Executor diskExecutor) throws IOException {
-    this.directory = Files.createDirectories(directory);
+    this.directory = directory;
     this.diskExecutor = diskExecutor;
-    lockChannel =
-        FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    try {
-      if (!tryLockDirectory()) {
-        throw new IOException("cache directory " + directory + " is in use by another phone");
-      }
-      loadEntries();
-    } catch (IOException e) {
-      lockChannel.close();
+    lock = new DirectoryLock(directory); try { Files.delete(Files.write(directory.resolve("write-test"), new byte[0])); loadEntries(); } catch (IOException e) { lock.close();
       throw e;
     }
   }
@@ -78,14 +80,14 @@ public final class DiskContentStore implements ContentStore, Closeable {
   @Override
   public void putContent(long generationId, byte[] content) {
     removeContent(generationId);
-    if (unwrittenBytes.get() >= MAX_UNWRITTEN_BYTES) {
-      return;
-    }
-    unwrittenBytes.addAndGet(content.length);
+    
     Entry entry = new Entry(nextSequence++, generationId, content.length);
     entry.unwrittenContent = content;
     entries.put(generationId, entry);
-    diskExecutor.execute(() -> writeFile(entry, content));
+    if (unwrittenBytes.get() < MAX_UNWRITTEN_BYTES) { unwrittenBytes.addAndGet(content.length); diskExecutor.execute(() -> writeFile(entry, content)); }
+ recentEntries.add(entry); recentBytes += content.length;
+ while (recentBytes > MAX_MEMORY_BYTES) { Entry oldest = recentEntries.remove(); recentBytes -= oldest.sizeBytes;
+  if (oldest.unwrittenContent != null && oldest.equals(entries.get(oldest.generationId))) { removeContent(oldest.generationId); } }
   }
 
   @Override
@@ -121,17 +123,10 @@ public final class DiskContentStore implements ContentStore, Closeable {
   /** Waits for queued writes and releases the directory. */
   @Override
   public void close() throws IOException {
-    CompletableFuture.runAsync(() -> {}, diskExecutor).join();
-    lockChannel.close();
+    CompletableFuture.runAsync(() -> {}, diskExecutor).join(); lock.close();
   }
 
-  private boolean tryLockDirectory() throws IOException {
-    try {
-      return lockChannel.tryLock() != null;
-    } catch (OverlappingFileLockException e) {
-      return false;
-    }
-  }
+  
 
   private void loadEntries() throws IOException {
     Set<Path> files = new TreeSet<>();
@@ -159,9 +154,10 @@ public final class DiskContentStore implements ContentStore, Closeable {
   }
 
   private void writeFile(Entry entry, byte[] content) {
-    // Files.write would make one system call per 8 KiB.
+    try { lock.restoreDirectory();
+// Files.write would make one system call per 8 KiB.
     try (OutputStream output = Files.newOutputStream(resolveFile(entry))) {
-      output.write(content);
+      output.write(content); } entry.unwrittenContent = null;
       lastWriteFailed = false;
     } catch (IOException e) {
       if (!lastWriteFailed) {
@@ -170,7 +166,6 @@ public final class DiskContentStore implements ContentStore, Closeable {
       lastWriteFailed = true;
       deleteFile(entry);
     }
-    entry.unwrittenContent = null;
     unwrittenBytes.addAndGet(-content.length);
   }
 

@@ -158,7 +158,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   private static void runTask(Runnable task) {
     try {
       task.run();
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       LOGGER.error("event loop task failed", e);
     }
   }

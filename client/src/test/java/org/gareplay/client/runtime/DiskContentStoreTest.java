@@ -32,19 +32,19 @@ class DiskContentStoreTest {
   }
 
   @Test
-  void stalledDiskServesQueuedEntriesAndDropsTheExcess() throws IOException {
+  void stalledDiskServesTheNewestEntriesFromBoundedMemory() throws IOException {
     ManualExecutor disk = new ManualExecutor();
     byte[] content = new byte[DiskContentStore.MAX_UNWRITTEN_BYTES / 8];
     try (DiskContentStore store = new DiskContentStore(directory, disk)) {
       for (int generationId = 0; generationId < 100; generationId++) {
         store.putContent(generationId, content);
       }
-      byte[] queuedContent = store.getContent(7);
+      byte[] queuedContent = store.getContent(99);
       disk.resumeExecution();
       store.putContent(100, content);
 
       assertThat(queuedContent).isSameAs(content);
-      assertThat(store.listContents()).hasSize(9).containsKey(100L);
+      assertThat(store.listContents()).hasSize(DiskContentStore.MAX_MEMORY_BYTES / content.length).containsKey(100L);
     }
   }
 
@@ -67,4 +67,35 @@ class DiskContentStoreTest {
           .withMessageContaining("in use");
     }
   }
+
+@Test
+ void failedWritesAreServedFromMemory() throws IOException {
+  Path cache = directory.resolve("cache");
+  try (DiskContentStore store = new DiskContentStore(cache, Runnable::run)) {
+   Files.move(cache, directory.resolve("moved"));
+   Files.createFile(cache);
+   store.putContent(1, new byte[] {1});
+
+   assertThat(store.getContent(1)).containsExactly(1);
+  }
+ }
+
+ @Test
+ void deletedDirectoryIsCreatedAndLockedAgain() throws IOException {
+  Path cache = directory.resolve("cache");
+  try (DiskContentStore store = new DiskContentStore(cache, Runnable::run)) {
+   Files.move(cache, directory.resolve("moved"));
+   store.putContent(1, new byte[] {1});
+
+   assertThat(cache).isDirectoryContaining("glob:**.v1").isDirectoryContaining("glob:**/lock");
+  }
+ }
+
+ @Test
+ void directoryThatRefusesNewFilesIsRefused() throws IOException {
+  // Unlike permissions, this also stops root.
+  Files.createDirectories(directory.resolve("write-test/occupied"));
+
+  assertThatIOException().isThrownBy(() -> new DiskContentStore(directory, Runnable::run));
+ }
 }

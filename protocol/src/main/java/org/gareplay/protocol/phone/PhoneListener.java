@@ -7,7 +7,7 @@ import org.gareplay.protocol.tower.DownlinkMessage;
 
 /** Receives a phone's verified output. Callbacks must not call the {@link PhoneNode}. */
 public interface PhoneListener {
-  /** A condition that retries cannot resolve. */
+  /** A condition that stops playback until the ticket, the app or the venue's state changes. */
   enum Failure {
     /** The ticket is not one of this venue and match. */
     TICKET_REJECTED,
@@ -23,9 +23,16 @@ public interface PhoneListener {
     }
   }
 
-  /**
-   * Reports the one outcome of a live segment, in segment order and by its deadline. A camera pause
-   * leaves a gap in the numbers.
+  /** Why a request for saved video can never be served. */
+ enum RequestFailure {
+  /** Another match has started, or a backup was restored; names and numbers start again. */
+  MATCH_CHANGED,
+  /** The stream has left the directory. A later one of that name has other video. */
+  STREAM_REMOVED,
+  CLIP_WITHDRAWN
+ }
+
+ /** Reports the one outcome of a live segment, in segment order and by its deadline. A camera pause or a change to longer segments leaves a gap in the numbers. They start again when the directory has another match id or stream id.
    */
   default void onSegmentPlayed(PlayedSegment played) {
     onSegmentPlayed(
@@ -41,6 +48,15 @@ public interface PhoneListener {
 
   /** Ends the request for a number that a camera pause left unused. */
   default void onSegmentUnused(String stream, int segment) {}
+
+ /** Ends the request for a segment without delivering it. */
+ default void onSegmentFailed(String stream, int segment, RequestFailure failure) {}
+
+ /** Ends the request for a clip without delivering its remaining segments. */
+ default void onClipFailed(String clip, RequestFailure failure) {}
+
+ /** While false, a {@link PhoneNode} withholds requested video. The client library does not ask the listeners of an app. */
+ default boolean canAcceptRequestedVideo() { return true; }
 
   /**
    * Delivers the segments of a requested clip in order. Playback starts with {@code index} 0, which
@@ -66,4 +82,7 @@ public interface PhoneListener {
   default void onHeadReplaced(int replacedPhoneId) {}
 
   default void onFailure(Failure failure) {}
+
+ /** Reports that an edge has accepted the phone after a rejection. */
+ default void onRejectionEnded() {}
 }

@@ -120,7 +120,24 @@ class CatalogueGapTest {
         .containsExactly("early-150", "early-3");
   }
 
-  /** Publishes {@code SYNCHRONISED_COUNT + 1} entries, then lets {@code member} synchronise. */
+  @Test
+ void shouldFetchMissedEntriesByRadioBeforePlayingClip() {
+  member.running = false;
+  member.towerConnected = false;
+  origin.publishWithdrawal("goal", segments);
+  for (int index = 0; index < 70; index++) { origin.publishClip("clip-" + index, segments); }
+  network.runFor(12 * SECOND_US);
+  member.catalogueChanges.clear();
+  member.running = true;
+  network.runUntil(() -> !member.catalogueChanges.isEmpty(), 5 * SECOND_US);
+  member.requestClip("goal");
+  network.runFor(10 * SECOND_US);
+
+  assertThat(member.fetchedClipIndexes).isEmpty();
+  assertThat(member.catalogueChanges).hasSize(ClipEntry.SYNCHRONISED_COUNT);
+ }
+
+/** Publishes {@code SYNCHRONISED_COUNT + 1} entries, then lets {@code member} synchronise. */
   private void resumeAfterCatalogueGap() {
     for (int index = 0; index < ClipEntry.SYNCHRONISED_COUNT; index++) {
       origin.publishClip("clip-" + index, segments);

@@ -61,7 +61,8 @@ public final class TestOrigin {
   private final NavigableMap<SegmentId, TestSegment> segments = new TreeMap<>();
   private final Map<Integer, Timeline.Stream> schedules = new TreeMap<>();
   private final Map<Integer, Integer> publishedNumbers = new HashMap<>();
-  private boolean cameraRestarted;
+  private int liveId = LIVE_ID;
+private boolean cameraRestarted;
   private int gopStartNumber;
   private Directory directory = Directory.EMPTY;
   private long matchId = 1;
@@ -166,12 +167,15 @@ public final class TestOrigin {
             matchId,
             playoutDelayMs,
             List.of(
-                new Directory.Entry(LIVE_ID, "live", liveStopped, format),
+                new Directory.Entry(liveId, "live", liveStopped, format),
                 new Directory.Entry(GOAL_CAMERA_ID, "goal-camera", false)));
     return publishRecord(directory);
   }
 
-  /** Starts a match with an empty clip catalogue. */
+  /** Replaces the stream "live" by another of that name. */
+ public void recreateStream() { liveId += 100; gopStartNumber = 0; publishDirectory(false); }
+
+/** Starts a match with an empty clip catalogue. */
   public void publishNextMatch() {
     ticketMatchId = ++matchId;
     keyIndex = 0;
@@ -187,7 +191,7 @@ public final class TestOrigin {
 
   /** Creates the next segment of the stream "live", with a deadline one playout delay from now. */
   public TestSegment captureSegment() {
-    return captureSegment(LIVE_ID, SEGMENT_BYTES, false);
+    return captureSegment(liveId, SEGMENT_BYTES, false);
   }
 
   /** Creates all renditions of the next segment of {@code streamId}, and returns the top one. */
@@ -196,7 +200,9 @@ public final class TestOrigin {
     int previousNumber = previous == null ? -1 : previous.latestNumber();
     long startMs = network.getNowUs() / 1000 - format.segmentMs();
     int number = Math.max(previousNumber + 1, cameraRestarted ? previous.getNumberAt(startMs) : 0);
-    gopStartNumber = cameraRestarted ? number : gopStartNumber;
+    boolean formatChanged = cameraRestarted && format.segmentMs() != previous.segmentMs();
+ if (formatChanged && format.segmentMs() > previous.segmentMs()) { number += Timeline.MAX_AGE_MS / previous.segmentMs(); }
+gopStartNumber = cameraRestarted ? number : gopStartNumber;
     cameraRestarted = false;
     long epochMs = startMs - (long) number * format.segmentMs();
     schedules.put(
@@ -205,7 +211,7 @@ public final class TestOrigin {
             streamId,
             number,
             last,
-            previous == null ? epochMs : Math.min(epochMs, previous.epochMs()),
+            previous == null || formatChanged ? epochMs : Math.min(epochMs, previous.epochMs()),
             format.segmentMs()));
     for (int rendition = 0; rendition < format.getRenditionCount(); rendition++) {
       SegmentId id = new SegmentId(streamId, number, rendition);

@@ -62,6 +62,8 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   public final List<ClipEntry> catalogueChanges = new ArrayList<>();
   public final List<Directory> directories = new ArrayList<>();
   public final List<Failure> failures = new ArrayList<>();
+ public final List<String> failedRequests = new ArrayList<>();
+ public boolean acceptingRequestedVideo = true;
 
   /** While false, the phone gets no timers, frames or messages. */
   public boolean running = true;
@@ -368,4 +370,10 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   public void onFailure(Failure failure) {
     failures.add(failure);
   }
+
+@Override public void onSegmentFailed(String stream, int segment, RequestFailure failure) { failedRequests.add(segment + " " + failure); }
+
+@Override public void onClipFailed(String clip, RequestFailure failure) { failedRequests.add(clip + " " + failure); }
+
+@Override public boolean canAcceptRequestedVideo() { return acceptingRequestedVideo; }
 }

@@ -1,4 +1,5 @@
 package org.gareplay.server.origin;
+import org.gareplay.protocol.record.Timeline;
 
 import org.gareplay.protocol.record.SegmentId;
 
@@ -30,7 +31,10 @@ record SegmentSlot(int number, int previousNumber, long epochMs, int segmentMs) 
   SegmentSlot getNext(long startMs, int toleranceMs, int nextSegmentMs) {
     long latenessMs = startMs - getEndMs();
     long gapCount = latenessMs < toleranceMs ? 0 : latenessMs / segmentMs;
-    // Leaves half of the remaining numbers after any pause.
+    if (nextSegmentMs > segmentMs) {
+ // A phone that misses the change skips numbers faster than the new schedule uses them.
+ gapCount += Timeline.MAX_AGE_MS / segmentMs; }
+// Leaves half of the remaining numbers after any pause.
     boolean gapFits = gapCount < (SegmentId.MAX_NUMBER - number) / 2;
     int nextNumber = number + 1 + (gapFits ? (int) gapCount : 0);
     return gapFits && nextSegmentMs == segmentMs

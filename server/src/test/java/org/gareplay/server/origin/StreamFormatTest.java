@@ -1,4 +1,5 @@
 package org.gareplay.server.origin;
+import org.gareplay.protocol.record.Timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
@@ -70,11 +71,13 @@ class StreamFormatTest extends ShortSegmentFixture {
 
     assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
     assertThat(cluster.edge.directory.findStream("live").format()).isEqualTo(StreamFormat.BASIC);
-    assertThat(cutClip(new Command.CutRecentClip("", "", "live", 60_000)).runs())
-        .containsExactly(new ClipEntry.Run(25, 3));
+    // A phone that missed the change skips the numbers in between.
+ int firstLongNumber = 25 + Timeline.MAX_AGE_MS / SHORT_FORMAT.segmentMs();
+assertThat(cutClip(new Command.CutRecentClip("", "", "live", 60_000)).runs())
+        .containsExactly(new ClipEntry.Run(firstLongNumber, 3));
     assertThat(cutClip(new Command.CutClip("", "", "live", 20, 24)).format())
         .isEqualTo(SHORT_FORMAT);
-    assertThat(cluster.executeCommand(0, new Command.CutClip("", "", "live", 20, 25)).message())
+    assertThat(cluster.executeCommand(0, new Command.CutClip("", "", "live", 20, firstLongNumber)).message())
         .contains("all of one format");
   }
 

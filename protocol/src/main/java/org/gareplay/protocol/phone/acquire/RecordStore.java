@@ -1,4 +1,5 @@
 package org.gareplay.protocol.phone.acquire;
+import org.gareplay.protocol.tower.DownlinkMessage;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,7 +68,8 @@ public final class RecordStore {
   /** -1 if the directory must be replaced, whatever the version of its successor. */
   private long directoryVersion = -1;
 
-  private long timelineMs;
+  private boolean edgeStale;
+private long timelineMs;
   private boolean hasRevokedKeys;
   private long acceptedAtUs = Times.NEVER_US;
   private @Nullable SignedRecord directoryRecord;
@@ -76,6 +78,11 @@ public final class RecordStore {
   private long lookupDueUs = Times.NEVER_US;
   private long failureSecond;
   private int failureCount;
+
+ /** The key of the latest record that needed further rotations. */
+ private int claimedKeyIndex;
+
+
   private boolean wrongKeyReported;
 
   public RecordStore(
@@ -151,7 +158,6 @@ public final class RecordStore {
 
   /** A restored match uses the same stream ids, numbers and sequences for other content. */
   private void clearMatch() {
-    clock.reset();
     timelineRecord = null;
     catalogue.clear();
     latestManifests.clear();
@@ -169,14 +175,18 @@ public final class RecordStore {
     return record != null && !(hasRevokedKeys && keys.isRevoked(record));
   }
 
-  /** Applies a grant, and returns false if it is not the answer to {@code nonce}. */
-  public boolean acceptGrant(KeyGrant.Sealed sealed, long nonce) {
+  /** An edge that is cut from the origin may still serve an earlier match. */
+ public void setEdgeStale(boolean stale) { edgeStale = stale; }
+
+ /** Applies a grant, and returns false if it is outdated or not the answer to {@code nonce}. */
+ public boolean acceptGrant(KeyGrant.Sealed sealed, long nonce) {
     KeyGrant grant = sealed.openGrant(ticket, nonce);
     if (grant == null) {
       return false;
     }
     if (grant.matchId() != keys.getMatchId()) {
-      keys = keys.createChainFor(grant.matchId());
+      if (matchConfirmed && edgeStale && nonce == DownlinkMessage.KeyDelivery.NONCE) { return false; }
+ replaceKeyChain(grant.matchId());
     }
     matchConfirmed = true;
     contentKeys.addGrant(grant);
@@ -196,17 +206,19 @@ public final class RecordStore {
             ? update.version() > directory.version()
             : directoryRecord == null;
     KeyChain candidate = keys.createChainFor(record.getMatchId());
-    if ((fromEdge || (newer && !matchConfirmed))
+    if (((fromEdge && !(matchConfirmed && edgeStale)) || (newer && !matchConfirmed))
         && record.getKeyIndex() == 0
         && canVerify(fromEdge)
         && candidate.acceptRecord(record)) {
-      keys = keys.createChainFor(record.getMatchId());
+      replaceKeyChain(record.getMatchId());
       contentKeys.selectMatch(record.getMatchId());
       updateVersions();
     }
   }
 
-  public FrameBody.Beacon createBeacon(boolean idle) {
+  private void replaceKeyChain(long matchId) { if (directory.matchId() != 0) { clock.reset(); } keys = keys.createChainFor(matchId); }
+
+public FrameBody.Beacon createBeacon(boolean idle) {
     return new FrameBody.Beacon(idle, directoryVersion, catalogue.getSequence());
   }
 
@@ -221,14 +233,19 @@ public final class RecordStore {
           new RecordKey(RecordKey.Kind.DIRECTORY, directoryVersion),
           RecordRequests.Route.RADIO_ONLY);
     } else if (beacon.clipSequence() > catalogue.getSequence()) {
-      int sequence =
-          Math.max(catalogue.getSequence(), beacon.clipSequence() - ClipEntry.SYNCHRONISED_COUNT)
-              + 1;
-      int missing = catalogue.findRecord(sequence) == null ? sequence : beacon.clipSequence();
-      requests.requestRecord(
-          new RecordKey(RecordKey.Kind.CLIP, missing), RecordRequests.Route.RADIO_ONLY);
-    }
-  }
+// The newest entry comes first, because it proves which others are missing.
+ if (catalogue.findRecord(beacon.clipSequence()) == null) { requests.requestRecord(new RecordKey(RecordKey.Kind.CLIP, beacon.clipSequence()), RecordRequests.Route.RADIO_ONLY); }
+ requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY);
+ } }
+
+ /** Asks for the missing entries that may withdraw {@code clip}, and returns whether any exist. */
+ public boolean requestEntriesAfter(ClipEntry clip) { return requestMissingEntries(clip.sequence(), RecordRequests.Route.TOWER_FIRST); }
+
+ private boolean requestMissingEntries(int heldSequence, RecordRequests.Route route) {
+  int[] sequences = catalogue.listMissingSequences(heldSequence).limit(LOOKUP_BATCH_SIZE).toArray();
+  for (int sequence : sequences) { requests.requestRecord(new RecordKey(RecordKey.Kind.CLIP, sequence), route); }
+  return sequences.length > 0;
+ }
 
   /** Asks the edge for the current entries of clips that a missed entry may have withdrawn. */
   public void lookUpUnconfirmedClips() {
@@ -280,12 +297,12 @@ public final class RecordStore {
       timelineRecord = record;
     } else if (body instanceof Directory update) {
 
-      directory = update;
+      removeUnlistedStreams(update); directory = update;
       clock.setPlayoutDelayMs(update.playoutDelayMs());
       directoryRecord = record;
       listener.onDirectoryChanged(update);
     } else if (body instanceof ClipEntry clip) {
-      boolean changed = catalogue.addEntry(clip, record);
+      boolean changed = catalogue.addEntry(clip, record); if (!fromEdge && requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))) { requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY); }
       if (catalogue.findClip(clip.name()) != null) {
         requests.cancelRequest(RecordKey.forClipName(clip.name()));
       }
@@ -293,7 +310,7 @@ public final class RecordStore {
         removeWithdrawnUpload(clip);
         listener.onCatalogueChanged(clip);
       }
-    }
+    } else if (!fromEdge && claimedKeyIndex > keys.getRotations().size()) { requestNextRotation(false); }
     updateVersions();
     requests.cancelRequests(
         key -> findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);
@@ -304,9 +321,16 @@ public final class RecordStore {
     return record.namesMatch() && record.getMatchId() != keys.getMatchId();
   }
 
-  private void removeWithdrawnUpload(ClipEntry clip) {
+  /** A stream may have left because it was withdrawn. Its remaining clips can be fetched again. */
+ private void removeUnlistedStreams(Directory update) {
+  for (Directory.Entry stream : directory.streams()) { if (update.getRank(stream.streamId()) < 0) { latestManifests.remove(stream.streamId()); removeSegmentsFrom(new SegmentId(stream.streamId(), 0)); } }
+ }
+
+ private void removeSegmentsFrom(SegmentId first) { new ArrayList<>(cache.listSegmentsFrom(first)).forEach(cache::removeSegment); }
+
+private void removeWithdrawnUpload(ClipEntry clip) {
     if (clip.withdrawn() && directory.getRank(clip.streamId()) < 0) {
-      new ArrayList<>(cache.listSegmentsFrom(clip.firstSegment())).forEach(cache::removeSegment);
+      removeSegmentsFrom(clip.firstSegment());
     }
   }
 
@@ -341,9 +365,7 @@ public final class RecordStore {
     int rotationCount = keys.getRotations().size();
     if (record.getKeyIndex() > rotationCount
         || (keys.isIncomplete() && !(record.getBody() instanceof KeyRotation))) {
-      requests.requestRecord(
-          new RecordKey(RecordKey.Kind.ROTATION, rotationCount),
-          fromEdge ? RecordRequests.Route.TOWER_FIRST : RecordRequests.Route.RADIO_FIRST);
+      claimedKeyIndex = record.getKeyIndex(); requestNextRotation(fromEdge);
     } else if ((keys.getMatchId() != 0 || record.namesMatch())
         && verifySignature(record, fromEdge)) {
       return true;
@@ -354,7 +376,9 @@ public final class RecordStore {
     return false;
   }
 
-  private boolean canVerify(boolean fromEdge) {
+  private void requestNextRotation(boolean fromEdge) { requests.requestRecord(new RecordKey(RecordKey.Kind.ROTATION, keys.getRotations().size()), fromEdge ? RecordRequests.Route.TOWER_FIRST : RecordRequests.Route.RADIO_FIRST); }
+
+private boolean canVerify(boolean fromEdge) {
     return fromEdge || getFailureCount() < MAX_FAILURES_PER_SECOND;
   }
 
@@ -369,7 +393,7 @@ public final class RecordStore {
     failureCount = getFailureCount() + 1;
     failureSecond = timer.getNowUs() / 1_000_000;
     counters.increment("records_rejected");
-    if (fromEdge && directoryRecord == null && record.namesMatch() && !wrongKeyReported) {
+    if (fromEdge && acceptedAtUs == Times.NEVER_US && record.namesMatch() && !wrongKeyReported) {
       wrongKeyReported = true;
       listener.onFailure(PhoneListener.Failure.WRONG_ORIGIN_KEY);
     }
@@ -391,22 +415,25 @@ public final class RecordStore {
       return findManifest(key.getSegment());
     }
     SegmentState best = cache.findBestRendition(covering.segment());
-    return best == null || best.manifestRecord == null
-        ? findManifest(covering.segment())
-        : best.manifestRecord;
+    if (best != null && isValid(best.manifestRecord)) { return best.manifestRecord; }
+ // After a rotation, the edge renews only one rendition's manifest.
+ for (SegmentState segment : cache.listRenditions(covering.segment())) { if (isValid(segment.manifestRecord)) { return segment.manifestRecord; } }
+ return null;
   }
 
   /** Fetches the requested manifests that this head lacks: the requester may reach no edge. */
   public void forwardRequests(List<RecordKey> requestedKeys) {
     for (RecordKey key : requestedKeys) {
       if (findRecord(key) == null
-          && (key.kind() == RecordKey.Kind.MANIFEST || isRevokedClip(key))) {
+          && (key.kind() == RecordKey.Kind.MANIFEST || isRevokedClip(key) || isEarlierEntry(key))) {
         requests.requestRecord(key, RecordRequests.Route.FORWARDED);
       }
     }
   }
 
-  private boolean isRevokedClip(RecordKey key) {
+  private boolean isEarlierEntry(RecordKey key) { return key.kind() == RecordKey.Kind.CLIP && key.value() > 0 && key.value() <= catalogue.getSequence(); }
+
+private boolean isRevokedClip(RecordKey key) {
     SignedRecord held = key.kind() == RecordKey.Kind.CLIP ? findHeldRecord(key) : null;
     return held != null && keys.isRevoked(held);
   }

@@ -1,4 +1,5 @@
 package org.gareplay.protocol.phone.node;
+import org.gareplay.protocol.tower.FeedState;
 
 import java.util.SplittableRandom;
 import org.gareplay.protocol.access.KeyGrant;
@@ -205,7 +206,7 @@ public final class Phone implements PhoneNode {
 
   private void onGrant(KeyGrant.Sealed grant, long nonce) {
     if (records.acceptGrant(grant, nonce)) {
-      ticketRejected = false;
+      if (ticketRejected) { listener.onRejectionEnded(); } ticketRejected = false;
       replays.onProgress();
     }
   }
@@ -343,7 +344,7 @@ public final class Phone implements PhoneNode {
         // The answer brings the new match's time.
         reporter.requestStatus();
       }
-      live.onRecord(record);
+      live.onRecord(record); replays.bindRequests();
       replays.onProgress();
       relay.advertiseRecord(record);
       timer.scheduleTimer(timer.getNowUs());
@@ -361,17 +362,16 @@ public final class Phone implements PhoneNode {
       counters.countDrop("messages", e);
       return;
     }
-    if (message instanceof DownlinkMessage.TimeReply reply) {
-      clock.addRoundTrip(reply.requestSentAtUs(), nowUs, reply.edgeTimeUs());
-    }
-    if (edge.onMessage(edgeId, message)) {
+    boolean selected = edge.onMessage(edgeId, message);
+ // An edge that is cut from the origin may have missed a step of match time.
+ if (message instanceof DownlinkMessage.TimeReply reply && (reply.feed() != FeedState.STALE || (selected && !clock.isAheadOf(reply.requestSentAtUs(), reply.edgeTimeUs())))) { clock.addRoundTrip(reply.requestSentAtUs(), nowUs, reply.edgeTimeUs()); } if (selected) {
       onEdgeMessage(message);
     }
   }
 
   private void onEdgeMessage(DownlinkMessage message) {
     if (message instanceof DownlinkMessage.TimeReply reply) {
-      head.onTimeReply(reply);
+      records.setEdgeStale(reply.feed() == FeedState.STALE); head.onTimeReply(reply);
     } else if (message instanceof DownlinkMessage.Stripe stripe) {
       GenerationState generation = cache.findGeneration(stripe.generationId());
       if (generation != null) {

@@ -123,7 +123,9 @@ final class LiveCursor {
     schedule.discardBefore(nextNumber);
   }
 
-  private boolean isExpiredAt(int number, long localUs) {
+  private int passReservedNumbers(int number) { int next = schedule.getUnreservedNumber(number); return next == number || cache.findManifestFor(getId(number)) != null ? number : next; }
+
+private boolean isExpiredAt(int number, long localUs) {
     return getEarliestDeadlineUs(number) + MAX_LATENESS_US < localUs;
   }
 
@@ -134,7 +136,7 @@ final class LiveCursor {
   private long findMinSkipUs(long informedAtUs) {
     int unexpiredNumber = nextNumber;
     while (schedule.hasGrid() && isExpiredAt(unexpiredNumber, informedAtUs)) {
-      unexpiredNumber++;
+      unexpiredNumber = passReservedNumbers(unexpiredNumber + 1);
     }
     return unexpiredNumber > nextNumber ? getEarliestDeadlineUs(unexpiredNumber) : Times.NEVER_US;
   }
@@ -163,9 +165,9 @@ final class LiveCursor {
     return first;
   }
 
-  private @Nullable PlayedSegment decideOutcome() {
+  private @Nullable PlayedSegment decideOutcome() { nextNumber = passReservedNumbers(nextNumber);
     Manifest manifest = cache.findManifestFor(getId(nextNumber));
-    if (!clock.isCurrent() || (manifest == null && !schedule.hasGrid())) {
+    if (!clock.isCurrent() || (manifest == null && !schedule.covers(nextNumber))) {
       return null;
     }
     nextNumber = manifest == null ? nextNumber : manifest.segment().number();
@@ -173,7 +175,7 @@ final class LiveCursor {
     boolean due = timer.pollDeadline(deadlineUs);
     PlayedSegment played = null;
     if (manifest != null
-        && clock.isConfirmed()
+        && clock.isConfirmed() && !clock.mayHavePassed(timer.getNowUs(), manifest.deadlineMs())
         && timer.getNowUs() < deadlineUs + MAX_LATENESS_US) {
       boolean decodable = manifest.keyFrame() || referenceRendition != NO_RENDITION;
       // Until the deadline, only the selected rendition ends the wait.

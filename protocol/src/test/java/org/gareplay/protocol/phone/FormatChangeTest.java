@@ -1,0 +1,42 @@
+package org.gareplay.protocol.phone;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.testing.TestSegment;
+import java.util.List;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A phone skips by the schedule of 200 ms segments while the camera changes their duration. */
+class FormatChangeTest {
+private final TestNetwork network = new TestNetwork();
+  private final TestOrigin origin = network.origin;
+
+  @Test
+  void shouldReportEachLongerSegmentOnceAndPassTheReservedNumbers() {
+    TestPhone phone = network.addMember();
+    network.enrolViewers(5);
+    selectSegmentDuration(200);
+    network.streamSegments(10);
+    phone.towerConnected = false;
+    phone.receiveFilter = frame -> false;
+    selectSegmentDuration(1000);
+    origin.restartCamera();
+    List<TestSegment> missed = network.streamSegments(20);
+
+    phone.playouts.clear();
+    phone.towerConnected = true;
+    phone.receiveFilter = frame -> true;
+    network.streamSegments(6);
+
+    // Besides 26 segments, it skips the pauses and one playout delay of the old schedule.
+ assertThat(phone.listOutcomes()).hasSizeLessThan(50).endsWith(Outcome.FULL, Outcome.FULL, Outcome.FULL, Outcome.FULL);
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).containsAll(missed.stream().map(segment -> segment.getManifest().segment().number()).toList());
+  }
+
+  private void selectSegmentDuration(int segmentMs) {
+    origin.format = new StreamFormat(segmentMs, 2000, List.of(4000));
+    origin.publishDirectory(false);
+  }
+}
