@@ -30,6 +30,7 @@ final class VenueSession implements AutoCloseable {
   private final ClientBuilder builder;
   private final CellularNetwork cellular = new CellularNetwork(this::reportStatus);
   private final WifiRadio radio;
+ private final StoredLimits limits;
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private int port;
 
@@ -41,7 +42,7 @@ final class VenueSession implements AutoCloseable {
   VenueSession(Context context, Handler handler, JoinLink link, Consumer<String> statusListener) {
     this.context = context;
     this.handler = handler;
-    this.link = link;
+    this.link = link; limits = new StoredLimits(context);
     this.statusListener = statusListener;
     venue = VenueProfile.parseProfile(link.profileText());
     builder =
@@ -60,7 +61,7 @@ final class VenueSession implements AutoCloseable {
             .setSuspendSwitch(power.getSuspendSwitch())
             .setTowerNetwork(cellular)
             .startClient(radio);
-    closeActions.push(client::close);
+    closeActions.push(client::close); client.setDutyLimits(limits.loadLimits());
     requestNetwork(
         new NetworkRequest.Builder()
             .addTransportType(NetworkCapabilities.TRANSPORT_CELLULAR)
@@ -103,10 +104,10 @@ final class VenueSession implements AutoCloseable {
             venue.originApis(),
             link.ticketToken(),
             MAIN_STREAM,
-            DutyLimits.DEFAULT,
+            limits.loadLimits(),
             venue.createTlsContext());
     FanServer server = FanServer.start(client, options, cellular);
-    closeActions.push(server::close);
+    closeActions.push(server::close); server.setLimitsListener(limits::saveLimits);
     port = server.getPort();
   }
 

@@ -1,4 +1,5 @@
 package org.gareplay.player;
+import java.util.concurrent.TimeUnit;
 
 import java.util.Collections;
 import java.util.Comparator;
@@ -38,7 +39,7 @@ final class ClipCatalogue {
       new EnumMap<>(ClipEntry.Rank.class);
   private final Map<SegmentId, byte[]> liveThumbnails = new LruMap<>(THUMBNAIL_COUNT);
   private final Map<SegmentId, byte[]> clipThumbnails = new LruMap<>(THUMBNAIL_COUNT);
-  private Set<Integer> stoppedStreamIds = Collections.emptySet();
+  private Directory directory = Directory.EMPTY;
   private long matchId;
   private long version;
 
@@ -47,18 +48,14 @@ final class ClipCatalogue {
     return version;
   }
 
-  synchronized void applyDirectory(Directory directory) {
-    selectMatch(directory.matchId());
-    stoppedStreamIds =
-        directory.streams().stream()
-            .filter(Directory.Entry::stopped)
-            .map(Directory.Entry::streamId)
-            .collect(Collectors.toSet());
+  synchronized long getMatchId() { return matchId; }
+
+ synchronized void applyDirectory(Directory newDirectory) { directory = newDirectory; selectMatch(directory.matchId());
     version++;
   }
 
   synchronized void applyEntry(ClipEntry entry) {
-    selectMatch(entry.matchId());
+    if (matchId != 0 && entry.matchId() != matchId) { return; } selectMatch(entry.matchId());
     ClipEntry replaced = entriesByName.get(entry.name());
     if (replaced != null) {
       if (replaced.sequence() >= entry.sequence()) {
@@ -71,10 +68,14 @@ final class ClipCatalogue {
     if (!entry.withdrawn()) {
       clipThumbnails.computeIfAbsent(entry.firstSegment(), liveThumbnails::get);
     }
-    version++;
+    version++; notifyAll();
   }
 
-  /** Keeps the key frame of a live segment, which a later clip may start with. */
+  synchronized void awaitEntry(String name, long timeoutMs) throws InterruptedException {
+ long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+ while (!entriesByName.containsKey(name) && deadlineNs - System.nanoTime() > 0) { TimeUnit.NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime()); } }
+
+/** Keeps the key frame of a live segment, which a later clip may start with. */
   synchronized void addLiveThumbnail(SegmentId id, Segment segment) {
     liveThumbnails.put(id, segment.createThumbnail());
   }
@@ -115,11 +116,11 @@ final class ClipCatalogue {
     if (entry == null) {
       return Availability.UNKNOWN;
     }
-    return entry.withdrawn() ? Availability.WITHDRAWN : getStreamAvailability(entry.streamId());
+    if (entry.withdrawn()) { return Availability.WITHDRAWN; } return directory.isStopped(entry.streamId()) ? Availability.CAMERA_STOPPED : Availability.PLAYABLE;
   }
 
-  synchronized Availability getStreamAvailability(int streamId) {
-    return stoppedStreamIds.contains(streamId)
+  /** A camera may have left the directory because it was withdrawn. */
+ synchronized Availability getStreamAvailability(int streamId) { return directory.getRank(streamId) < 0 || directory.isStopped(streamId)
         ? Availability.CAMERA_STOPPED
         : Availability.PLAYABLE;
   }

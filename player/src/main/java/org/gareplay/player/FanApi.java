@@ -31,8 +31,7 @@ final class FanApi {
   private FanApi() {}
 
   static void addRoutes(
-      Router router, GaReplayClient client, FanSession session, ClipCatalogue catalogue) {
-    router.addRoute(
+      Router router, GaReplayClient client, FanSession session, ClipCatalogue catalogue, ClipDownloads downloads) { router.addRoute(
         "GET /api/state",
         exchange -> {
           // Read first, because a status says nothing about a rejection that arrives after it.
@@ -61,7 +60,7 @@ final class FanApi {
         exchange ->
             exchange.sendJson(
                 describeClip(
-                    HttpError.requireFound(catalogue.findClip(exchange.getPathText()), "clip"),
+                    downloads.lookUpClip(exchange.getPathText()),
                     catalogue)));
   }
 

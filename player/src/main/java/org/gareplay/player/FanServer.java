@@ -1,4 +1,5 @@
 package org.gareplay.player;
+import java.util.function.Consumer;
 
 import java.io.IOException;
 import java.net.URI;
@@ -66,7 +67,7 @@ public final class FanServer implements AutoCloseable {
             options.ticketToken(),
             new OriginConnector(network, options.originTls()));
     Router router = new Router();
-    FanApi.addRoutes(router, client, session, catalogue);
+    FanApi.addRoutes(router, client, session, catalogue, downloads);
     new MediaRoutes(session.getLivePlaylist(), catalogue, downloads).addRoutes(router);
     proxy.addRoutes(router);
     PageRoutes.addRoutes(router);
@@ -99,7 +100,10 @@ public final class FanServer implements AutoCloseable {
     return fanServer;
   }
 
-  public int getPort() {
+  /** Reports the limits that the fan sets on the page, so that an app can start with them. */
+ public void setLimitsListener(Consumer<DutyLimits> listener) { session.setLimitsListener(listener); }
+
+public int getPort() {
     return server.getPort();
   }
 

@@ -1,4 +1,5 @@
 package org.gareplay.player;
+import java.util.function.Consumer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -33,6 +34,7 @@ final class FanSession implements PhoneListener {
   private Directory directory = new Directory(0, 0, 0, Collections.emptyList());
   private @Nullable String stream;
   private DutyLimits limits;
+ private Consumer<DutyLimits> limitsListener = unused -> {};
 
   /** Duration of the latest segments that were not playable. */
   private int malformedMs;
@@ -110,8 +112,9 @@ final class FanSession implements PhoneListener {
 
   synchronized void setDutyLimits(DutyLimits newLimits) {
     client.setDutyLimits(newLimits);
-    limits = newLimits;
-  }
+    limits = newLimits; limitsListener.accept(limits); }
+
+ synchronized void setLimitsListener(Consumer<DutyLimits> listener) { limitsListener = listener; listener.accept(limits); }
 
   @Override
   public synchronized void onSegmentPlayed(
@@ -147,14 +150,13 @@ final class FanSession implements PhoneListener {
 
   @Override
   public synchronized void onDirectoryChanged(Directory newDirectory) {
-    directory = newDirectory;
+    Directory previous = directory; directory = newDirectory;
     if (failure == Failure.WRONG_ORIGIN_KEY) { // The pinned key has verified this directory.
       failure = null;
     }
     catalogue.applyDirectory(directory);
     downloads.closeUnusedClips();
-    directory.streams().stream()
-        .filter(Directory.Entry::stopped)
+    previous.streams().stream().filter(entry -> previous.matchId() != directory.matchId() || catalogue.getStreamAvailability(entry.streamId()) != ClipCatalogue.Availability.PLAYABLE)
         .forEach(entry -> live.discardStream(entry.name()));
   }
 

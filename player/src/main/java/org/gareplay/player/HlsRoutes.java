@@ -24,10 +24,10 @@ final class HlsRoutes {
 
   private static final int MAX_ADVANCE_PARTIAL_COUNT = 3000 / PartialSegment.TARGET_DURATION_MS;
 
-  private final Function<Exchange, Playlist> playlists;
+  private final PlaylistSource playlists;
   private final boolean live;
 
-  HlsRoutes(Function<Exchange, Playlist> playlists, boolean live) {
+  HlsRoutes(PlaylistSource playlists, boolean live) {
     this.playlists = playlists;
     this.live = live;
   }
@@ -56,7 +56,7 @@ final class HlsRoutes {
   }
 
   private void sendPlaylist(Exchange exchange) throws InterruptedException {
-    Playlist playlist = playlists.apply(exchange);
+    Playlist playlist = playlists.findPlaylist(exchange);
     String stream = exchange.getQueryText("stream");
     long sequence = exchange.getQueryNumber("_HLS_msn", ABSENT);
     long index = exchange.getQueryNumber("_HLS_part", ABSENT);
@@ -106,16 +106,15 @@ final class HlsRoutes {
         || !PartialSegment.listPartials(snapshot, sequence + 1).isEmpty();
   }
 
-  private void sendInit(Exchange exchange) {
+  private void sendInit(Exchange exchange) throws InterruptedException {
     long period = exchange.getPathNumber();
-    Part part =
-        playlists.apply(exchange).getSnapshot().findLastPart(other -> other.period() == period);
+    Predicate<Part> inPeriod = other -> other.period() == period; Part part = awaitMedia(exchange, current -> current.findLastPart(inPeriod) != null).findLastPart(inPeriod);
     exchange.sendBytes(MP4_TYPE, requireFound(part, "init segment").media().getInitBytes());
   }
 
-  private void sendSegment(Exchange exchange) {
+  private void sendSegment(Exchange exchange) throws InterruptedException {
     long sequence = exchange.getPathNumber();
-    PlaylistSnapshot snapshot = playlists.apply(exchange).getSnapshot();
+    PlaylistSnapshot snapshot = awaitMedia(exchange, current -> sequence < current.openSequence());
     List<byte[]> parts =
         snapshot.listSegmentParts(sequence).stream()
             .map(part -> part.media().getMediaBytes())
@@ -125,11 +124,14 @@ final class HlsRoutes {
         MP4_TYPE, requireFound(complete ? concatenateBytes(parts) : null, "segment"));
   }
 
-  /** Blocks for the next part, which the preload hint names. */
+  /** A clip that a player has listed may be downloading again. */
+ private PlaylistSnapshot awaitMedia(Exchange exchange, Predicate<PlaylistSnapshot> condition) throws InterruptedException { Playlist playlist = playlists.findPlaylist(exchange); return live ? playlist.getSnapshot() : awaitVideo(playlist, condition); }
+
+/** Blocks for the next part, which the preload hint names. */
   private void sendPart(Exchange exchange) throws InterruptedException {
     long number = exchange.getPathNumber();
     PlaylistSnapshot snapshot =
-        awaitVideo(playlists.apply(exchange), current -> current.nextPartialNumber() != number);
+        awaitVideo(playlists.findPlaylist(exchange), current -> live ? current.nextPartialNumber() != number : current.nextPartialNumber() > number);
     PartialSegment partial = requireFound(PartialSegment.findPartial(snapshot, number), "part");
     exchange.sendBytes(MP4_TYPE, concatenateBytes(partial.listFragments()));
   }

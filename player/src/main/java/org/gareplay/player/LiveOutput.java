@@ -82,7 +82,7 @@ final class LiveOutput {
 
   /** Repeats the last picture, or the last key frame where a player must be able to join. */
   private Segment holdPicture(Segment predecessor, int durationMs) {
-    return playlist.isAtSegmentStart()
+    return playlist.isAtSegmentStart(durationMs)
         ? predecessor.createFiller(durationMs)
         : predecessor.createFreeze(durationMs);
   }

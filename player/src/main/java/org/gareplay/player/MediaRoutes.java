@@ -57,9 +57,9 @@ final class MediaRoutes {
   }
 
   private void addInstantReplayRoutes(Router router) {
-    Function<Exchange, Playlist> playlists =
+    PlaylistSource playlists =
         exchange -> {
-          InstantReplay replay = instantReplays.get(exchange.getPathText());
+          InstantReplay replay = findReplay(exchange);
           boolean playable = getAvailability(replay) == Availability.PLAYABLE;
           return requireFound(playable ? replay : null, "replay").playlist();
         };
@@ -69,7 +69,7 @@ final class MediaRoutes {
         "GET /recent/*/status",
         exchange ->
             exchange.sendJson(
-                describeStatus(getAvailability(instantReplays.get(exchange.getPathText())))));
+                describeStatus(getAvailability(findReplay(exchange)))));
     router.addRoute(
         "POST /api/recent",
         exchange -> {
@@ -91,18 +91,13 @@ final class MediaRoutes {
         });
   }
 
-  private ClipEntry getClip(Exchange exchange) {
-    return requireFound(catalogue.findClip(exchange.getPathText()), "clip");
-  }
-
-  private Playlist openClip(Exchange exchange) {
-    return downloads.openClip(getClip(exchange));
+  private Playlist openClip(Exchange exchange) throws InterruptedException { ClipEntry clip = downloads.lookUpClip(exchange.getPathText()); if (exchange.getRequest().getPath().contains("/index.m3u8")) { downloads.closeAbandonedRange(clip.name()); } return downloads.openClip(clip);
   }
 
   /** The page's first request has no part number. */
-  private Playlist openClipForPage(Exchange exchange) {
+  private Playlist openClipForPage(Exchange exchange) throws InterruptedException {
     if (exchange.getQueryText("number") == null) {
-      downloads.closeOutdatedClip(getClip(exchange));
+      downloads.closeOutdatedClip(downloads.lookUpClip(exchange.getPathText()));
     }
     return openClip(exchange);
   }
@@ -139,10 +134,15 @@ final class MediaRoutes {
         snapshot.keepStream(snapshot.getLastPart().delivery().stream()), behindMs);
   }
 
-  /** Returns the replay's directory. */
+  private @Nullable InstantReplay findReplay(Exchange exchange) { return instantReplays.get(qualifyId(exchange.getPathText())); }
+
+ /** A restored match has the same stream ids, so a replay's key includes its match. */
+ private String qualifyId(String id) { return catalogue.getMatchId() + "/" + id; }
+
+/** Returns the replay's directory. */
   private String storeReplay(InstantReplay replay) {
     String id = UUID.randomUUID().toString();
-    instantReplays.put(id, replay);
+    instantReplays.put(qualifyId(id), replay);
     return "/recent/" + id;
   }
 }

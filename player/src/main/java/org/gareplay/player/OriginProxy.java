@@ -1,4 +1,5 @@
 package org.gareplay.player;
+import org.gareplay.player.http.ForwardedEntity;
 
 import java.io.IOException;
 import java.net.URI;
@@ -95,7 +96,7 @@ final class OriginProxy implements AutoCloseable {
         return;
       } catch (ConnectionPool.UnreachableException e) {
         preferredIndex = index + 1;
-      } catch (IOException e) {
+      } catch (ForwardedEntity.SourceException e) { throw new HttpError(HttpStatus.SC_BAD_GATEWAY, String.valueOf(e.getMessage())); } catch (IOException e) {
         preferredIndex = index + 1;
         break;
       }

@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class PartRoute implements Router.Handler {
   private static final String HEADER = "GaReplay-Part";
 
-  private final Function<Exchange, Playlist> playlists;
+  private final PlaylistSource playlists;
   private final boolean live;
 
   /** If {@code live}, a request for no retained part gets the latest one with a key frame. */
-  PartRoute(Function<Exchange, Playlist> playlists, boolean live) {
+  PartRoute(PlaylistSource playlists, boolean live) {
     this.playlists = playlists;
     this.live = live;
   }
@@ -34,7 +34,7 @@ final class PartRoute implements Router.Handler {
     long period = exchange.getQueryNumber("period", 0);
     PlaylistSnapshot snapshot =
         playlists
-            .apply(exchange)
+            .findPlaylist(exchange)
             .awaitSnapshot(current -> selectPart(current.keepStream(stream), number) != null);
     if (snapshot == null || (snapshot.hasCompleteSegment() && number == snapshot.nextNumber())) {
       if (snapshot != null) {

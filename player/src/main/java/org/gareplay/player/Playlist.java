@@ -18,7 +18,7 @@ final class Playlist {
   private static final int DURATION_TOLERANCE_MS = 50;
 
   /** Three target durations, as HLS specifies for a blocking request. */
-  private static final long BLOCKING_TIMEOUT_MS = 3L * TARGET_DURATION_MS;
+  static final long BLOCKING_TIMEOUT_MS = 3L * TARGET_DURATION_MS;
 
   private final List<Part> parts = new ArrayList<>();
   private final int retainedMs;
@@ -64,7 +64,7 @@ final class Playlist {
           source.isContinuationOf(lastPart.media()) ? source : source.moveAfter(lastPart.media());
       period = lastPart.period() + (source.hasSameInit(lastPart.media()) ? 0 : 1);
     }
-    if (media.startsWithKeyFrame()) {
+    if (media.startsWithKeyFrame() || isAtSegmentStart(media.getDurationMs())) {
       closeSegment();
     }
     lastPart =
@@ -78,7 +78,7 @@ final class Playlist {
             delivery);
     parts.add(lastPart);
     openDurationMs += media.getDurationMs();
-    if (openDurationMs + media.getDurationMs() > TARGET_DURATION_MS + DURATION_TOLERANCE_MS) {
+    if (isAtSegmentStart(media.getDurationMs())) {
       closeSegment();
     }
     parts.subList(0, parts.size() - getSnapshot().keepLatest(retainedMs).parts().size()).clear();
@@ -108,8 +108,7 @@ final class Playlist {
   }
 
   /** Returns whether the next part starts an HLS segment even if it has no key frame. */
-  synchronized boolean isAtSegmentStart() {
-    return openPartCount == 0;
+  synchronized boolean isAtSegmentStart(int durationMs) { return openPartCount == 0 || openDurationMs + durationMs > TARGET_DURATION_MS + DURATION_TOLERANCE_MS;
   }
 
   synchronized PlaylistSnapshot getSnapshot() {

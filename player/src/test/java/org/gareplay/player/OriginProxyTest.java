@@ -1,4 +1,9 @@
 package org.gareplay.player;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.gareplay.player.http.ConnectionPool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,7 +85,27 @@ class OriginProxyTest {
     }
   }
 
-  private CompletableFuture<HttpResponse<Void>> sendPost(String resource, int bodyBytes) {
+  @Test
+ void abortedChunkedBodyReachesOriginWithoutLastChunk() throws Exception {
+  try (Socket fan = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+   String request = "POST /api/origin/feeds/f/data HTTP/1.1\r\nHost: localhost\r\n" + "Transfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n";
+   fan.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+  }
+  try (Socket connection = origin.accept()) {
+   assertThat(connection.getInputStream()).asString(StandardCharsets.UTF_8).doesNotEndWith("\r\n0\r\n\r\n");
+  }
+ }
+
+ @Test
+ void writeToOriginThatStopsReadingTimesOut() {
+  ClassicHttpRequest request = new BasicClassicHttpRequest("POST", "/");
+  request.setEntity(new ByteArrayEntity(new byte[32 << 20], null));
+  try (ConnectionPool pool = new ConnectionPool(URI.create("http://127.0.0.1:" + origin.getLocalPort()), new OriginConnector(TowerNetwork.DEFAULT, null))) {
+   assertThatIOException().isThrownBy(() -> pool.executeRequest(request, org.apache.hc.core5.util.Timeout.ofMilliseconds(100)));
+  }
+ }
+
+private CompletableFuture<HttpResponse<Void>> sendPost(String resource, int bodyBytes) {
     URI uri = URI.create("http://127.0.0.1:" + server.getPort() + "/api/origin/" + resource);
     return HTTP.sendAsync(
         HttpRequest.newBuilder(uri)

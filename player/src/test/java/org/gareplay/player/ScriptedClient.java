@@ -30,7 +30,8 @@ final class ScriptedClient implements GaReplayClient {
   private static final long MATCH_ID = 1;
 
   final List<String> requestedClips = new CopyOnWriteArrayList<>();
-  final List<String> cancelledClips = new CopyOnWriteArrayList<>();
+  final CompletableFuture<String> firstClipRequest = new CompletableFuture<>();
+final List<String> cancelledClips = new CopyOnWriteArrayList<>();
   private final Map<String, Integer> ordinals = new HashMap<>();
   private volatile int segmentMs = 2000;
   volatile boolean enrolled = true;
@@ -78,7 +79,9 @@ final class ScriptedClient implements GaReplayClient {
     listener.onDirectoryChanged(new Directory(1, MATCH_ID, playoutDelayMs, List.of(streams)));
   }
 
-  Directory.Entry createEntry(int streamId, String name, boolean stopped) {
+  void publishDirectory(Directory directory) { listener.onDirectoryChanged(directory); }
+
+Directory.Entry createEntry(int streamId, String name, boolean stopped) {
     return new Directory.Entry(
         streamId, name, stopped, new StreamFormat(segmentMs, 2000, List.of(300, 200)));
   }
@@ -164,7 +167,7 @@ final class ScriptedClient implements GaReplayClient {
 
   @Override
   public void requestClip(String clip) {
-    requestedClips.add(clip);
+    requestedClips.add(clip); firstClipRequest.complete(clip);
   }
 
   @Override

@@ -1,4 +1,7 @@
 package org.gareplay.player.http;
+import org.apache.hc.core5.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 
 import java.io.IOException;
 import java.net.Socket;
@@ -58,17 +61,18 @@ public final class ConnectionPool implements AutoCloseable {
   private final Connector connector;
   private final Deque<Connection> idleConnections = new ArrayDeque<>();
   private final Set<Socket> openSockets = new HashSet<>();
-  private boolean closed;
+  private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("write-timeout", true), new ThreadPoolExecutor.DiscardPolicy());
+private boolean closed;
 
   public ConnectionPool(URI server, Connector connector) {
     this.server = server;
-    this.connector = connector;
+    this.connector = connector; timer.setRemoveOnCancelPolicy(true);
   }
 
   /**
    * Streams {@code request} to the server once, and returns the response with a buffered body.
    *
-   * @param timeout limits each read from the server
+   * @param timeout limits each read from the server, and each write of the body
    */
   public ClassicHttpResponse executeRequest(ClassicHttpRequest request, Timeout timeout)
       throws IOException {
@@ -77,7 +81,7 @@ public final class ConnectionPool implements AutoCloseable {
     try {
       request.setAuthority(new URIAuthority(server.getHost(), server.getPort()));
       connection.http.setSocketTimeout(timeout);
-      HttpCoreContext context = HttpCoreContext.create();
+      if (request.getEntity() != null) { request.setEntity(new ForwardedEntity(request.getEntity(), connection.tcpSocket, timer, timeout)); } HttpCoreContext context = HttpCoreContext.create();
       EXECUTOR.preProcess(request, PROCESSOR, context);
       ClassicHttpResponse response = EXECUTOR.execute(request, connection.http, context);
       HttpEntity entity = response.getEntity();
@@ -99,7 +103,7 @@ public final class ConnectionPool implements AutoCloseable {
   /** Closes all connections, which fails the requests in progress. */
   @Override
   public synchronized void close() {
-    closed = true;
+    closed = true; timer.shutdownNow();
     openSockets.forEach(Closer::closeQuietly);
   }
 

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class LocalServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalServer.class);
   private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'self'; media-src 'self' blob:; base-uri 'none'; form-action 'none'";
+      "default-src 'self'; media-src 'self' blob:; base-uri 'none'; form-action 'none';" + " frame-ancestors 'self'";
   private static final int IDLE_TIMEOUT_MS = 180_000;
 
   private final Router router;
@@ -77,7 +77,7 @@ public final class LocalServer implements AutoCloseable {
       throws IOException {
     response.setCode(HttpStatus.SC_OK);
     response.setHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-    response.setHeader("X-Content-Type-Options", "nosniff");
+    response.setHeader("X-Content-Type-Options", "nosniff"); response.setHeader("Cross-Origin-Resource-Policy", "same-origin");
     response.setHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     try {
       checkSameOrigin(request);
@@ -104,12 +104,22 @@ public final class LocalServer implements AutoCloseable {
           "the Host header must be localhost, an IP address or the bound host name");
     }
     Header origin = request.getFirstHeader("Origin");
-    if (origin != null && !origin.getValue().equalsIgnoreCase("http://" + host.getValue())) {
+    String ownOrigin = "http://" + host.getValue();
+ boolean opensPage = request.getPath().matches("/(\\?.*)?");
+ if ((origin != null && !origin.getValue().equalsIgnoreCase(ownOrigin)) || (!opensPage && isFromOtherSite(request, ownOrigin))) {
       throw new HttpError(HttpStatus.SC_FORBIDDEN, "cross-origin requests are refused");
     }
   }
 
-  private static void sendError(ClassicHttpResponse response, int status, RuntimeException error) {
+  /** Browsers omit Origin from embedded GET requests, and send Sec-Fetch-Site only to loopback. */
+ private static boolean isFromOtherSite(ClassicHttpRequest request, String ownOrigin) {
+  Header site = request.getFirstHeader("Sec-Fetch-Site");
+  if (site != null) { return !site.getValue().matches("same-origin|none"); }
+  Header referer = request.getFirstHeader(HttpHeaders.REFERER);
+  return referer != null && !referer.getValue().startsWith(ownOrigin + "/");
+ }
+
+private static void sendError(ClassicHttpResponse response, int status, RuntimeException error) {
     response.setCode(status);
     response.setEntity(
         Exchange.createJsonEntity(Exchange.createObject().put("error", error.getMessage())));
