@@ -1,7 +1,8 @@
 package org.gareplay.android;
-import org.gareplay.protocol.phone.DutyLimits;
-import android.content.SharedPreferences;
+
 import android.content.Context;
+import android.content.SharedPreferences;
+import org.gareplay.protocol.phone.DutyLimits;
 
 /** Keeps the fan's duty limits for a service that restarts without the page. */
 final class StoredLimits {
@@ -11,13 +12,25 @@ final class StoredLimits {
 
   private final SharedPreferences preferences;
 
-  StoredLimits(Context context) { preferences = context.getSharedPreferences("limits", Context.MODE_PRIVATE); }
+  StoredLimits(Context context) {
+    preferences = context.getSharedPreferences("limits", Context.MODE_PRIVATE);
+  }
 
   DutyLimits loadLimits() {
-    return preferences.contains(HEAD_DUTY) ? new DutyLimits(preferences.getBoolean(HEAD_DUTY, false), Double.longBitsToDouble(preferences.getLong(MIN_BATTERY, 0)), preferences.getLong(MAX_BYTES, 0)) : DutyLimits.DEFAULT;
+    return preferences.contains(HEAD_DUTY)
+        ? new DutyLimits(
+            preferences.getBoolean(HEAD_DUTY, false),
+            Double.longBitsToDouble(preferences.getLong(MIN_BATTERY, 0)),
+            preferences.getLong(MAX_BYTES, 0))
+        : DutyLimits.DEFAULT;
   }
 
   void saveLimits(DutyLimits limits) {
-    preferences.edit().putBoolean(HEAD_DUTY, limits.headDutyAllowed()).putLong(MIN_BATTERY, Double.doubleToLongBits(limits.minBatteryLevel())).putLong(MAX_BYTES, limits.maxMobileBytes()).apply();
+    preferences
+        .edit()
+        .putBoolean(HEAD_DUTY, limits.headDutyAllowed())
+        .putLong(MIN_BATTERY, Double.doubleToLongBits(limits.minBatteryLevel()))
+        .putLong(MAX_BYTES, limits.maxMobileBytes())
+        .apply();
   }
 }

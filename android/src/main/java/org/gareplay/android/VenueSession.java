@@ -15,7 +15,6 @@ import org.gareplay.client.GaReplayClient;
 import org.gareplay.client.JoinLink;
 import org.gareplay.client.VenueProfile;
 import org.gareplay.player.FanServer;
-import org.gareplay.protocol.phone.DutyLimits;
 
 /** One stay in a venue: the client, its networks and the fan page's server. Not thread-safe. */
 final class VenueSession implements AutoCloseable {
@@ -30,7 +29,7 @@ final class VenueSession implements AutoCloseable {
   private final ClientBuilder builder;
   private final CellularNetwork cellular = new CellularNetwork(this::reportStatus);
   private final WifiRadio radio;
- private final StoredLimits limits;
+  private final StoredLimits limits;
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private int port;
 
@@ -42,7 +41,8 @@ final class VenueSession implements AutoCloseable {
   VenueSession(Context context, Handler handler, JoinLink link, Consumer<String> statusListener) {
     this.context = context;
     this.handler = handler;
-    this.link = link; limits = new StoredLimits(context);
+    this.link = link;
+    limits = new StoredLimits(context);
     this.statusListener = statusListener;
     venue = VenueProfile.parseProfile(link.profileText());
     builder =
@@ -61,7 +61,8 @@ final class VenueSession implements AutoCloseable {
             .setSuspendSwitch(power.getSuspendSwitch())
             .setTowerNetwork(cellular)
             .startClient(radio);
-    closeActions.push(client::close); client.setDutyLimits(limits.loadLimits());
+    closeActions.push(client::close);
+    client.setDutyLimits(limits.loadLimits());
     requestNetwork(
         new NetworkRequest.Builder()
             .addTransportType(NetworkCapabilities.TRANSPORT_CELLULAR)
@@ -107,7 +108,8 @@ final class VenueSession implements AutoCloseable {
             limits.loadLimits(),
             venue.createTlsContext());
     FanServer server = FanServer.start(client, options, cellular);
-    closeActions.push(server::close); server.setLimitsListener(limits::saveLimits);
+    closeActions.push(server::close);
+    server.setLimitsListener(limits::saveLimits);
     port = server.getPort();
   }
 

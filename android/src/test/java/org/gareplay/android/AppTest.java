@@ -113,14 +113,18 @@ public class AppTest {
     String link = VENUE.createLink();
     JoinActivity activity = openLink(link.substring(0, link.length() - 8));
     waitUntil(() -> getMessage(activity).contains("damaged"));
-    assertThat(page.fetchState().get("stream").textValue()).isEqualTo("live"); String settings = "{\"head_duty_allowed\":false,\"min_battery_level\":0.4,\"max_mobile_bytes\":5}"; page.sendRequest("PUT", "api/settings", settings);
+    assertThat(page.fetchState().get("stream").textValue()).isEqualTo("live");
+    String settings =
+        "{\"head_duty_allowed\":false,\"min_battery_level\":0.4,\"max_mobile_bytes\":5}";
+    page.sendRequest("PUT", "api/settings", settings);
 
     destroyService();
     assertThatThrownBy(page::fetchState).isInstanceOf(IOException.class);
     service = Robolectric.buildService(FanService.class).create();
     service.get().onStartCommand(/* intent= */ null, 0, 1);
     waitForStatus("Turn on mobile data");
-    assertThat(page.fetchState().get("sharing_available").booleanValue()).isTrue(); assertThat(page.fetchState().get("settings").toString()).isEqualTo(settings);
+    assertThat(page.fetchState().get("sharing_available").booleanValue()).isTrue();
+    assertThat(page.fetchState().get("settings").toString()).isEqualTo(settings);
 
     Intent leave = shadowOf(findNotification().actions[0].actionIntent).getSavedIntent();
     service.get().onStartCommand(leave, 0, 2);

@@ -28,7 +28,8 @@ public interface GaReplayClient extends AutoCloseable {
   void subscribeStream(@Nullable String stream);
 
   /**
-   * Requests the saved segments {@code first..last} of a stream. Each is retried until it is delivered, unused or {@linkplain PhoneListener#onSegmentFailed failed}.
+   * Requests the saved segments {@code first..last} of a stream. Each is retried until it is
+   * delivered, unused or {@linkplain PhoneListener#onSegmentFailed failed}.
    *
    * @throws IllegalArgumentException unless the range has 1 to {@link #MAX_REQUEST_SEGMENT_COUNT}
    *     segments
@@ -37,7 +38,8 @@ public interface GaReplayClient extends AutoCloseable {
   void requestSegments(String stream, int first, int last);
 
   /**
-   * Requests all segments of a clip, which need not be in the catalogue yet. The request lasts until it is delivered, cancelled or {@linkplain PhoneListener#onClipFailed failed}.
+   * Requests all segments of a clip, which need not be in the catalogue yet. The request lasts
+   * until it is delivered, cancelled or {@linkplain PhoneListener#onClipFailed failed}.
    *
    * @throws IllegalStateException while 64 MiB of requested segments await the listeners
    */

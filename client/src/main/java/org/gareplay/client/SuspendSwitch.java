@@ -39,7 +39,10 @@ public final class SuspendSwitch {
     target.accept(suspended);
   }
 
-  /** Converts a {@link System#nanoTime} value to microseconds of the boot clock, on which a cached checkpoint stays valid across restarts. */
+  /**
+   * Converts a {@link System#nanoTime} value to microseconds of the boot clock, on which a cached
+   * checkpoint stays valid across restarts.
+   */
   long convertTime(long timeNs) {
     return (timeNs + initialOffsetNs + sleptNs) / 1000;
   }

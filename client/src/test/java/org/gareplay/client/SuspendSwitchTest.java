@@ -32,7 +32,8 @@ class SuspendSwitchTest {
   }
 
   @Test
-  void clockNeverStepsBack() { long earlierUs = suspendSwitch.convertTime(5000);
+  void clockNeverStepsBack() {
+    long earlierUs = suspendSwitch.convertTime(5000);
     suspendSwitch.setSuspended(true);
     bootClockOffsetNs -= TimeUnit.HOURS.toNanos(1);
     suspendSwitch.setSuspended(false);

@@ -1,5 +1,4 @@
 package org.gareplay.player;
-import java.util.concurrent.TimeUnit;
 
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.gareplay.media.Segment;
 import org.gareplay.protocol.record.ClipEntry;
@@ -48,14 +48,21 @@ final class ClipCatalogue {
     return version;
   }
 
-  synchronized long getMatchId() { return matchId; }
+  synchronized long getMatchId() {
+    return matchId;
+  }
 
- synchronized void applyDirectory(Directory newDirectory) { directory = newDirectory; selectMatch(directory.matchId());
+  synchronized void applyDirectory(Directory newDirectory) {
+    directory = newDirectory;
+    selectMatch(directory.matchId());
     version++;
   }
 
   synchronized void applyEntry(ClipEntry entry) {
-    if (matchId != 0 && entry.matchId() != matchId) { return; } selectMatch(entry.matchId());
+    if (matchId != 0 && entry.matchId() != matchId) {
+      return;
+    }
+    selectMatch(entry.matchId());
     ClipEntry replaced = entriesByName.get(entry.name());
     if (replaced != null) {
       if (replaced.sequence() >= entry.sequence()) {
@@ -68,14 +75,18 @@ final class ClipCatalogue {
     if (!entry.withdrawn()) {
       clipThumbnails.computeIfAbsent(entry.firstSegment(), liveThumbnails::get);
     }
-    version++; notifyAll();
+    version++;
+    notifyAll();
   }
 
   synchronized void awaitEntry(String name, long timeoutMs) throws InterruptedException {
- long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
- while (!entriesByName.containsKey(name) && deadlineNs - System.nanoTime() > 0) { TimeUnit.NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime()); } }
+    long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    while (!entriesByName.containsKey(name) && deadlineNs - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime());
+    }
+  }
 
-/** Keeps the key frame of a live segment, which a later clip may start with. */
+  /** Keeps the key frame of a live segment, which a later clip may start with. */
   synchronized void addLiveThumbnail(SegmentId id, Segment segment) {
     liveThumbnails.put(id, segment.createThumbnail());
   }
@@ -116,11 +127,17 @@ final class ClipCatalogue {
     if (entry == null) {
       return Availability.UNKNOWN;
     }
-    if (entry.withdrawn()) { return Availability.WITHDRAWN; } return directory.isStopped(entry.streamId()) ? Availability.CAMERA_STOPPED : Availability.PLAYABLE;
+    if (entry.withdrawn()) {
+      return Availability.WITHDRAWN;
+    }
+    return directory.isStopped(entry.streamId())
+        ? Availability.CAMERA_STOPPED
+        : Availability.PLAYABLE;
   }
 
   /** A camera may have left the directory because it was withdrawn. */
- synchronized Availability getStreamAvailability(int streamId) { return directory.getRank(streamId) < 0 || directory.isStopped(streamId)
+  synchronized Availability getStreamAvailability(int streamId) {
+    return directory.getRank(streamId) < 0 || directory.isStopped(streamId)
         ? Availability.CAMERA_STOPPED
         : Availability.PLAYABLE;
   }

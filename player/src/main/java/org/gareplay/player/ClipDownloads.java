@@ -1,14 +1,14 @@
 package org.gareplay.player;
-import java.util.List;
-import org.gareplay.player.http.HttpError;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Segment;
+import org.gareplay.player.http.HttpError;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.record.ClipEntry;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +34,8 @@ final class ClipDownloads {
     int deliveredMs;
     long requestedAtNs;
 
- /** Whether its players had gone when the clip had another range. */
- boolean outdated;
-
+    /** Whether its players had gone when the clip had another range. */
+    boolean outdated;
 
     @Nullable Segment previous;
 
@@ -60,9 +59,9 @@ final class ClipDownloads {
   private final Map<String, Download> downloads = new LinkedHashMap<>();
 
   /** The name in each lookup that is under way. */
- private final List<String> lookups = new ArrayList<>();
+  private final List<String> lookups = new ArrayList<>();
 
-private final GaReplayClient client;
+  private final GaReplayClient client;
   private final ClipCatalogue catalogue;
   private final LongSupplier clockNs;
 
@@ -73,22 +72,41 @@ private final GaReplayClient client;
   }
 
   /** Returns a playable clip. The phone lists only the newest, and looks up others on request. */
- ClipEntry lookUpClip(String name) throws InterruptedException {
-  if (catalogue.getClipAvailability(name) == ClipCatalogue.Availability.UNKNOWN) {
-   startLookup(name);
-   try { catalogue.awaitEntry(name, Playlist.BLOCKING_TIMEOUT_MS); } finally { finishLookup(name); }
+  ClipEntry lookUpClip(String name) throws InterruptedException {
+    if (catalogue.getClipAvailability(name) == ClipCatalogue.Availability.UNKNOWN) {
+      startLookup(name);
+      try {
+        catalogue.awaitEntry(name, Playlist.BLOCKING_TIMEOUT_MS);
+      } finally {
+        finishLookup(name);
+      }
+    }
+    return HttpError.requireFound(catalogue.findClip(name), "clip");
   }
-  return HttpError.requireFound(catalogue.findClip(name), "clip");
- }
 
- private synchronized void startLookup(String name) { if (!downloads.containsKey(name)) { client.requestClip(name); } lookups.add(name); }
+  private synchronized void startLookup(String name) {
+    if (!downloads.containsKey(name)) {
+      client.requestClip(name);
+    }
+    lookups.add(name);
+  }
 
- private synchronized void finishLookup(String name) { lookups.remove(name); if (!lookups.contains(name) && !downloads.containsKey(name)) { client.cancelClip(name); } }
+  private synchronized void finishLookup(String name) {
+    lookups.remove(name);
+    if (!lookups.contains(name) && !downloads.containsKey(name)) {
+      client.cancelClip(name);
+    }
+  }
 
- /** Closes an earlier range that no player was using. One that has only paused reloads nothing. */
- synchronized void closeAbandonedRange(String name) { Download download = downloads.get(name); if (download != null && download.outdated) { closeDownload(download); } }
+  /** Closes an earlier range that no player was using. One that has only paused reloads nothing. */
+  synchronized void closeAbandonedRange(String name) {
+    Download download = downloads.get(name);
+    if (download != null && download.outdated) {
+      closeDownload(download);
+    }
+  }
 
-/** Returns the clip's playlist, and requests its segments on first use. */
+  /** Returns the clip's playlist, and requests its segments on first use. */
   synchronized Playlist openClip(ClipEntry clip) {
     Download download = downloads.remove(clip.name());
     if (download == null) {
@@ -126,7 +144,11 @@ private final GaReplayClient client;
     for (Download download : new ArrayList<>(downloads.values())) {
       boolean idle = clockNs.getAsLong() - download.requestedAtNs > IDLE_TIMEOUT_NS;
       ClipEntry current = catalogue.findClip(download.clip.name());
-      if (current == null || (idle && !download.isComplete())) { closeDownload(download); } else if (idle && !download.hasRangeOf(current)) { download.outdated = true; }
+      if (current == null || (idle && !download.isComplete())) {
+        closeDownload(download);
+      } else if (idle && !download.hasRangeOf(current)) {
+        download.outdated = true;
+      }
     }
   }
 
@@ -137,7 +159,9 @@ private final GaReplayClient client;
   synchronized void addSegment(ClipEntry clip, int index, byte[] bytes) {
     Download download = downloads.get(clip.name());
     if (download == null
-        || download.isComplete() || clip.matchId() != download.clip.matchId() || !clip.getSegment(index).equals(download.clip.getSegment(download.deliveredCount))) {
+        || download.isComplete()
+        || clip.matchId() != download.clip.matchId()
+        || !clip.getSegment(index).equals(download.clip.getSegment(download.deliveredCount))) {
       return;
     }
     download.deliveredCount++;

@@ -31,7 +31,12 @@ final class FanApi {
   private FanApi() {}
 
   static void addRoutes(
-      Router router, GaReplayClient client, FanSession session, ClipCatalogue catalogue, ClipDownloads downloads) { router.addRoute(
+      Router router,
+      GaReplayClient client,
+      FanSession session,
+      ClipCatalogue catalogue,
+      ClipDownloads downloads) {
+    router.addRoute(
         "GET /api/state",
         exchange -> {
           // Read first, because a status says nothing about a rejection that arrives after it.
@@ -59,9 +64,7 @@ final class FanApi {
         "GET /api/clips/*",
         exchange ->
             exchange.sendJson(
-                describeClip(
-                    downloads.lookUpClip(exchange.getPathText()),
-                    catalogue)));
+                describeClip(downloads.lookUpClip(exchange.getPathText()), catalogue)));
   }
 
   static String formatConstant(Enum<?> constant) {

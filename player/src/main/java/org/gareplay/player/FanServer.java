@@ -1,5 +1,4 @@
 package org.gareplay.player;
-import java.util.function.Consumer;
 
 import java.io.IOException;
 import java.net.URI;
@@ -7,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.core5.concurrent.DefaultThreadFactory;
 import org.gareplay.client.GaReplayClient;
@@ -101,9 +101,11 @@ public final class FanServer implements AutoCloseable {
   }
 
   /** Reports the limits that the fan sets on the page, so that an app can start with them. */
- public void setLimitsListener(Consumer<DutyLimits> listener) { session.setLimitsListener(listener); }
+  public void setLimitsListener(Consumer<DutyLimits> listener) {
+    session.setLimitsListener(listener);
+  }
 
-public int getPort() {
+  public int getPort() {
     return server.getPort();
   }
 

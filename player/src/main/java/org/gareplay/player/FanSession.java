@@ -1,10 +1,10 @@
 package org.gareplay.player;
-import java.util.function.Consumer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collections;
+import java.util.function.Consumer;
 import org.gareplay.client.GaReplayClient;
 import org.gareplay.media.MalformedMediaException;
 import org.gareplay.media.Segment;
@@ -34,7 +34,7 @@ final class FanSession implements PhoneListener {
   private Directory directory = new Directory(0, 0, 0, Collections.emptyList());
   private @Nullable String stream;
   private DutyLimits limits;
- private Consumer<DutyLimits> limitsListener = unused -> {};
+  private Consumer<DutyLimits> limitsListener = unused -> {};
 
   /** Duration of the latest segments that were not playable. */
   private int malformedMs;
@@ -112,9 +112,14 @@ final class FanSession implements PhoneListener {
 
   synchronized void setDutyLimits(DutyLimits newLimits) {
     client.setDutyLimits(newLimits);
-    limits = newLimits; limitsListener.accept(limits); }
+    limits = newLimits;
+    limitsListener.accept(limits);
+  }
 
- synchronized void setLimitsListener(Consumer<DutyLimits> listener) { limitsListener = listener; listener.accept(limits); }
+  synchronized void setLimitsListener(Consumer<DutyLimits> listener) {
+    limitsListener = listener;
+    listener.accept(limits);
+  }
 
   @Override
   public synchronized void onSegmentPlayed(
@@ -150,13 +155,19 @@ final class FanSession implements PhoneListener {
 
   @Override
   public synchronized void onDirectoryChanged(Directory newDirectory) {
-    Directory previous = directory; directory = newDirectory;
+    Directory previous = directory;
+    directory = newDirectory;
     if (failure == Failure.WRONG_ORIGIN_KEY) { // The pinned key has verified this directory.
       failure = null;
     }
     catalogue.applyDirectory(directory);
     downloads.closeUnusedClips();
-    previous.streams().stream().filter(entry -> previous.matchId() != directory.matchId() || catalogue.getStreamAvailability(entry.streamId()) != ClipCatalogue.Availability.PLAYABLE)
+    previous.streams().stream()
+        .filter(
+            entry ->
+                previous.matchId() != directory.matchId()
+                    || catalogue.getStreamAvailability(entry.streamId())
+                        != ClipCatalogue.Availability.PLAYABLE)
         .forEach(entry -> live.discardStream(entry.name()));
   }
 

@@ -5,7 +5,6 @@ import static org.gareplay.player.http.HttpError.requireFound;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.hc.core5.http.HttpStatus;
@@ -108,7 +107,10 @@ final class HlsRoutes {
 
   private void sendInit(Exchange exchange) throws InterruptedException {
     long period = exchange.getPathNumber();
-    Predicate<Part> inPeriod = other -> other.period() == period; Part part = awaitMedia(exchange, current -> current.findLastPart(inPeriod) != null).findLastPart(inPeriod);
+    Predicate<Part> inPeriod = other -> other.period() == period;
+    Part part =
+        awaitMedia(exchange, current -> current.findLastPart(inPeriod) != null)
+            .findLastPart(inPeriod);
     exchange.sendBytes(MP4_TYPE, requireFound(part, "init segment").media().getInitBytes());
   }
 
@@ -125,13 +127,22 @@ final class HlsRoutes {
   }
 
   /** A clip that a player has listed may be downloading again. */
- private PlaylistSnapshot awaitMedia(Exchange exchange, Predicate<PlaylistSnapshot> condition) throws InterruptedException { Playlist playlist = playlists.findPlaylist(exchange); return live ? playlist.getSnapshot() : awaitVideo(playlist, condition); }
+  private PlaylistSnapshot awaitMedia(Exchange exchange, Predicate<PlaylistSnapshot> condition)
+      throws InterruptedException {
+    Playlist playlist = playlists.findPlaylist(exchange);
+    return live ? playlist.getSnapshot() : awaitVideo(playlist, condition);
+  }
 
-/** Blocks for the next part, which the preload hint names. */
+  /** Blocks for the next part, which the preload hint names. */
   private void sendPart(Exchange exchange) throws InterruptedException {
     long number = exchange.getPathNumber();
     PlaylistSnapshot snapshot =
-        awaitVideo(playlists.findPlaylist(exchange), current -> live ? current.nextPartialNumber() != number : current.nextPartialNumber() > number);
+        awaitVideo(
+            playlists.findPlaylist(exchange),
+            current ->
+                live
+                    ? current.nextPartialNumber() != number
+                    : current.nextPartialNumber() > number);
     PartialSegment partial = requireFound(PartialSegment.findPartial(snapshot, number), "part");
     exchange.sendBytes(MP4_TYPE, concatenateBytes(partial.listFragments()));
   }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collections;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Function;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
 import org.gareplay.player.ClipCatalogue.Availability;
@@ -67,9 +66,7 @@ final class MediaRoutes {
     router.addRoute("GET /recent/*/next", new PartRoute(playlists, /* live= */ false));
     router.addRoute(
         "GET /recent/*/status",
-        exchange ->
-            exchange.sendJson(
-                describeStatus(getAvailability(findReplay(exchange)))));
+        exchange -> exchange.sendJson(describeStatus(getAvailability(findReplay(exchange)))));
     router.addRoute(
         "POST /api/recent",
         exchange -> {
@@ -91,7 +88,12 @@ final class MediaRoutes {
         });
   }
 
-  private Playlist openClip(Exchange exchange) throws InterruptedException { ClipEntry clip = downloads.lookUpClip(exchange.getPathText()); if (exchange.getRequest().getPath().contains("/index.m3u8")) { downloads.closeAbandonedRange(clip.name()); } return downloads.openClip(clip);
+  private Playlist openClip(Exchange exchange) throws InterruptedException {
+    ClipEntry clip = downloads.lookUpClip(exchange.getPathText());
+    if (exchange.getRequest().getPath().contains("/index.m3u8")) {
+      downloads.closeAbandonedRange(clip.name());
+    }
+    return downloads.openClip(clip);
   }
 
   /** The page's first request has no part number. */
@@ -134,12 +136,16 @@ final class MediaRoutes {
         snapshot.keepStream(snapshot.getLastPart().delivery().stream()), behindMs);
   }
 
-  private @Nullable InstantReplay findReplay(Exchange exchange) { return instantReplays.get(qualifyId(exchange.getPathText())); }
+  private @Nullable InstantReplay findReplay(Exchange exchange) {
+    return instantReplays.get(qualifyId(exchange.getPathText()));
+  }
 
- /** A restored match has the same stream ids, so a replay's key includes its match. */
- private String qualifyId(String id) { return catalogue.getMatchId() + "/" + id; }
+  /** A restored match has the same stream ids, so a replay's key includes its match. */
+  private String qualifyId(String id) {
+    return catalogue.getMatchId() + "/" + id;
+  }
 
-/** Returns the replay's directory. */
+  /** Returns the replay's directory. */
   private String storeReplay(InstantReplay replay) {
     String id = UUID.randomUUID().toString();
     instantReplays.put(qualifyId(id), replay);

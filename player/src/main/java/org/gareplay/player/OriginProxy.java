@@ -1,5 +1,4 @@
 package org.gareplay.player;
-import org.gareplay.player.http.ForwardedEntity;
 
 import java.io.IOException;
 import java.net.URI;
@@ -14,6 +13,7 @@ import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.apache.hc.core5.util.Timeout;
 import org.gareplay.player.http.ConnectionPool;
 import org.gareplay.player.http.Exchange;
+import org.gareplay.player.http.ForwardedEntity;
 import org.gareplay.player.http.HttpError;
 import org.gareplay.player.http.Router;
 
@@ -96,7 +96,9 @@ final class OriginProxy implements AutoCloseable {
         return;
       } catch (ConnectionPool.UnreachableException e) {
         preferredIndex = index + 1;
-      } catch (ForwardedEntity.SourceException e) { throw new HttpError(HttpStatus.SC_BAD_GATEWAY, String.valueOf(e.getMessage())); } catch (IOException e) {
+      } catch (ForwardedEntity.SourceException e) {
+        throw new HttpError(HttpStatus.SC_BAD_GATEWAY, String.valueOf(e.getMessage()));
+      } catch (IOException e) {
         preferredIndex = index + 1;
         break;
       }

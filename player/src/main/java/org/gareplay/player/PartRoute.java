@@ -2,7 +2,6 @@ package org.gareplay.player;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.apache.hc.core5.http.HttpStatus;
 import org.gareplay.media.Segment;
 import org.gareplay.player.http.Exchange;

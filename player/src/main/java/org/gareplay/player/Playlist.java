@@ -108,7 +108,9 @@ final class Playlist {
   }
 
   /** Returns whether the next part starts an HLS segment even if it has no key frame. */
-  synchronized boolean isAtSegmentStart(int durationMs) { return openPartCount == 0 || openDurationMs + durationMs > TARGET_DURATION_MS + DURATION_TOLERANCE_MS;
+  synchronized boolean isAtSegmentStart(int durationMs) {
+    return openPartCount == 0
+        || openDurationMs + durationMs > TARGET_DURATION_MS + DURATION_TOLERANCE_MS;
   }
 
   synchronized PlaylistSnapshot getSnapshot() {

@@ -1,5 +1,4 @@
 package org.gareplay.player;
-import org.gareplay.protocol.record.Directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +31,7 @@ import java.util.regex.Pattern;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -255,7 +255,9 @@ class FanServerTest {
   @Test
   void clipIsRequestedOnceAndDisappearsWhenWithdrawn() throws Exception {
     var clip = client.publishClip(1, "goal", "Goal", false);
-    var segment = startClipRequest("/clips/goal/segments/1.m4s"); client.deliverClipSegment(clip, 0, segments.get(2)); assertThat(segment.get().statusCode()).isEqualTo(200);
+    var segment = startClipRequest("/clips/goal/segments/1.m4s");
+    client.deliverClipSegment(clip, 0, segments.get(2));
+    assertThat(segment.get().statusCode()).isEqualTo(200);
     assertThat(fetchText("/clips/goal/index.m3u8").body()).doesNotContain("ENDLIST");
     client.deliverClipSegment(clip, 1, segments.get(3));
     assertThat(hashFrames("-i " + getUrl("/clips/goal/index.m3u8")))
@@ -280,7 +282,9 @@ class FanServerTest {
             ScriptedClient.MAIN_STREAM_ID,
             new ClipEntry.Run(0, 2),
             600);
-    var init = startClipRequest("/clips/goal/init/1.mp4"); client.deliverClipSegment(clip, 0, segments.get(0)); assertThat(init.get().statusCode()).isEqualTo(200);
+    var init = startClipRequest("/clips/goal/init/1.mp4");
+    client.deliverClipSegment(clip, 0, segments.get(0));
+    assertThat(init.get().statusCode()).isEqualTo(200);
     client.deliverClipSegment(clip, 1, segments.get(1));
     assertThat(fetchText("/clips/goal/index.m3u8").body())
         .containsSubsequence(
@@ -317,45 +321,62 @@ class FanServerTest {
     assertThat(fetchText(path).statusCode()).isEqualTo(404);
   }
 
-  @ParameterizedTest @CsvSource({"1, 9", "2, 7"})
- void dropsVideoOfCameraThatLeftTheDirectory(long matchId, int streamId) throws Exception {
-  client.playSegments(segments, 0, 2);
-  String replayPath = fetchText("/live/recent.m3u8").headers().firstValue("Location").orElseThrow();
-  String livePath = "/live/segments/" + fetchFirstSequence() + ".m4s";
+  @ParameterizedTest
+  @CsvSource({"1, 9", "2, 7"})
+  void dropsVideoOfCameraThatLeftTheDirectory(long matchId, int streamId) throws Exception {
+    client.playSegments(segments, 0, 2);
+    String replayPath =
+        fetchText("/live/recent.m3u8").headers().firstValue("Location").orElseThrow();
+    String livePath = "/live/segments/" + fetchFirstSequence() + ".m4s";
 
-  client.publishDirectory(new Directory(2, matchId, 2000, List.of(client.createEntry(streamId, ScriptedClient.MAIN_STREAM, false))));
+    client.publishDirectory(
+        new Directory(
+            2,
+            matchId,
+            2000,
+            List.of(client.createEntry(streamId, ScriptedClient.MAIN_STREAM, false))));
 
-  assertThat(fetchText(replayPath).statusCode()).isEqualTo(404);
-  assertThat(fetchText(livePath).statusCode()).isEqualTo(404);
- }
+    assertThat(fetchText(replayPath).statusCode()).isEqualTo(404);
+    assertThat(fetchText(livePath).statusCode()).isEqualTo(404);
+  }
 
- @Test
- void looksUpClipThatThePhoneDoesNotList() throws Exception {
-  var response = startClipRequest("/api/clips/goal");
-  client.publishClip(1, "goal", "Goal", false);
+  @Test
+  void looksUpClipThatThePhoneDoesNotList() throws Exception {
+    var response = startClipRequest("/api/clips/goal");
+    client.publishClip(1, "goal", "Goal", false);
 
-  assertThat(response.get().statusCode()).isEqualTo(200);
-  assertThat(client.cancelledClips).containsExactly("goal");
- }
+    assertThat(response.get().statusCode()).isEqualTo(200);
+    assertThat(client.cancelledClips).containsExactly("goal");
+  }
 
- @ParameterizedTest
- @CsvSource({"/api/state, Sec-Fetch-Site, same-origin, 200", "/api/state, Sec-Fetch-Site, same-site, 403", "/api/state, Sec-Fetch-Site, cross-site, 403", "/api/state, Referer, http://site.invalid/, 403", "/, Sec-Fetch-Site, cross-site, 200"})
- void letsOtherSitesOnlyLinkToThePage(String path, String header, String value, int expectedStatus) throws Exception {
-  var response = HTTP.send(createRequest(path).header(header, value).build(), BodyHandlers.discarding());
+  @ParameterizedTest
+  @CsvSource({
+    "/api/state, Sec-Fetch-Site, same-origin, 200",
+    "/api/state, Sec-Fetch-Site, same-site, 403",
+    "/api/state, Sec-Fetch-Site, cross-site, 403",
+    "/api/state, Referer, http://site.invalid/, 403",
+    "/, Sec-Fetch-Site, cross-site, 200"
+  })
+  void letsOtherSitesOnlyLinkToThePage(String path, String header, String value, int expectedStatus)
+      throws Exception {
+    var response =
+        HTTP.send(createRequest(path).header(header, value).build(), BodyHandlers.discarding());
 
-  assertThat(response.statusCode()).isEqualTo(expectedStatus);
-  assertThat(response.headers().firstValue("Content-Security-Policy").orElseThrow()).contains("frame-ancestors 'self'");
- }
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(response.headers().firstValue("Content-Security-Policy").orElseThrow())
+        .contains("frame-ancestors 'self'");
+  }
 
-@Test
- void keepsTargetDurationWhenSkipFollowsShortenedSegment() throws Exception {
-  client.playSegment(0, FULL, Layers.mergeChunks(shortSegments.subList(0, 4)));
-  client.playSegment(1, SKIPPED, segments.get(1));
+  @Test
+  void keepsTargetDurationWhenSkipFollowsShortenedSegment() throws Exception {
+    client.playSegment(0, FULL, Layers.mergeChunks(shortSegments.subList(0, 4)));
+    client.playSegment(1, SKIPPED, segments.get(1));
 
-  assertThat(fetchText("/live/index.m3u8").body()).containsSubsequence("#EXTINF:0.800,full", "#EXTINF:2.000,skipped");
- }
+    assertThat(fetchText("/live/index.m3u8").body())
+        .containsSubsequence("#EXTINF:0.800,full", "#EXTINF:2.000,skipped");
+  }
 
-@Test
+  @Test
   void reportsStreamThatIsNotVideo() throws Exception {
     client.playSegment(0, FULL, Layers.createChunk(new byte[100], 10, 2000, true));
     assertThat(fetchText("/api/state").body()).contains("\"unplayable\":true");
@@ -430,13 +451,13 @@ class FanServerTest {
   }
 
   /** Returns once the request has ended, or has made the server ask the client for a clip. */
- private CompletableFuture<HttpResponse<Void>> startClipRequest(String path) {
-  var response = HTTP.sendAsync(createRequest(path).build(), BodyHandlers.discarding());
-  CompletableFuture.anyOf(response, client.firstClipRequest).join();
-  return response;
- }
+  private CompletableFuture<HttpResponse<Void>> startClipRequest(String path) {
+    var response = HTTP.sendAsync(createRequest(path).build(), BodyHandlers.discarding());
+    CompletableFuture.anyOf(response, client.firstClipRequest).join();
+    return response;
+  }
 
-/** Starts a server that echoes each upload with {@code status}. */
+  /** Starts a server that echoes each upload with {@code status}. */
   private static Javalin startReplica(int status) {
     return Javalin.create(
             config ->

@@ -1,11 +1,7 @@
 package org.gareplay.player;
-import static org.assertj.core.api.Assertions.assertThatIOException;
-import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
-import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
-import org.apache.hc.core5.http.ClassicHttpRequest;
-import org.gareplay.player.http.ConnectionPool;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -21,7 +17,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.gareplay.client.TowerNetwork;
+import org.gareplay.player.http.ConnectionPool;
 import org.gareplay.player.http.LocalServer;
 import org.gareplay.player.http.Router;
 import org.junit.jupiter.api.AfterEach;
@@ -86,26 +86,37 @@ class OriginProxyTest {
   }
 
   @Test
- void abortedChunkedBodyReachesOriginWithoutLastChunk() throws Exception {
-  try (Socket fan = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
-   String request = "POST /api/origin/feeds/f/data HTTP/1.1\r\nHost: localhost\r\n" + "Transfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n";
-   fan.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+  void abortedChunkedBodyReachesOriginWithoutLastChunk() throws Exception {
+    try (Socket fan = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      String request =
+          "POST /api/origin/feeds/f/data HTTP/1.1\r\nHost: localhost\r\n"
+              + "Transfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n";
+      fan.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+    }
+    try (Socket connection = origin.accept()) {
+      assertThat(connection.getInputStream())
+          .asString(StandardCharsets.UTF_8)
+          .doesNotEndWith("\r\n0\r\n\r\n");
+    }
   }
-  try (Socket connection = origin.accept()) {
-   assertThat(connection.getInputStream()).asString(StandardCharsets.UTF_8).doesNotEndWith("\r\n0\r\n\r\n");
-  }
- }
 
- @Test
- void writeToOriginThatStopsReadingTimesOut() {
-  ClassicHttpRequest request = new BasicClassicHttpRequest("POST", "/");
-  request.setEntity(new ByteArrayEntity(new byte[32 << 20], null));
-  try (ConnectionPool pool = new ConnectionPool(URI.create("http://127.0.0.1:" + origin.getLocalPort()), new OriginConnector(TowerNetwork.DEFAULT, null))) {
-   assertThatIOException().isThrownBy(() -> pool.executeRequest(request, org.apache.hc.core5.util.Timeout.ofMilliseconds(100)));
+  @Test
+  void writeToOriginThatStopsReadingTimesOut() {
+    ClassicHttpRequest request = new BasicClassicHttpRequest("POST", "/");
+    request.setEntity(new ByteArrayEntity(new byte[32 << 20], null));
+    try (ConnectionPool pool =
+        new ConnectionPool(
+            URI.create("http://127.0.0.1:" + origin.getLocalPort()),
+            new OriginConnector(TowerNetwork.DEFAULT, null))) {
+      assertThatIOException()
+          .isThrownBy(
+              () ->
+                  pool.executeRequest(
+                      request, org.apache.hc.core5.util.Timeout.ofMilliseconds(100)));
+    }
   }
- }
 
-private CompletableFuture<HttpResponse<Void>> sendPost(String resource, int bodyBytes) {
+  private CompletableFuture<HttpResponse<Void>> sendPost(String resource, int bodyBytes) {
     URI uri = URI.create("http://127.0.0.1:" + server.getPort() + "/api/origin/" + resource);
     return HTTP.sendAsync(
         HttpRequest.newBuilder(uri)

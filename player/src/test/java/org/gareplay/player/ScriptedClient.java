@@ -31,7 +31,7 @@ final class ScriptedClient implements GaReplayClient {
 
   final List<String> requestedClips = new CopyOnWriteArrayList<>();
   final CompletableFuture<String> firstClipRequest = new CompletableFuture<>();
-final List<String> cancelledClips = new CopyOnWriteArrayList<>();
+  final List<String> cancelledClips = new CopyOnWriteArrayList<>();
   private final Map<String, Integer> ordinals = new HashMap<>();
   private volatile int segmentMs = 2000;
   volatile boolean enrolled = true;
@@ -79,9 +79,11 @@ final List<String> cancelledClips = new CopyOnWriteArrayList<>();
     listener.onDirectoryChanged(new Directory(1, MATCH_ID, playoutDelayMs, List.of(streams)));
   }
 
-  void publishDirectory(Directory directory) { listener.onDirectoryChanged(directory); }
+  void publishDirectory(Directory directory) {
+    listener.onDirectoryChanged(directory);
+  }
 
-Directory.Entry createEntry(int streamId, String name, boolean stopped) {
+  Directory.Entry createEntry(int streamId, String name, boolean stopped) {
     return new Directory.Entry(
         streamId, name, stopped, new StreamFormat(segmentMs, 2000, List.of(300, 200)));
   }
@@ -167,7 +169,8 @@ Directory.Entry createEntry(int streamId, String name, boolean stopped) {
 
   @Override
   public void requestClip(String clip) {
-    requestedClips.add(clip); firstClipRequest.complete(clip);
+    requestedClips.add(clip);
+    firstClipRequest.complete(clip);
   }
 
   @Override

@@ -1,12 +1,13 @@
 package org.gareplay.client.runtime;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.channels.FileChannel;
-import java.io.IOException;
+
 import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Gives one client the use of a cache directory. Not thread-safe. */
 final class DirectoryLock implements Closeable {
@@ -19,8 +20,15 @@ final class DirectoryLock implements Closeable {
   /** Creates {@code path} if it is absent, and fails if it is in use. */
   DirectoryLock(Path path) throws IOException {
     directory = Files.createDirectories(path).toRealPath();
-    if (!LOCKED_DIRECTORIES.add(directory)) { throw createInUseError(directory); }
-    try { channel = lockFile(directory); } catch (IOException e) { LOCKED_DIRECTORIES.remove(directory); throw e; }
+    if (!LOCKED_DIRECTORIES.add(directory)) {
+      throw createInUseError(directory);
+    }
+    try {
+      channel = lockFile(directory);
+    } catch (IOException e) {
+      LOCKED_DIRECTORIES.remove(directory);
+      throw e;
+    }
   }
 
   /** Creates and locks the directory again if the system has deleted it. */
@@ -34,15 +42,26 @@ final class DirectoryLock implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try { channel.close(); } finally { LOCKED_DIRECTORIES.remove(directory); }
+    try {
+      channel.close();
+    } finally {
+      LOCKED_DIRECTORIES.remove(directory);
+    }
   }
 
   private static FileChannel lockFile(Path directory) throws IOException {
-    FileChannel channel = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    FileChannel channel =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
-      if (channel.tryLock() == null) { throw createInUseError(directory); }
+      if (channel.tryLock() == null) {
+        throw createInUseError(directory);
+      }
       return channel;
-    } catch (IOException e) { channel.close(); throw e; }
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
   }
 
   private static IOException createInUseError(Path directory) {

@@ -1,16 +1,13 @@
 package org.gareplay.client.runtime;
-import java.util.ArrayDeque;
-import java.util.Deque;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -28,16 +25,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A write-behind {@link ContentStore} with one file per generation, named {@code SEQUENCE-ID.v1}.
- * Writes and deletions run on an executor and are never synced: the phone verifies what it finds. What a slow or failing disk does not take stays in bounded memory. The only synchronous I/O is the
- * read of one generation that has already been written.
+ * Writes and deletions run on an executor and are never synced: the phone verifies what it finds.
+ * What a slow or failing disk does not take stays in bounded memory. The only synchronous I/O is
+ * the read of one generation that has already been written.
  */
 public final class DiskContentStore implements ContentStore, Closeable {
   static final int MAX_UNWRITTEN_BYTES = 8 << 20;
 
- /** The longest clip at 4 Mbit/s, and the live video beside its download. */
- static final int MAX_MEMORY_BYTES = 40 << 20;
-
-
+  /** The longest clip at 4 Mbit/s, and the live video beside its download. */
+  static final int MAX_MEMORY_BYTES = 40 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskContentStore.class);
   private static final Pattern FILE_NAME = Pattern.compile("(\\d{12})-([0-9a-f]{16})\\.v1");
@@ -60,19 +56,24 @@ public final class DiskContentStore implements ContentStore, Closeable {
   private final DirectoryLock lock;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private final AtomicLong unwrittenBytes = new AtomicLong();
-  
-/** The newest entries. Only these keep content that has not reached the disk. */
- private final Deque<Entry> recentEntries = new ArrayDeque<>();
 
- private long recentBytes;
-private long nextSequence;
+  /** The newest entries. Only these keep content that has not reached the disk. */
+  private final Deque<Entry> recentEntries = new ArrayDeque<>();
+
+  private long recentBytes;
+  private long nextSequence;
   private boolean lastWriteFailed;
 
   /** Opens or creates the store. {@code diskExecutor} must run its tasks in order. */
   public DiskContentStore(Path directory, Executor diskExecutor) throws IOException {
     this.directory = directory;
     this.diskExecutor = diskExecutor;
-    lock = new DirectoryLock(directory); try { Files.delete(Files.write(directory.resolve("write-test"), new byte[0])); loadEntries(); } catch (IOException e) { lock.close();
+    lock = new DirectoryLock(directory);
+    try {
+      Files.delete(Files.write(directory.resolve("write-test"), new byte[0]));
+      loadEntries();
+    } catch (IOException e) {
+      lock.close();
       throw e;
     }
   }
@@ -80,14 +81,23 @@ private long nextSequence;
   @Override
   public void putContent(long generationId, byte[] content) {
     removeContent(generationId);
-    
+
     Entry entry = new Entry(nextSequence++, generationId, content.length);
     entry.unwrittenContent = content;
     entries.put(generationId, entry);
-    if (unwrittenBytes.get() < MAX_UNWRITTEN_BYTES) { unwrittenBytes.addAndGet(content.length); diskExecutor.execute(() -> writeFile(entry, content)); }
- recentEntries.add(entry); recentBytes += content.length;
- while (recentBytes > MAX_MEMORY_BYTES) { Entry oldest = recentEntries.remove(); recentBytes -= oldest.sizeBytes;
-  if (oldest.unwrittenContent != null && oldest.equals(entries.get(oldest.generationId))) { removeContent(oldest.generationId); } }
+    if (unwrittenBytes.get() < MAX_UNWRITTEN_BYTES) {
+      unwrittenBytes.addAndGet(content.length);
+      diskExecutor.execute(() -> writeFile(entry, content));
+    }
+    recentEntries.add(entry);
+    recentBytes += content.length;
+    while (recentBytes > MAX_MEMORY_BYTES) {
+      Entry oldest = recentEntries.remove();
+      recentBytes -= oldest.sizeBytes;
+      if (oldest.unwrittenContent != null && oldest.equals(entries.get(oldest.generationId))) {
+        removeContent(oldest.generationId);
+      }
+    }
   }
 
   @Override
@@ -123,10 +133,9 @@ private long nextSequence;
   /** Waits for queued writes and releases the directory. */
   @Override
   public void close() throws IOException {
-    CompletableFuture.runAsync(() -> {}, diskExecutor).join(); lock.close();
+    CompletableFuture.runAsync(() -> {}, diskExecutor).join();
+    lock.close();
   }
-
-  
 
   private void loadEntries() throws IOException {
     Set<Path> files = new TreeSet<>();
@@ -154,10 +163,13 @@ private long nextSequence;
   }
 
   private void writeFile(Entry entry, byte[] content) {
-    try { lock.restoreDirectory();
-// Files.write would make one system call per 8 KiB.
-    try (OutputStream output = Files.newOutputStream(resolveFile(entry))) {
-      output.write(content); } entry.unwrittenContent = null;
+    try {
+      lock.restoreDirectory();
+      // Files.write would make one system call per 8 KiB.
+      try (OutputStream output = Files.newOutputStream(resolveFile(entry))) {
+        output.write(content);
+      }
+      entry.unwrittenContent = null;
       lastWriteFailed = false;
     } catch (IOException e) {
       if (!lastWriteFailed) {

@@ -1,20 +1,19 @@
 package org.gareplay.client.runtime;
-import java.util.stream.Stream;
-import java.util.EnumSet;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PlayedSegment;
@@ -55,21 +54,21 @@ public final class ListenerQueue implements RenditionListener {
   private final Deque<SkippedRange> skippedRanges = new ArrayDeque<>();
   private final Deque<PlayedSegment> liveSegments = new ArrayDeque<>();
   private final Deque<RequestedSegment> requestedSegments = new ArrayDeque<>();
-  
- /** By clip, the latest cancellation that the protocol thread has not applied. */
- private final Map<String, Long> cancellationIds = new HashMap<>();
 
- /** The clips whose latest request has had its failure. */
- private final Set<String> failedClips = new HashSet<>();
+  /** By clip, the latest cancellation that the protocol thread has not applied. */
+  private final Map<String, Long> cancellationIds = new HashMap<>();
 
- private Directory latestDirectory = Directory.EMPTY;
- private Directory deliveredDirectory = Directory.EMPTY;
+  /** The clips whose latest request has had its failure. */
+  private final Set<String> failedClips = new HashSet<>();
 
- /** This many of {@link #skippedRanges} belong before the pending directory. */
- private int outdatedRangeCount;
+  private Directory latestDirectory = Directory.EMPTY;
+  private Directory deliveredDirectory = Directory.EMPTY;
 
- private long lastCancellationId;
-private long requestedBytes;
+  /** This many of {@link #skippedRanges} belong before the pending directory. */
+  private int outdatedRangeCount;
+
+  private long lastCancellationId;
+  private long requestedBytes;
   private boolean dispatching;
 
   /** Whether a live segment has been dropped since the last delivered key frame. */
@@ -103,43 +102,69 @@ private long requestedBytes;
     }
   }
 
-  @Override public synchronized boolean canAcceptRequestedVideo() { return requestedBytes < MAX_REQUESTED_BYTES; }
+  @Override
+  public synchronized boolean canAcceptRequestedVideo() {
+    return requestedBytes < MAX_REQUESTED_BYTES;
+  }
 
- /** Returns the directory to which the names and numbers of the app's requests refer. */
- synchronized Directory getDeliveredDirectory() { return deliveredDirectory; }
+  /** Returns the directory to which the names and numbers of the app's requests refer. */
+  synchronized Directory getDeliveredDirectory() {
+    return deliveredDirectory;
+  }
 
- /** Returns whether {@code stream} is the same as in {@code seen}; otherwise fails the request. */
- synchronized boolean admitSegmentRequest(Directory seen, String stream, int first, int last) {
-  RequestFailure failure = findChange(seen, stream);
-  for (int number = first; failure != null && number <= last; number++) { onSegmentFailed(stream, number, failure); }
-  return failure == null;
- }
+  /** Returns whether {@code stream} is the same as in {@code seen}; otherwise fails the request. */
+  synchronized boolean admitSegmentRequest(Directory seen, String stream, int first, int last) {
+    RequestFailure failure = findChange(seen, stream);
+    for (int number = first; failure != null && number <= last; number++) {
+      onSegmentFailed(stream, number, failure);
+    }
+    return failure == null;
+  }
 
- /** Returns whether the match is still that of {@code seen}; otherwise fails the request. */
- synchronized boolean admitClipRequest(Directory seen, String clip) {
-  failedClips.remove(clip);
-  if (isOtherMatch(seen)) { onClipFailed(clip, RequestFailure.MATCH_CHANGED); }
-  return !isOtherMatch(seen);
- }
+  /** Returns whether the match is still that of {@code seen}; otherwise fails the request. */
+  synchronized boolean admitClipRequest(Directory seen, String clip) {
+    failedClips.remove(clip);
+    if (isOtherMatch(seen)) {
+      onClipFailed(clip, RequestFailure.MATCH_CHANGED);
+    }
+    return !isOtherMatch(seen);
+  }
 
- private boolean isOtherMatch(Directory earlier) { return earlier.matchId() != 0 && earlier.matchId() != latestDirectory.matchId(); }
+  private boolean isOtherMatch(Directory earlier) {
+    return earlier.matchId() != 0 && earlier.matchId() != latestDirectory.matchId();
+  }
 
- private @Nullable RequestFailure findChange(Directory earlier, String stream) {
-  if (isOtherMatch(earlier)) { return RequestFailure.MATCH_CHANGED; }
-  Directory.Entry entry = earlier.findStream(stream);
-  return entry != null && latestDirectory.getRank(entry.streamId()) < 0 ? RequestFailure.STREAM_REMOVED : null;
- }
+  private @Nullable RequestFailure findChange(Directory earlier, String stream) {
+    if (isOtherMatch(earlier)) {
+      return RequestFailure.MATCH_CHANGED;
+    }
+    Directory.Entry entry = earlier.findStream(stream);
+    return entry != null && latestDirectory.getRank(entry.streamId()) < 0
+        ? RequestFailure.STREAM_REMOVED
+        : null;
+  }
 
- /** Discards the events of {@code clip} until {@link #finishCancellation} gets the returned id. */
- synchronized long discardClip(String clip) { removeClipEvents(clip); cancellationIds.put(clip, ++lastCancellationId); return lastCancellationId; }
+  /** Discards the events of {@code clip} until {@link #finishCancellation} gets the returned id. */
+  synchronized long discardClip(String clip) {
+    removeClipEvents(clip);
+    cancellationIds.put(clip, ++lastCancellationId);
+    return lastCancellationId;
+  }
 
- synchronized long getLastCancellationId() { return lastCancellationId; }
+  synchronized long getLastCancellationId() {
+    return lastCancellationId;
+  }
 
- synchronized void finishCancellation(String clip, long cancellationId) { if (cancellationIds.getOrDefault(clip, 0L) <= cancellationId) { cancellationIds.remove(clip); } }
+  synchronized void finishCancellation(String clip, long cancellationId) {
+    if (cancellationIds.getOrDefault(clip, 0L) <= cancellationId) {
+      cancellationIds.remove(clip);
+    }
+  }
 
- private boolean removeClipEvents(String clip) { boolean removed =
-    requestedSegments.removeIf(requested -> clip.equals(requested.clip));
-    requestedBytes = requestedSegments.stream().mapToLong(RequestedSegment::sizeBytes).sum(); return removed;
+  private boolean removeClipEvents(String clip) {
+    boolean removed = requestedSegments.removeIf(requested -> clip.equals(requested.clip));
+    requestedBytes = requestedSegments.stream().mapToLong(RequestedSegment::sizeBytes).sum();
+    return removed;
   }
 
   @Override
@@ -171,35 +196,62 @@ private long requestedBytes;
   }
 
   @Override
-  public void onSegmentFailed(String stream, int segment, RequestFailure failure) { addRequestedSegment(null, 0, listener -> listener.onSegmentFailed(stream, segment, failure)); }
+  public void onSegmentFailed(String stream, int segment, RequestFailure failure) {
+    addRequestedSegment(null, 0, listener -> listener.onSegmentFailed(stream, segment, failure));
+  }
 
- @Override public synchronized void onClipFailed(String clip, RequestFailure failure) {
-  if (failedClips.add(clip)) { removeClipEvents(clip); addRequestedSegment(clip, 0, listener -> listener.onClipFailed(clip, failure)); } }
+  @Override
+  public synchronized void onClipFailed(String clip, RequestFailure failure) {
+    if (failedClips.add(clip)) {
+      removeClipEvents(clip);
+      addRequestedSegment(clip, 0, listener -> listener.onClipFailed(clip, failure));
+    }
+  }
 
- @Override public synchronized void onDirectoryChanged(Directory directory) {
-  Directory previous = latestDirectory;
-  latestDirectory = directory;
-  if (isOtherMatch(previous)) { state.keySet().removeIf(String.class::isInstance); stateChanges.keySet().removeIf(String.class::isInstance); }
-  // Listeners must not take the outcomes of a replaced stream for those of its successor.
-  if (Stream.concat(liveSegments.stream().map(PlayedSegment::stream), skippedRanges.stream().map(SkippedRange::stream)).anyMatch(stream -> findChange(previous, stream) != null)) {
-   liveSegments.forEach(this::skipSegment); liveSegments.clear(); outdatedRangeCount = skippedRanges.size(); }
-  updateState(Directory.class, listener -> listener.onDirectoryChanged(directory)); }
+  @Override
+  public synchronized void onDirectoryChanged(Directory directory) {
+    Directory previous = latestDirectory;
+    latestDirectory = directory;
+    if (isOtherMatch(previous)) {
+      state.keySet().removeIf(String.class::isInstance);
+      stateChanges.keySet().removeIf(String.class::isInstance);
+    }
+    // Listeners must not take the outcomes of a replaced stream for those of its successor.
+    if (Stream.concat(
+            liveSegments.stream().map(PlayedSegment::stream),
+            skippedRanges.stream().map(SkippedRange::stream))
+        .anyMatch(stream -> findChange(previous, stream) != null)) {
+      liveSegments.forEach(this::skipSegment);
+      liveSegments.clear();
+      outdatedRangeCount = skippedRanges.size();
+    }
+    updateState(Directory.class, listener -> listener.onDirectoryChanged(directory));
+  }
 
   @Override
   public synchronized void onCatalogueChanged(ClipEntry clip) {
-    updateState(clip.name(), listener -> listener.onCatalogueChanged(clip)); if (clip.withdrawn() && !failedClips.contains(clip.name()) && removeClipEvents(clip.name())) { onClipFailed(clip.name(), RequestFailure.CLIP_WITHDRAWN); }
+    updateState(clip.name(), listener -> listener.onCatalogueChanged(clip));
+    if (clip.withdrawn() && !failedClips.contains(clip.name()) && removeClipEvents(clip.name())) {
+      onClipFailed(clip.name(), RequestFailure.CLIP_WITHDRAWN);
+    }
   }
 
   @Override
-  public synchronized void onFailure(Failure failure) { stateChanges.remove(Failure.class);
+  public synchronized void onFailure(Failure failure) {
+    stateChanges.remove(Failure.class);
     updateState(failure, listener -> listener.onFailure(failure));
   }
 
-  @Override public synchronized void onRejectionEnded() {
-  for (Failure failure : EnumSet.complementOf(EnumSet.of(Failure.WRONG_ORIGIN_KEY))) { state.remove(failure); }
-  stateChanges.put(Failure.class, PhoneListener::onRejectionEnded); scheduleDispatch(); }
+  @Override
+  public synchronized void onRejectionEnded() {
+    for (Failure failure : EnumSet.complementOf(EnumSet.of(Failure.WRONG_ORIGIN_KEY))) {
+      state.remove(failure);
+    }
+    stateChanges.put(Failure.class, PhoneListener::onRejectionEnded);
+    scheduleDispatch();
+  }
 
-private void skipSegment(PlayedSegment live) {
+  private void skipSegment(PlayedSegment live) {
     referenceDropped = true;
     SkippedRange previous = skippedRanges.peekLast();
     boolean contiguous =
@@ -211,7 +263,10 @@ private void skipSegment(PlayedSegment live) {
   }
 
   private synchronized void addRequestedSegment(@Nullable String clip, int sizeBytes, Event event) {
-    if (cancellationIds.containsKey(clip)) { return; } requestedBytes += sizeBytes;
+    if (cancellationIds.containsKey(clip)) {
+      return;
+    }
+    requestedBytes += sizeBytes;
     requestedSegments.add(new RequestedSegment(clip, sizeBytes, event));
     scheduleDispatch();
   }
@@ -242,13 +297,18 @@ private void skipSegment(PlayedSegment live) {
   }
 
   private synchronized @Nullable Event pollEvent() {
-    if (!stateChanges.isEmpty() && outdatedRangeCount == 0) { Object key = stateChanges.keySet().iterator().next();
- deliveredDirectory = key.equals(Directory.class) ? latestDirectory : deliveredDirectory; return stateChanges.remove(key); }
+    if (!stateChanges.isEmpty() && outdatedRangeCount == 0) {
+      Object key = stateChanges.keySet().iterator().next();
+      deliveredDirectory = key.equals(Directory.class) ? latestDirectory : deliveredDirectory;
+      return stateChanges.remove(key);
+    }
     if (!skippedRanges.isEmpty()) {
       SkippedRange range = skippedRanges.remove();
       if (range.first < range.last) {
         skippedRanges.addFirst(new SkippedRange(range.stream, range.first + 1, range.last));
-      } else if (outdatedRangeCount > 0) { outdatedRangeCount--; }
+      } else if (outdatedRangeCount > 0) {
+        outdatedRangeCount--;
+      }
       return listener ->
           listener.onSegmentPlayed(PlayedSegment.createSkipped(range.stream, range.first, 0));
     }

@@ -1,6 +1,4 @@
 package org.gareplay.client.runtime;
-import org.gareplay.protocol.record.Directory;
-import org.gareplay.protocol.record.SegmentId;
 
 import java.util.ArrayList;
 import java.util.Set;
@@ -12,6 +10,8 @@ import org.gareplay.client.GaReplayClient;
 import org.gareplay.protocol.phone.DutyLimits;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.phone.PhoneStatus;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,10 @@ public final class RunningClient implements GaReplayClient {
 
   @Override
   public void requestSegments(String stream, int first, int last) {
-    if (first < 0 || last < first || last > SegmentId.MAX_NUMBER || last - first >= MAX_REQUEST_SEGMENT_COUNT) {
+    if (first < 0
+        || last < first
+        || last > SegmentId.MAX_NUMBER
+        || last - first >= MAX_REQUEST_SEGMENT_COUNT) {
       throw new IllegalArgumentException(
           "segment range is "
               + first
@@ -62,28 +65,41 @@ public final class RunningClient implements GaReplayClient {
               + last
               + ", expected 1 to "
               + MAX_REQUEST_SEGMENT_COUNT
-              + " numbers from 0 to " + SegmentId.MAX_NUMBER);
+              + " numbers from 0 to "
+              + SegmentId.MAX_NUMBER);
     }
     listeners.checkRequestCapacity();
     Directory seen = listeners.getDeliveredDirectory();
- driver.accept((node, nowUs) -> { if (listeners.admitSegmentRequest(seen, stream, first, last)) { node.requestSegments(nowUs, stream, first, last); } });
+    driver.accept(
+        (node, nowUs) -> {
+          if (listeners.admitSegmentRequest(seen, stream, first, last)) {
+            node.requestSegments(nowUs, stream, first, last);
+          }
+        });
   }
 
   @Override
   public void requestClip(String clip) {
     listeners.checkRequestCapacity();
     Directory seen = listeners.getDeliveredDirectory();
- long cancellationId = listeners.getLastCancellationId();
- driver.accept((node, nowUs) -> {
- // A node that has restarted never saw the cancellation.
- listeners.finishCancellation(clip, cancellationId); if (listeners.admitClipRequest(seen, clip)) { node.requestClip(nowUs, clip); } });
+    long cancellationId = listeners.getLastCancellationId();
+    driver.accept(
+        (node, nowUs) -> {
+          // A node that has restarted never saw the cancellation.
+          listeners.finishCancellation(clip, cancellationId);
+          if (listeners.admitClipRequest(seen, clip)) {
+            node.requestClip(nowUs, clip);
+          }
+        });
   }
 
   @Override
-  public void cancelClip(String clip) { long cancellationId = listeners.discardClip(clip);
+  public void cancelClip(String clip) {
+    long cancellationId = listeners.discardClip(clip);
     driver.accept(
         (node, nowUs) -> {
-          node.cancelClip(nowUs, clip); listeners.finishCancellation(clip, cancellationId);
+          node.cancelClip(nowUs, clip);
+          listeners.finishCancellation(clip, cancellationId);
         });
   }
 

@@ -44,7 +44,9 @@ class DiskContentStoreTest {
       store.putContent(100, content);
 
       assertThat(queuedContent).isSameAs(content);
-      assertThat(store.listContents()).hasSize(DiskContentStore.MAX_MEMORY_BYTES / content.length).containsKey(100L);
+      assertThat(store.listContents())
+          .hasSize(DiskContentStore.MAX_MEMORY_BYTES / content.length)
+          .containsKey(100L);
     }
   }
 
@@ -68,34 +70,34 @@ class DiskContentStoreTest {
     }
   }
 
-@Test
- void failedWritesAreServedFromMemory() throws IOException {
-  Path cache = directory.resolve("cache");
-  try (DiskContentStore store = new DiskContentStore(cache, Runnable::run)) {
-   Files.move(cache, directory.resolve("moved"));
-   Files.createFile(cache);
-   store.putContent(1, new byte[] {1});
+  @Test
+  void failedWritesAreServedFromMemory() throws IOException {
+    Path cache = directory.resolve("cache");
+    try (DiskContentStore store = new DiskContentStore(cache, Runnable::run)) {
+      Files.move(cache, directory.resolve("moved"));
+      Files.createFile(cache);
+      store.putContent(1, new byte[] {1});
 
-   assertThat(store.getContent(1)).containsExactly(1);
+      assertThat(store.getContent(1)).containsExactly(1);
+    }
   }
- }
 
- @Test
- void deletedDirectoryIsCreatedAndLockedAgain() throws IOException {
-  Path cache = directory.resolve("cache");
-  try (DiskContentStore store = new DiskContentStore(cache, Runnable::run)) {
-   Files.move(cache, directory.resolve("moved"));
-   store.putContent(1, new byte[] {1});
+  @Test
+  void deletedDirectoryIsCreatedAndLockedAgain() throws IOException {
+    Path cache = directory.resolve("cache");
+    try (DiskContentStore store = new DiskContentStore(cache, Runnable::run)) {
+      Files.move(cache, directory.resolve("moved"));
+      store.putContent(1, new byte[] {1});
 
-   assertThat(cache).isDirectoryContaining("glob:**.v1").isDirectoryContaining("glob:**/lock");
+      assertThat(cache).isDirectoryContaining("glob:**.v1").isDirectoryContaining("glob:**/lock");
+    }
   }
- }
 
- @Test
- void directoryThatRefusesNewFilesIsRefused() throws IOException {
-  // Unlike permissions, this also stops root.
-  Files.createDirectories(directory.resolve("write-test/occupied"));
+  @Test
+  void directoryThatRefusesNewFilesIsRefused() throws IOException {
+    // Unlike permissions, this also stops root.
+    Files.createDirectories(directory.resolve("write-test/occupied"));
 
-  assertThatIOException().isThrownBy(() -> new DiskContentStore(directory, Runnable::run));
- }
+    assertThatIOException().isThrownBy(() -> new DiskContentStore(directory, Runnable::run));
+  }
 }

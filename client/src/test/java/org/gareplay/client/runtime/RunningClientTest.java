@@ -1,19 +1,21 @@
 package org.gareplay.client.runtime;
-import org.gareplay.protocol.record.SegmentId;
-import org.gareplay.protocol.record.Directory;
-import org.gareplay.protocol.record.ClipEntry;
-import org.gareplay.protocol.phone.Outcome;
-import org.gareplay.protocol.phone.PhoneNode;
-import org.gareplay.protocol.phone.PhoneListener;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import org.gareplay.protocol.phone.Outcome;
+import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PhoneNode;
+import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The protocol thread, whose commands the test holds back, is ahead of the listeners. */
 class RunningClientTest implements PhoneListener {
@@ -70,8 +72,10 @@ class RunningClientTest implements PhoneListener {
     assertThat(events).containsExactly("match 2");
   }
 
-  @ParameterizedTest @CsvSource({"2, 5, MATCH_CHANGED", "1, 6, STREAM_REMOVED"})
-  void requestRefersToTheDirectoryThatListenersHaveSeen(long matchId, int streamId, String failure) {
+  @ParameterizedTest
+  @CsvSource({"2, 5, MATCH_CHANGED", "1, 6, STREAM_REMOVED"})
+  void requestRefersToTheDirectoryThatListenersHaveSeen(
+      long matchId, int streamId, String failure) {
     queue.onSegmentPlayed("live", 7, Outcome.FULL, new byte[1], 0);
     publishDirectory(matchId, streamId);
     client.requestSegments("live", 6, 6);
@@ -83,12 +87,17 @@ class RunningClientTest implements PhoneListener {
 
   @Test
   void numberBeyondTheLimitIsRefused() {
-    assertThatIllegalArgumentException().isThrownBy(() -> client.requestSegments("live", SegmentId.MAX_NUMBER, SegmentId.MAX_NUMBER + 1));
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> client.requestSegments("live", SegmentId.MAX_NUMBER, SegmentId.MAX_NUMBER + 1));
   }
 
   @Test
   void errorFromOneListenerDoesNotEndDelivery() {
-    client.addListener((stream, segment, outcome, bytes, verifiedAtUs) -> { throw new AssertionError("application defect"); });
+    client.addListener(
+        (stream, segment, outcome, bytes, verifiedAtUs) -> {
+          throw new AssertionError("application defect");
+        });
     queue.onSegmentPlayed("live", 0, Outcome.FULL, new byte[1], 0);
     queue.onSegmentPlayed("live", 1, Outcome.FULL, new byte[1], 0);
     executor.runTasks();
@@ -97,29 +106,57 @@ class RunningClientTest implements PhoneListener {
   }
 
   private void runCommands() {
-    PhoneNode node = (PhoneNode) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {PhoneNode.class}, (proxy, method, arguments) -> events.add(method.getName()));
+    PhoneNode node =
+        (PhoneNode)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {PhoneNode.class},
+                (proxy, method, arguments) -> events.add(method.getName()));
     commands.forEach(command -> command.applyTo(node, 0));
   }
 
   private void publishDirectory(long matchId, int streamId) {
-    queue.onDirectoryChanged(new Directory(1, matchId, 2000, List.of(new Directory.Entry(streamId, "live", false))));
+    queue.onDirectoryChanged(
+        new Directory(1, matchId, 2000, List.of(new Directory.Entry(streamId, "live", false))));
   }
 
   private static ClipEntry createClip(boolean withdrawn) {
     return new ClipEntry(1, 1, "goal", "", withdrawn, 6000, new SegmentId(5, 0), 3);
   }
 
-  @Override public void onSegmentPlayed(String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) { events.add(segment + " " + outcome); }
+  @Override
+  public void onSegmentPlayed(
+      String stream, int segment, Outcome outcome, byte[] bytes, long verifiedAtUs) {
+    events.add(segment + " " + outcome);
+  }
 
-  @Override public void onSegmentFailed(String stream, int segment, RequestFailure failure) { events.add(segment + " " + failure); }
+  @Override
+  public void onSegmentFailed(String stream, int segment, RequestFailure failure) {
+    events.add(segment + " " + failure);
+  }
 
-  @Override public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) { events.add(clip.name() + " " + index); }
+  @Override
+  public void onClipSegmentFetched(ClipEntry clip, int index, byte[] bytes) {
+    events.add(clip.name() + " " + index);
+  }
 
-  @Override public void onClipFailed(String clip, RequestFailure failure) { events.add(clip + " " + failure); }
+  @Override
+  public void onClipFailed(String clip, RequestFailure failure) {
+    events.add(clip + " " + failure);
+  }
 
-  @Override public void onDirectoryChanged(Directory directory) { events.add("match " + directory.matchId()); }
+  @Override
+  public void onDirectoryChanged(Directory directory) {
+    events.add("match " + directory.matchId());
+  }
 
-  @Override public void onCatalogueChanged(ClipEntry clip) { events.add("entry " + clip.name()); }
+  @Override
+  public void onCatalogueChanged(ClipEntry clip) {
+    events.add("entry " + clip.name());
+  }
 
-  @Override public void onFailure(Failure failure) { events.add(failure.name()); }
+  @Override
+  public void onFailure(Failure failure) {
+    events.add(failure.name());
+  }
 }

@@ -1,7 +1,4 @@
 package org.gareplay.player.http;
-import org.apache.hc.core5.concurrent.DefaultThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 
 import java.io.IOException;
 import java.net.Socket;
@@ -10,6 +7,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.apache.hc.core5.concurrent.DefaultThreadFactory;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
@@ -61,12 +61,17 @@ public final class ConnectionPool implements AutoCloseable {
   private final Connector connector;
   private final Deque<Connection> idleConnections = new ArrayDeque<>();
   private final Set<Socket> openSockets = new HashSet<>();
-  private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("write-timeout", true), new ThreadPoolExecutor.DiscardPolicy());
-private boolean closed;
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(
+          1,
+          new DefaultThreadFactory("write-timeout", true),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private boolean closed;
 
   public ConnectionPool(URI server, Connector connector) {
     this.server = server;
-    this.connector = connector; timer.setRemoveOnCancelPolicy(true);
+    this.connector = connector;
+    timer.setRemoveOnCancelPolicy(true);
   }
 
   /**
@@ -81,7 +86,11 @@ private boolean closed;
     try {
       request.setAuthority(new URIAuthority(server.getHost(), server.getPort()));
       connection.http.setSocketTimeout(timeout);
-      if (request.getEntity() != null) { request.setEntity(new ForwardedEntity(request.getEntity(), connection.tcpSocket, timer, timeout)); } HttpCoreContext context = HttpCoreContext.create();
+      if (request.getEntity() != null) {
+        request.setEntity(
+            new ForwardedEntity(request.getEntity(), connection.tcpSocket, timer, timeout));
+      }
+      HttpCoreContext context = HttpCoreContext.create();
       EXECUTOR.preProcess(request, PROCESSOR, context);
       ClassicHttpResponse response = EXECUTOR.execute(request, connection.http, context);
       HttpEntity entity = response.getEntity();
@@ -103,7 +112,8 @@ private boolean closed;
   /** Closes all connections, which fails the requests in progress. */
   @Override
   public synchronized void close() {
-    closed = true; timer.shutdownNow();
+    closed = true;
+    timer.shutdownNow();
     openSockets.forEach(Closer::closeQuietly);
   }
 

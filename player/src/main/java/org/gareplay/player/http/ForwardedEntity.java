@@ -1,14 +1,15 @@
 package org.gareplay.player.http;
-import org.apache.hc.core5.util.Timeout;
-import org.apache.hc.core5.io.Closer;
-import org.apache.hc.core5.http.io.entity.HttpEntityWrapper;
-import org.apache.hc.core5.http.HttpEntity;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Future;
-import java.net.Socket;
-import java.io.OutputStream;
-import java.io.InputStream;
+
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.io.entity.HttpEntityWrapper;
+import org.apache.hc.core5.io.Closer;
+import org.apache.hc.core5.util.Timeout;
 
 /** A request body that closes its connection if its source fails or its receiver stops reading. */
 public final class ForwardedEntity extends HttpEntityWrapper {
@@ -18,15 +19,21 @@ public final class ForwardedEntity extends HttpEntityWrapper {
   public static final class SourceException extends IOException {
     private static final long serialVersionUID = 1L;
 
-    private SourceException(IOException cause) { super("the request body is incomplete: " + cause.getMessage(), cause); }
+    private SourceException(IOException cause) {
+      super("the request body is incomplete: " + cause.getMessage(), cause);
+    }
   }
 
   private final Socket tcpSocket;
   private final ScheduledExecutorService timer;
   private final Timeout writeTimeout;
 
-  ForwardedEntity(HttpEntity source, Socket tcpSocket, ScheduledExecutorService timer, Timeout writeTimeout) {
-    super(source); this.tcpSocket = tcpSocket; this.timer = timer; this.writeTimeout = writeTimeout;
+  ForwardedEntity(
+      HttpEntity source, Socket tcpSocket, ScheduledExecutorService timer, Timeout writeTimeout) {
+    super(source);
+    this.tcpSocket = tcpSocket;
+    this.timer = timer;
+    this.writeTimeout = writeTimeout;
   }
 
   @Override
@@ -34,13 +41,24 @@ public final class ForwardedEntity extends HttpEntityWrapper {
     InputStream input = getContent();
     byte[] buffer = new byte[BUFFER_BYTES];
     for (int count = readSource(input, buffer); count >= 0; count = readSource(input, buffer)) {
-      Future<?> abort = timer.schedule(() -> Closer.closeQuietly(tcpSocket), writeTimeout.getDuration(), writeTimeout.getTimeUnit());
-      try { output.write(buffer, 0, count); output.flush(); } finally { abort.cancel(false); }
+      Future<?> abort =
+          timer.schedule(
+              () -> Closer.closeQuietly(tcpSocket),
+              writeTimeout.getDuration(),
+              writeTimeout.getTimeUnit());
+      try {
+        output.write(buffer, 0, count);
+        output.flush();
+      } finally {
+        abort.cancel(false);
+      }
     }
   }
 
   private int readSource(InputStream input, byte[] buffer) throws SourceException {
-    try { return input.read(buffer); } catch (IOException e) {
+    try {
+      return input.read(buffer);
+    } catch (IOException e) {
       // HttpCore would otherwise send the last chunk, which makes the body look complete.
       Closer.closeQuietly(tcpSocket);
       throw new SourceException(e);

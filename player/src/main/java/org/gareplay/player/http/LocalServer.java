@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class LocalServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalServer.class);
   private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'self'; media-src 'self' blob:; base-uri 'none'; form-action 'none';" + " frame-ancestors 'self'";
+      "default-src 'self'; media-src 'self' blob:; base-uri 'none'; form-action 'none';"
+          + " frame-ancestors 'self'";
   private static final int IDLE_TIMEOUT_MS = 180_000;
 
   private final Router router;
@@ -77,7 +78,8 @@ public final class LocalServer implements AutoCloseable {
       throws IOException {
     response.setCode(HttpStatus.SC_OK);
     response.setHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-    response.setHeader("X-Content-Type-Options", "nosniff"); response.setHeader("Cross-Origin-Resource-Policy", "same-origin");
+    response.setHeader("X-Content-Type-Options", "nosniff");
+    response.setHeader("Cross-Origin-Resource-Policy", "same-origin");
     response.setHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     try {
       checkSameOrigin(request);
@@ -105,21 +107,24 @@ public final class LocalServer implements AutoCloseable {
     }
     Header origin = request.getFirstHeader("Origin");
     String ownOrigin = "http://" + host.getValue();
- boolean opensPage = request.getPath().matches("/(\\?.*)?");
- if ((origin != null && !origin.getValue().equalsIgnoreCase(ownOrigin)) || (!opensPage && isFromOtherSite(request, ownOrigin))) {
+    boolean opensPage = request.getPath().matches("/(\\?.*)?");
+    if ((origin != null && !origin.getValue().equalsIgnoreCase(ownOrigin))
+        || (!opensPage && isFromOtherSite(request, ownOrigin))) {
       throw new HttpError(HttpStatus.SC_FORBIDDEN, "cross-origin requests are refused");
     }
   }
 
   /** Browsers omit Origin from embedded GET requests, and send Sec-Fetch-Site only to loopback. */
- private static boolean isFromOtherSite(ClassicHttpRequest request, String ownOrigin) {
-  Header site = request.getFirstHeader("Sec-Fetch-Site");
-  if (site != null) { return !site.getValue().matches("same-origin|none"); }
-  Header referer = request.getFirstHeader(HttpHeaders.REFERER);
-  return referer != null && !referer.getValue().startsWith(ownOrigin + "/");
- }
+  private static boolean isFromOtherSite(ClassicHttpRequest request, String ownOrigin) {
+    Header site = request.getFirstHeader("Sec-Fetch-Site");
+    if (site != null) {
+      return !site.getValue().matches("same-origin|none");
+    }
+    Header referer = request.getFirstHeader(HttpHeaders.REFERER);
+    return referer != null && !referer.getValue().startsWith(ownOrigin + "/");
+  }
 
-private static void sendError(ClassicHttpResponse response, int status, RuntimeException error) {
+  private static void sendError(ClassicHttpResponse response, int status, RuntimeException error) {
     response.setCode(status);
     response.setEntity(
         Exchange.createJsonEntity(Exchange.createObject().put("error", error.getMessage())));

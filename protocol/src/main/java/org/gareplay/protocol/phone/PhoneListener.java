@@ -24,15 +24,18 @@ public interface PhoneListener {
   }
 
   /** Why a request for saved video can never be served. */
- enum RequestFailure {
-  /** Another match has started, or a backup was restored; names and numbers start again. */
-  MATCH_CHANGED,
-  /** The stream has left the directory. A later one of that name has other video. */
-  STREAM_REMOVED,
-  CLIP_WITHDRAWN
- }
+  enum RequestFailure {
+    /** Another match has started, or a backup was restored; names and numbers start again. */
+    MATCH_CHANGED,
+    /** The stream has left the directory. A later one of that name has other video. */
+    STREAM_REMOVED,
+    CLIP_WITHDRAWN
+  }
 
- /** Reports the one outcome of a live segment, in segment order and by its deadline. A camera pause or a change to longer segments leaves a gap in the numbers. They start again when the directory has another match id or stream id.
+  /**
+   * Reports the one outcome of a live segment, in segment order and by its deadline. A camera pause
+   * or a change to longer segments leaves a gap in the numbers. They start again when the directory
+   * has another match id or stream id.
    */
   default void onSegmentPlayed(PlayedSegment played) {
     onSegmentPlayed(
@@ -49,14 +52,19 @@ public interface PhoneListener {
   /** Ends the request for a number that a camera pause left unused. */
   default void onSegmentUnused(String stream, int segment) {}
 
- /** Ends the request for a segment without delivering it. */
- default void onSegmentFailed(String stream, int segment, RequestFailure failure) {}
+  /** Ends the request for a segment without delivering it. */
+  default void onSegmentFailed(String stream, int segment, RequestFailure failure) {}
 
- /** Ends the request for a clip without delivering its remaining segments. */
- default void onClipFailed(String clip, RequestFailure failure) {}
+  /** Ends the request for a clip without delivering its remaining segments. */
+  default void onClipFailed(String clip, RequestFailure failure) {}
 
- /** While false, a {@link PhoneNode} withholds requested video. The client library does not ask the listeners of an app. */
- default boolean canAcceptRequestedVideo() { return true; }
+  /**
+   * While false, a {@link PhoneNode} withholds requested video. The client library does not ask the
+   * listeners of an app.
+   */
+  default boolean canAcceptRequestedVideo() {
+    return true;
+  }
 
   /**
    * Delivers the segments of a requested clip in order. Playback starts with {@code index} 0, which
@@ -83,6 +91,6 @@ public interface PhoneListener {
 
   default void onFailure(Failure failure) {}
 
- /** Reports that an edge has accepted the phone after a rejection. */
- default void onRejectionEnded() {}
+  /** Reports that an edge has accepted the phone after a rejection. */
+  default void onRejectionEnded() {}
 }

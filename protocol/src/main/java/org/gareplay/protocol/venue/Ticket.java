@@ -46,9 +46,14 @@ public record Ticket(int phoneId, int block, String authenticator) {
   }
 
   /** Returns a nonce that only this ticket's holder can predict, even if {@code seed} is known. */
- public long deriveNonce(long seed) { return ByteBuffer.wrap(Hmac.computeHmac(getAuthenticatorBytes(), new WireWriter().writeString("nonce").writeInt64(seed))).getLong(); }
+  public long deriveNonce(long seed) {
+    return ByteBuffer.wrap(
+            Hmac.computeHmac(
+                getAuthenticatorBytes(), new WireWriter().writeString("nonce").writeInt64(seed)))
+        .getLong();
+  }
 
-/** Returns the AES key of the grant that answers the request with {@code nonce}. */
+  /** Returns the AES key of the grant that answers the request with {@code nonce}. */
   public byte[] deriveWrappingKey(long nonce) {
     return Hmac.computeHmac(
         getAuthenticatorBytes(), new WireWriter().writeString("grant").writeInt64(nonce));

@@ -101,18 +101,21 @@ class EnrolmentTest {
   }
 
   @Test
- void shouldKeepFetchSlotsForVideoThatExists() {
-  TestPhone phone = network.enrolMembers(1).get(0);
-  network.origin.publishClip("goal", network.origin.uploadSegments(1));
-  for (int number = 100; number >= 0; number--) {
-   phone.sendToEdge(0, new UplinkMessage.RecordRequest(RecordKey.forManifest(new SegmentId(UPLOAD_ID, number))).toBytes());
+  void shouldKeepFetchSlotsForVideoThatExists() {
+    TestPhone phone = network.enrolMembers(1).get(0);
+    network.origin.publishClip("goal", network.origin.uploadSegments(1));
+    for (int number = 100; number >= 0; number--) {
+      phone.sendToEdge(
+          0,
+          new UplinkMessage.RecordRequest(RecordKey.forManifest(new SegmentId(UPLOAD_ID, number)))
+              .toBytes());
+    }
+    network.runFor(100_000);
+
+    assertThat(edge.originFetches).contains(new SegmentId(UPLOAD_ID, 0));
   }
-  network.runFor(100_000);
 
-  assertThat(edge.originFetches).contains(new SegmentId(UPLOAD_ID, 0));
- }
-
-@Test
+  @Test
   void shouldCountAndNotAnswerUnknownOrMalformedMessages() {
     TestPhone phone = network.enrolMembers(1).get(0);
     long expectedBytes = edge.getCounter("downlink_bytes");

@@ -121,23 +121,25 @@ class CatalogueGapTest {
   }
 
   @Test
- void shouldFetchMissedEntriesByRadioBeforePlayingClip() {
-  member.running = false;
-  member.towerConnected = false;
-  origin.publishWithdrawal("goal", segments);
-  for (int index = 0; index < 70; index++) { origin.publishClip("clip-" + index, segments); }
-  network.runFor(12 * SECOND_US);
-  member.catalogueChanges.clear();
-  member.running = true;
-  network.runUntil(() -> !member.catalogueChanges.isEmpty(), 5 * SECOND_US);
-  member.requestClip("goal");
-  network.runFor(10 * SECOND_US);
+  void shouldFetchMissedEntriesByRadioBeforePlayingClip() {
+    member.running = false;
+    member.towerConnected = false;
+    origin.publishWithdrawal("goal", segments);
+    for (int index = 0; index < 70; index++) {
+      origin.publishClip("clip-" + index, segments);
+    }
+    network.runFor(12 * SECOND_US);
+    member.catalogueChanges.clear();
+    member.running = true;
+    network.runUntil(() -> !member.catalogueChanges.isEmpty(), 5 * SECOND_US);
+    member.requestClip("goal");
+    network.runFor(10 * SECOND_US);
 
-  assertThat(member.fetchedClipIndexes).isEmpty();
-  assertThat(member.catalogueChanges).hasSize(ClipEntry.SYNCHRONISED_COUNT);
- }
+    assertThat(member.fetchedClipIndexes).isEmpty();
+    assertThat(member.catalogueChanges).hasSize(ClipEntry.SYNCHRONISED_COUNT);
+  }
 
-/** Publishes {@code SYNCHRONISED_COUNT + 1} entries, then lets {@code member} synchronise. */
+  /** Publishes {@code SYNCHRONISED_COUNT + 1} entries, then lets {@code member} synchronise. */
   private void resumeAfterCatalogueGap() {
     for (int index = 0; index < ClipEntry.SYNCHRONISED_COUNT; index++) {
       origin.publishClip("clip-" + index, segments);

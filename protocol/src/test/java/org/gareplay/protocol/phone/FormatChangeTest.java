@@ -1,16 +1,18 @@
 package org.gareplay.protocol.phone;
-import org.gareplay.media.StreamFormat;
-import org.gareplay.protocol.testing.TestSegment;
-import java.util.List;
-import org.gareplay.protocol.testing.TestPhone;
-import org.gareplay.protocol.testing.TestOrigin;
-import org.gareplay.protocol.testing.TestNetwork;
-import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.junit.jupiter.api.Test;
 
 /** A phone skips by the schedule of 200 ms segments while the camera changes their duration. */
 class FormatChangeTest {
-private final TestNetwork network = new TestNetwork();
+  private final TestNetwork network = new TestNetwork();
   private final TestOrigin origin = network.origin;
 
   @Test
@@ -31,8 +33,13 @@ private final TestNetwork network = new TestNetwork();
     network.streamSegments(6);
 
     // Besides 26 segments, it skips the pauses and one playout delay of the old schedule.
- assertThat(phone.listOutcomes()).hasSizeLessThan(50).endsWith(Outcome.FULL, Outcome.FULL, Outcome.FULL, Outcome.FULL);
-    assertThat(phone.playouts).map(TestPhone.Playout::segment).containsAll(missed.stream().map(segment -> segment.getManifest().segment().number()).toList());
+    assertThat(phone.listOutcomes())
+        .hasSizeLessThan(50)
+        .endsWith(Outcome.FULL, Outcome.FULL, Outcome.FULL, Outcome.FULL);
+    assertThat(phone.playouts)
+        .map(TestPhone.Playout::segment)
+        .containsAll(
+            missed.stream().map(segment -> segment.getManifest().segment().number()).toList());
   }
 
   private void selectSegmentDuration(int segmentMs) {

@@ -1,21 +1,23 @@
 package org.gareplay.protocol.phone;
-import org.gareplay.protocol.testing.TestSegment;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.gareplay.protocol.testing.TestPhone;
-import org.gareplay.protocol.testing.TestOrigin;
-import org.gareplay.protocol.testing.TestNetwork;
-import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
-import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A request gets the video that its name stood for, or a failure. */
 class RequestBindingTest {
-private final TestNetwork network = new TestNetwork();
+  private final TestNetwork network = new TestNetwork();
   private final TestOrigin origin = network.origin;
-private final TestPhone phone = network.addPhone(network.createConfig(0, 16 << 20));
+  private final TestPhone phone = network.addPhone(network.createConfig(0, 16 << 20));
   private List<TestSegment> segments;
 
   @BeforeEach
@@ -26,11 +28,16 @@ private final TestPhone phone = network.addPhone(network.createConfig(0, 16 << 2
     network.runFor(10 * SECOND_US);
   }
 
-  @ParameterizedTest @EnumSource(names = {"MATCH_CHANGED", "STREAM_REMOVED"})
+  @ParameterizedTest
+  @EnumSource(names = {"MATCH_CHANGED", "STREAM_REMOVED"})
   void shouldFailSegmentsWhoseNumbersAreUsedAgain(PhoneListener.RequestFailure failure) {
     phone.towerConnected = false;
     phone.requestSegments(0, 1);
-    if (failure == PhoneListener.RequestFailure.MATCH_CHANGED) { origin.restoreEmptyBackup(); } else { origin.recreateStream(); }
+    if (failure == PhoneListener.RequestFailure.MATCH_CHANGED) {
+      origin.restoreEmptyBackup();
+    } else {
+      origin.recreateStream();
+    }
     network.streamSegments(2);
     phone.towerConnected = true;
     network.runFor(10 * SECOND_US);
@@ -75,7 +82,9 @@ private final TestPhone phone = network.addPhone(network.createConfig(0, 16 << 2
 
   @Test
   void shouldServeEachNumberOnceBehindManyUnpublishedOnes() {
-    for (int first = 1200; first < 200_000; first += 1200) { phone.requestSegments(first, first + 1199); }
+    for (int first = 1200; first < 200_000; first += 1200) {
+      phone.requestSegments(first, first + 1199);
+    }
     phone.requestSegments(1, 1);
     phone.requestSegments(0, 1);
     network.runFor(10 * SECOND_US);
@@ -102,7 +111,9 @@ private final TestPhone phone = network.addPhone(network.createConfig(0, 16 << 2
   void shouldDeliverRepeatedClipAfterManyOthers() {
     for (int index = 0; index < 1024; index++) {
       phone.receiveRecord(origin.publishClip("clip-" + index, segments));
-      if (index == 1000) { phone.receiveRecord(origin.publishClip("goal", segments)); }
+      if (index == 1000) {
+        phone.receiveRecord(origin.publishClip("goal", segments));
+      }
     }
     phone.requestClip("goal");
     network.runFor(10 * SECOND_US);

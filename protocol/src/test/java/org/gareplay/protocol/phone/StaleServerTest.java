@@ -1,24 +1,26 @@
 package org.gareplay.protocol.phone;
-import org.gareplay.protocol.record.Directory;
-import org.gareplay.protocol.tower.FeedState;
-import org.gareplay.protocol.access.KeyGrant;
-import java.util.List;
-import org.gareplay.protocol.tower.DownlinkMessage;
-import org.gareplay.protocol.record.SignedRecord;
-import org.gareplay.protocol.testing.TestSegment;
-import org.gareplay.protocol.testing.TestEdge;
-import org.gareplay.protocol.testing.TestPhone;
-import org.gareplay.protocol.testing.TestOrigin;
-import org.gareplay.protocol.testing.TestNetwork;
-import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
-import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
+
+import java.util.List;
+import org.gareplay.protocol.access.KeyGrant;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SignedRecord;
+import org.gareplay.protocol.testing.TestEdge;
+import org.gareplay.protocol.testing.TestNetwork;
+import org.gareplay.protocol.testing.TestOrigin;
+import org.gareplay.protocol.testing.TestPhone;
+import org.gareplay.protocol.testing.TestSegment;
+import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FeedState;
+import org.junit.jupiter.api.Test;
 
 /** A server that is cut from the origin's leader decides nothing for good. */
 class StaleServerTest {
-private final TestNetwork network = new TestNetwork();
+  private final TestNetwork network = new TestNetwork();
   private final TestOrigin origin = network.origin;
-private final TestEdge preferredEdge = network.edges.get(0);
+  private final TestEdge preferredEdge = network.edges.get(0);
 
   @Test
   void shouldEnrolAtTheEdgeThatKnowsTheTicket() {
@@ -54,7 +56,8 @@ private final TestEdge preferredEdge = network.edges.get(0);
     origin.publishDirectory(false);
     network.runFor(11 * SECOND_US);
     TestPhone phone = network.enrolMembers(1).get(0);
-    for (SignedRecord record : List.of(segment.record(), origin.signRecord(segment.getManifest()))) {
+    for (SignedRecord record :
+        List.of(segment.record(), origin.signRecord(segment.getManifest()))) {
       preferredEdge.node.onStoredSegment(network.getNowUs(), record, segment.contents());
     }
     phone.requestSegments(0, 0);
@@ -72,7 +75,11 @@ private final TestEdge preferredEdge = network.edges.get(0);
     long timeUs = phone.getStatus().protocolTimeUs();
 
     for (int edgeId = 0; edgeId < 2; edgeId++) {
-      phone.receiveTowerMessage(edgeId, new DownlinkMessage.TimeReply(phone.getLocalUs(), timeUs - 600 * SECOND_US, FeedState.STALE).toBytes());
+      phone.receiveTowerMessage(
+          edgeId,
+          new DownlinkMessage.TimeReply(
+                  phone.getLocalUs(), timeUs - 600 * SECOND_US, FeedState.STALE)
+              .toBytes());
     }
     phone.receiveTowerMessage(0, new DownlinkMessage.KeyDelivery(grant).toBytes());
     phone.receiveTowerMessage(0, new DownlinkMessage.RecordDelivery(outdated, 0).toBytes());

@@ -1,12 +1,12 @@
 package org.gareplay.protocol.phone;
-import java.util.ArrayList;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 import static org.gareplay.protocol.testing.TestNetwork.SEGMENT_US;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.testing.TestNetwork;
@@ -189,48 +189,61 @@ class TimeRelayTest {
   }
 
   @Test
- void shouldIgnoreProofThatAnswersNoRequest() {
-  Ticket ticket = network.createConfig(0, 1).ticket();
-  long timeUs = network.getNowUs();
-  FrameBody.TimeProof proof = new FrameBody.TimeProof(0, timeUs, ticket.computeTimeMac(0, timeUs), network.origin.sealGrant(ticket, 0));
-  SignedRecord earlier = network.origin.publishDirectory(false);
-  network.origin.publishNextMatch();
-  TestPhone phone = network.enrolMembers(1).get(0);
-  phone.towerConnected = false;
-  network.runFor(15 * SECOND_US);
-  phone.directories.clear();
+  void shouldIgnoreProofThatAnswersNoRequest() {
+    Ticket ticket = network.createConfig(0, 1).ticket();
+    long timeUs = network.getNowUs();
+    FrameBody.TimeProof proof =
+        new FrameBody.TimeProof(
+            0, timeUs, ticket.computeTimeMac(0, timeUs), network.origin.sealGrant(ticket, 0));
+    SignedRecord earlier = network.origin.publishDirectory(false);
+    network.origin.publishNextMatch();
+    TestPhone phone = network.enrolMembers(1).get(0);
+    phone.towerConnected = false;
+    network.runFor(15 * SECOND_US);
+    phone.directories.clear();
 
-  phone.receiveFromMember(proof);
-  phone.receiveRecord(earlier);
+    phone.receiveFromMember(proof);
+    phone.receiveRecord(earlier);
 
-  assertThat(phone.directories).isEmpty();
- }
-
- /** A neighbour delays the proof, the timelines and the video by the same 4 s. */
- @Test
- void shouldNotPlayPacedReplayAfterItsDeadline() {
-  Ticket ticket = network.createConfig(0, 1).ticket();
-  TestPhone phone = startUncoveredPhone();
-  network.runFor(SECOND_US);
-  long nonce = phone.listBroadcasts(FrameBody.TimeRequest.class).get(1).nonce();
-  long timeUs = network.getNowUs();
-  network.origin.restartCamera();
-  List<Runnable> recording = new ArrayList<>();
-  for (int step = 0; step < 8; step++) {
-    TestSegment segment = step % 4 == 3 ? network.origin.captureSegment() : null;
-    SignedRecord timeline = network.origin.signRecord(network.origin.createTimeline());
-    recording.add(segment == null ? () -> phone.receiveRecord(timeline) : () -> phone.receiveSegment(segment, 0));
-    network.runFor(SECOND_US / 2);
+    assertThat(phone.directories).isEmpty();
   }
 
-  phone.receiveFromMember(new FrameBody.TimeProof(nonce, timeUs, ticket.computeTimeMac(nonce, timeUs), network.origin.sealGrant(ticket, nonce)));
-  for (Runnable step : recording) { step.run(); network.runFor(SECOND_US / 2); }
-  network.runFor(SEGMENT_US);
+  /** A neighbour delays the proof, the timelines and the video by the same 4 s. */
+  @Test
+  void shouldNotPlayPacedReplayAfterItsDeadline() {
+    Ticket ticket = network.createConfig(0, 1).ticket();
+    TestPhone phone = startUncoveredPhone();
+    network.runFor(SECOND_US);
+    long nonce = phone.listBroadcasts(FrameBody.TimeRequest.class).get(1).nonce();
+    long timeUs = network.getNowUs();
+    network.origin.restartCamera();
+    List<Runnable> recording = new ArrayList<>();
+    for (int step = 0; step < 8; step++) {
+      TestSegment segment = step % 4 == 3 ? network.origin.captureSegment() : null;
+      SignedRecord timeline = network.origin.signRecord(network.origin.createTimeline());
+      recording.add(
+          segment == null
+              ? () -> phone.receiveRecord(timeline)
+              : () -> phone.receiveSegment(segment, 0));
+      network.runFor(SECOND_US / 2);
+    }
 
-  assertThat(phone.listOutcomes()).containsOnly(Outcome.SKIPPED);
- }
+    phone.receiveFromMember(
+        new FrameBody.TimeProof(
+            nonce,
+            timeUs,
+            ticket.computeTimeMac(nonce, timeUs),
+            network.origin.sealGrant(ticket, nonce)));
+    for (Runnable step : recording) {
+      step.run();
+      network.runFor(SECOND_US / 2);
+    }
+    network.runFor(SEGMENT_US);
 
-private TestPhone startUncoveredPhone() {
+    assertThat(phone.listOutcomes()).containsOnly(Outcome.SKIPPED);
+  }
+
+  private TestPhone startUncoveredPhone() {
     SignedRecord directory = network.origin.publishDirectory(false);
     TestSegment expired = network.origin.captureSegment();
     network.runFor(5 * SECOND_US);

@@ -61,8 +61,9 @@ public final class TestOrigin {
   private final NavigableMap<SegmentId, TestSegment> segments = new TreeMap<>();
   private final Map<Integer, Timeline.Stream> schedules = new TreeMap<>();
   private final Map<Integer, Integer> publishedNumbers = new HashMap<>();
+  private final Map<Long, Map<SegmentId, TestSegment>> segmentsByEndedMatchId = new HashMap<>();
   private int liveId = LIVE_ID;
-private boolean cameraRestarted;
+  private boolean cameraRestarted;
   private int gopStartNumber;
   private Directory directory = Directory.EMPTY;
   private long matchId = 1;
@@ -173,9 +174,13 @@ private boolean cameraRestarted;
   }
 
   /** Replaces the stream "live" by another of that name. */
- public void recreateStream() { liveId += 100; gopStartNumber = 0; publishDirectory(false); }
+  public void recreateStream() {
+    liveId += 100;
+    gopStartNumber = 0;
+    publishDirectory(false);
+  }
 
-/** Starts a match with an empty clip catalogue. */
+  /** Starts a match with an empty clip catalogue. */
   public void publishNextMatch() {
     ticketMatchId = ++matchId;
     keyIndex = 0;
@@ -197,12 +202,15 @@ private boolean cameraRestarted;
   /** Creates all renditions of the next segment of {@code streamId}, and returns the top one. */
   public TestSegment captureSegment(int streamId, int byteCount, boolean last) {
     Timeline.Stream previous = schedules.get(streamId);
+    cameraRestarted &= previous != null;
     int previousNumber = previous == null ? -1 : previous.latestNumber();
     long startMs = network.getNowUs() / 1000 - format.segmentMs();
     int number = Math.max(previousNumber + 1, cameraRestarted ? previous.getNumberAt(startMs) : 0);
     boolean formatChanged = cameraRestarted && format.segmentMs() != previous.segmentMs();
- if (formatChanged && format.segmentMs() > previous.segmentMs()) { number += Timeline.MAX_AGE_MS / previous.segmentMs(); }
-gopStartNumber = cameraRestarted ? number : gopStartNumber;
+    if (formatChanged && format.segmentMs() > previous.segmentMs()) {
+      number += Timeline.MAX_AGE_MS / previous.segmentMs();
+    }
+    gopStartNumber = cameraRestarted ? number : gopStartNumber;
     cameraRestarted = false;
     long epochMs = startMs - (long) number * format.segmentMs();
     schedules.put(
@@ -290,6 +298,17 @@ gopStartNumber = cameraRestarted ? number : gopStartNumber;
 
   /** Restores a backup without video: tickets and stream ids stay, and all numbers repeat. */
   public void restoreEmptyBackup() {
+    startEmptyMatch(ticketMatchId);
+  }
+
+  /** Starts a match without video, and with other match tickets. */
+  public void startEmptyMatch() {
+    startEmptyMatch(matchId + 1);
+  }
+
+  private void startEmptyMatch(long newTicketMatchId) {
+    segmentsByEndedMatchId.put(matchId, new HashMap<>(segments));
+    ticketMatchId = newTicketMatchId;
     matchId++;
     keyIndex = 0;
     clipSequence = 0;
@@ -342,14 +361,19 @@ gopStartNumber = cameraRestarted ? number : gopStartNumber;
             && next.getKey().streamId() == id.streamId()
             && (id.streamId() == UPLOAD_ID
                 || id.number() <= publishedNumbers.getOrDefault(id.streamId(), -1));
-    return saved ? segments.get(next.getKey().withRendition(id.rendition())) : null;
+    TestSegment segment = saved ? segments.get(next.getKey().withRendition(id.rendition())) : null;
+    return segment == null || segment.record().getKeyIndex() >= keyIndex
+        ? segment
+        : new TestSegment(signRecord(segment.getManifest()), segment.layers(), segment.contents());
   }
 
-  TestSegment findSegment(SegmentId id) {
-    return segments.get(id);
+  TestSegment findSegment(long sourceMatchId, SegmentId id) {
+    return segmentsByEndedMatchId.getOrDefault(sourceMatchId, segments).get(id);
   }
 
-  TestSegment findSegment(String stream, int number, int rendition) {
-    return findSegment(new SegmentId(directory.findStream(stream).streamId(), number, rendition));
+  /** Returns the segment that {@code stream} and {@code number} stand for under {@code source}. */
+  TestSegment findSegment(Directory source, String stream, int number, int rendition) {
+    return findSegment(
+        source.matchId(), new SegmentId(source.findStream(stream).streamId(), number, rendition));
   }
 }

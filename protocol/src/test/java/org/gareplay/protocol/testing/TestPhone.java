@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.phone.ContentStore;
@@ -62,8 +64,8 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   public final List<ClipEntry> catalogueChanges = new ArrayList<>();
   public final List<Directory> directories = new ArrayList<>();
   public final List<Failure> failures = new ArrayList<>();
- public final List<String> failedRequests = new ArrayList<>();
- public boolean acceptingRequestedVideo = true;
+  public final List<String> failedRequests = new ArrayList<>();
+  public boolean acceptingRequestedVideo = true;
 
   /** While false, the phone gets no timers, frames or messages. */
   public boolean running = true;
@@ -93,6 +95,11 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   private final List<UplinkMessage> uplinkMessages = new ArrayList<>();
   private final List<byte[]> downlinkMessages = new ArrayList<>();
   private final Map<String, Integer> lastSegments = new HashMap<>();
+
+  /** By segment number or clip name, the directory at the latest request, if there was one. */
+  private final Map<Object, Directory> requestDirectories = new HashMap<>();
+
+  private Directory latestDirectory;
   private byte[] assignmentBytes;
   private long stallEndUs;
   private PhoneNode node;
@@ -149,10 +156,13 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   }
 
   public void requestSegments(int first, int last) {
+    IntStream.rangeClosed(first, last)
+        .forEach(number -> requestDirectories.put(number, latestDirectory));
     node.requestSegments(getLocalUs(), "live", first, last);
   }
 
   public void requestClip(String name) {
+    requestDirectories.put(name, latestDirectory);
     node.requestClip(getLocalUs(), name);
   }
 
@@ -316,7 +326,8 @@ public final class TestPhone implements PhoneHost, RenditionListener {
     assertThat(played.number()).isGreaterThan(lastSegments.getOrDefault(played.stream(), -1));
     lastSegments.put(played.stream(), played.number());
     TestSegment source =
-        network.origin.findSegment(played.stream(), played.number(), played.rendition());
+        network.origin.findSegment(
+            latestDirectory, played.stream(), played.number(), played.rendition());
     byte[] expected =
         switch (played.outcome()) {
           case FULL, REDUCED -> source.getSourceBytes();
@@ -335,7 +346,12 @@ public final class TestPhone implements PhoneHost, RenditionListener {
 
   @Override
   public void onSegmentFetched(String stream, int segment, byte[] bytes) {
-    assertThat(bytes).isEqualTo(network.origin.findSegment(stream, segment, 0).getSourceBytes());
+    assertThat(bytes)
+        .isEqualTo(
+            network
+                .origin
+                .findSegment(getRequestDirectory(segment), stream, segment, 0)
+                .getSourceBytes());
     fetchedSegments.add(segment);
   }
 
@@ -347,17 +363,25 @@ public final class TestPhone implements PhoneHost, RenditionListener {
   @Override
   public void onClipSegmentFetched(ClipEntry clip, int index, int rendition, byte[] bytes) {
     SegmentId id = clip.getSegment(index).withRendition(rendition);
-    assertThat(bytes).isEqualTo(network.origin.findSegment(id).getSourceBytes());
+    assertThat(bytes)
+        .isEqualTo(
+            network
+                .origin
+                .findSegment(getRequestDirectory(clip.name()).matchId(), id)
+                .getSourceBytes());
     fetchedClipIndexes.add(index);
     fetchedClipRenditions.add(rendition);
   }
 
   @Override
   public void onDirectoryChanged(Directory directory) {
-    if (!directories.isEmpty()
-        && directories.get(directories.size() - 1).matchId() != directory.matchId()) {
-      lastSegments.clear();
-    }
+    lastSegments
+        .keySet()
+        .removeIf(
+            stream ->
+                latestDirectory.matchId() != directory.matchId()
+                    || directory.getRank(latestDirectory.findStream(stream).streamId()) < 0);
+    latestDirectory = directory;
     directories.add(directory);
   }
 
@@ -371,9 +395,22 @@ public final class TestPhone implements PhoneHost, RenditionListener {
     failures.add(failure);
   }
 
-@Override public void onSegmentFailed(String stream, int segment, RequestFailure failure) { failedRequests.add(segment + " " + failure); }
+  @Override
+  public void onSegmentFailed(String stream, int segment, RequestFailure failure) {
+    failedRequests.add(segment + " " + failure);
+  }
 
-@Override public void onClipFailed(String clip, RequestFailure failure) { failedRequests.add(clip + " " + failure); }
+  @Override
+  public void onClipFailed(String clip, RequestFailure failure) {
+    failedRequests.add(clip + " " + failure);
+  }
 
-@Override public boolean canAcceptRequestedVideo() { return acceptingRequestedVideo; }
+  @Override
+  public boolean canAcceptRequestedVideo() {
+    return acceptingRequestedVideo;
+  }
+
+  private Directory getRequestDirectory(Object key) {
+    return Objects.requireNonNullElse(requestDirectories.get(key), latestDirectory);
+  }
 }

@@ -1,7 +1,7 @@
 package org.gareplay.server.origin;
-import org.gareplay.protocol.record.Timeline;
 
 import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.Timeline;
 
 /**
  * A segment's number, and the schedule that gives it: number {@code n} stands for the capture
@@ -32,9 +32,10 @@ record SegmentSlot(int number, int previousNumber, long epochMs, int segmentMs) 
     long latenessMs = startMs - getEndMs();
     long gapCount = latenessMs < toleranceMs ? 0 : latenessMs / segmentMs;
     if (nextSegmentMs > segmentMs) {
- // A phone that misses the change skips numbers faster than the new schedule uses them.
- gapCount += Timeline.MAX_AGE_MS / segmentMs; }
-// Leaves half of the remaining numbers after any pause.
+      // A phone that misses the change skips numbers faster than the new schedule uses them.
+      gapCount += Timeline.MAX_AGE_MS / segmentMs;
+    }
+    // Leaves half of the remaining numbers after any pause.
     boolean gapFits = gapCount < (SegmentId.MAX_NUMBER - number) / 2;
     int nextNumber = number + 1 + (gapFits ? (int) gapCount : 0);
     return gapFits && nextSegmentMs == segmentMs

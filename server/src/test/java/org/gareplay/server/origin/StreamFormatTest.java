@@ -1,5 +1,4 @@
 package org.gareplay.server.origin;
-import org.gareplay.protocol.record.Timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gareplay.server.origin.VirtualCluster.PUBLISHER;
@@ -14,6 +13,7 @@ import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.Sha256;
+import org.gareplay.protocol.record.Timeline;
 import org.junit.jupiter.api.Test;
 
 /** Renditions and short segments, from the publisher to fetches and clips. */
@@ -72,12 +72,15 @@ class StreamFormatTest extends ShortSegmentFixture {
     assertThat(cluster.acknowledged).extracting(Manifest::sha256).isEqualTo(cluster.capturedHashes);
     assertThat(cluster.edge.directory.findStream("live").format()).isEqualTo(StreamFormat.BASIC);
     // A phone that missed the change skips the numbers in between.
- int firstLongNumber = 25 + Timeline.MAX_AGE_MS / SHORT_FORMAT.segmentMs();
-assertThat(cutClip(new Command.CutRecentClip("", "", "live", 60_000)).runs())
+    int firstLongNumber = 25 + Timeline.MAX_AGE_MS / SHORT_FORMAT.segmentMs();
+    assertThat(cutClip(new Command.CutRecentClip("", "", "live", 60_000)).runs())
         .containsExactly(new ClipEntry.Run(firstLongNumber, 3));
     assertThat(cutClip(new Command.CutClip("", "", "live", 20, 24)).format())
         .isEqualTo(SHORT_FORMAT);
-    assertThat(cluster.executeCommand(0, new Command.CutClip("", "", "live", 20, firstLongNumber)).message())
+    assertThat(
+            cluster
+                .executeCommand(0, new Command.CutClip("", "", "live", 20, firstLongNumber))
+                .message())
         .contains("all of one format");
   }
 

@@ -1,7 +1,7 @@
 package org.gareplay.protocol.edge.catalogue;
-import java.util.Comparator;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -98,7 +98,7 @@ public final class ContentCatalogue {
   private final ManifestIndex manifests = new ManifestIndex();
   private final Map<Integer, Integer> latestNumbers = new HashMap<>();
   private final Map<Integer, Integer> lastClipNumbersByStreamId = new HashMap<>();
-private final Map<SegmentId, Long> fetchTimesUs = new HashMap<>();
+  private final Map<SegmentId, Long> fetchTimesUs = new HashMap<>();
   private final NavigableMap<Integer, SignedRecord> clipsBySequence = new TreeMap<>();
   private final Map<RecordKey, SignedRecord> clipsByName = new HashMap<>();
   private final Map<Integer, Set<String>> publishedNamesByStreamId = new HashMap<>();
@@ -135,9 +135,11 @@ private final Map<SegmentId, Long> fetchTimesUs = new HashMap<>();
   }
 
   /** Returns whether {@code record} comes from a replica that has missed a key rotation. */
- public boolean hasRetiredKey(SignedRecord record) { return directoryRecord != null && record.getKeyIndex() < directoryRecord.getKeyIndex(); }
+  public boolean hasRetiredKey(SignedRecord record) {
+    return directoryRecord != null && record.getKeyIndex() < directoryRecord.getKeyIndex();
+  }
 
-/** Stores a generation and returns its entry, or null if it was present. */
+  /** Stores a generation and returns its entry, or null if it was present. */
   public @Nullable Entry addGeneration(
       long nowUs, GenerationInfo info, SignedRecord record, byte[] content) {
     if (entries.containsKey(info.id())) {
@@ -210,7 +212,7 @@ private final Map<SegmentId, Long> fetchTimesUs = new HashMap<>();
     }
     fetchTimesUs.values().removeIf(fetchedAtUs -> nowUs - fetchedAtUs > FETCH_RETRY_US);
     // A fetch that the origin leaves unanswered holds its slot until the timeout.
- if (fetchTimesUs.size() < MAX_PENDING_FETCH_COUNT / (isPublished(segment) ? 1 : 4)
+    if (fetchTimesUs.size() < MAX_PENDING_FETCH_COUNT / (isPublished(segment) ? 1 : 4)
         && fetchTimesUs.putIfAbsent(segment, nowUs) == null) {
       host.fetchSegment(segment);
     }
@@ -218,10 +220,20 @@ private final Map<SegmentId, Long> fetchTimesUs = new HashMap<>();
   }
 
   private boolean isPublished(SegmentId segment) {
- return isDistributable(segment.streamId()) && (directory.getRank(segment.streamId()) >= 0 || segment.number() <= lastClipNumbersByStreamId.getOrDefault(segment.streamId(), -1)); }
+    return isDistributable(segment.streamId())
+        && (directory.getRank(segment.streamId()) >= 0
+            || segment.number() <= lastClipNumbersByStreamId.getOrDefault(segment.streamId(), -1));
+  }
 
- /** Notes the answer to one fetch, which may have named an unused number or rendition. */
- public void onSegmentFetched(Manifest manifest) { if (fetchTimesUs.remove(manifest.segment()) == null) { fetchTimesUs.keySet().stream().filter(manifest::covers).max(Comparator.naturalOrder()).ifPresent(fetchTimesUs::remove); } }
+  /** Notes the answer to one fetch, which may have named an unused number or rendition. */
+  public void onSegmentFetched(Manifest manifest) {
+    if (fetchTimesUs.remove(manifest.segment()) == null) {
+      fetchTimesUs.keySet().stream()
+          .filter(manifest::covers)
+          .max(Comparator.naturalOrder())
+          .ifPresent(fetchTimesUs::remove);
+    }
+  }
 
   /** Stores a record and returns whether it is new. */
   public boolean addRecord(SignedRecord record) {
@@ -257,7 +269,9 @@ private final Map<SegmentId, Long> fetchTimesUs = new HashMap<>();
     if (body instanceof ClipEntry clip) {
       clipsBySequence.put(clip.sequence(), record);
       clipsByName.put(RecordKey.forClipName(clip.name()), record);
-      lastClipNumbersByStreamId.merge(clip.streamId(), clip.getSegment(clip.getSegmentCount() - 1).number(), Math::max); Set<String> publishedNames =
+      lastClipNumbersByStreamId.merge(
+          clip.streamId(), clip.getSegment(clip.getSegmentCount() - 1).number(), Math::max);
+      Set<String> publishedNames =
           publishedNamesByStreamId.computeIfAbsent(clip.streamId(), id -> new HashSet<>());
       if (clip.withdrawn()) {
         publishedNames.remove(clip.name());
@@ -288,7 +302,12 @@ private final Map<SegmentId, Long> fetchTimesUs = new HashMap<>();
     return switch (key.kind()) {
       case GENERATION -> {
         Entry entry = entries.get(value);
-        if (entry == null) { yield null; } yield hasRetiredKey(entry.record) ? manifests.findRecord(entry.info.segment()) : entry.record;
+        if (entry == null) {
+          yield null;
+        }
+        yield hasRetiredKey(entry.record)
+            ? manifests.findRecord(entry.info.segment())
+            : entry.record;
       }
       case MANIFEST -> manifests.findRecord(key.getSegment());
       case RELAYED_MANIFEST, LATEST_MANIFEST -> null; // These depend on the requester's block.

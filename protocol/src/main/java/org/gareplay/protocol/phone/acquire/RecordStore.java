@@ -1,5 +1,4 @@
 package org.gareplay.protocol.phone.acquire;
-import org.gareplay.protocol.tower.DownlinkMessage;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +29,7 @@ import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.record.Timeline;
 import org.gareplay.protocol.time.Times;
+import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.UplinkMessage;
 import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.Counters;
@@ -69,7 +69,7 @@ public final class RecordStore {
   private long directoryVersion = -1;
 
   private boolean edgeStale;
-private long timelineMs;
+  private long timelineMs;
   private boolean hasRevokedKeys;
   private long acceptedAtUs = Times.NEVER_US;
   private @Nullable SignedRecord directoryRecord;
@@ -79,9 +79,8 @@ private long timelineMs;
   private long failureSecond;
   private int failureCount;
 
- /** The key of the latest record that needed further rotations. */
- private int claimedKeyIndex;
-
+  /** The key of the latest record that needed further rotations. */
+  private int claimedKeyIndex;
 
   private boolean wrongKeyReported;
 
@@ -176,17 +175,21 @@ private long timelineMs;
   }
 
   /** An edge that is cut from the origin may still serve an earlier match. */
- public void setEdgeStale(boolean stale) { edgeStale = stale; }
+  public void setEdgeStale(boolean stale) {
+    edgeStale = stale;
+  }
 
- /** Applies a grant, and returns false if it is outdated or not the answer to {@code nonce}. */
- public boolean acceptGrant(KeyGrant.Sealed sealed, long nonce) {
+  /** Applies a grant, and returns false if it is outdated or not the answer to {@code nonce}. */
+  public boolean acceptGrant(KeyGrant.Sealed sealed, long nonce) {
     KeyGrant grant = sealed.openGrant(ticket, nonce);
     if (grant == null) {
       return false;
     }
     if (grant.matchId() != keys.getMatchId()) {
-      if (matchConfirmed && edgeStale && nonce == DownlinkMessage.KeyDelivery.NONCE) { return false; }
- replaceKeyChain(grant.matchId());
+      if (matchConfirmed && edgeStale && nonce == DownlinkMessage.KeyDelivery.NONCE) {
+        return false;
+      }
+      replaceKeyChain(grant.matchId());
     }
     matchConfirmed = true;
     contentKeys.addGrant(grant);
@@ -216,9 +219,14 @@ private long timelineMs;
     }
   }
 
-  private void replaceKeyChain(long matchId) { if (directory.matchId() != 0) { clock.reset(); } keys = keys.createChainFor(matchId); }
+  private void replaceKeyChain(long matchId) {
+    if (directory.matchId() != 0) {
+      clock.reset();
+    }
+    keys = keys.createChainFor(matchId);
+  }
 
-public FrameBody.Beacon createBeacon(boolean idle) {
+  public FrameBody.Beacon createBeacon(boolean idle) {
     return new FrameBody.Beacon(idle, directoryVersion, catalogue.getSequence());
   }
 
@@ -233,19 +241,29 @@ public FrameBody.Beacon createBeacon(boolean idle) {
           new RecordKey(RecordKey.Kind.DIRECTORY, directoryVersion),
           RecordRequests.Route.RADIO_ONLY);
     } else if (beacon.clipSequence() > catalogue.getSequence()) {
-// The newest entry comes first, because it proves which others are missing.
- if (catalogue.findRecord(beacon.clipSequence()) == null) { requests.requestRecord(new RecordKey(RecordKey.Kind.CLIP, beacon.clipSequence()), RecordRequests.Route.RADIO_ONLY); }
- requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY);
- } }
+      // The newest entry comes first, because it proves which others are missing.
+      if (catalogue.findRecord(beacon.clipSequence()) == null) {
+        requests.requestRecord(
+            new RecordKey(RecordKey.Kind.CLIP, beacon.clipSequence()),
+            RecordRequests.Route.RADIO_ONLY);
+      }
+      requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY);
+    }
+  }
 
- /** Asks for the missing entries that may withdraw {@code clip}, and returns whether any exist. */
- public boolean requestEntriesAfter(ClipEntry clip) { return requestMissingEntries(clip.sequence(), RecordRequests.Route.TOWER_FIRST); }
+  /** Asks for the missing entries that may withdraw {@code clip}, and returns whether any exist. */
+  public boolean requestEntriesAfter(ClipEntry clip) {
+    return requestMissingEntries(clip.sequence(), RecordRequests.Route.TOWER_FIRST);
+  }
 
- private boolean requestMissingEntries(int heldSequence, RecordRequests.Route route) {
-  int[] sequences = catalogue.listMissingSequences(heldSequence).limit(LOOKUP_BATCH_SIZE).toArray();
-  for (int sequence : sequences) { requests.requestRecord(new RecordKey(RecordKey.Kind.CLIP, sequence), route); }
-  return sequences.length > 0;
- }
+  private boolean requestMissingEntries(int heldSequence, RecordRequests.Route route) {
+    int[] sequences =
+        catalogue.listMissingSequences(heldSequence).limit(LOOKUP_BATCH_SIZE).toArray();
+    for (int sequence : sequences) {
+      requests.requestRecord(new RecordKey(RecordKey.Kind.CLIP, sequence), route);
+    }
+    return sequences.length > 0;
+  }
 
   /** Asks the edge for the current entries of clips that a missed entry may have withdrawn. */
   public void lookUpUnconfirmedClips() {
@@ -297,12 +315,16 @@ public FrameBody.Beacon createBeacon(boolean idle) {
       timelineRecord = record;
     } else if (body instanceof Directory update) {
 
-      removeUnlistedStreams(update); directory = update;
+      removeUnlistedStreams(update);
+      directory = update;
       clock.setPlayoutDelayMs(update.playoutDelayMs());
       directoryRecord = record;
       listener.onDirectoryChanged(update);
     } else if (body instanceof ClipEntry clip) {
-      boolean changed = catalogue.addEntry(clip, record); if (!fromEdge && requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))) { requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY); }
+      boolean changed = catalogue.addEntry(clip, record);
+      if (!fromEdge && requests.isPending(new RecordKey(RecordKey.Kind.CLIP, clip.sequence()))) {
+        requestMissingEntries(0, RecordRequests.Route.RADIO_ONLY);
+      }
       if (catalogue.findClip(clip.name()) != null) {
         requests.cancelRequest(RecordKey.forClipName(clip.name()));
       }
@@ -310,7 +332,9 @@ public FrameBody.Beacon createBeacon(boolean idle) {
         removeWithdrawnUpload(clip);
         listener.onCatalogueChanged(clip);
       }
-    } else if (!fromEdge && claimedKeyIndex > keys.getRotations().size()) { requestNextRotation(false); }
+    } else if (!fromEdge && claimedKeyIndex > keys.getRotations().size()) {
+      requestNextRotation(false);
+    }
     updateVersions();
     requests.cancelRequests(
         key -> findRecord(key) != null && key.kind() != RecordKey.Kind.LATEST_MANIFEST);
@@ -322,13 +346,20 @@ public FrameBody.Beacon createBeacon(boolean idle) {
   }
 
   /** A stream may have left because it was withdrawn. Its remaining clips can be fetched again. */
- private void removeUnlistedStreams(Directory update) {
-  for (Directory.Entry stream : directory.streams()) { if (update.getRank(stream.streamId()) < 0) { latestManifests.remove(stream.streamId()); removeSegmentsFrom(new SegmentId(stream.streamId(), 0)); } }
- }
+  private void removeUnlistedStreams(Directory update) {
+    for (Directory.Entry stream : directory.streams()) {
+      if (update.getRank(stream.streamId()) < 0) {
+        latestManifests.remove(stream.streamId());
+        removeSegmentsFrom(new SegmentId(stream.streamId(), 0));
+      }
+    }
+  }
 
- private void removeSegmentsFrom(SegmentId first) { new ArrayList<>(cache.listSegmentsFrom(first)).forEach(cache::removeSegment); }
+  private void removeSegmentsFrom(SegmentId first) {
+    new ArrayList<>(cache.listSegmentsFrom(first)).forEach(cache::removeSegment);
+  }
 
-private void removeWithdrawnUpload(ClipEntry clip) {
+  private void removeWithdrawnUpload(ClipEntry clip) {
     if (clip.withdrawn() && directory.getRank(clip.streamId()) < 0) {
       removeSegmentsFrom(clip.firstSegment());
     }
@@ -365,7 +396,8 @@ private void removeWithdrawnUpload(ClipEntry clip) {
     int rotationCount = keys.getRotations().size();
     if (record.getKeyIndex() > rotationCount
         || (keys.isIncomplete() && !(record.getBody() instanceof KeyRotation))) {
-      claimedKeyIndex = record.getKeyIndex(); requestNextRotation(fromEdge);
+      claimedKeyIndex = record.getKeyIndex();
+      requestNextRotation(fromEdge);
     } else if ((keys.getMatchId() != 0 || record.namesMatch())
         && verifySignature(record, fromEdge)) {
       return true;
@@ -376,9 +408,13 @@ private void removeWithdrawnUpload(ClipEntry clip) {
     return false;
   }
 
-  private void requestNextRotation(boolean fromEdge) { requests.requestRecord(new RecordKey(RecordKey.Kind.ROTATION, keys.getRotations().size()), fromEdge ? RecordRequests.Route.TOWER_FIRST : RecordRequests.Route.RADIO_FIRST); }
+  private void requestNextRotation(boolean fromEdge) {
+    requests.requestRecord(
+        new RecordKey(RecordKey.Kind.ROTATION, keys.getRotations().size()),
+        fromEdge ? RecordRequests.Route.TOWER_FIRST : RecordRequests.Route.RADIO_FIRST);
+  }
 
-private boolean canVerify(boolean fromEdge) {
+  private boolean canVerify(boolean fromEdge) {
     return fromEdge || getFailureCount() < MAX_FAILURES_PER_SECOND;
   }
 
@@ -415,10 +451,16 @@ private boolean canVerify(boolean fromEdge) {
       return findManifest(key.getSegment());
     }
     SegmentState best = cache.findBestRendition(covering.segment());
-    if (best != null && isValid(best.manifestRecord)) { return best.manifestRecord; }
- // After a rotation, the edge renews only one rendition's manifest.
- for (SegmentState segment : cache.listRenditions(covering.segment())) { if (isValid(segment.manifestRecord)) { return segment.manifestRecord; } }
- return null;
+    if (best != null && isValid(best.manifestRecord)) {
+      return best.manifestRecord;
+    }
+    // After a rotation, the edge renews only one rendition's manifest.
+    for (SegmentState segment : cache.listRenditions(covering.segment())) {
+      if (isValid(segment.manifestRecord)) {
+        return segment.manifestRecord;
+      }
+    }
+    return null;
   }
 
   /** Fetches the requested manifests that this head lacks: the requester may reach no edge. */
@@ -431,9 +473,13 @@ private boolean canVerify(boolean fromEdge) {
     }
   }
 
-  private boolean isEarlierEntry(RecordKey key) { return key.kind() == RecordKey.Kind.CLIP && key.value() > 0 && key.value() <= catalogue.getSequence(); }
+  private boolean isEarlierEntry(RecordKey key) {
+    return key.kind() == RecordKey.Kind.CLIP
+        && key.value() > 0
+        && key.value() <= catalogue.getSequence();
+  }
 
-private boolean isRevokedClip(RecordKey key) {
+  private boolean isRevokedClip(RecordKey key) {
     SignedRecord held = key.kind() == RecordKey.Kind.CLIP ? findHeldRecord(key) : null;
     return held != null && keys.isRevoked(held);
   }

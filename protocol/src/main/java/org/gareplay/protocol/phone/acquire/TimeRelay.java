@@ -89,11 +89,11 @@ public final class TimeRelay {
   private long timeoutUs = FIRST_TIMEOUT_US;
   private long nonce;
   private long requestedAtUs = Times.NEVER_US;
-  
-/** The current nonce is outstanding until this time. */
- private long answerDeadlineUs = Times.NEVER_US;
 
-private long requestDueUs = Times.NEVER_US;
+  /** The current nonce is outstanding until this time. */
+  private long answerDeadlineUs = Times.NEVER_US;
+
+  private long requestDueUs = Times.NEVER_US;
   private long forwardedAtUs = Times.NEVER_US;
 
   public TimeRelay(
@@ -183,9 +183,11 @@ private long requestDueUs = Times.NEVER_US;
   }
 
   private void acceptProof(FrameBody.TimeProof proof, long receivedAtUs) {
-    if (receivedAtUs < answerDeadlineUs && proof.nonce() == nonce
+    if (receivedAtUs < answerDeadlineUs
+        && proof.nonce() == nonce
         && proof.mac() == config.ticket().computeTimeMac(nonce, proof.edgeTimeUs())) {
-      answerDeadlineUs = Times.NEVER_US; KeyGrant.Sealed grant = proof.grant();
+      answerDeadlineUs = Times.NEVER_US;
+      KeyGrant.Sealed grant = proof.grant();
       boolean keyDue = keys.isGrantDue();
       if (grant != null) {
         grantListener.accept(grant, nonce);
@@ -238,8 +240,10 @@ private long requestDueUs = Times.NEVER_US;
       backoffUs = drawTimeoutUs(attemptCount < MAX_ATTEMPT_COUNT ? FIRST_TIMEOUT_US : timeoutUs);
     } else {
       askedId = relayId;
-      // Anybody can have a nonce answered in advance, and one output reveals all of the generator's.
- nonce = config.ticket().deriveNonce(random.nextLong()); answerDeadlineUs = timer.getNowUs() + 2 * MAX_TIMEOUT_US;
+      // Anybody can have a nonce answered in advance, and one output reveals all of the
+      // generator's.
+      nonce = config.ticket().deriveNonce(random.nextLong());
+      answerDeadlineUs = timer.getNowUs() + 2 * MAX_TIMEOUT_US;
       requestedAtUs = timer.getNowUs();
       attemptCount = 1;
       underWay = false;

@@ -59,14 +59,21 @@ public final class ProtocolClock {
   }
 
   /** Returns whether earlier round trips put match time well past an edge's answer. */
- public boolean isAheadOf(long sentAtUs, long edgeTimeUs) { return hasRoundTrip() && getEarliestTimeUs(sentAtUs) > edgeTimeUs + MAX_RECORD_AGE_US; }
+  public boolean isAheadOf(long sentAtUs, long edgeTimeUs) {
+    return hasRoundTrip() && getEarliestTimeUs(sentAtUs) > edgeTimeUs + MAX_RECORD_AGE_US;
+  }
 
- /**
-  * Returns whether a slow round trip leaves open that {@code matchTimeMs} has passed. Timelines cannot settle that, because a neighbour can delay them by as much.
-  */
- public boolean mayHavePassed(long nowUs, long matchTimeMs) { return !hasRoundTrip() && !Double.isInfinite(upperOffsetUs) && nowUs + (long) upperOffsetUs > 1000 * matchTimeMs; }
+  /**
+   * Returns whether a slow round trip leaves open that {@code matchTimeMs} has passed. Timelines
+   * cannot settle that, because a neighbour can delay them by as much.
+   */
+  public boolean mayHavePassed(long nowUs, long matchTimeMs) {
+    return !hasRoundTrip()
+        && !Double.isInfinite(upperOffsetUs)
+        && nowUs + (long) upperOffsetUs > 1000 * matchTimeMs;
+  }
 
-/** Adds a lower bound on match time that an earlier process derived from a current clock. */
+  /** Adds a lower bound on match time that an earlier process derived from a current clock. */
   public void restoreTime(long nowUs, long matchTimeUs) {
     addSignedTime(nowUs, matchTimeUs / 1000, false);
     current = true;

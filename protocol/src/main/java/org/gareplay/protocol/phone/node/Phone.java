@@ -1,5 +1,4 @@
 package org.gareplay.protocol.phone.node;
-import org.gareplay.protocol.tower.FeedState;
 
 import java.util.SplittableRandom;
 import org.gareplay.protocol.access.KeyGrant;
@@ -47,6 +46,7 @@ import org.gareplay.protocol.radio.FrameBody;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.wire.Counters;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.jspecify.annotations.Nullable;
@@ -206,7 +206,10 @@ public final class Phone implements PhoneNode {
 
   private void onGrant(KeyGrant.Sealed grant, long nonce) {
     if (records.acceptGrant(grant, nonce)) {
-      if (ticketRejected) { listener.onRejectionEnded(); } ticketRejected = false;
+      if (ticketRejected) {
+        listener.onRejectionEnded();
+      }
+      ticketRejected = false;
       replays.onProgress();
     }
   }
@@ -344,7 +347,8 @@ public final class Phone implements PhoneNode {
         // The answer brings the new match's time.
         reporter.requestStatus();
       }
-      live.onRecord(record); replays.bindRequests();
+      live.onRecord(record);
+      replays.bindRequests();
       replays.onProgress();
       relay.advertiseRecord(record);
       timer.scheduleTimer(timer.getNowUs());
@@ -363,15 +367,21 @@ public final class Phone implements PhoneNode {
       return;
     }
     boolean selected = edge.onMessage(edgeId, message);
- // An edge that is cut from the origin may have missed a step of match time.
- if (message instanceof DownlinkMessage.TimeReply reply && (reply.feed() != FeedState.STALE || (selected && !clock.isAheadOf(reply.requestSentAtUs(), reply.edgeTimeUs())))) { clock.addRoundTrip(reply.requestSentAtUs(), nowUs, reply.edgeTimeUs()); } if (selected) {
+    // An edge that is cut from the origin may have missed a step of match time.
+    if (message instanceof DownlinkMessage.TimeReply reply
+        && (reply.feed() != FeedState.STALE
+            || (selected && !clock.isAheadOf(reply.requestSentAtUs(), reply.edgeTimeUs())))) {
+      clock.addRoundTrip(reply.requestSentAtUs(), nowUs, reply.edgeTimeUs());
+    }
+    if (selected) {
       onEdgeMessage(message);
     }
   }
 
   private void onEdgeMessage(DownlinkMessage message) {
     if (message instanceof DownlinkMessage.TimeReply reply) {
-      records.setEdgeStale(reply.feed() == FeedState.STALE); head.onTimeReply(reply);
+      records.setEdgeStale(reply.feed() == FeedState.STALE);
+      head.onTimeReply(reply);
     } else if (message instanceof DownlinkMessage.Stripe stripe) {
       GenerationState generation = cache.findGeneration(stripe.generationId());
       if (generation != null) {

@@ -17,7 +17,7 @@ final class ClipRequest {
   private final SegmentCache cache;
   private final SegmentFetcher fetcher;
   private @Nullable ClipEntry entry;
-private int deliveredCount;
+  private int deliveredCount;
   private int deliveredRendition;
 
   ClipRequest(SegmentCache cache, SegmentFetcher fetcher) {
@@ -25,13 +25,18 @@ private int deliveredCount;
     this.fetcher = fetcher;
   }
 
-  boolean hasStarted() { return deliveredCount > 0; }
+  boolean hasStarted() {
+    return deliveredCount > 0;
+  }
 
-/** Delivers what is ready, and returns the remaining segments in their selected renditions. */
+  /** Delivers what is ready, and returns the remaining segments in their selected renditions. */
   List<SegmentId> deliverSegments(long nowUs, ClipEntry current, PhoneListener listener) {
- // A replacement that starts earlier would give the delivered indexes to other segments.
- ClipEntry clip = entry != null && hasStarted() && !entry.firstSegment().equals(current.firstSegment()) ? entry : current;
- entry = clip;
+    // A replacement that starts earlier would give the delivered indexes to other segments.
+    ClipEntry clip =
+        entry != null && hasStarted() && !entry.firstSegment().equals(current.firstSegment())
+            ? entry
+            : current;
+    entry = clip;
     List<SegmentId> ids = listRemaining(clip, fetcher.getReplayKbps());
     List<@Nullable SegmentState> segments = new ArrayList<>();
     for (SegmentId id : ids) {

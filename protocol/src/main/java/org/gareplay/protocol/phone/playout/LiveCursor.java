@@ -123,9 +123,12 @@ final class LiveCursor {
     schedule.discardBefore(nextNumber);
   }
 
-  private int passReservedNumbers(int number) { int next = schedule.getUnreservedNumber(number); return next == number || cache.findManifestFor(getId(number)) != null ? number : next; }
+  private int passReservedNumbers(int number) {
+    int next = schedule.getUnreservedNumber(number);
+    return next == number || cache.findManifestFor(getId(number)) != null ? number : next;
+  }
 
-private boolean isExpiredAt(int number, long localUs) {
+  private boolean isExpiredAt(int number, long localUs) {
     return getEarliestDeadlineUs(number) + MAX_LATENESS_US < localUs;
   }
 
@@ -165,7 +168,8 @@ private boolean isExpiredAt(int number, long localUs) {
     return first;
   }
 
-  private @Nullable PlayedSegment decideOutcome() { nextNumber = passReservedNumbers(nextNumber);
+  private @Nullable PlayedSegment decideOutcome() {
+    nextNumber = passReservedNumbers(nextNumber);
     Manifest manifest = cache.findManifestFor(getId(nextNumber));
     if (!clock.isCurrent() || (manifest == null && !schedule.covers(nextNumber))) {
       return null;
@@ -175,7 +179,8 @@ private boolean isExpiredAt(int number, long localUs) {
     boolean due = timer.pollDeadline(deadlineUs);
     PlayedSegment played = null;
     if (manifest != null
-        && clock.isConfirmed() && !clock.mayHavePassed(timer.getNowUs(), manifest.deadlineMs())
+        && clock.isConfirmed()
+        && !clock.mayHavePassed(timer.getNowUs(), manifest.deadlineMs())
         && timer.getNowUs() < deadlineUs + MAX_LATENESS_US) {
       boolean decodable = manifest.keyFrame() || referenceRendition != NO_RENDITION;
       // Until the deadline, only the selected rendition ends the wait.

@@ -1,18 +1,15 @@
 package org.gareplay.protocol.phone.playout;
-import org.gareplay.protocol.phone.PhoneListener.RequestFailure;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.phone.PhoneListener;
+import org.gareplay.protocol.phone.PhoneListener.RequestFailure;
 import org.gareplay.protocol.phone.acquire.RecordStore;
 import org.gareplay.protocol.phone.acquire.SegmentFetcher;
 import org.gareplay.protocol.phone.clock.LocalTimer;
@@ -31,12 +28,10 @@ public final class ReplayPlayout {
   /** The video that is fetched at once: enough to fill the channel during a request's retries. */
   static final int FETCH_WINDOW_MS = 8000;
 
-  
-
   /** A three-hour match in the shortest segments. */
- private static final int MAX_RANGE_LENGTH = 3 * 3_600_000 / StreamFormat.MIN_SEGMENT_MS;
+  private static final int MAX_RANGE_LENGTH = 3 * 3_600_000 / StreamFormat.MIN_SEGMENT_MS;
 
-private final PhoneListener listener;
+  private final PhoneListener listener;
   private final LocalTimer timer;
   private final SegmentCache cache;
   private final RecordStore records;
@@ -44,14 +39,13 @@ private final PhoneListener listener;
   private final Map<String, ClipRequest> clipRequests = new LinkedHashMap<>();
   private final List<SegmentRequest> segmentRequests = new ArrayList<>();
 
- /** Every name that a directory of this match has listed. */
- private final Set<String> listedStreamNames = new HashSet<>();
-
+  /** Every name that a directory of this match has listed. */
+  private final Set<String> listedStreamNames = new HashSet<>();
 
   private final Set<SegmentId> neededSegments = new HashSet<>();
   private final List<SegmentId> fetches = new ArrayList<>();
   private Directory directory = Directory.EMPTY;
-private int fetchedMs;
+  private int fetchedMs;
 
   private long polledAtUs;
   private long pollDueUs = Times.FOREVER_US;
@@ -73,7 +67,8 @@ private int fetchedMs;
     return neededSegments.contains(segment);
   }
 
-  public void requestClip(String name) { bindRequests();
+  public void requestClip(String name) {
+    bindRequests();
     cancelClip(name);
     clipRequests.put(name, new ClipRequest(cache, fetcher));
   }
@@ -84,30 +79,51 @@ private int fetchedMs;
   }
 
   public void requestSegments(String stream, int first, int last) {
-if (first < 0 || last > SegmentId.MAX_NUMBER || last - first >= MAX_RANGE_LENGTH) { throw new IllegalArgumentException("segments " + first + " to " + last + ": expected at most " + MAX_RANGE_LENGTH + " numbers from 0 to " + SegmentId.MAX_NUMBER); }
- bindRequests();
- SegmentRequest request = new SegmentRequest(stream, first, last);
- request.bindStream(directory);
- segmentRequests.forEach(request::removeOverlap);
- if (directory.findStream(stream) == null && listedStreamNames.contains(stream)) { request.reportFailure(listener, RequestFailure.STREAM_REMOVED); }
- segmentRequests.add(request);
- pollDueUs = timer.getNowUs();
-}
+    if (first < 0 || last > SegmentId.MAX_NUMBER || last - first >= MAX_RANGE_LENGTH) {
+      throw new IllegalArgumentException(
+          "segments "
+              + first
+              + " to "
+              + last
+              + ": expected at most "
+              + MAX_RANGE_LENGTH
+              + " numbers from 0 to "
+              + SegmentId.MAX_NUMBER);
+    }
+    bindRequests();
+    SegmentRequest request = new SegmentRequest(stream, first, last);
+    request.bindStream(directory);
+    segmentRequests.forEach(request::removeOverlap);
+    if (directory.findStream(stream) == null && listedStreamNames.contains(stream)) {
+      request.reportFailure(listener, RequestFailure.STREAM_REMOVED);
+    }
+    segmentRequests.add(request);
+    pollDueUs = timer.getNowUs();
+  }
 
-/** Ends the requests whose names stand for other video in the current directory. */
-public void bindRequests() {
- Directory previous = directory;
- directory = records.getDirectory();
- if (directory.equals(previous)) { return; }
- if (previous.matchId() != 0 && previous.matchId() != directory.matchId()) {
-  segmentRequests.forEach(request -> request.reportFailure(listener, RequestFailure.MATCH_CHANGED));
-  clipRequests.keySet().forEach(name -> listener.onClipFailed(name, RequestFailure.MATCH_CHANGED));
-  clipRequests.clear();
-  listedStreamNames.clear();
- }
- directory.streams().forEach(stream -> listedStreamNames.add(stream.name()));
- for (SegmentRequest request : segmentRequests) { if (!request.bindStream(directory)) { request.reportFailure(listener, RequestFailure.STREAM_REMOVED); } }
-}
+  /** Ends the requests whose names stand for other video in the current directory. */
+  public void bindRequests() {
+    Directory previous = directory;
+    directory = records.getDirectory();
+    if (directory.equals(previous)) {
+      return;
+    }
+    if (previous.matchId() != 0 && previous.matchId() != directory.matchId()) {
+      segmentRequests.forEach(
+          request -> request.reportFailure(listener, RequestFailure.MATCH_CHANGED));
+      clipRequests
+          .keySet()
+          .forEach(name -> listener.onClipFailed(name, RequestFailure.MATCH_CHANGED));
+      clipRequests.clear();
+      listedStreamNames.clear();
+    }
+    directory.streams().forEach(stream -> listedStreamNames.add(stream.name()));
+    for (SegmentRequest request : segmentRequests) {
+      if (!request.bindStream(directory)) {
+        request.reportFailure(listener, RequestFailure.STREAM_REMOVED);
+      }
+    }
+  }
 
   /** Notes that a record or a generation has arrived. A burst of them causes one poll. */
   public void onProgress() {
@@ -149,39 +165,62 @@ public void bindRequests() {
       records.lookUpClip(name);
       return false;
     }
-    if (clip.withdrawn()) { listener.onClipFailed(name, RequestFailure.CLIP_WITHDRAWN); return true; }
- if (records.getDirectory().isStopped(clip.streamId()) || !listener.canAcceptRequestedVideo() || (!request.hasStarted() && records.requestEntriesAfter(clip))) { return false; }
+    if (clip.withdrawn()) {
+      listener.onClipFailed(name, RequestFailure.CLIP_WITHDRAWN);
+      return true;
+    }
+    if (records.getDirectory().isStopped(clip.streamId())
+        || !listener.canAcceptRequestedVideo()
+        || (!request.hasStarted() && records.requestEntriesAfter(clip))) {
+      return false;
+    }
     List<SegmentId> remaining = request.deliverSegments(timer.getNowUs(), clip, listener);
     remaining.forEach(id -> needSegment(id, clip.format()));
     return remaining.isEmpty();
   }
 
-private void serveMissedSegments() {
- // What others fetch beyond the window is kept and repaired, for as long as the longest clip.
- int retainedMs = 0;
- for (SegmentRequest request : segmentRequests) {
-  Directory.Entry stream = records.getDirectory().findStream(request.getStreamName());
-  if (stream == null || stream.stopped()) { continue; }
-  for (int number = request.findNumber(0); number >= 0 && retainedMs < ClipEntry.MAX_DURATION_MS && listener.canAcceptRequestedVideo(); number = request.findNumber(number + 1)) {
-   SegmentId id = new SegmentId(stream.streamId(), number);
-   if (deliverSegment(stream.name(), id)) { request.removeNumber(number); }
-   else if (records.mayBePublished(id)) { retainedMs += stream.format().segmentMs(); needSegment(id, stream.format()); }
-   else { break; }
+  private void serveMissedSegments() {
+    // What others fetch beyond the window is kept and repaired, for as long as the longest clip.
+    int retainedMs = 0;
+    for (SegmentRequest request : segmentRequests) {
+      Directory.Entry stream = records.getDirectory().findStream(request.getStreamName());
+      if (stream == null || stream.stopped()) {
+        continue;
+      }
+      for (int number = request.findNumber(0);
+          number >= 0
+              && retainedMs < ClipEntry.MAX_DURATION_MS
+              && listener.canAcceptRequestedVideo();
+          number = request.findNumber(number + 1)) {
+        SegmentId id = new SegmentId(stream.streamId(), number);
+        if (deliverSegment(stream.name(), id)) {
+          request.removeNumber(number);
+        } else if (records.mayBePublished(id)) {
+          retainedMs += stream.format().segmentMs();
+          needSegment(id, stream.format());
+        } else {
+          break;
+        }
+      }
+    }
+    segmentRequests.removeIf(SegmentRequest::isEmpty);
   }
- }
- segmentRequests.removeIf(SegmentRequest::isEmpty);
-}
 
-/** Returns whether it has delivered the segment, or reported its number as unused. */
-private boolean deliverSegment(String stream, SegmentId id) {
- SegmentState segment = cache.findSegment(id);
- byte[] bytes = segment == null ? null : cache.assembleSegment(segment, false);
- if (bytes != null) { listener.onSegmentFetched(stream, id.number(), bytes); return true; }
- Manifest manifest = cache.findManifestFor(id);
- boolean unused = manifest != null && manifest.segment().number() > id.number();
- if (unused) { listener.onSegmentUnused(stream, id.number()); }
- return unused;
-}
+  /** Returns whether it has delivered the segment, or reported its number as unused. */
+  private boolean deliverSegment(String stream, SegmentId id) {
+    SegmentState segment = cache.findSegment(id);
+    byte[] bytes = segment == null ? null : cache.assembleSegment(segment, false);
+    if (bytes != null) {
+      listener.onSegmentFetched(stream, id.number(), bytes);
+      return true;
+    }
+    Manifest manifest = cache.findManifestFor(id);
+    boolean unused = manifest != null && manifest.segment().number() > id.number();
+    if (unused) {
+      listener.onSegmentUnused(stream, id.number());
+    }
+    return unused;
+  }
 
   private void needSegment(SegmentId id, StreamFormat format) {
     SegmentState segment = cache.findSegment(id);

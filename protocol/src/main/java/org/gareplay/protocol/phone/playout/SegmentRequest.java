@@ -1,7 +1,8 @@
 package org.gareplay.protocol.phone.playout;
+
+import java.util.BitSet;
 import org.gareplay.protocol.phone.PhoneListener;
 import org.gareplay.protocol.record.Directory;
-import java.util.BitSet;
 
 /** The undelivered numbers of one request. It stays with the first stream that has its name. */
 final class SegmentRequest {
@@ -16,7 +17,9 @@ final class SegmentRequest {
     pendingOffsets.set(0, Math.max(0, lastNumber - firstNumber + 1));
   }
 
-  String getStreamName() { return streamName; }
+  String getStreamName() {
+    return streamName;
+  }
 
   /** Binds the name if it is listed, and returns false if the bound stream no longer is. */
   boolean bindStream(Directory directory) {
@@ -32,21 +35,28 @@ final class SegmentRequest {
     return offset < 0 ? -1 : firstNumber + offset;
   }
 
-  void removeNumber(int number) { pendingOffsets.clear(number - firstNumber); }
+  void removeNumber(int number) {
+    pendingOffsets.clear(number - firstNumber);
+  }
 
   /** Removes the numbers that {@code earlier} will deliver. */
   void removeOverlap(SegmentRequest earlier) {
     if (streamName.equals(earlier.streamName)) {
-      for (int number = earlier.findNumber(firstNumber); number >= 0 && number - firstNumber < pendingOffsets.length(); number = earlier.findNumber(number + 1)) {
+      for (int number = earlier.findNumber(firstNumber);
+          number >= 0 && number - firstNumber < pendingOffsets.length();
+          number = earlier.findNumber(number + 1)) {
         removeNumber(number);
       }
     }
   }
 
-  boolean isEmpty() { return pendingOffsets.isEmpty(); }
+  boolean isEmpty() {
+    return pendingOffsets.isEmpty();
+  }
 
   void reportFailure(PhoneListener listener, PhoneListener.RequestFailure failure) {
-    pendingOffsets.stream().forEach(offset -> listener.onSegmentFailed(streamName, firstNumber + offset, failure));
+    pendingOffsets.stream()
+        .forEach(offset -> listener.onSegmentFailed(streamName, firstNumber + offset, failure));
     pendingOffsets.clear();
   }
 }

@@ -1,9 +1,9 @@
 package org.gareplay.protocol.phone.playout;
-import org.gareplay.media.StreamFormat;
 
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.Timeline;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** What signed records prove about the publication times of one live stream, in match time. */
 final class StreamSchedule {
   /** Half of the fewest numbers that a change to longer segments leaves unused. */
- private static final int MIN_RESERVED_COUNT = Timeline.MAX_AGE_MS / StreamFormat.MAX_SEGMENT_MS / 2;
+  private static final int MIN_RESERVED_COUNT =
+      Timeline.MAX_AGE_MS / StreamFormat.MAX_SEGMENT_MS / 2;
 
-private final int streamId;
+  private final int streamId;
 
   /** For number {@code n}, a time at which neither it nor a later number had been published. */
   private final NavigableMap<Integer, Long> unpublishedAtMs = new TreeMap<>();
@@ -22,8 +23,8 @@ private final int streamId;
   private boolean gridSigned;
   private int latestNumber = -1;
   private long knownAtMs;
- private int firstReservedNumber;
- private int reservedEndNumber;
+  private int firstReservedNumber;
+  private int reservedEndNumber;
 
   StreamSchedule(int streamId) {
     this.streamId = streamId;
@@ -33,7 +34,8 @@ private final int streamId;
   void addTimeline(Timeline timeline) {
     Timeline.Stream stream = timeline.findStream(streamId);
     if (stream != null && (stream.latestNumber() >= latestNumber || !gridSigned)) {
-      replaceGrid(stream, timeline.timeMs()); gridSigned = true;
+      replaceGrid(stream, timeline.timeMs());
+      gridSigned = true;
     }
     addLatest(stream == null ? -1 : stream.latestNumber(), timeline.timeMs());
   }
@@ -48,33 +50,44 @@ private final int streamId;
     if (number >= latestNumber
         && (grid == null || !gridSigned || publishedAtMs < grid.getScheduledEndMs(number))) {
       // After reserved numbers, the directory with the longer duration may still be missing.
- boolean jumped = grid != null && number - grid.getNumberAt(publishedAtMs) > MIN_RESERVED_COUNT;
- int intervalMs = jumped ? Math.max(segmentMs, manifest.durationMs()) : segmentMs;
- long epochMs = manifest.capturedAtMs() - (number + 1L) * intervalMs;
-      replaceGrid(new Timeline.Stream(streamId, number, manifest.last(), epochMs, intervalMs), publishedAtMs);
+      boolean jumped =
+          grid != null && number - grid.getNumberAt(publishedAtMs) > MIN_RESERVED_COUNT;
+      int intervalMs = jumped ? Math.max(segmentMs, manifest.durationMs()) : segmentMs;
+      long epochMs = manifest.capturedAtMs() - (number + 1L) * intervalMs;
+      replaceGrid(
+          new Timeline.Stream(streamId, number, manifest.last(), epochMs, intervalMs),
+          publishedAtMs);
     }
     addLatest(number, publishedAtMs);
   }
 
   /**
-  * A change to longer segments reserves the numbers that phones may skip by the old schedule. That puts them after {@code timeMs}, and {@code next} before the last known segment.
-  */
- private void replaceGrid(Timeline.Stream next, long timeMs) {
-  if (grid != null) {
-   int firstNumber = Math.max(latestNumber, grid.getNumberAt(timeMs)) + 1;
-   int endNumber = next.getNumberAt(grid.getScheduledEndMs(grid.latestNumber() - 1));
-   if (endNumber - firstNumber > MIN_RESERVED_COUNT) { firstReservedNumber = firstNumber; reservedEndNumber = Math.min(endNumber, next.latestNumber()); }
+   * A change to longer segments reserves the numbers that phones may skip by the old schedule. That
+   * puts them after {@code timeMs}, and {@code next} before the last known segment.
+   */
+  private void replaceGrid(Timeline.Stream next, long timeMs) {
+    if (grid != null) {
+      int firstNumber = Math.max(latestNumber, grid.getNumberAt(timeMs)) + 1;
+      int endNumber = next.getNumberAt(grid.getScheduledEndMs(grid.latestNumber() - 1));
+      if (endNumber - firstNumber > MIN_RESERVED_COUNT) {
+        firstReservedNumber = firstNumber;
+        reservedEndNumber = Math.min(endNumber, next.latestNumber());
+      }
+    }
+    grid = next;
   }
-  grid = next;
- }
 
- /** Returns the first number from {@code number} on that no change of format has reserved. */
- int getUnreservedNumber(int number) { return number >= firstReservedNumber ? Math.max(number, reservedEndNumber) : number; }
+  /** Returns the first number from {@code number} on that no change of format has reserved. */
+  int getUnreservedNumber(int number) {
+    return number >= firstReservedNumber ? Math.max(number, reservedEndNumber) : number;
+  }
 
- /** Returns whether a skip of {@code number} on schedule can cost no later video. */
- boolean covers(int number) { return grid != null && grid.getScheduledEndMs(number) <= knownAtMs + Timeline.MAX_AGE_MS; }
+  /** Returns whether a skip of {@code number} on schedule can cost no later video. */
+  boolean covers(int number) {
+    return grid != null && grid.getScheduledEndMs(number) <= knownAtMs + Timeline.MAX_AGE_MS;
+  }
 
-private void addLatest(int number, long timeMs) {
+  private void addLatest(int number, long timeMs) {
     unpublishedAtMs.merge(number + 1, timeMs, Math::max);
     if (number >= latestNumber) {
       latestNumber = number;

@@ -1,5 +1,4 @@
 package org.gareplay.protocol.phone.store;
-import java.util.stream.IntStream;
 
 import java.util.Collection;
 import java.util.Comparator;
@@ -7,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.SignedRecord;
 import org.jspecify.annotations.Nullable;
@@ -47,18 +47,22 @@ public final class ClipCatalogue {
   }
 
   /** Returns the sequences above {@code heldSequence} that are missing below the newest entry. */
- public IntStream listMissingSequences(int heldSequence) {
-  return IntStream.range(Math.max(sequence, heldSequence) + 1, recentRecords.isEmpty() ? 0 : recentRecords.lastKey()).filter(missing -> !recentRecords.containsKey(missing));
- }
+  public IntStream listMissingSequences(int heldSequence) {
+    return IntStream.range(
+            Math.max(sequence, heldSequence) + 1,
+            recentRecords.isEmpty() ? 0 : recentRecords.lastKey())
+        .filter(missing -> !recentRecords.containsKey(missing));
+  }
 
-/** Returns a view of the names that need a lookup, newest clip first. */
+  /** Returns a view of the names that need a lookup, newest clip first. */
   public Collection<String> getUnconfirmedNames() {
     return unconfirmedNames.values();
   }
 
   /** Old entries are accepted only as the answer to a lookup: any other could undo a withdrawal. */
   public boolean isNew(ClipEntry clip, boolean lookedUp) {
-    return (clip.sequence() > sequence && !recentRecords.containsKey(clip.sequence())) || (lookedUp && findClip(clip.name()) == null);
+    return (clip.sequence() > sequence && !recentRecords.containsKey(clip.sequence()))
+        || (lookedUp && findClip(clip.name()) == null);
   }
 
   /** Adds a verified entry, and returns whether it is newer than the one held for its name. */
@@ -85,7 +89,7 @@ public final class ClipCatalogue {
       return false;
     }
     clipsByName.remove(clip.name()); // Eviction follows the latest entry.
-clipsByName.put(clip.name(), clip);
+    clipsByName.put(clip.name(), clip);
     if (clipsByName.size() > MAX_CLIP_COUNT) {
       ClipEntry oldest = clipsByName.values().iterator().next();
       clipsByName.remove(oldest.name());
