@@ -47,6 +47,9 @@ public final class ListenerQueue implements RenditionListener {
   private final Executor executor;
   private final List<PhoneListener> listeners = new CopyOnWriteArrayList<>();
 
+  /** Listeners that get no event until they have received {@link #state}. */
+  private final Deque<PhoneListener> newListeners = new ArrayDeque<>();
+
   /** The latest event for the directory, for each clip name and for each failure. */
   private final Map<Object, Event> state = new LinkedHashMap<>();
 
@@ -80,15 +83,17 @@ public final class ListenerQueue implements RenditionListener {
   }
 
   synchronized void addListener(PhoneListener listener) {
-    listeners.add(listener);
-    executor.execute(() -> copyState().forEach(event -> notifyListener(listener, event)));
+    newListeners.add(listener);
+    executor.execute(this::startNewListeners);
   }
 
-  void removeListener(PhoneListener listener) {
+  synchronized void removeListener(PhoneListener listener) {
+    newListeners.remove(listener);
     listeners.remove(listener);
   }
 
-  void removeAllListeners() {
+  synchronized void removeAllListeners() {
+    newListeners.clear();
     listeners.clear();
   }
 
@@ -277,6 +282,26 @@ public final class ListenerQueue implements RenditionListener {
     scheduleDispatch();
   }
 
+  private void startNewListeners() {
+    for (PhoneListener listener = pollNewListener();
+        listener != null;
+        listener = pollNewListener()) {
+      for (Event event : copyState()) {
+        if (listeners.contains(listener)) {
+          notifyListener(listener, event);
+        }
+      }
+    }
+  }
+
+  private synchronized @Nullable PhoneListener pollNewListener() {
+    PhoneListener listener = newListeners.poll();
+    if (listener != null) {
+      listeners.add(listener);
+    }
+    return listener;
+  }
+
   private synchronized List<Event> copyState() {
     return new ArrayList<>(state.values());
   }
@@ -290,6 +315,7 @@ public final class ListenerQueue implements RenditionListener {
 
   private void dispatchEvent() {
     Event event = pollEvent();
+    startNewListeners();
     if (event != null) {
       listeners.forEach(listener -> notifyListener(listener, event));
       executor.execute(this::dispatchEvent);

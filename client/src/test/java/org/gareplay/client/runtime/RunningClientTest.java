@@ -86,6 +86,16 @@ class RunningClientTest implements PhoneListener {
   }
 
   @Test
+  void listenerAddedDuringDeliveryReceivesTheStateFirst() {
+    client.removeListener(this);
+    queue.onSegmentPlayed("live", 0, Outcome.FULL, new byte[1], 0);
+    client.addListener(this);
+    executor.runTasks();
+
+    assertThat(events).containsExactly("match 1", "entry goal", "0 FULL");
+  }
+
+  @Test
   void numberBeyondTheLimitIsRefused() {
     assertThatIllegalArgumentException()
         .isThrownBy(

@@ -135,14 +135,15 @@ public final class ContentCatalogue {
   }
 
   /** Returns whether {@code record} comes from a replica that has missed a key rotation. */
-  public boolean hasRetiredKey(SignedRecord record) {
+  private boolean hasRetiredKey(SignedRecord record) {
     return directoryRecord != null && record.getKeyIndex() < directoryRecord.getKeyIndex();
   }
 
   /** Stores a generation and returns its entry, or null if it was present. */
   public @Nullable Entry addGeneration(
       long nowUs, GenerationInfo info, SignedRecord record, byte[] content) {
-    if (entries.containsKey(info.id())) {
+    if (entries.containsKey(info.id())
+        || (record.getBody() instanceof Manifest && hasRetiredKey(record))) {
       return null;
     }
     Entry entry = new Entry(info, record, content, nowUs);
@@ -226,8 +227,9 @@ public final class ContentCatalogue {
   }
 
   /** Notes the answer to one fetch, which may have named an unused number or rendition. */
-  public void onSegmentFetched(Manifest manifest) {
-    if (fetchTimesUs.remove(manifest.segment()) == null) {
+  public void onSegmentFetched(SegmentId segment) {
+    Manifest manifest = manifests.findManifestFor(segment);
+    if (manifest != null && fetchTimesUs.remove(segment) == null) {
       fetchTimesUs.keySet().stream()
           .filter(manifest::covers)
           .max(Comparator.naturalOrder())
@@ -289,7 +291,7 @@ public final class ContentCatalogue {
     if (manifest.deadlineMs() != 0) {
       latestNumbers.merge(manifest.segment().streamId(), manifest.segment().number(), Math::max);
     }
-    return manifests.addManifest(manifest, record);
+    return !hasRetiredKey(record) && manifests.addManifest(manifest, record);
   }
 
   public KeyChain.Fingerprint getSigningKeys() {

@@ -167,12 +167,6 @@ public final class Edge implements EdgeNode {
     if (session == null
         || !session.getStatus().ticket().equals(status.ticket())
         || session.getStatus().block() != status.block()) {
-      if (catalogue.getTimelines().getState(nowUs) == FeedState.STALE
-          && keys.checkTicket(status.ticket()) != TicketRegistry.Validity.VALID) {
-        // The ticket may be newer than this edge's registry. The reply makes the phone try another.
-        sendTimeReply(nowUs, connectionId, status.sentAtUs());
-        return;
-      }
       if (!keys.canCheckTicket(status.ticket()) || !admitTicket(connectionId, status)) {
         return;
       }
@@ -333,9 +327,6 @@ public final class Edge implements EdgeNode {
 
   @Override
   public void onStoredSegment(long nowUs, SignedRecord record, List<byte[]> contents) {
-    if (catalogue.hasRetiredKey(record)) {
-      return;
-    }
     Manifest manifest = (Manifest) record.getBody();
     for (GenerationInfo info : manifest.generations()) {
       ContentCatalogue.Entry entry =
@@ -345,7 +336,7 @@ public final class Edge implements EdgeNode {
       }
     }
     onRecord(nowUs, record);
-    catalogue.onSegmentFetched(manifest);
+    catalogue.onSegmentFetched(manifest.segment());
     records.onSegmentLoaded();
   }
 
