@@ -1,0 +1,11 @@
+# A long outage stopped running phones
+
+**Found by** the independent reproduction of leads. After 12 minutes without any server, a phone gave no outcome for 122 s.
+
+**Cause.** Match time resumed 10 minutes after the last entry, behind what phones had skipped.
+
+**Fix.** Entries record the wall-clock offset. Without a witness, the leader resumes by the latest wall clock among the replicas that answer, up to 12 hours beyond the 10 minutes. If all those clocks are behind, the silence remains, for as long as their error.
+
+**Test.** `MatchTimeTest.shouldResumeAtTrueTimeAfterAnOutageBeyondTheHorizon`.
+
+**Cost.** 8 bytes per log entry. A wall clock that is ahead leaves more numbers unused.
