@@ -9,8 +9,9 @@ import org.gareplay.protocol.testing.TestOrigin;
 import org.gareplay.protocol.testing.TestPhone;
 import org.gareplay.protocol.testing.TestSegment;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A phone skips by the schedule of 200 ms segments while the camera changes their duration. */
+/** A phone skips by its last schedule while the camera changes the segment duration. */
 class FormatChangeTest {
   private final TestNetwork network = new TestNetwork();
   private final TestOrigin origin = network.origin;
@@ -40,6 +41,21 @@ class FormatChangeTest {
         .map(TestPhone.Playout::segment)
         .containsAll(
             missed.stream().map(segment -> segment.getManifest().segment().number()).toList());
+  }
+
+  @Test
+  @ExpectedToFail("A phone that hears nothing cannot know that the schedule moved earlier.")
+  void shouldSkipShorterSegmentsByTheirDeadlinesWithoutAnyRecord() {
+    TestPhone phone = network.enrolMembers(1).get(0);
+    network.streamSegments(2);
+    phone.towerConnected = false;
+    selectSegmentDuration(200);
+    origin.restartCamera();
+    TestSegment last = network.streamSegments(20).get(19);
+
+    assertThat(phone.playouts)
+        .map(TestPhone.Playout::segment)
+        .contains(last.getManifest().segment().number());
   }
 
   private void selectSegmentDuration(int segmentMs) {

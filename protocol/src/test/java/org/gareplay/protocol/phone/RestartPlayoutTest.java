@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone restarts while no edge answers and the origin keeps publishing. */
 class RestartPlayoutTest {
@@ -84,6 +85,17 @@ class RestartPlayoutTest {
     watchThroughOutage(true);
 
     assertThat(phone.playouts.get(0).timeUs()).isGreaterThan(edgesReturnUs);
+  }
+
+  @Test
+  @ExpectedToFail("A reboot resets the only clock that the phone trusts.")
+  void shouldSkipEveryWatchedSegmentAfterReboot() {
+    startStream(2000);
+    stopEdgesAndPhone(4);
+    phone.restartNode();
+    int firstWatched = watchThroughOutage(false);
+
+    assertThat(phone.playouts).map(TestPhone.Playout::segment).contains(firstWatched);
   }
 
   @Test

@@ -15,7 +15,6 @@ import org.gareplay.protocol.testing.TestSegment;
 import org.gareplay.protocol.tower.DownlinkMessage;
 import org.gareplay.protocol.tower.FeedState;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that is cut from the origin's leader decides nothing for good. */
 class StaleServerTest {
@@ -24,7 +23,6 @@ class StaleServerTest {
   private final TestEdge preferredEdge = network.edges.get(0);
 
   @Test
-  @ExpectedToFail
   void shouldEnrolAtTheEdgeThatKnowsTheTicket() {
     preferredEdge.originConnected = false;
     origin.publishNextMatch();

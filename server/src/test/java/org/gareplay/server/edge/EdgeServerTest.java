@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.gareplay.protocol.tower.DownlinkMessage;
+import org.gareplay.protocol.tower.FeedState;
 import org.gareplay.protocol.tower.Placement;
 import org.gareplay.protocol.tower.PlaybackReport;
 import org.gareplay.protocol.tower.UplinkMessage;
@@ -107,12 +108,14 @@ class EdgeServerTest {
   }
 
   @Test
-  void rejectsAnotherVenuesTicketAndCountsAMalformedMessage() throws Exception {
+  void enrolsNoUnknownTicketWithoutATimelineAndCountsAMalformedMessage() throws Exception {
     connectOrigin();
     try (Socket socket = TestSockets.openSocket(edge.getPort())) {
       TestSockets.writeMessages(socket, new byte[0], createStatus(new byte[32]));
       assertThat(DownlinkMessage.parseMessage(TestSockets.readMessage(socket)))
-          .isInstanceOf(DownlinkMessage.TicketRejected.class);
+          .isInstanceOfSatisfying(
+              DownlinkMessage.TimeReply.class,
+              reply -> assertThat(reply.feed()).isEqualTo(FeedState.STALE));
       assertThat(sendRequest("/metrics", "none").body())
           .contains(
               "gareplay_edge_connections{state=\"enrolled\"} 0.0",

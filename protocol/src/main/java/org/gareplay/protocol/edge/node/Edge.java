@@ -167,6 +167,12 @@ public final class Edge implements EdgeNode {
     if (session == null
         || !session.getStatus().ticket().equals(status.ticket())
         || session.getStatus().block() != status.block()) {
+      if (catalogue.getTimelines().getState(nowUs) == FeedState.STALE
+          && keys.checkTicket(status.ticket()) != TicketRegistry.Validity.VALID) {
+        // The ticket may be newer than this edge's registry. The reply makes the phone try another.
+        sendTimeReply(nowUs, connectionId, status.sentAtUs());
+        return;
+      }
       if (!keys.canCheckTicket(status.ticket()) || !admitTicket(connectionId, status)) {
         return;
       }
