@@ -137,6 +137,7 @@ final class PublishCommand implements Callable<Integer> {
         segmentCount++;
         last = stopping || segmentCount == maxSegmentCount;
       }
+      publisher.setOnBackup(camera.isOnBackup());
       publisher.addChunk(
           chunk, last || camera.hasEnded() || (chunk.getDurationMs() == 0 && !camera.canResume()));
     }

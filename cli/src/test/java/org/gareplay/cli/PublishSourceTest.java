@@ -90,7 +90,7 @@ class PublishSourceTest {
   }
 
   @Test
-  void shouldContinueAfterABackupUrlEnds() throws IOException {
+  void shouldReportABackupAndContinueAfterItsUrlEnds() throws Exception {
     HttpServer web =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     web.createContext(
@@ -104,12 +104,20 @@ class PublishSourceTest {
     web.start();
     try {
       String url = "http://127.0.0.1:" + web.getAddress().getPort();
-      assertThat(
-              TestDeployment.runPlainCommand(
+      FutureTask<TestDeployment.Result> result =
+          new FutureTask<>(
+              () ->
+                  TestDeployment.runPlainCommand(
                       listArguments(
-                          url + "/absent", "--backup=" + url + "/backup", "--segments=15"))
-                  .output())
-          .hasLineCount(15);
+                          url + "/absent", "--backup=" + url + "/backup", "--segments=40")));
+      new Thread(result).start();
+      while (!deployment
+          .runCommand("status")
+          .output()
+          .contains("stream live: no video from the camera; its backup plays")) {
+        assertThat(result).isNotDone();
+      }
+      assertThat(result.get().output()).hasLineCount(40);
     } finally {
       web.stop(0);
     }

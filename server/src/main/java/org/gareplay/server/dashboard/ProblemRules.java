@@ -82,6 +82,14 @@ final class ProblemRules {
         listServerProblems("origin", status.origins(), ProblemRules::listOriginProblems));
     warnings.addAll(listServerProblems("edge", status.edges(), ProblemRules::listEdgeProblems));
     streams.forEach(stream -> warnings.addAll(listCameraProblems(stream)));
+    status.origins().stream()
+        .map(DeploymentStatus.Node::report)
+        .filter(Objects::nonNull)
+        .flatMap(origin -> origin.streamsOnBackup().stream())
+        .distinct()
+        .forEach(
+            name ->
+                warnings.add("stream " + name + ": no video from the camera; its backup plays"));
     for (Sector sector : sectors) {
       listSectorProblems(sector)
           .forEach(text -> warnings.add("sector " + sector.id() + ": " + text));

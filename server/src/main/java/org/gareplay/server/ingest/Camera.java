@@ -27,6 +27,11 @@ public interface Camera extends Closeable {
     return false;
   }
 
+  /** Returns whether a backup input replaces the camera now. */
+  default boolean isOnBackup() {
+    return false;
+  }
+
   /**
    * Blocks until the next chunk has been captured. If the source ends or is interrupted within a
    * segment, an empty chunk closes that segment. After an interruption, the next segment starts

@@ -58,6 +58,11 @@ public final class FailoverCamera implements Camera {
   }
 
   @Override
+  public boolean isOnBackup() {
+    return backup != null;
+  }
+
+  @Override
   public boolean hasEnded() {
     return lastDelivered && deferredChunk == null;
   }

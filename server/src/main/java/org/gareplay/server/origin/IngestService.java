@@ -45,6 +45,7 @@ final class IngestService {
     final ArrayDeque<CompleteSegment> replicating = new ArrayDeque<>();
     Client client;
     long heardAtUs;
+    boolean onBackup;
     long nextSequence = NO_SEQUENCE;
     @Nullable SegmentBuilder builder;
 
@@ -120,6 +121,13 @@ final class IngestService {
     return session != null && !session.isExpired(context.getNowUs());
   }
 
+  List<String> listStreamsOnBackup() {
+    return sessionsByStream.values().stream()
+        .filter(session -> session.onBackup && hasPublisher(session.stream))
+        .map(session -> session.stream)
+        .toList();
+  }
+
   void onProbe(Client client, OriginMessage.Probe probe) {
     String stream = Names.checkStreamName(probe.stream());
     sessionsByStream.values().removeIf(session -> session.isExpired(context.getNowUs()));
@@ -133,6 +141,7 @@ final class IngestService {
               probe.oldestToken(), false, "stream \"" + stream + "\" has another publisher");
     } else {
       session.heardAtUs = context.getNowUs();
+      session.onBackup = probe.onBackup();
       if (!session.isCommitting(probe.oldestToken())
           && (repeatAcknowledgements(session, client, probe)
               || !configureStream(session, client, probe))) {

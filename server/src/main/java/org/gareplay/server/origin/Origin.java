@@ -234,7 +234,8 @@ public final class Origin {
         state.getKeyIndex(),
         feed.getSubscriberCount(),
         malformedMessageCount,
-        time.getWallClockSkewMs());
+        time.getWallClockSkewMs(),
+        ingest.listStreamsOnBackup());
   }
 
   private @Nullable String findProblem() {

@@ -49,7 +49,8 @@ public sealed interface OriginMessage {
               in.readInt64(),
               in.readInt64(),
               in.readInt32(),
-              new Title(in.readString(), in.readBoolean()));
+              new Title(in.readString(), in.readBoolean()),
+              in.readBoolean());
       case 2 -> new ProbeReply(in.readInt32(), in.readInt64(), in.readInt64());
       case 3 ->
           new Chunk(
@@ -222,6 +223,7 @@ public sealed interface OriginMessage {
    * @param oldestToken random idempotency key of that segment, or 0 if the publisher is idle
    * @param oldestSequence sequence number of that segment's first chunk
    * @param sentSequence sequence number of the next chunk that the publisher sends
+   * @param onBackup whether a backup input replaces the camera
    */
   record Probe(
       Heartbeat heartbeat,
@@ -232,14 +234,15 @@ public sealed interface OriginMessage {
       long oldestSequence,
       long sentSequence,
       int attempt,
-      Title title)
+      Title title,
+      boolean onBackup)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
       heartbeat.writeTo(writer.writeInt8(1)).writeString(stream).writeInt64(publisherId);
       StreamFormats.writeFormat(writer, format).writeInt64(oldestToken).writeInt64(oldestSequence);
       writer.writeInt64(sentSequence).writeInt32(attempt);
-      writer.writeString(title.text()).writeBoolean(title.replacing());
+      writer.writeString(title.text()).writeBoolean(title.replacing()).writeBoolean(onBackup);
     }
   }
 

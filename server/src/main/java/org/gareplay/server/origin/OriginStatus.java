@@ -1,5 +1,6 @@
 package org.gareplay.server.origin;
 
+import java.util.List;
 import org.gareplay.server.replication.ReplicaStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param problem why the replica cannot accept video now, or null
  * @param keyIndex number of signing-key rotations
  * @param clockSkewMs how far this replica's wall clock is ahead of the median replica's
+ * @param streamsOnBackup the streams whose publisher plays a backup input; only the leader knows
+ *     them
  */
 public record OriginStatus(
     ReplicaStatus replica,
@@ -18,4 +21,5 @@ public record OriginStatus(
     int keyIndex,
     int edgeCount,
     long malformedMessageCount,
-    long clockSkewMs) {}
+    long clockSkewMs,
+    List<String> streamsOnBackup) {}

@@ -59,6 +59,7 @@ public final class Publisher {
   /** The permanent refusal of the oldest segment, if there is one. */
   private OriginMessage.@Nullable Refusal rejection;
 
+  private boolean onBackup;
   private String lastRefusalReason = "";
   private OriginMessage.Title title = OriginMessage.Title.NONE;
 
@@ -82,6 +83,11 @@ public final class Publisher {
   /** Sets the title that fans see; "" keeps the stream's. Must precede {@link #onTimer}. */
   public void setTitle(String text) {
     title = new OriginMessage.Title(Names.checkStreamTitle(text), /* replacing= */ true);
+  }
+
+  /** Tells the operator whether a backup input replaces the camera. */
+  public void setOnBackup(boolean onBackup) {
+    this.onBackup = onBackup;
   }
 
   /** Mixes the start time into the seed, so that a restart with the same seed reuses no token. */
@@ -238,7 +244,8 @@ public final class Publisher {
                   spool.getStartSequence(),
                   sentSequence,
                   attempt,
-                  title)
+                  title,
+                  onBackup)
               .toBytes());
     }
   }

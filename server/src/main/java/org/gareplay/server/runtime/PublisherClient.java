@@ -125,6 +125,11 @@ public final class PublisherClient implements AutoCloseable {
     checkFailure();
   }
 
+  /** See {@link Publisher#setOnBackup}. */
+  public void setOnBackup(boolean onBackup) {
+    runner.submitEvent(nowUs -> publisher.setOnBackup(onBackup));
+  }
+
   /** Returns whether the spool became empty within {@code timeout}. */
   public boolean awaitDrained(Duration timeout) {
     CompletableFuture<Boolean> drained = new CompletableFuture<>();

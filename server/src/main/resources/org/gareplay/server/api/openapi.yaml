@@ -527,6 +527,7 @@ components:
         edge_count: {type: integer}
         malformed_message_count: {type: integer, format: int64}
         clock_skew_ms: {type: integer, format: int64}
+        streams_on_backup: {type: array, items: {type: string}, description: Only the leader lists them.}
         replica:
           type: object
           properties:

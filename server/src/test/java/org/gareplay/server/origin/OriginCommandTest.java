@@ -217,7 +217,8 @@ class OriginCommandTest {
             0,
             0,
             0,
-            OriginMessage.Title.NONE);
+            OriginMessage.Title.NONE,
+            false);
     List<byte[]> answers = new ArrayList<>();
     cluster.messageObserver = answers::add;
     cluster
