@@ -81,16 +81,26 @@ final class MatchCommand {
       @Parameters(paramLabel = "BACKUP") Path backup)
       throws IOException {
     printJson(options.openBackups().restoreBackup(backup, dataDirectory));
+    spec.commandLine()
+        .getErr()
+        .println(
+            "The backup cannot know what followed it: repeat later 'ticket revoke' (by token), 'rotate-key', 'clip withdraw' and 'stream stop' commands.");
   }
 
   @Command(
       name = "new",
       description = "Rename data directories and spools to DIR.until-TIME, and leave fresh ones.")
-  void startNewMatch(@Parameters(paramLabel = "DIR", arity = "1..*") List<Path> directories)
+  void startNewMatch(
+      @Option(
+              names = "--reset-access",
+              description = "Forget revoked season tickets and that signing.key was retired.")
+          boolean accessReset,
+      @Parameters(paramLabel = "DIR", arity = "1..*") List<Path> directories)
       throws IOException {
     DirectoryRotation.rotateDirectories(
         directories,
         SUFFIX_FORMAT.format(LocalDateTime.now(ZoneOffset.UTC)),
+        accessReset,
         (source, target) ->
             printJson(
                 Json.MAPPER

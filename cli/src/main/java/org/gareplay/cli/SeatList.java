@@ -4,14 +4,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.gareplay.protocol.venue.Seat;
 
 /** The distinct seats of a spreadsheet, one for each of its data rows. */
 record SeatList(Spreadsheet sheet, List<Seat> seats) {
   static final String SEAT_COLUMN_PATTERN = "(venue_)?seat";
   static final String TOKEN_COLUMN = "token";
+
+  private static final Pattern ROW_LIKE_NAME = Pattern.compile("(^|[^a-z]|seat)row");
 
   static SeatList readFile(Path file, int blockCount) throws IOException {
     return Spreadsheet.readFile(file, SEAT_COLUMN_PATTERN, sheet -> parseSheet(sheet, blockCount));
@@ -23,6 +28,7 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
     String blockColumn = planned ? "venue_block" : "block";
     String seatColumn = planned ? "venue_seat" : "seat";
     sheet.checkColumns(List.of(blockColumn, seatColumn), List.of("row"), List.of());
+
     List<Seat> seats = new ArrayList<>();
     Map<Integer, Integer> rowNumbersByPhoneId = new HashMap<>();
     sheet.forEachRow(
@@ -39,6 +45,30 @@ record SeatList(Spreadsheet sheet, List<Seat> seats) {
           Spreadsheet.checkInput(earlierNumber == null, "the same seat as row " + earlierNumber);
         });
     return new SeatList(sheet, seats);
+  }
+
+  /**
+   * Rejects a list whose rows may have been overlooked. A seat without a row is in row 0, so its
+   * revocation would hit another seat.
+   */
+  SeatList checkRowColumn() {
+    if (sheet.hasColumn("venue_seat")) {
+      return this;
+    }
+    for (String name : sheet.listColumnNames()) {
+      Spreadsheet.checkInput(
+          sheet.hasColumn("row") || !ROW_LIKE_NAME.matcher(name).find(),
+          "the column " + Spreadsheet.quoteCell(name) + " must be named row, or be removed");
+    }
+    Set<Boolean> emptyStates = new HashSet<>();
+    sheet.forEachRow(
+        row -> {
+          emptyStates.add(row.getCell("row").isEmpty());
+          Spreadsheet.checkInput(
+              emptyStates.size() == 1,
+              "the column row has both values and empty cells; write 0 for a seat without a row");
+        });
+    return this;
   }
 
   /** Encodes the spreadsheet with a column that holds each seat's token. */

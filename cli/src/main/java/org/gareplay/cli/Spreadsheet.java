@@ -130,7 +130,7 @@ record Spreadsheet(
         .toLowerCase(Locale.ROOT);
   }
 
-  private List<String> listColumnNames() {
+  List<String> listColumnNames() {
     return rows.isEmpty()
         ? List.of()
         : rows.get(headerIndex).stream().map(Spreadsheet::normaliseName).toList();

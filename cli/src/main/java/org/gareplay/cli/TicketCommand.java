@@ -63,7 +63,10 @@ final class TicketCommand {
 
   @Command(
       name = "revoke",
-      description = "Revoke tickets for the rest of this match. They stop working within 60 s.")
+      description = {
+        "Revoke tickets. They stop working within 60 s.",
+        "A seat is revoked for this match, and a season ticket's token also for later ones."
+      })
   void revokeTickets(
       @Mixin OriginApiOptions api,
       @Option(
@@ -118,7 +121,9 @@ final class TicketCommand {
           return sheet.hasColumn(SeatList.TOKEN_COLUMN)
               ? new RevocationList("tokens", tokens, labels)
               : new RevocationList(
-                  "seats", describeSeats(SeatList.parseSheet(sheet, blockCount).seats()), labels);
+                  "seats",
+                  describeSeats(SeatList.parseSheet(sheet, blockCount).checkRowColumn().seats()),
+                  labels);
         });
   }
 

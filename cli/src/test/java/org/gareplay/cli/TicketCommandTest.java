@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class TicketCommandTest {
@@ -97,6 +98,51 @@ class TicketCommandTest {
     assertThat(getStatusCode(matchTokens.get(2499))).isEqualTo(401);
     assertThat(getStatusCode(seasonTokens.get(2499))).isEqualTo(401);
     assertThat(getStatusCode(matchTokens.get(2500))).isEqualTo(200);
+  }
+
+  @Test
+  void shouldCarryOnlyTokenRevocationsAndTheKeysRetirementIntoLaterMatches() throws Exception {
+    List<String> tokens = issueTokens(SEATS, "keygen", "--tickets");
+    deployment.runCommand("ticket", "revoke", "--seats", writeFile(SEATS));
+    assertThat(deployment.runCommand("ticket", "revoke", tokens.get(0)).output())
+        .contains("\"already_revoked\":1");
+    deployment.runCommand("rotate-key");
+    deployment.runCommand("rotate-key");
+
+    for (int count = 0; count < 2; count++) {
+      startNewMatch("--");
+      assertThat(getStatusCode(tokens.get(0))).isEqualTo(401);
+      assertThat(getStatusCode(tokens.get(1))).isEqualTo(200);
+      assertThat(origin.getReplica().getStatus().keyIndex()).isOne();
+    }
+    startNewMatch("--reset-access");
+    assertThat(getStatusCode(tokens.get(0))).isEqualTo(200);
+    assertThat(origin.getReplica().getStatus().keyIndex()).isZero();
+  }
+
+  private void startNewMatch(String option) throws Exception {
+    Path previous = origin.getReplica().getOptions().dataDirectory();
+    stopOrigin();
+    // The names of retired directories must differ, also within one second.
+    Path data = Files.move(previous, directory.resolve("match-" + fileCount++));
+    assertThat(TestDeployment.runPlainCommand("match", "new", option, data.toString()).error())
+        .isEmpty();
+    startOrigin(data.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "block,row,seat\n0,A,1\n0,,2\n",
+        "Block,Row No.,Seat\n0,B,1\n",
+        "block,seat_row,seat\n0,B,1\n"
+      })
+  void shouldRefuseASeatListWhoseRowsAreUnclear(String seats) throws Exception {
+    TestDeployment.Result result =
+        deployment.runCommand("ticket", "revoke", "--seats", writeFile(seats));
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.error()).contains("column");
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.gareplay.server.api;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.javalin.http.Context;
+import io.javalin.http.NotFoundResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gareplay.media.Mp4Writer;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.server.ingest.Thumbnails;
@@ -21,6 +23,8 @@ import org.gareplay.server.runtime.OriginReplica;
 final class PreviewRoutes {
   private static final long CACHE_BYTES = 32 << 20;
 
+  private record Frame(SegmentId firstSegment, int offsetMs) {}
+
   private final OriginReplica replica;
   private final FeedRoutes feeds;
   private final SegmentReader downloads;
@@ -29,10 +33,10 @@ final class PreviewRoutes {
   private final SegmentReader thumbnailSources;
 
   private final Path temporaryDirectory;
-  private final AsyncCache<SegmentId, byte[]> thumbnails =
+  private final AsyncCache<Frame, byte[]> thumbnails =
       Caffeine.newBuilder()
           .maximumWeight(CACHE_BYTES)
-          .weigher((SegmentId segment, byte[] jpeg) -> jpeg.length)
+          .weigher((Frame frame, byte[] jpeg) -> jpeg.length)
           .buildAsync();
 
   PreviewRoutes(
@@ -59,20 +63,25 @@ final class PreviewRoutes {
               Thumbnails.createJpeg(
                   feeds.getRecentVideo(clip).getLatestSegment(), temporaryDirectory))
           .header("Cache-Control", "no-store");
+    } else if (clip.state() == Clip.State.WITHDRAWN
+        && !(ApiRouter.isOperator(context)
+            && replica.queryMatch(match -> match.isSaved(clip.firstSegment())))) {
+      throw new NotFoundResponse("clip \"" + clip.name() + "\" was withdrawn");
     } else {
       context
-          .result(loadThumbnail(clip.firstSegment()))
+          .result(loadThumbnail(clip.content()))
           .header("Cache-Control", "private, max-age=3600");
     }
     context.contentType("image/jpeg");
   }
 
   /** Concurrent requests for one thumbnail share one ffmpeg run. A failure is not cached. */
-  private byte[] loadThumbnail(SegmentId segment) throws Exception {
+  private byte[] loadThumbnail(Clip.Content content) throws Exception {
+    Frame frame = new Frame(content.listSegments().get(0), content.inMs());
     CompletableFuture<byte[]> created = new CompletableFuture<>();
-    CompletableFuture<byte[]> existing = thumbnails.asMap().putIfAbsent(segment, created);
+    CompletableFuture<byte[]> existing = thumbnails.asMap().putIfAbsent(frame, created);
     try {
-      byte[] jpeg = existing != null ? existing.get() : renderThumbnail(segment);
+      byte[] jpeg = existing != null ? existing.get() : renderThumbnail(content);
       created.complete(jpeg);
       return jpeg;
     } catch (Exception e) {
@@ -81,11 +90,25 @@ final class PreviewRoutes {
     }
   }
 
-  private byte[] renderThumbnail(SegmentId segment) throws IOException, InterruptedException {
+  /** Shows the in point, because the operator may have cut off what precedes it on purpose. */
+  private byte[] renderThumbnail(Clip.Content content) throws IOException, InterruptedException {
+    List<SegmentId> segments =
+        content.listSegments().stream()
+            .limit(content.inMs() / content.format().segmentMs() + 1)
+            .toList();
+    ByteArrayOutputStream video = new ByteArrayOutputStream();
     ByteArrayOutputStream jpeg = new ByteArrayOutputStream();
+    Mp4Writer writer = new Mp4Writer(video);
+    AtomicInteger remainingCount = new AtomicInteger(segments.size());
     thumbnailSources.readSegments(
-        List.of(segment),
-        source -> jpeg.writeBytes(Thumbnails.createJpeg(source, temporaryDirectory)));
+        segments,
+        source -> {
+          writer.writeSegment(source);
+          if (remainingCount.decrementAndGet() == 0) {
+            jpeg.writeBytes(
+                Thumbnails.createJpeg(video.toByteArray(), content.inMs(), temporaryDirectory));
+          }
+        });
     return jpeg.toByteArray();
   }
 

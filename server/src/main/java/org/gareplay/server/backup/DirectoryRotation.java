@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.gareplay.server.origin.CarriedAccess;
 import org.gareplay.server.replication.DirectoryMarkers;
 import org.gareplay.server.replication.StoredLog;
 import org.gareplay.server.storage.Directories;
@@ -26,10 +27,12 @@ public final class DirectoryRotation {
    * Appends {@code suffix} to the name of each directory that has been used. Changes nothing if
    * that fails for one, or if one is in use or does not belong to an origin or a publisher.
    *
+   * @param accessReset whether to drop the {@link CarriedAccess}
    * @param listener receives each old and new path
    */
   public static void rotateDirectories(
-      List<Path> directories, String suffix, BiConsumer<Path, Path> listener) throws IOException {
+      List<Path> directories, String suffix, boolean accessReset, BiConsumer<Path, Path> listener)
+      throws IOException {
     List<Path> sources = new ArrayList<>();
     List<Move> moves = new ArrayList<>();
     try (ResourceStack resources = new ResourceStack()) {
@@ -41,7 +44,7 @@ public final class DirectoryRotation {
           resources.addResource(new FileDisk(source));
           Path target = Path.of(source + suffix);
           Path fresh = resources.addResource(new StagedPath(target)).getPath();
-          createFreshDirectory(source, fresh);
+          createFreshDirectory(source, fresh, accessReset);
           sources.add(source);
           moves.addAll(List.of(new Move(source, target), new Move(fresh, source)));
         }
@@ -51,12 +54,16 @@ public final class DirectoryRotation {
     sources.forEach(source -> listener.accept(source, Path.of(source + suffix)));
   }
 
-  private static void createFreshDirectory(Path source, Path fresh) throws IOException {
+  private static void createFreshDirectory(Path source, Path fresh, boolean accessReset)
+      throws IOException {
     // Copies the owner and the mode, but no entry.
     Files.copy(source, fresh, StandardCopyOption.COPY_ATTRIBUTES);
     List<Long> retiredIds = listRetiredIds(source);
     if (!retiredIds.isEmpty()) {
       DirectoryMarkers.writeRetiredMarker(fresh, retiredIds);
+    }
+    if (!accessReset) {
+      CarriedAccess.collectRestrictions(new ReadOnlyDisk(source)).writeFile(fresh);
     }
     Directories.copyOwnerToEntries(source, fresh);
   }
@@ -87,6 +94,7 @@ public final class DirectoryRotation {
             .allMatch(
                 name ->
                     name.equals(DirectoryMarkers.RETIRED_FILE)
+                        || name.equals(CarriedAccess.FILE_NAME)
                         || name.equals("lost+found")
                         || name.startsWith(StagedPath.TEMPORARY_PREFIX));
   }

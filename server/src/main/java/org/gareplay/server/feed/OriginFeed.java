@@ -1,6 +1,8 @@
 package org.gareplay.server.feed;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -59,6 +61,13 @@ public final class OriginFeed {
   private int position;
   private int clipSequence;
   private int keyIndex;
+
+  /** The clip entries up to this one are still to be fetched under the current signing key. */
+  private int outdatedSequence;
+
+  /** The edge gets these with the end of their replay, because a later page may withdraw one. */
+  private final List<SignedRecord> pagedEntries = new ArrayList<>();
+
   private volatile TicketRegistry tickets = new TicketRegistry(0);
   private long malformedMessageCount;
 
@@ -125,6 +134,8 @@ public final class OriginFeed {
     eventUs = nowUs;
     if (message instanceof OriginMessage.LeaderReply reply) {
       onLeaderReply(nowUs, replicaId, reply);
+    } else if (message instanceof OriginMessage.StaleReply reply) {
+      onStaleReply(nowUs, reply);
     } else if (!clock.isRunning()) {
       sendSubscription(nowUs, replicaId);
     } else if (message instanceof OriginMessage.Generation generation) {
@@ -135,6 +146,8 @@ public final class OriginFeed {
       edge.onStoredSegment(clock.toMatchUs(nowUs), segment.manifest(), segment.contents());
     } else if (message instanceof OriginMessage.Records records) {
       onRecords(nowUs, replicaId, records);
+    } else if (message instanceof OriginMessage.ClipPage page) {
+      onClipPage(nowUs, replicaId, page);
     } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
       edge.onEdgeMessage(clock.toMatchUs(nowUs), edgeMessage.payload());
     }
@@ -148,6 +161,13 @@ public final class OriginFeed {
     if (clock.getBackwardStepCount() != stepCount) {
       replaceEdge(nowUs);
     } else if (!wasRunning) {
+      applyCapacity(nowUs);
+    }
+  }
+
+  private void onStaleReply(long nowUs, OriginMessage.StaleReply reply) {
+    if (!clock.isRunning()) {
+      clock.addSample(reply.echoedUs(), nowUs, reply.matchUs());
       applyCapacity(nowUs);
     }
   }
@@ -166,16 +186,40 @@ public final class OriginFeed {
     }
   }
 
-  private void onRecords(long nowUs, int replicaId, OriginMessage.Records message) {
-    if (message.matchId() != matchId) {
+  private void selectMatch(long nowUs, long newMatchId) {
+    if (newMatchId != matchId) {
       if (matchId != 0) {
         replaceEdge(nowUs);
       }
-      matchId = message.matchId();
+      matchId = newMatchId;
       keyIndex = 0;
       position = 0;
       clipSequence = 0;
+      outdatedSequence = 0;
+      pagedEntries.clear();
     }
+  }
+
+  private void onClipPage(long nowUs, int replicaId, OriginMessage.ClipPage page) {
+    selectMatch(nowUs, page.matchId());
+    int previousSequence = clipSequence;
+    for (SignedRecord record : page.entries()) {
+      int sequence = ((ClipEntry) record.getBody()).sequence();
+      if (sequence == clipSequence + 1) {
+        clipSequence++;
+        pagedEntries.add(record);
+      } else if (sequence == outdatedSequence && record.getKeyIndex() >= keyIndex) {
+        outdatedSequence--;
+        edge.onRecord(clock.toMatchUs(nowUs), record);
+      }
+    }
+    if (clipSequence > previousSequence) {
+      sendSubscription(nowUs, replicaId);
+    }
+  }
+
+  private void onRecords(long nowUs, int replicaId, OriginMessage.Records message) {
+    selectMatch(nowUs, message.matchId());
     if (message.requiredPosition() > position) {
       // After a gap the edge may lack the key or the directory for these records.
       sendSubscription(nowUs, replicaId);
@@ -191,15 +235,14 @@ public final class OriginFeed {
       edge.onRecord(clock.toMatchUs(nowUs), record);
       if (record.getBody() instanceof ClipEntry entry && entry.sequence() == clipSequence + 1) {
         clipSequence++;
-      } else if (record.getBody() instanceof Directory && record.getKeyIndex() > keyIndex) {
-        // The replay that this causes brings the clip entries under the new signing key.
-        keyIndex = record.getKeyIndex();
-        position = 0;
-        clipSequence = 0;
+      } else if (record.getBody() instanceof Directory) {
+        pagedEntries.forEach(paged -> edge.onRecord(clock.toMatchUs(nowUs), paged));
+        pagedEntries.clear();
+        if (record.getKeyIndex() > keyIndex) {
+          keyIndex = record.getKeyIndex();
+          outdatedSequence = clipSequence;
+        }
       }
-    }
-    if (message.position() == 0) {
-      sendSubscription(nowUs, replicaId);
     }
   }
 
@@ -262,7 +305,8 @@ public final class OriginFeed {
     OriginMessage.Heartbeat heartbeat = link.createHeartbeat(nowUs, replicaId);
     transport.sendToOrigin(
         replicaId,
-        new OriginMessage.Subscription(heartbeat, edgeId, matchId, position, clipSequence)
+        new OriginMessage.Subscription(
+                heartbeat, edgeId, matchId, position, clipSequence, outdatedSequence)
             .toBytes());
   }
 }

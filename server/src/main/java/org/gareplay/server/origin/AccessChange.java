@@ -2,6 +2,7 @@ package org.gareplay.server.origin;
 
 import java.util.List;
 import org.gareplay.protocol.access.Revocation;
+import org.gareplay.protocol.venue.Ticket;
 import org.gareplay.protocol.wire.WireReader;
 import org.gareplay.protocol.wire.WireWriter;
 
@@ -12,15 +13,18 @@ import org.gareplay.protocol.wire.WireWriter;
  *     empty
  * @param releasedEpoch the newest content key that edges may hand out
  * @param replacedPhoneIds the revoked match tickets whose replacements are issued
+ * @param permanent whether the season tickets among {@code revocations} stay revoked in later
+ *     matches
  */
 @SuppressWarnings("ArrayRecordComponent") // The array keeps the secret out of toString.
 record AccessChange(
     byte[] secret,
     int releasedEpoch,
     List<Revocation> revocations,
-    List<Integer> replacedPhoneIds) {
+    List<Integer> replacedPhoneIds,
+    boolean permanent) {
   AccessChange(byte[] secret, int releasedEpoch, List<Revocation> revocations) {
-    this(secret, releasedEpoch, revocations, List.of());
+    this(secret, releasedEpoch, revocations, List.of(), false);
   }
 
   AccessChange(int releasedEpoch, List<Revocation> revocations) {
@@ -37,13 +41,26 @@ record AccessChange(
         entryVersion >= 4
             ? in.readList(Command.TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32)
             : revocations.stream().map(Revocation::phoneId).toList();
-    return new AccessChange(secret, releasedEpoch, revocations, replacedPhoneIds);
+    return new AccessChange(
+        secret,
+        releasedEpoch,
+        revocations,
+        replacedPhoneIds,
+        entryVersion >= 4 && in.readBoolean());
+  }
+
+  List<Integer> listPermanentPhoneIds() {
+    return revocations.stream()
+        .map(Revocation::phoneId)
+        .filter(phoneId -> permanent && phoneId < Ticket.FIRST_MATCH_TICKET_ID)
+        .toList();
   }
 
   void writeTo(WireWriter out) {
     out.writeBlob(secret)
         .writeInt16(releasedEpoch)
         .writeList(revocations, Revocation::writeRevocation)
-        .writeList(replacedPhoneIds, WireWriter::writeInt32);
+        .writeList(replacedPhoneIds, WireWriter::writeInt32)
+        .writeBoolean(permanent);
   }
 }

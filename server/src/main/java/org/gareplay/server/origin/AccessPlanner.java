@@ -68,9 +68,10 @@ final class AccessPlanner {
               .flatMap(
                   phoneId ->
                       Stream.of(new Revocation(phoneId, 1), revokeMatchTicket(seats, phoneId)))
-              .toList());
+              .toList(),
+          /* permanent= */ false);
     }
-    return planRevocations(((Command.RevokeTickets) command).revocations());
+    return planRevocations(((Command.RevokeTickets) command).revocations(), /* permanent= */ true);
   }
 
   private Revocation revokeMatchTicket(Command.RevokeSeats command, int seasonPhoneId) {
@@ -97,7 +98,7 @@ final class AccessPlanner {
     return replacedIds.isEmpty()
         ? null
         : new AccessChange(
-            new byte[0], access.getReleasedEpoch(), List.of(), List.copyOf(replacedIds));
+            new byte[0], access.getReleasedEpoch(), List.of(), List.copyOf(replacedIds), false);
   }
 
   private static CommandException createSerialError(int seatIndex) {
@@ -108,22 +109,29 @@ final class AccessPlanner {
   }
 
   /** Leaves out the revocations that are in force already. */
-  private @Nullable AccessChange planRevocations(List<Revocation> requested) {
+  private @Nullable AccessChange planRevocations(List<Revocation> requested, boolean permanent) {
     List<Revocation> revocations =
         requested.stream()
-            .filter(next -> next.serial() > access.getTickets().getSerial(next.phoneId()))
+            .filter(
+                next ->
+                    access.isNew(next)
+                        || (permanent
+                            && next.phoneId() < Ticket.FIRST_MATCH_TICKET_ID
+                            && !access.isPermanent(next.phoneId())))
             .distinct()
             .toList();
     if (revocations.isEmpty()) {
       return null;
     }
     if (access.getReleasedEpoch() == ContentKey.MAX_EPOCH
-        || access.getRevocationCount() + revocations.size() > AccessUpdate.MAX_REVOCATION_COUNT) {
+        || access.getRevocationCount() + revocations.stream().filter(access::isNew).count()
+            > AccessUpdate.MAX_REVOCATION_COUNT) {
       throw new CommandException(
           CommandResult.Status.CONFLICT,
           "a match allows at most %d revocations and %d content keys"
               .formatted(AccessUpdate.MAX_REVOCATION_COUNT, ContentKey.MAX_EPOCH));
     }
-    return new AccessChange(access.getReleasedEpoch(), revocations);
+    return new AccessChange(
+        new byte[0], access.getReleasedEpoch(), revocations, List.of(), permanent);
   }
 }

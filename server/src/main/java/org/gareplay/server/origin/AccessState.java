@@ -1,10 +1,13 @@
 package org.gareplay.server.origin;
 
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.gareplay.protocol.access.AccessUpdate;
 import org.gareplay.protocol.access.ContentKey;
@@ -27,6 +30,12 @@ public final class AccessState {
   private final NavigableMap<Integer, List<Revocation>> revocationsByLogIndex = new TreeMap<>();
   private volatile TicketRegistry tickets = new TicketRegistry(0);
   private final Map<Integer, Integer> issuedSerialsByPhoneId = new HashMap<>();
+  private final Set<Integer> permanentPhoneIds = new HashSet<>();
+
+  /** What this replica carries from earlier matches, and the log does not hold yet. */
+  private final Set<Integer> carriedPhoneIds = new LinkedHashSet<>();
+
+  private boolean rotationCarried;
   private int revocationCount;
   private int releasedEpoch;
   private long releasedAtMs;
@@ -46,6 +55,7 @@ public final class AccessState {
     SavedSegment segment = entry.change().segment();
     keyUsed |= segment != null && segment.encryption().keyEpoch() == releasedEpoch;
     if (entry.change().privateKey().length > 0) {
+      rotationCarried = false;
       markKeyExposed(entry.timeMs());
     }
     AccessChange change = entry.change().access();
@@ -74,13 +84,55 @@ public final class AccessState {
       expiryMs = NO_EXPIRY;
       keyUsed = false;
     }
-    if (!change.revocations().isEmpty()) {
+    for (int phoneId : change.listPermanentPhoneIds()) {
+      permanentPhoneIds.add(phoneId);
+      carriedPhoneIds.remove(phoneId);
+    }
+    List<Revocation> revocations = change.revocations().stream().filter(this::isNew).toList();
+    if (!revocations.isEmpty()) {
       markKeyExposed(entry.timeMs());
     }
-    tickets.addRevocations(change.revocations());
+    tickets.addRevocations(revocations);
     change.replacedPhoneIds().forEach(this::markReplaced);
-    revocationCount += change.revocations().size();
-    revocationsByLogIndex.put(logIndex, change.revocations());
+    revocationCount += revocations.size();
+    revocationsByLogIndex.put(logIndex, revocations);
+  }
+
+  boolean isNew(Revocation revocation) {
+    return revocation.serial() > tickets.getSerial(revocation.phoneId());
+  }
+
+  boolean isPermanent(int phoneId) {
+    return permanentPhoneIds.contains(phoneId);
+  }
+
+  /** Returns the revocations that the entry at {@code logIndex} put into force. */
+  List<Revocation> listRevocationsAt(int logIndex) {
+    return revocationsByLogIndex.getOrDefault(logIndex, List.of());
+  }
+
+  /** Must precede the first entry. */
+  void setCarriedAccess(CarriedAccess carried) {
+    carriedPhoneIds.addAll(carried.seasonPhoneIds());
+    rotationCarried = carried.keyRetired();
+  }
+
+  /** Returns the live set of the carried revocations that are still to be logged. */
+  Set<Integer> getCarriedPhoneIds() {
+    return carriedPhoneIds;
+  }
+
+  boolean isRotationCarried() {
+    return rotationCarried;
+  }
+
+  /** Returns whether the match has its keys, and all restrictions that this replica carries. */
+  boolean isReady() {
+    return hasKeys() && !hasCarriedAccess();
+  }
+
+  boolean hasCarriedAccess() {
+    return rotationCarried || !carriedPhoneIds.isEmpty();
   }
 
   private void markKeyExposed(long timeMs) {

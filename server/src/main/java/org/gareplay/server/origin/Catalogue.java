@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.gareplay.protocol.record.ClipEntry;
+import org.gareplay.protocol.record.Directory;
 import org.jspecify.annotations.Nullable;
 
 /** All clips of the match in the order of creation, and the signed entries that announce them. */
@@ -59,6 +60,14 @@ public final class Catalogue {
       if (clip.state() == Clip.State.WITHDRAWN) {
         withdrawnFeedStreamIds.addAll(streamIds);
       }
+    }
+  }
+
+  /** The feeds of release 81c4eb3 have no stream id; only the name links them to their streams. */
+  void onStreamRemoved(Directory.Entry stream) {
+    Clip feed = findClip(stream.name());
+    if (feed != null && feed.kind() == Clip.Kind.FAN_FEED && feed.state() == Clip.State.WITHDRAWN) {
+      withdrawnFeedStreamIds.add(stream.streamId());
     }
   }
 

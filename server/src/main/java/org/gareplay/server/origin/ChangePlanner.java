@@ -30,6 +30,10 @@ final class ChangePlanner {
   Change planChange(long requestId, Command command) {
     if (command instanceof Command.ClipCommand clipCommand) {
       return storeClip(requestId, planClip(clipCommand));
+    } else if (command instanceof Command.RetireFirstKey retire) {
+      return state.getKeyIndex() > 0
+          ? Change.NONE
+          : planChange(requestId, new Command.RotateKey(retire.privateKey()));
     } else if (command instanceof Command.RotateKey rotate) {
       return new Change(
           requestId,

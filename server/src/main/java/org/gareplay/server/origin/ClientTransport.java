@@ -44,9 +44,12 @@ final class ClientTransport {
     sendMessage(List.of(client), message);
   }
 
-  /** Sends one copy to each follower, however many of {@code clients} it holds. */
   void sendMessage(Collection<Client> clients, OriginMessage message) {
-    byte[] bytes = message.toBytes();
+    sendBytes(clients, message.toBytes());
+  }
+
+  /** Sends one copy to each follower, however many of {@code clients} it holds. */
+  void sendBytes(Collection<Client> clients, byte[] bytes) {
     Map<Integer, List<Integer>> relayedConnectionIds = new TreeMap<>();
     for (Client client : clients) {
       if (isLocal(client)) {

@@ -92,7 +92,8 @@ public final class ClipCutter {
   }
 
   /**
-   * Returns the end of the recent segment {@code number}, rounded up like {@link #getRecentEndMs}.
+   * Returns the end of the recent segment {@code number}, rounded up like {@link #getRecentEndMs}
+   * but not into another format.
    */
   long getRecentEndMs(int number) {
     int count = index.getCount();
@@ -104,7 +105,8 @@ public final class ClipCutter {
               .formatted(number, MAX_RECENT_AGE_MS / 1000));
     }
     int step = Math.max(1, RECENT_STEP_MS / latest.format().segmentMs());
-    return index.getStartMs(Math.min(count, endIndex + Math.floorMod(-endIndex, step)));
+    return index.getStartMs(
+        Math.min(index.findFormatEnd(endIndex - 1), endIndex + Math.floorMod(-endIndex, step)));
   }
 
   /** Returns the position of a cut's in point. */

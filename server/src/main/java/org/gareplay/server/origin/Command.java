@@ -52,6 +52,7 @@ public sealed interface Command {
       case 30 -> new RevokeTickets(in.readList(RevokeTickets.MAX_COUNT, Revocation::readFrom));
       case 31 -> new RevokeSeats(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
       case 32 -> new IssueTickets(in.readList(TicketCommand.MAX_SEAT_COUNT, WireReader::readInt32));
+      case 33 -> new RetireFirstKey(in.readBytes(Ed25519.SECRET_KEY_SIZE));
       default -> throw new UnknownTypeException("command", typeCode);
     };
   }
@@ -317,7 +318,9 @@ public sealed interface Command {
     }
   }
 
-  /** Revokes tickets for the rest of the match. Repeating a revocation has no effect. */
+  /**
+   * Revokes tickets, season tickets also for later matches. Repeating a revocation has no effect.
+   */
   record RevokeTickets(List<Revocation> revocations) implements TicketCommand {
     /** Fits in one log entry. */
     public static final int MAX_COUNT = 2000;
@@ -333,6 +336,14 @@ public sealed interface Command {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeInt8(10).writeBytes(privateKey);
+    }
+  }
+
+  /** Like {@link RotateKey}, but has no effect if the match has had a rotation. */
+  record RetireFirstKey(byte[] privateKey) implements Command {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(33).writeBytes(privateKey);
     }
   }
 }

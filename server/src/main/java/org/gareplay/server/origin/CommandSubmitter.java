@@ -2,7 +2,6 @@ package org.gareplay.server.origin;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.gareplay.server.origin.CommandResult.Status;
@@ -91,7 +90,7 @@ final class CommandSubmitter {
             submission.command instanceof Command.RotateKey
                 ? Integer.toString(state.getKeyIndex())
                 : message,
-            change.access() == null ? List.of() : change.access().revocations());
+            state.getAccess().listRevocationsAt(log.getAppliedIndex()));
   }
 
   void onPeerReply(CommandRequest.Reply reply) {

@@ -6,9 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.edge.EdgeHost;
-import org.gareplay.protocol.record.Directory;
 import org.gareplay.protocol.record.SegmentId;
 import org.gareplay.protocol.record.SignedRecord;
 import org.gareplay.server.origin.ClientTransport.Client;
@@ -26,13 +24,22 @@ final class FeedService {
   /** Short, because an edge that reaches the leader again receives everything twice meanwhile. */
   private static final long RELAYED_SUBSCRIPTION_TIMEOUT_US = 400_000;
 
-  private static final long REPLAY_WINDOW_MS = 10_000;
-  private static final int MAX_REPLAY_SEGMENT_COUNT =
-      (int) REPLAY_WINDOW_MS / StreamFormat.MIN_SEGMENT_MS;
-  private static final int CLIP_PAGE_SIZE = 500;
+  /**
+   * A replay is repeated only after this time plus 1 µs per byte, in case it is still in flight.
+   */
+  private static final long REPLAY_TIMEOUT_US = 40_000;
+
   private static final int MAX_CACHED_BYTES = 32 << 20;
 
-  private record Subscriber(int edgeId, long expiryUs) {}
+  private static final class Subscriber {
+    int edgeId;
+    long expiryUs;
+
+    /** The edge's position and clip sequence that the latest replay answered. */
+    List<Integer> replayedState = List.of();
+
+    long replayExpiryUs;
+  }
 
   private final OriginHost host;
   private final ReplicaContext context;
@@ -40,6 +47,7 @@ final class FeedService {
   private final MatchState state;
   private final MatchTimeService time;
   private final ClientTransport clients;
+  private final ReplayBuilder replays;
   private final Map<Client, Subscriber> subscribers = new LinkedHashMap<>();
 
   /** Encoded answers: after a goal, every edge asks for the same few segments. */
@@ -52,6 +60,8 @@ final class FeedService {
   /** The position of an edge that has received all of this leader's messages. */
   private int pushedPosition;
 
+  private int pushedKeyIndex;
+
   FeedService(Replica replica, MatchTimeService time, ClientTransport clients) {
     host = replica.host();
     context = replica.context();
@@ -59,6 +69,7 @@ final class FeedService {
     state = replica.state();
     this.time = time;
     this.clients = clients;
+    replays = new ReplayBuilder(state, time);
   }
 
   /** Returns the number of edges that are connected to this replica. */
@@ -92,8 +103,15 @@ final class FeedService {
         listSubscribers(EdgeHost.ALL_EDGES), new OriginMessage.Generation(announcement, content));
   }
 
-  /** Pushes {@code records}, which cover all entries that were applied since the previous push. */
-  void pushRecords(List<SignedRecord> records) {
+  /** Pushes {@code changes}, which cover all entries that were applied since the previous push. */
+  void pushRecords(List<SignedRecord> changes) {
+    List<SignedRecord> records = new ArrayList<>(changes);
+    int keyIndex = Objects.requireNonNull(state.getDirectoryRecord()).getKeyIndex();
+    if (keyIndex > pushedKeyIndex) {
+      // Edges drop the manifests of a retired key, also of segments that are still to be played.
+      pushedKeyIndex = keyIndex;
+      records.addAll(replays.listManifests(0, time.getNowMs()));
+    }
     clients.sendMessage(
         listSubscribers(EdgeHost.ALL_EDGES),
         new OriginMessage.Records(
@@ -109,63 +127,55 @@ final class FeedService {
     clients.sendMessage(listSubscribers(message.edgeId()), message);
   }
 
-  void onSubscription(Client client, OriginMessage.Subscription subscription) {
+  /** {@code lagging} is whether this replica has been without a majority for seconds. */
+  void onSubscription(Client client, OriginMessage.Subscription subscription, boolean lagging) {
     long nowUs = context.getNowUs();
     long timeoutUs =
         clients.isLocal(client) ? SUBSCRIPTION_TIMEOUT_US : RELAYED_SUBSCRIPTION_TIMEOUT_US;
-    if (subscribers.put(client, new Subscriber(subscription.edgeId(), nowUs + timeoutUs)) == null) {
+    if (!subscribers.containsKey(client)) {
       subscribers.values().removeIf(subscriber -> subscriber.expiryUs < nowUs);
     }
-    long matchId = state.getDirectory().matchId();
-    boolean sameMatch = subscription.matchId() == matchId;
-    if (!time.isServing() || (sameMatch && subscription.position() >= position)) {
+    Subscriber subscriber = subscribers.computeIfAbsent(client, key -> new Subscriber());
+    subscriber.edgeId = subscription.edgeId();
+    subscriber.expiryUs = nowUs + timeoutUs;
+    if (time.isServing()) {
+      sendDueReplay(client, subscriber, subscription);
+      if (subscription.outdatedSequence() > 0) {
+        clients.sendMessage(client, replays.createRenewal(subscription.outdatedSequence()));
+      }
+    } else if (lagging && needsStaleReplay(client, subscription)) {
+      // The edge gets no timeline, so it tells its phones that it is stale.
+      clients.sendMessage(client, time.createStaleReply(subscription.heartbeat().sentUs()));
+      sendDueReplay(client, subscriber, subscription);
+    }
+  }
+
+  /** Returns whether a new edge reaches no leader, and this replica has a state to give it. */
+  private boolean needsStaleReplay(Client client, OriginMessage.Subscription subscription) {
+    return clients.isLocal(client)
+        && subscription.position() == 0
+        && subscription.heartbeat().relayRequested()
+        && log.isCaughtUp()
+        && log.findPendingRestoreId() == 0
+        && time.isClockRunning()
+        && state.getAccess().isReady();
+  }
+
+  private void sendDueReplay(
+      Client client, Subscriber subscriber, OriginMessage.Subscription subscription) {
+    boolean sameMatch = subscription.matchId() == state.getDirectory().matchId();
+    int knownPosition = sameMatch ? subscription.position() : 0;
+    int knownSequence = sameMatch ? subscription.clipSequence() : 0;
+    List<Integer> knownState = List.of(knownPosition, knownSequence);
+    if (knownPosition >= position
+        || (knownState.equals(subscriber.replayedState)
+            && context.getNowUs() < subscriber.replayExpiryUs)) {
       return;
     }
-    List<SignedRecord> records = new ArrayList<>(state.getSigner().getRotations());
-    records.add(Objects.requireNonNull(state.getDirectoryRecord()));
-    for (Directory.Entry stream : state.getDirectory().streams()) {
-      addRecentManifests(records, stream.streamId(), sameMatch ? subscription.position() : 0);
-    }
-    // An incomplete replay does not advance the edge's position, so the edge asks for the next
-    // page.
-    boolean complete = addClipPage(records, sameMatch ? subscription.clipSequence() : 0);
-    clients.sendMessage(
-        client,
-        new OriginMessage.Records(
-            matchId,
-            0,
-            complete ? position : 0,
-            records,
-            state.getAccess().findUpdateAfter(sameMatch ? subscription.position() : 0, matchId)));
-  }
-
-  /**
-   * Adds the latest segment and those of the replay window, if they follow {@code knownPosition}.
-   */
-  private void addRecentManifests(List<SignedRecord> records, int streamId, int knownPosition) {
-    SegmentIndex index = state.getIndex(streamId);
-    long oldestDeadlineMs =
-        time.getNowMs() - REPLAY_WINDOW_MS + state.getDirectory().playoutDelayMs();
-    int count = index.getCount();
-    for (int segmentIndex = Math.max(0, count - MAX_REPLAY_SEGMENT_COUNT);
-        segmentIndex < count;
-        segmentIndex++) {
-      SegmentId segment = new SegmentId(streamId, index.getNumber(segmentIndex));
-      if (index.getLogIndex(segmentIndex) > knownPosition
-          && (segmentIndex == count - 1 || state.getDeadlineMs(segment) >= oldestDeadlineMs)) {
-        records.addAll(state.signManifests(segment));
-      }
-    }
-  }
-
-  /** Adds clip entries after {@code knownSequence}, and returns whether these were all. */
-  private boolean addClipPage(List<SignedRecord> records, int knownSequence) {
-    Catalogue catalogue = state.getCatalogue();
-    int lastSequence = Math.min(catalogue.getLastSequence(), knownSequence + CLIP_PAGE_SIZE);
-    for (int sequence = knownSequence + 1; sequence <= lastSequence; sequence++) {
-      records.add(state.readRecord(catalogue.getEntryLogIndex(sequence)));
-    }
-    return lastSequence == catalogue.getLastSequence();
+    byte[] replay = replays.createReplay(knownPosition, knownSequence, position).toBytes();
+    subscriber.replayedState = knownState;
+    subscriber.replayExpiryUs = context.getNowUs() + REPLAY_TIMEOUT_US + replay.length;
+    clients.sendBytes(List.of(client), replay);
   }
 
   /**

@@ -39,12 +39,24 @@ record MatchEntry(long timeMs, long wallOffsetMs, Change change, List<Deadline> 
 
   /** {@code signer} signs the record of a version 1 entry again. */
   static MatchEntry parseEntry(byte[] bytes, Signer signer) {
+    return hasVersion(bytes)
+        ? parseVersionedEntry(bytes)
+        : LegacyEntries.parseEntry(new WireReader(bytes), signer);
+  }
+
+  /** Needs no key, and thus returns {@link Change#NONE} for an entry of version 1. */
+  static Change parseChange(byte[] bytes) {
+    return hasVersion(bytes) ? parseVersionedEntry(bytes).change : Change.NONE;
+  }
+
+  private static boolean hasVersion(byte[] bytes) {
+    return bytes.length > Long.BYTES && Byte.toUnsignedInt(bytes[Long.BYTES]) >= 2;
+  }
+
+  private static MatchEntry parseVersionedEntry(byte[] bytes) {
     WireReader in = new WireReader(bytes);
     long timeMs = in.readInt64();
-    int version = WireReader.checkRange("entry version", in.readUint8(), 0, VERSION);
-    if (version < 2) {
-      return LegacyEntries.parseEntry(new WireReader(bytes), signer);
-    }
+    int version = WireReader.checkRange("entry version", in.readUint8(), 2, VERSION);
     return new MatchEntry(
         timeMs,
         version >= 4 ? in.readInt64() : UNKNOWN_WALL_OFFSET_MS,

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.access.ContentKey;
 import org.gareplay.protocol.content.RlncContentEngine;
 import org.gareplay.protocol.record.ClipEntry;
@@ -25,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed state of the match. It holds indexes; descriptions and video stay on disk. */
 public final class MatchState {
-  /** Covers the replay to a reconnecting edge: 10 s of 16 streams of 200 ms with 5 renditions. */
-  private static final int CACHED_MANIFEST_COUNT = 4096;
+  /** Covers the largest replay to a reconnecting edge. */
+  private static final int CACHED_MANIFEST_COUNT =
+      ReplayBuilder.MAX_SEGMENT_COUNT
+          * Directory.MAX_STREAM_COUNT
+          * StreamFormat.MAX_RENDITION_COUNT;
 
   private final ReplicatedLog log;
   private final Signer signer;
@@ -94,6 +98,9 @@ public final class MatchState {
       signer.retireKeysBefore(record.getKeyIndex());
       signedManifests.clear();
     }
+    getDirectory().streams().stream()
+        .filter(entry -> directory.findStream(entry.streamId()) == null)
+        .forEach(catalogue::onStreamRemoved);
     streamHistory.applyDirectory(getDirectory(), directory, record.getSignedAtMs());
     directoryRecord = record;
     directory.streams().forEach(entry -> publicStreamIds.add(entry.streamId()));

@@ -109,6 +109,7 @@ final class MatchTimeService {
   boolean isServing() {
     return canPropose()
         && state.getDirectoryRecord() != null
+        && !state.getAccess().hasCarriedAccess()
         && log.findPendingRestoreId() == 0
         && context.getNowUs() - confirmedAtUs < CONFIRMATION_TIMEOUT_US
         && getNowMs() < state.getLastEntryTimeMs() + HORIZON_MS;
@@ -123,6 +124,14 @@ final class MatchTimeService {
   OriginMessage.LeaderReply createReply(long echoedUs, OriginMessage.CommitReceipt receipt) {
     return new OriginMessage.LeaderReply(
         context.getConfig().replicaId(), echoedUs, getNowUs(), referenceWallOffsetMs, receipt);
+  }
+
+  boolean isClockRunning() {
+    return clock.isRunning();
+  }
+
+  OriginMessage.StaleReply createStaleReply(long echoedUs) {
+    return new OriginMessage.StaleReply(echoedUs, getNowUs());
   }
 
   /**

@@ -39,6 +39,7 @@ public final class Origin {
   private final FeedService feed;
   private final ReadBarrier barrier;
   private final CommandService commands;
+  private final CarriedAccessService carriedAccess;
   private final IngestService ingest;
   private final ReplicatedLog.Listener logListener = new LogListener();
   private long malformedMessageCount;
@@ -65,6 +66,7 @@ public final class Origin {
     context.setNowUs(nowUs);
     log = new ReplicatedLog(context);
     state = new MatchState(log, new Signer(config.signingKey()));
+    state.getAccess().setCarriedAccess(CarriedAccess.readFile(disk));
     Replica replica = new Replica(config, host, context, log, state);
     time = new MatchTimeService(replica);
     receipts = new CommitReceipts(replica, time);
@@ -74,6 +76,7 @@ public final class Origin {
     long sessionId = random.nextLong();
     barrier = new ReadBarrier(replica, sessionId);
     commands = new CommandService(replica, time, entries, barrier, sessionId, this::hasPublisher);
+    carriedAccess = new CarriedAccessService(replica, commands);
     ingest = new IngestService(replica, time, clients, entries, feed, commands);
     publications = new PublicationService(replica, time, entries, feed, ingest::onSegmentPublished);
   }
@@ -119,7 +122,7 @@ public final class Origin {
     OriginMessage message = OriginMessage.parseMessage(bytes);
     if (message instanceof OriginMessage.Subscription subscription) {
       answerHeartbeat(PeerMessageKind.FROM_EDGE, client, subscription.heartbeat(), bytes);
-      feed.onSubscription(client, subscription);
+      feed.onSubscription(client, subscription, barrier.isLagging());
     } else if (message instanceof OriginMessage.Fetch fetch && clients.isLocal(client)) {
       feed.onFetch(client.connectionId(), fetch.segment());
     } else if (message instanceof OriginMessage.EdgeMessage edgeMessage) {
@@ -246,7 +249,7 @@ public final class Origin {
     if (barrier.isLagging()) {
       return barrier.describeLag();
     }
-    return state.getAccess().hasKeys() ? null : "the match has not begun yet";
+    return state.getAccess().isReady() ? null : "the match has not begun yet";
   }
 
   private boolean hasPublisher(String stream) {
@@ -278,6 +281,7 @@ public final class Origin {
       time.runDueTasks();
       ingest.startReplication();
       publications.publishChanges();
+      carriedAccess.submitDueCommand();
       commands.advanceCommands();
       entries.proposeDueEntry();
     } while (barrier.advanceWaiters() || getNextTimerUs() <= nowUs);

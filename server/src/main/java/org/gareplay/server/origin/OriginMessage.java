@@ -5,6 +5,7 @@ import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.StreamFormat;
 import org.gareplay.protocol.access.AccessUpdate;
+import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.GenerationAnnouncement;
 import org.gareplay.protocol.record.Manifest;
 import org.gareplay.protocol.record.RecordBody;
@@ -71,7 +72,8 @@ public sealed interface OriginMessage {
               in.readInt32(),
               in.readInt64(),
               in.readInt32(),
-              in.readInt32("clip sequence", 0, 1 << 24));
+              in.readInt32("clip sequence", 0, 1 << 24),
+              in.readInt32("outdated sequence", 0, 1 << 24));
       case 7 ->
           new Records(
               in.readInt64(),
@@ -94,6 +96,11 @@ public sealed interface OriginMessage {
               readTime(in),
               in.readInt64(),
               CommitReceipt.readFrom(in));
+      case 20 ->
+          new ClipPage(
+              in.readInt64(),
+              in.readList(ClipPage.MAX_COUNT, element -> readRecord(element, ClipEntry.class)));
+      case 21 -> new StaleReply(in.readInt64(), readTime(in));
       default -> throw new UnknownTypeException("origin message", typeCode);
     };
   }
@@ -302,8 +309,18 @@ public sealed interface OriginMessage {
     }
   }
 
-  /** An edge's heartbeat to every replica. The leader answers with what the edge lacks. */
-  record Subscription(Heartbeat heartbeat, int edgeId, long matchId, int position, int clipSequence)
+  /**
+   * An edge's heartbeat to every replica. The leader answers with what the edge lacks.
+   *
+   * @param outdatedSequence the edge's clip entries up to this one may have a retired signing key
+   */
+  record Subscription(
+      Heartbeat heartbeat,
+      int edgeId,
+      long matchId,
+      int position,
+      int clipSequence,
+      int outdatedSequence)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
@@ -312,13 +329,14 @@ public sealed interface OriginMessage {
           .writeInt32(edgeId)
           .writeInt64(matchId)
           .writeInt32(position)
-          .writeInt32(clipSequence);
+          .writeInt32(clipSequence)
+          .writeInt32(outdatedSequence);
     }
   }
 
   /**
    * Brings an edge that has reached {@code requiredPosition} to {@code position}. A position is a
-   * log index. Both are 0 in a replay that continues on a further page.
+   * log index.
    */
   record Records(
       long matchId,
@@ -381,6 +399,29 @@ public sealed interface OriginMessage {
           .writeInt64(matchId)
           .writeBlob(manifest.getBytes())
           .writeList(contents, WireWriter::writeBlob);
+    }
+  }
+
+  /**
+   * Clip entries: in ascending order those that precede a replay, or in descending order those that
+   * the edge has under a retired signing key.
+   */
+  record ClipPage(long matchId, List<SignedRecord> entries) implements OriginMessage {
+    /** Signing this many delays the leader's other work by only milliseconds. */
+    public static final int MAX_COUNT = ClipEntry.SYNCHRONISED_COUNT;
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(20).writeInt64(matchId);
+      writer.writeList(entries, (out, record) -> out.writeBlob(record.getBytes()));
+    }
+  }
+
+  /** The match time of a replica without a majority, for an edge that has reached no leader. */
+  record StaleReply(long echoedUs, long matchUs) implements OriginMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeInt8(21).writeInt64(echoedUs).writeInt64(matchUs);
     }
   }
 }

@@ -43,6 +43,7 @@ final class ReadBarrier {
 
   private final ReplicaContext context;
   private final ReplicatedLog log;
+  private final AccessState access;
   private final long sessionId;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
@@ -59,6 +60,7 @@ final class ReadBarrier {
   ReadBarrier(Replica replica, long sessionId) {
     context = replica.context();
     log = replica.log();
+    access = replica.state().getAccess();
     this.sessionId = sessionId;
     currentAtUs = context.getNowUs();
     startedAtUs = currentAtUs - IDLE_INTERVAL_US;
@@ -103,7 +105,7 @@ final class ReadBarrier {
     if (waiter == null) {
       return null;
     }
-    if (!log.isCaughtUp()) {
+    if (!log.isCaughtUp() || access.hasCarriedAccess()) {
       return CommandResult.NOT_CAUGHT_UP;
     }
     if (waiter.roundNumber <= passedNumber) {

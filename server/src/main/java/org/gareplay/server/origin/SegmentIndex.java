@@ -102,6 +102,11 @@ final class SegmentIndex {
     return Objects.requireNonNull(formatsByFirstIndex.floorKey(index));
   }
 
+  /** Returns the index at which the format of segment {@code index} ends, exclusive. */
+  int findFormatEnd(int index) {
+    return Objects.requireNonNullElse(formatsByFirstIndex.higherKey(index), count);
+  }
+
   StreamFormat getFormat(int index) {
     return Objects.requireNonNull(formatsByFirstIndex.get(findFormatStart(index)));
   }

@@ -61,7 +61,8 @@ public final class DirectoryMarkers {
         ByteBuffer.allocate(Long.BYTES).putLong(new SecureRandom().nextLong() | 1).array());
   }
 
-  private static void writeFile(Path file, byte[] content) throws IOException {
+  /** Creates {@code file} durably. */
+  public static void writeFile(Path file, byte[] content) throws IOException {
     Files.write(file, content, StandardOpenOption.CREATE_NEW, StandardOpenOption.DSYNC);
     Directories.syncPath(file.resolveSibling(""));
   }

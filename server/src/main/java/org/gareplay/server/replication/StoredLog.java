@@ -1,9 +1,11 @@
 package org.gareplay.server.replication;
 
 import io.microraft.model.log.LogEntry;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gareplay.protocol.wire.MalformedMessageException;
 import org.gareplay.protocol.wire.WireReader;
@@ -77,6 +79,21 @@ public record StoredLog(
       return 0;
     } catch (MalformedMessageException | StorageFormatException unreadable) {
       return 0;
+    }
+  }
+
+  /** Visits the payload of each readable entry, also of damaged logs and uncommitted entries. */
+  public static void visitPayloads(ReadOnlyDisk disk, Consumer<byte[]> visitor) {
+    for (String name : DamagedLog.listLogFiles(disk)) {
+      LogReader reader = new LogReader(disk, name);
+      LogReader.LogRecord record;
+      while ((record = reader.readNextRecord()) != null) {
+        if (record.type() == LogReader.ENTRY_RECORD) {
+          visitor.accept(
+              Objects.requireNonNull(
+                  Operation.fromEntry(RaftCodec.readEntry(record.fields())).payload));
+        }
+      }
     }
   }
 

@@ -23,6 +23,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,6 +38,7 @@ import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.EagerContentHandler;
+import org.eclipse.jetty.server.handler.GracefulHandler;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,7 @@ public final class HttpService implements AutoCloseable {
   /** Bounds a request, a deferred response and the TLS buffers. */
   private static final int BYTES_PER_CONNECTION = 4 * DeferredResponseHandler.MAX_DEFERRED_BYTES;
 
+  private static final long CLOSE_TIMEOUT_SECONDS = 2;
   private static final long OVERLOAD_IDLE_TIMEOUT_MS = 5000;
   private static final Logger logger = LoggerFactory.getLogger(HttpService.class);
 
@@ -68,6 +71,9 @@ public final class HttpService implements AutoCloseable {
       new EagerContentHandler(
           new EagerContentHandler.RetainedContentLoaderFactory(
               MAX_BODY_BYTES + 1, /* framingOverhead= */ 0, /* reject= */ true));
+
+  private final GracefulHandler exchanges =
+      new GracefulHandler(new HeadAsGetHandler(new DeferredResponseHandler(bodyLoader)));
 
   private final Address address;
   private final int publicPort;
@@ -108,8 +114,7 @@ public final class HttpService implements AutoCloseable {
               config.jetty.modifyServer(
                   server -> {
                     server.setErrorHandler(new JsonErrorHandler());
-                    server.setHandler(
-                        new HeadAsGetHandler(new DeferredResponseHandler(bodyLoader)));
+                    server.setHandler(exchanges);
                   });
               customizer.accept(config);
             });
@@ -263,8 +268,14 @@ public final class HttpService implements AutoCloseable {
     return app.port();
   }
 
+  /** Briefly waits for the responses that are still being written. */
   @Override
   public void close() {
+    exchanges
+        .shutdown()
+        .copy()
+        .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
     app.stop();
   }
 }

@@ -187,7 +187,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name"]
     get:
       operationId: getThumbnail
-      summary: Get the first frame, at most 480 pixels wide and high.
+      summary: Get the frame at the in point, at most 480 pixels wide and high.
       security: [adminToken: [], ticketToken: []]
       responses:
         "200":
@@ -351,7 +351,7 @@ paths:
   /api/v1/tickets/revoke:
     post:
       operationId: revokeTickets
-      summary: Revoke tokens, or the current match and season tickets of seats, for this match.
+      summary: Revoke tokens, or the current match and season tickets of seats. Only a season token stays revoked in later matches.
       requestBody:
         required: true
         content:

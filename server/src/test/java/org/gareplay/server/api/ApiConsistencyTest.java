@@ -16,8 +16,11 @@ import org.gareplay.media.CaptureChunk;
 import org.gareplay.media.LayerChunk;
 import org.gareplay.media.Layers;
 import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Sha256;
 import org.gareplay.server.ingest.BuiltInCamera;
 import org.gareplay.server.ingest.Recording;
+import org.gareplay.server.origin.Clip;
+import org.gareplay.server.origin.Upload;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -174,6 +177,51 @@ class ApiConsistencyTest {
                 .requestAsOperator(0, "GET streams/ladder/segments?rendition=1&limit=1")
                 .path("segments"))
         .hasSize(1);
+  }
+
+  @Test
+  void shouldShowTheInPointInAThumbnail() throws Exception {
+    origins.publishRecording("pitch", recording);
+    List<Sha256> hashes = new ArrayList<>();
+    for (int inMs : List.of(0, 1000, 1999)) {
+      String name =
+          origins
+              .requestJson(
+                  0,
+                  origins.adminToken,
+                  "POST clips",
+                  "{'stream':'pitch','in_ms':%d,'out_ms':2000}".formatted(inMs))
+              .path("name")
+              .asText();
+      HttpResponse<byte[]> response =
+          origins.sendRequest(0, origins.adminToken, "GET clips/" + name + "/thumbnail");
+      assertThat(response.statusCode()).isEqualTo(200);
+      hashes.add(Sha256.hashBytes(response.body()));
+    }
+
+    assertThat(hashes).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void shouldNotServeTheCachedThumbnailOfARejectedUpload() throws Exception {
+    origins
+        .servers[0]
+        .getReplica()
+        .uploadClip(
+            new Upload(
+                "selfie",
+                "",
+                10,
+                Clip.State.PENDING,
+                recording.format(),
+                recording.getWholeSegments()))
+        .join()
+        .requireOk();
+    String token = origins.issueTicket(10);
+    assertThat(requestStatus(0, token, "GET clips/selfie/thumbnail", "")).isEqualTo(200);
+
+    origins.requestAsOperator(0, "POST clips/selfie/withdraw");
+    assertThat(requestStatus(0, token, "GET clips/selfie/thumbnail", "")).isEqualTo(404);
   }
 
   private static String issueTicket(int seat) throws Exception {

@@ -109,7 +109,8 @@ class BackupTest {
   void shouldNotContinueTheOldMatchAfterANewOneWasPreparedOnTwoHosts() throws Exception {
     try (LoopbackOrigins origins = new LoopbackOrigins(directory)) {
       origins.close();
-      DirectoryRotation.rotateDirectories(sources, ".old", (source, target) -> {});
+      DirectoryRotation.rotateDirectories(
+          sources, ".old", /* accessReset= */ false, (source, target) -> {});
       origins.startServers();
       LoopbackOrigins.waitUntil(
           () ->
@@ -120,7 +121,10 @@ class BackupTest {
 
       origins.servers[0].close();
       DirectoryRotation.rotateDirectories(
-          List.of(directory.resolve("origin-0")), ".old", (source, target) -> {});
+          List.of(directory.resolve("origin-0")),
+          ".old",
+          /* accessReset= */ false,
+          (source, target) -> {});
       origins.startServer(0);
       origins.waitUntilHealthy(1);
       assertThat(origins.requestAsOperator(1, "GET clips").path("clips")).isEmpty();
@@ -179,7 +183,9 @@ class BackupTest {
   void shouldRenameNothingIfOneDirectoryIsForeign() {
     List<Path> directories = List.of(data, directory.resolve("keys"));
     assertThatThrownBy(
-            () -> DirectoryRotation.rotateDirectories(directories, ".old", (source, target) -> {}))
+            () ->
+                DirectoryRotation.rotateDirectories(
+                    directories, ".old", /* accessReset= */ false, (source, target) -> {}))
         .hasMessageContaining("neither");
     assertThat(data.resolve("log")).exists();
   }
@@ -193,7 +199,7 @@ class BackupTest {
     assertThatThrownBy(
             () ->
                 DirectoryRotation.rotateDirectories(
-                    List.of(data, spool), ".old", (source, target) -> {}))
+                    List.of(data, spool), ".old", /* accessReset= */ false, (source, target) -> {}))
         .isInstanceOf(IOException.class);
     assertThat(data.resolve("log")).exists();
     assertThat(directory.toFile().list()).containsExactlyInAnyOrderElementsOf(names);
@@ -317,6 +323,7 @@ class BackupTest {
     DirectoryRotation.rotateDirectories(
         IntStream.range(0, 3).mapToObj(id -> directory.resolve("origin-" + id)).toList(),
         suffix,
+        /* accessReset= */ false,
         (source, target) -> {});
   }
 

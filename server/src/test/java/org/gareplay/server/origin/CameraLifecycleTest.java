@@ -191,6 +191,23 @@ class CameraLifecycleTest {
     assertThat(getLiveStream().title()).isEqualTo("live");
   }
 
+  @Test
+  void shouldWithdrawTheReplaysOfAWithdrawnFeedWithoutAStreamIdWhenItIsRemoved() {
+    cluster.advanceMs(4500);
+    cluster.crashNode(PUBLISHER);
+    executeCommand(new Command.CutClip("first", "", "live", 0, 0));
+    executeCommand(
+        new Command.AddClip(
+            new Clip(
+                "live", "", Clip.Kind.FAN_FEED, Clip.State.PUBLISHED, 7, 0, Clip.Content.NONE)));
+    executeCommand(new Command.ModerateClip("live", false));
+    cluster.advanceMs(2000);
+    executeCommand(new Command.RemoveStream("live"));
+    cluster.advanceMs(100);
+
+    assertThat(cluster.edge.findClip("first").withdrawn()).isTrue();
+  }
+
   private void startFanCamera() {
     cluster.crashNode(PUBLISHER);
     cluster.advanceMs(1000);

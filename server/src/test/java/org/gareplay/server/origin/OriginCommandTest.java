@@ -194,7 +194,10 @@ class OriginCommandTest {
       executeCommand(new Command.CutClip("clip-" + index, "", "live", 0, 0));
     }
     cluster.startNode(EDGE);
-    cluster.advanceMs(10);
+    while (cluster.edge.clipEntries.isEmpty()) {
+      cluster.runNextEvent();
+    }
+
     assertThat(cluster.edge.clipEntries).hasSize(1100);
 
     Catalogue catalogue = cluster.getOrigin(followerId).getMatch().getCatalogue();

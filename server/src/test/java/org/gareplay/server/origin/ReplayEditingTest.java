@@ -158,6 +158,18 @@ class ReplayEditingTest {
   }
 
   @Test
+  void shouldEndAFansCutBeforeAChangeOfFormat() {
+    cluster.advanceMs(400);
+    cluster.crashNode(VirtualCluster.PUBLISHER);
+    cluster.format = new StreamFormat(200, 1000, List.of(3000));
+    cluster.startNode(VirtualCluster.PUBLISHER);
+    cluster.advanceMs(5000);
+
+    assertThat(announceClip(new Command.CutForFan("live", 101)).runs())
+        .containsExactly(new ClipEntry.Run(50, 52));
+  }
+
+  @Test
   void shouldLimitPinsAndFreeThatOfAWithdrawnReplay() {
     IntStream.rangeClosed(0, 8)
         .forEach(index -> announceClip(new Command.CutClip("clip-" + index, "", "live", 0, 0)));

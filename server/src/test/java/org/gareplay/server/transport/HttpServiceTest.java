@@ -182,6 +182,33 @@ class HttpServiceTest {
     }
   }
 
+  @Test
+  void shouldWriteAPendingResponseBeforeItCloses() throws Exception {
+    try (HttpService plain =
+            new HttpService(new Address(Address.LOOPBACK_HOST, 0), keys, config -> {});
+        Socket socket = new Socket()) {
+      Thread closer = new Thread(plain::close);
+      plain
+          .getRoutes()
+          .get(
+              "/",
+              context -> {
+                closer.start();
+                while (closer.getState() == Thread.State.RUNNABLE) {
+                  Thread.onSpinWait();
+                }
+                // Without the wait, close ends the connection within this time.
+                closer.join(300);
+                context.result("done");
+              });
+      plain.start();
+      startRequest(socket, plain.getPort());
+
+      assertThat(socket.getInputStream().readAllBytes()).asString().endsWith("done");
+      closer.join();
+    }
+  }
+
   private static void startRequest(Socket socket, int port) throws IOException {
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     socket

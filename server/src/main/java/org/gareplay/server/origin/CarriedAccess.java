@@ -1,0 +1,74 @@
+package org.gareplay.server.origin;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.gareplay.protocol.wire.WireReader;
+import org.gareplay.protocol.wire.WireWriter;
+import org.gareplay.server.replication.DirectoryMarkers;
+import org.gareplay.server.replication.StoredLog;
+import org.gareplay.server.storage.Disk;
+import org.gareplay.server.storage.Frames;
+import org.gareplay.server.storage.ReadOnlyDisk;
+import org.gareplay.server.storage.StorageFormatException;
+
+/**
+ * The restrictions that {@code match new} leaves in a data directory for the next match.
+ *
+ * @param keyRetired whether a rotation has retired {@code signing.key}
+ * @param seasonPhoneIds the season tickets that were revoked by their tokens
+ */
+public record CarriedAccess(boolean keyRetired, Set<Integer> seasonPhoneIds) {
+  public static final String FILE_NAME = "carried-access";
+
+  private static final int FORMAT_VERSION = 1;
+
+  static CarriedAccess readFile(Disk disk) {
+    int size = (int) disk.getSize(FILE_NAME);
+    if (size == 0) {
+      return new CarriedAccess(false, Set.of());
+    }
+    WireReader in = Frames.openFrame(disk.readBytes(FILE_NAME, 0, size), 0, size);
+    if (in == null || in.readUint8() != FORMAT_VERSION) {
+      throw new StorageFormatException(
+          "the file " + FILE_NAME + " is corrupt or has a newer format; copy another replica's");
+    }
+    boolean keyRetired = in.readBoolean();
+    Set<Integer> phoneIds = new TreeSet<>();
+    while (in.getRemaining() > 0) {
+      phoneIds.add(in.readInt32());
+    }
+    return new CarriedAccess(keyRetired, phoneIds);
+  }
+
+  /** Returns what a stopped replica has carried itself, and what its match has added. */
+  public static CarriedAccess collectRestrictions(ReadOnlyDisk disk) {
+    CarriedAccess earlier = readFile(disk);
+    AtomicBoolean keyRetired = new AtomicBoolean(earlier.keyRetired);
+    Set<Integer> phoneIds = new TreeSet<>(earlier.seasonPhoneIds);
+    StoredLog.visitPayloads(
+        disk,
+        payload -> {
+          Change change = MatchEntry.parseChange(payload);
+          if (change.privateKey().length > 0) {
+            keyRetired.set(true);
+          }
+          if (change.access() != null) {
+            phoneIds.addAll(change.access().listPermanentPhoneIds());
+          }
+        });
+    return new CarriedAccess(keyRetired.get(), phoneIds);
+  }
+
+  /** Writes no file if there is nothing to carry. */
+  public void writeFile(Path directory) throws IOException {
+    if (keyRetired || !seasonPhoneIds.isEmpty()) {
+      WireWriter out = new WireWriter().writeInt8(FORMAT_VERSION).writeBoolean(keyRetired);
+      seasonPhoneIds.forEach(out::writeInt32);
+      DirectoryMarkers.writeFile(
+          directory.resolve(FILE_NAME), Frames.encodeFrame(out.toByteArray()));
+    }
+  }
+}

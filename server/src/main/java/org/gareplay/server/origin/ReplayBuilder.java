@@ -1,0 +1,96 @@
+package org.gareplay.server.origin;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.gareplay.media.StreamFormat;
+import org.gareplay.protocol.record.Directory;
+import org.gareplay.protocol.record.SegmentId;
+import org.gareplay.protocol.record.SignedRecord;
+
+/** Collects what an edge has missed. No answer takes long, because live video waits meanwhile. */
+final class ReplayBuilder {
+  private static final long WINDOW_MS = 10_000;
+  static final int MAX_SEGMENT_COUNT = (int) WINDOW_MS / StreamFormat.MIN_SEGMENT_MS;
+
+  private final MatchState state;
+  private final MatchTimeService time;
+
+  /** All edges ask for the same entries, so each is signed only once per key. */
+  private final Map<Integer, SignedRecord> clipEntriesBySequence = new HashMap<>();
+
+  ReplayBuilder(MatchState state, MatchTimeService time) {
+    this.state = state;
+    this.time = time;
+  }
+
+  /** Returns the replay up to {@code position}, or a page of clip entries that must precede it. */
+  OriginMessage createReplay(int knownPosition, int knownSequence, int position) {
+    Directory directory = state.getDirectory();
+    int lastSequence = state.getCatalogue().getLastSequence();
+    List<SignedRecord> clipEntries =
+        listClipEntries(IntStream.rangeClosed(knownSequence + 1, lastSequence));
+    if (knownSequence + clipEntries.size() < lastSequence) {
+      return new OriginMessage.ClipPage(directory.matchId(), clipEntries);
+    }
+    List<SignedRecord> records = new ArrayList<>(state.getSigner().getRotations());
+    records.add(Objects.requireNonNull(state.getDirectoryRecord()));
+    records.addAll(
+        listManifests(knownPosition, time.getNowMs() - WINDOW_MS + directory.playoutDelayMs()));
+    records.addAll(clipEntries);
+    return new OriginMessage.Records(
+        directory.matchId(),
+        0,
+        position,
+        records,
+        state.getAccess().findUpdateAfter(knownPosition, directory.matchId()));
+  }
+
+  /** Returns the clip entries from {@code newestSequence} downwards, under the current key. */
+  OriginMessage.ClipPage createRenewal(int newestSequence) {
+    int firstSequence = Math.min(newestSequence, state.getCatalogue().getLastSequence());
+    return new OriginMessage.ClipPage(
+        state.getDirectory().matchId(),
+        listClipEntries(
+            IntStream.iterate(firstSequence, sequence -> sequence > 0, sequence -> sequence - 1)));
+  }
+
+  private List<SignedRecord> listClipEntries(IntStream sequences) {
+    return sequences.limit(OriginMessage.ClipPage.MAX_COUNT).mapToObj(this::loadClipEntry).toList();
+  }
+
+  private SignedRecord loadClipEntry(int sequence) {
+    SignedRecord cached = clipEntriesBySequence.get(sequence);
+    SignedRecord record =
+        cached == null
+            ? state.readRecord(state.getCatalogue().getEntryLogIndex(sequence))
+            : state.getSigner().renewRecord(cached);
+    clipEntriesBySequence.put(sequence, record);
+    return record;
+  }
+
+  /**
+   * Returns the manifests after {@code knownPosition} of each stream's latest segment, and of those
+   * whose deadline is at least {@code oldestDeadlineMs}.
+   */
+  List<SignedRecord> listManifests(int knownPosition, long oldestDeadlineMs) {
+    List<SignedRecord> records = new ArrayList<>();
+    for (Directory.Entry stream : state.getDirectory().streams()) {
+      SegmentIndex index = state.getIndex(stream.streamId());
+      int count = index.getCount();
+      for (int segmentIndex = Math.max(0, count - MAX_SEGMENT_COUNT);
+          segmentIndex < count;
+          segmentIndex++) {
+        SegmentId segment = new SegmentId(stream.streamId(), index.getNumber(segmentIndex));
+        if (index.getLogIndex(segmentIndex) > knownPosition
+            && (segmentIndex == count - 1 || state.getDeadlineMs(segment) >= oldestDeadlineMs)) {
+          records.addAll(state.signManifests(segment));
+        }
+      }
+    }
+    return records;
+  }
+}
