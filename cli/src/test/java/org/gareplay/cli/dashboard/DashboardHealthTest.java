@@ -112,6 +112,12 @@ class DashboardHealthTest extends DashboardFixture {
     assertProblem(
         "Degraded", "the tower limits the quality in 400 block(s): full quality needs up to 190 %");
     assertThat(page.locator("#problems")).not().containsText("channel");
+
+    // The tower's queue also inflates the channel's demand, here to 130 %.
+    edge.towerDemand = 1.1;
+    assertProblem(
+        "Degraded", "the tower limits the quality in 400 block(s): full quality needs up to 110 %");
+    assertThat(page.locator("#problems")).not().containsText("channel");
   }
 
   @Test
@@ -225,7 +231,7 @@ class DashboardHealthTest extends DashboardFixture {
     edge.earlierPhoneCount = 40_000;
     openHealthyDashboard();
     edge.blockCount = 1;
-    assertProblem("Degraded", "sector 0: 100 phone(s) remain of 40000");
+    assertProblem("Down", "sector 0: 100 phone(s) remain of 40000");
   }
 
   @Test
@@ -234,6 +240,7 @@ class DashboardHealthTest extends DashboardFixture {
     edge.clockSkewMs = -3000;
     assertProblem(
         "Degraded", "edge 0: the wall clock differs from the median origin's by -3.0 s; check NTP");
+    assertThat(page.locator("#edges")).containsText("Edge 0 · 40,000 phones");
   }
 
   @Test
@@ -271,6 +278,25 @@ class DashboardHealthTest extends DashboardFixture {
     edge.streams = List.of();
     assertThat(page.locator("#health")).hasText("Idle");
     assertThat(runStatus(0)).doesNotContain("problem");
+  }
+
+  @Test
+  void marksFiguresAsPartialUntilAResumedCamerasViewersReport() throws IOException {
+    openHealthyDashboard();
+    edge.streams =
+        List.of(
+            new EdgeStatus.Stream("main", false, FRESH_SEGMENT, 19, 0, Map.of(), 0),
+            createStream("goal", 5, Outcome.FULL));
+    assertThat(page.locator("#outcome-detail")).hasText("Partial: 5 of 24 viewers");
+    assertThat(page.locator("#health")).hasText("Connecting");
+  }
+
+  @Test
+  void warnsOfABlockOnlyOnTheReportsOfSeveralPhones() throws IOException {
+    edge.viewerCounts = Map.of(Outcome.FULL, 4.0, Outcome.SKIPPED, 1.0);
+    openHealthyDashboard();
+    edge.viewerCounts = Map.of(Outcome.FULL, 3.0, Outcome.SKIPPED, 2.0);
+    assertProblem("Degraded", "400 block(s) lack moving video");
   }
 
   private void assertProblem(String badge, String problem) {

@@ -27,6 +27,7 @@ final class ScriptedEdge implements AutoCloseable {
   volatile int blockCount = BLOCK_COUNT;
   volatile int earlierPhoneCount;
   volatile int overloadedBlockCount;
+  volatile Map<Outcome, Double> viewerCounts = Map.of(Outcome.FULL, 100.0);
   volatile int towerMbps = 320;
   volatile double towerDemand = 0.1;
   volatile double sectorMbps = 4000;
@@ -84,15 +85,20 @@ final class ScriptedEdge implements AutoCloseable {
               1.6,
               overloaded ? 1.3 : 0.7,
               towerDemand,
-              Map.of(overloaded ? Outcome.KEY_ONLY : Outcome.FULL, 200L)));
+              overloaded ? Map.of(Outcome.KEY_ONLY, 100.0) : viewerCounts));
     }
     EdgeStatus status =
         new EdgeStatus(
-            0, 160_000, streams, clusters, Map.of("downlink_bytes", 125 * DURATION_MS * towerMbps));
+            0,
+            160_000,
+            0,
+            streams,
+            clusters,
+            Map.of("downlink_bytes", 125 * DURATION_MS * towerMbps));
     StatusWindow window = new StatusWindow();
     var earlier = new EdgeStatus.Cluster(0, earlierPhoneCount, List.of(), 18, 1.6, 0, 0, Map.of());
     for (int index = 0; index < sampleCount; index++) {
-      window.addSample(0, new EdgeStatus(0, 0, List.of(), List.of(earlier), Map.of()));
+      window.addSample(0, new EdgeStatus(0, 0, 0, List.of(), List.of(earlier), Map.of()));
     }
     return new EdgeReport(
         System.currentTimeMillis(),

@@ -301,6 +301,7 @@ final class BaselineEdge implements EdgeNode {
     return new EdgeStatus(
         edgeId,
         8.0 * watchedBytes / REPLAY_DURATION_US,
+        0,
         ledger.listStreams(nowUs, listMembers().stream().map(Member::viewer).toList()),
         List.of(),
         Map.of("downlink_bytes", downlinkBytes));

@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
  * A snapshot for metrics and the operator dashboard.
  *
  * @param unicastMbps the downlink rate that serving each viewer separately would need
- * @param counters cumulative counts by name, including {@code downlink_bytes}
+ * @param sectorPhoneCount the phones at all edges of the sector, as their schedule states it
+ * @param counters cumulative counts by name, including {@code downlink_bytes} and {@code
+ *     sessions_timed_out}
  */
 public record EdgeStatus(
     int edgeId,
     double unicastMbps,
+    int sectorPhoneCount,
     List<Stream> streams,
     List<Cluster> clusters,
     Map<String, Long> counters) {
@@ -50,7 +53,7 @@ public record EdgeStatus(
    * @param airtimeDemand the bitrate of the watched streams' top renditions over what the channel
    *     carries; above 1, the channel lowers the quality
    * @param towerDemand the same bitrate over what the tower can supply to the heads
-   * @param outcomeCounts cumulative outcomes that the cluster's phones reported
+   * @param viewerCounts the phones by their recently reported outcomes; each phone adds 1 in total
    */
   public record Cluster(
       int block,
@@ -60,5 +63,5 @@ public record EdgeStatus(
       double redundancy,
       double airtimeDemand,
       double towerDemand,
-      Map<Outcome, Long> outcomeCounts) {}
+      Map<Outcome, Double> viewerCounts) {}
 }

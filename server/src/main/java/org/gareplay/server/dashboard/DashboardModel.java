@@ -24,7 +24,7 @@ final class DashboardModel {
       @Nullable Double busyShare,
       @Nullable Double collisionShare) {}
 
-  record EdgeView(int id, boolean healthy, int phoneCount, double towerMbps) {}
+  record EdgeView(int id, boolean serving, int phoneCount, double towerMbps) {}
 
   /**
    * What the page draws.
@@ -77,7 +77,7 @@ final class DashboardModel {
         ? new EdgeView(edge.id(), false, 0, 0)
         : new EdgeView(
             edge.id(),
-            ProblemRules.listEdgeProblems(report).isEmpty(),
+            report.originConnected(),
             report.recent().countPhones(),
             report.recent().towerMbps());
   }

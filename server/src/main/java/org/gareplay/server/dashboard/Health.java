@@ -40,7 +40,7 @@ public record Health(
     HEALTHY,
     /** Nothing is wrong, and nobody watches. */
     IDLE,
-    /** No problem is known, but viewers or an edge are too new to have confirmed playback. */
+    /** No problem is known, but most viewers or an edge are too new to have confirmed playback. */
     CONNECTING,
     DEGRADED,
     /** There is an outage, or most viewers have no moving video. */
@@ -59,17 +59,18 @@ public record Health(
             .filter(sector -> !sector.edges().isEmpty())
             .max(Comparator.comparingDouble(Sector::getLoadShare));
 
+    int viewerCount = streams.stream().mapToInt(StreamHealth::viewerCount).sum();
     State state;
     if (!outages.isEmpty()
         || Objects.requireNonNullElse(playback.computeMotionShare(), 1.0) < MIN_MOTION_SHARE) {
       state = State.DOWN;
     } else if (!warnings.isEmpty()) {
       state = State.DEGRADED;
-    } else if (playback.countViewers() > 0) {
+    } else if (playback.countViewers() > viewerCount / 2.0) {
       state = State.HEALTHY;
     } else {
       boolean expectsReports =
-          streams.stream().anyMatch(stream -> stream.viewerCount() > 0)
+          viewerCount > 0
               || status.listEdgeReports().stream().anyMatch(edge -> edge.recent().starting());
       state = expectsReports ? State.CONNECTING : State.IDLE;
     }

@@ -31,11 +31,8 @@ final class ProblemRules {
   /** Above this load, a key frame or a failover makes the tower queue. */
   private static final double MAX_TOWER_LOAD_SHARE = 0.9;
 
-  /** Phones that lose the tower report nothing, so only their absence shows the fault. */
-  private static final double MIN_REMAINING_SHARE = 0.25;
-
-  /** Fewer phones may well leave together, as in a rehearsal. */
-  private static final int MIN_PEAK_PHONE_COUNT = 20;
+  /** Above one phone's weight, with room for rounding: phones are untrusted. */
+  private static final double MIN_FROZEN_PHONE_COUNT = 1.001;
 
   /** Skew costs no video, but one of this size means that NTP has failed. */
   private static final long MAX_CLOCK_SKEW_MS = 1000;
@@ -70,6 +67,17 @@ final class ProblemRules {
     if (streams.stream().noneMatch(stream -> stream.state() == StreamHealth.State.LIVE)
         && (!streams.isEmpty() || sectors.stream().anyMatch(sector -> sector.countPhones() > 0))) {
       outages.add("no stream is live: fans receive no live video");
+    }
+    for (Sector sector : sectors) {
+      if (!unservedIds.contains(sector.id())) {
+        sector
+            .findLostPhoneCount()
+            .ifPresent(
+                peakCount ->
+                    outages.add(
+                        "sector %d: %d phone(s) remain of %d: check the tower"
+                            .formatted(sector.id(), sector.countPhones(), peakCount)));
+      }
     }
     return outages;
   }
@@ -115,28 +123,21 @@ final class ProblemRules {
               sector.sumTowerMbps(),
               sector.getCapacityMbps()));
     }
-    int peakCount = sector.getPeakPhoneCount();
-    if (peakCount >= MIN_PEAK_PHONE_COUNT
-        && sector.countPhones() < MIN_REMAINING_SHARE * peakCount) {
-      problems.add(
-          sector.countPhones() + " phone(s) remain of " + peakCount + " or more: check the tower");
-    }
     return problems;
   }
 
   /**
-   * Names only the scarcer resource of each block. Symbols that queue in a slow tower are also
-   * measured as loss on the channel.
+   * Names the channel only in blocks whose tower suffices. Symbols that queue in a slow tower are
+   * also measured as loss on the channel.
    */
   private static List<String> listShortages(List<RecentActivity.Block> blocks) {
     Map<String, List<Double>> demandsByResource = new LinkedHashMap<>();
     for (RecentActivity.Block block : blocks) {
-      double demand = Math.max(block.towerDemand(), block.airtimeDemand());
+      boolean towerLimited = block.towerDemand() > 1;
+      double demand = towerLimited ? block.towerDemand() : block.airtimeDemand();
       if (demand > 1) {
         demandsByResource
-            .computeIfAbsent(
-                block.towerDemand() > block.airtimeDemand() ? "tower" : "channel",
-                resource -> new ArrayList<>())
+            .computeIfAbsent(towerLimited ? "tower" : "channel", resource -> new ArrayList<>())
             .add(demand);
       }
     }
@@ -198,6 +199,10 @@ final class ProblemRules {
     List<RecentActivity.Block> frozenBlocks =
         blocks.stream()
             .filter(block -> getMotionShare(block) < MIN_BLOCK_MOTION_SHARE)
+            .filter(
+                block ->
+                    block.playback().keyOnly() + block.playback().skipped()
+                        >= MIN_FROZEN_PHONE_COUNT)
             .sorted(Comparator.comparingDouble(ProblemRules::getMotionShare))
             .toList();
     if (!frozenBlocks.isEmpty()) {
@@ -254,7 +259,7 @@ final class ProblemRules {
     return problems;
   }
 
-  static List<String> listEdgeProblems(EdgeReport edge) {
+  private static List<String> listEdgeProblems(EdgeReport edge) {
     List<String> problems = new ArrayList<>();
     if (!edge.originConnected()) {
       problems.add("no connection to the origin's leader");

@@ -1,7 +1,9 @@
 package org.gareplay.server.dashboard;
 
 import java.util.List;
+import java.util.OptionalInt;
 import org.gareplay.server.edge.EdgeReport;
+import org.gareplay.server.edge.PhonePeak;
 
 /** The reports of those edges of one tower sector that answered. */
 record Sector(int id, List<EdgeReport> edges) {
@@ -22,8 +24,12 @@ record Sector(int id, List<EdgeReport> edges) {
     return edges.stream().mapToInt(edge -> edge.recent().countPhones()).sum();
   }
 
-  /** Phones move between a sector's edges, so the sum of the peaks would count some twice. */
-  int getPeakPhoneCount() {
-    return edges.stream().mapToInt(edge -> edge.recent().peakPhoneCount()).max().orElse(0);
+  /** Returns how many phones the sector had, if it has lost them. */
+  OptionalInt findLostPhoneCount() {
+    return edges.stream()
+        .map(edge -> edge.recent().peak())
+        .filter(peak -> peak.isLost(countPhones()))
+        .mapToInt(PhonePeak::phoneCount)
+        .max();
   }
 }

@@ -105,7 +105,10 @@ public final class EdgeServer implements AutoCloseable {
             options.edgeId(),
             venue.origins().size(),
             this::sendToOrigin,
-            () -> options.nodeFactory().apply(config, new SocketHost()));
+            () -> {
+              window.clearSamples();
+              return options.nodeFactory().apply(config, new SocketHost());
+            });
     loop = EventLoops.createEventLoop("edge-" + options.edgeId());
     nodeTimer = new NodeTimer(loop, clockUs, feed::getNextTimerUs, feed::onTimer);
   }

@@ -1,6 +1,8 @@
 package org.gareplay.server.edge;
 
 import java.util.Locale;
+import java.util.Map;
+import org.gareplay.protocol.phone.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,15 @@ import org.jspecify.annotations.Nullable;
 public record Playback(
     double full, double reduced, double keyOnly, double skipped, double unreported) {
   public static final Playback NONE = new Playback(0, 0, 0, 0, 0);
+
+  static Playback fromMap(Map<Outcome, Double> viewerCounts) {
+    return new Playback(
+        viewerCounts.getOrDefault(Outcome.FULL, 0.0),
+        viewerCounts.getOrDefault(Outcome.REDUCED, 0.0),
+        viewerCounts.getOrDefault(Outcome.KEY_ONLY, 0.0),
+        viewerCounts.getOrDefault(Outcome.SKIPPED, 0.0),
+        0);
+  }
 
   /** Divides {@code viewerCount} in proportion to {@code counts}; without any, nothing is known. */
   static Playback divideViewers(int viewerCount, OutcomeCounts counts) {

@@ -6,13 +6,12 @@ import java.util.List;
  * The last seconds of one edge.
  *
  * @param towerMbps what the edge sent to phones
- * @param peakPhoneCount the most phones that were enrolled at once in the last 5 minutes
  * @param starting whether the edge is so new that phones may still be on their way to it
  * @param streams in rank order
  */
 public record RecentActivity(
     double towerMbps,
-    int peakPhoneCount,
+    PhonePeak peak,
     boolean starting,
     List<StreamHealth> streams,
     List<Block> blocks) {
@@ -20,7 +19,11 @@ public record RecentActivity(
     return blocks.stream().mapToInt(Block::phoneCount).sum();
   }
 
-  /** One seat block, with the outcomes that its phones reported on any stream. */
+  /**
+   * One seat block, with the outcomes that its phones reported on any stream.
+   *
+   * @param towerDemand the window's highest, because the edge's estimate of a slow tower oscillates
+   */
   public record Block(
       int block,
       int phoneCount,

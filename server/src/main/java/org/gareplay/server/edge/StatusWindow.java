@@ -27,8 +27,11 @@ public final class StatusWindow {
 
   private record Sample(long timeMs, EdgeStatus status) {}
 
+  private record PhoneSample(int phoneCount, long timedOutCount) {}
+
   private final Deque<Sample> samples = new ArrayDeque<>();
-  private final Deque<Integer> phoneCounts = new ArrayDeque<>();
+  private final Deque<PhoneSample> phoneSamples = new ArrayDeque<>();
+  private long sampleCount;
 
   /** Adds a sample; the window needs one about every second. */
   public void addSample(long timeMs, EdgeStatus status) {
@@ -36,10 +39,21 @@ public final class StatusWindow {
     while (timeMs - samples.getFirst().timeMs() > PlaybackLedger.REPORT_TIMEOUT_MS) {
       samples.removeFirst();
     }
-    phoneCounts.addLast(status.clusters().stream().mapToInt(EdgeStatus.Cluster::phoneCount).sum());
-    if (phoneCounts.size() > PEAK_SAMPLE_COUNT) {
-      phoneCounts.removeFirst();
+    sampleCount++;
+    // The peak must not expire while its phones are lost, or the outage would end by itself.
+    if (!measurePeak(status).isLost(countSectorPhones(status))) {
+      phoneSamples.addLast(new PhoneSample(countSectorPhones(status), getTimedOutCount(status)));
+      if (phoneSamples.size() > PEAK_SAMPLE_COUNT) {
+        phoneSamples.removeFirst();
+      }
     }
+  }
+
+  /** Discards all samples, for an edge that has discarded its phones and counters. */
+  void clearSamples() {
+    samples.clear();
+    phoneSamples.clear();
+    sampleCount = 0;
   }
 
   /** Compares the {@code status} at {@code timeMs} with the earlier samples. */
@@ -49,14 +63,16 @@ public final class StatusWindow {
     Map<String, EdgeStatus.Stream> startStreams =
         start.streams().stream()
             .collect(Collectors.toMap(EdgeStatus.Stream::name, stream -> stream));
-    Map<Integer, Map<Outcome, Long>> blockCounts =
-        start.clusters().stream()
+    Map<Integer, Double> towerDemands =
+        samples.stream()
+            .flatMap(sample -> sample.status().clusters().stream())
             .collect(
-                Collectors.toMap(EdgeStatus.Cluster::block, EdgeStatus.Cluster::outcomeCounts));
+                Collectors.toMap(
+                    EdgeStatus.Cluster::block, EdgeStatus.Cluster::towerDemand, Math::max));
     return new RecentActivity(
         measureTowerMbps(current),
-        phoneCounts.stream().reduce(0, Math::max),
-        phoneCounts.size() < STARTUP_SAMPLE_COUNT,
+        measurePeak(status),
+        sampleCount < STARTUP_SAMPLE_COUNT,
         status.streams().stream()
             .map(stream -> assessStream(startStreams.get(stream.name()), stream))
             .toList(),
@@ -69,13 +85,28 @@ public final class StatusWindow {
                         cluster.headPhoneIds().size(),
                         cluster.rateMbps(),
                         cluster.airtimeDemand(),
-                        cluster.towerDemand(),
-                        Playback.divideViewers(
-                            cluster.phoneCount(),
-                            countSince(
-                                blockCounts.getOrDefault(cluster.block(), Map.of()),
-                                cluster.outcomeCounts()))))
+                        Math.max(
+                            cluster.towerDemand(), towerDemands.getOrDefault(cluster.block(), 0.0)),
+                        Playback.fromMap(cluster.viewerCounts())))
             .toList());
+  }
+
+  private PhonePeak measurePeak(EdgeStatus status) {
+    return new PhonePeak(
+        phoneSamples.stream().mapToInt(PhoneSample::phoneCount).max().orElse(0),
+        phoneSamples.isEmpty()
+            ? 0
+            : getTimedOutCount(status) - phoneSamples.getFirst().timedOutCount());
+  }
+
+  private static int countSectorPhones(EdgeStatus status) {
+    return Math.max(
+        status.sectorPhoneCount(),
+        status.clusters().stream().mapToInt(EdgeStatus.Cluster::phoneCount).sum());
+  }
+
+  private static long getTimedOutCount(EdgeStatus status) {
+    return status.counters().getOrDefault("sessions_timed_out", 0L);
   }
 
   private double measureTowerMbps(Sample current) {

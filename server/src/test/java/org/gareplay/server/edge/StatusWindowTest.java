@@ -9,6 +9,8 @@ import java.util.Map;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.phone.Outcome;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusWindowTest {
   private final StatusWindow window = new StatusWindow();
@@ -59,8 +61,50 @@ class StatusWindowTest {
             "gareplay_edge_stream_live{stream=\"main\"} 0.0",
             "gareplay_edge_stream_motion_share{stream=\"main\"} 0.0");
 
-    metrics.updateMeters(createReport(new EdgeStatus(0, 0, List.of(), List.of(), Map.of())));
+    metrics.updateMeters(createReport(new EdgeStatus(0, 0, 0, List.of(), List.of(), Map.of())));
     assertThat(registry.scrape()).doesNotContain("stream=\"main\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24, 0, true", "3, 3, true", "3, 0, false"})
+  void keepsLostPhonesUntilTheyReturn(int phoneCount, long timedOutCount, boolean expectedLost) {
+    addSamples(0, 10, createSectorStatus(phoneCount, 0));
+    EdgeStatus empty = createSectorStatus(0, timedOutCount);
+    addSamples(10, 3600, empty);
+    assertThat(window.measureActivity(3_600_000, empty).peak().isLost(0)).isEqualTo(expectedLost);
+
+    EdgeStatus returned = createSectorStatus(phoneCount / 2, timedOutCount);
+    addSamples(3600, 4000, returned);
+    assertThat(window.measureActivity(4_000_000, returned).peak())
+        .isEqualTo(new PhonePeak(phoneCount / 2, 0));
+  }
+
+  @Test
+  void keepsASlowTowersDemandWhileTheEdgeProbesForMore() {
+    addSamples(0, 5, createBlockStatus(1.9));
+    EdgeStatus probing = createBlockStatus(0.6);
+    addSamples(5, 15, probing);
+    assertThat(window.measureActivity(15_000, probing).blocks().get(0).towerDemand())
+        .isEqualTo(1.9);
+    addSamples(15, 60, probing);
+    assertThat(window.measureActivity(60_000, probing).blocks().get(0).towerDemand())
+        .isEqualTo(0.6);
+  }
+
+  private void addSamples(int startSecond, int endSecond, EdgeStatus status) {
+    for (int second = startSecond; second < endSecond; second++) {
+      window.addSample(1000L * second, status);
+    }
+  }
+
+  private static EdgeStatus createSectorStatus(int phoneCount, long timedOutCount) {
+    return new EdgeStatus(
+        0, 0, phoneCount, List.of(), List.of(), Map.of("sessions_timed_out", timedOutCount));
+  }
+
+  private static EdgeStatus createBlockStatus(double towerDemand) {
+    var block = new EdgeStatus.Cluster(0, 24, List.of(), 18, 1.6, 0.5, towerDemand, Map.of());
+    return new EdgeStatus(0, 0, 24, List.of(), List.of(block), Map.of());
   }
 
   private EdgeReport createReport(EdgeStatus status) {
@@ -79,6 +123,6 @@ class StatusWindowTest {
             Map.of(Outcome.FULL, fullCount, Outcome.SKIPPED, skippedCount),
             4000 * fullCount);
     return new EdgeStatus(
-        0, 0, List.of(stream), List.of(), Map.of("downlink_bytes", downlinkBytes));
+        0, 0, 0, List.of(stream), List.of(), Map.of("downlink_bytes", downlinkBytes));
   }
 }

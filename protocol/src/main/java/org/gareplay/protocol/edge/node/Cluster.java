@@ -1,7 +1,5 @@
 package org.gareplay.protocol.edge.node;
 
-import java.util.EnumMap;
-import java.util.Iterator;
 import java.util.Map;
 import org.gareplay.protocol.edge.EdgeStatus;
 import org.gareplay.protocol.edge.coordinator.Load;
@@ -17,7 +15,6 @@ public final class Cluster {
   final HeadLeases leases;
   final ClusterScheduler scheduler;
   private final int block;
-  private final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
 
   public Cluster(int block, HeadLeases leases, ClusterScheduler scheduler) {
     this.block = block;
@@ -32,10 +29,6 @@ public final class Cluster {
   }
 
   void onStatus(long nowUs, Session session) {
-    Iterator<Integer> counts = session.getStatus().playback().outcomeCounts().iterator();
-    for (Outcome outcome : Outcome.values()) {
-      outcomeCounts.merge(outcome, counts.hasNext() ? counts.next() : 0L, Long::sum);
-    }
     UplinkMessage.HeadClaim adopted = leases.onStatus(nowUs, session);
     if (adopted != null) {
       scheduler.onHeadAdopted(nowUs, adopted);
@@ -51,7 +44,7 @@ public final class Cluster {
     }
   }
 
-  public EdgeStatus.Cluster getStatus() {
+  public EdgeStatus.Cluster getStatus(Map<Outcome, Double> viewerCounts) {
     ClusterSchedule schedule = scheduler.getSchedule();
     Load load = scheduler.getLoad();
     return new EdgeStatus.Cluster(
@@ -62,6 +55,6 @@ public final class Cluster {
         load == null ? 0 : load.redundancy(),
         load == null ? 0 : load.airtimeDemand(),
         load == null ? 0 : load.towerDemand(),
-        new EnumMap<>(outcomeCounts));
+        viewerCounts);
   }
 }

@@ -1,7 +1,9 @@
 package org.gareplay.protocol.edge.node;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -25,6 +27,7 @@ import org.gareplay.protocol.edge.session.Downlink;
 import org.gareplay.protocol.edge.session.PlaybackLedger;
 import org.gareplay.protocol.edge.session.RecordService;
 import org.gareplay.protocol.edge.session.Session;
+import org.gareplay.protocol.phone.Outcome;
 import org.gareplay.protocol.radio.Frame;
 import org.gareplay.protocol.record.ClipEntry;
 import org.gareplay.protocol.record.Directory;
@@ -397,14 +400,19 @@ public final class Edge implements EdgeNode {
     List<EdgeStatus.Cluster> clusters = new ArrayList<>();
     List<PlaybackLedger.Viewer> viewers = new ArrayList<>();
     for (Cluster cluster : sector.getClusters()) {
-      clusters.add(cluster.getStatus());
-      cluster.leases.getSessions().forEach(session -> viewers.add(session.viewer));
+      Map<Outcome, Double> viewerCounts = new EnumMap<>(Outcome.class);
+      for (Session session : cluster.leases.getSessions()) {
+        viewers.add(session.viewer);
+        session.viewer.addRecentShares(viewerCounts);
+      }
+      clusters.add(cluster.getStatus(viewerCounts));
     }
     return new EdgeStatus(
         edgeId,
         sector.getClusters().stream()
             .mapToDouble(cluster -> cluster.scheduler.getUnicastMbps())
             .sum(),
+        scheduler.getPhoneCounts().values().stream().reduce(0, Integer::sum),
         ledger.listStreams(nowUs, viewers),
         clusters,
         counters.toMap());

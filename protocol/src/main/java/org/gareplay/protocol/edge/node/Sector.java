@@ -287,6 +287,7 @@ final class Sector {
     redirectTimesUs.values().removeIf(timeUs -> nowUs - timeUs > SESSION_TIMEOUT_US);
     for (Session session : listSessions()) {
       if (nowUs - session.getHeardAtUs() > SESSION_TIMEOUT_US) {
+        counters.increment("sessions_timed_out");
         removeSession(nowUs, session, false);
       }
     }

@@ -1,7 +1,9 @@
 package org.gareplay.protocol.edge.session;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +32,28 @@ public final class PlaybackLedger {
 
     /** The published segments that preceded the subscription or have a reported outcome. */
     private long settledCount;
+
+    private final Deque<ReportedOutcome> recentOutcomes = new ArrayDeque<>(2);
+
+    /** Adds the shares of the phone's recent outcomes, which sum to 1 however many it reported. */
+    public void addRecentShares(Map<Outcome, Double> viewerCounts) {
+      expireOutcomes();
+      double totalCount = 0;
+      for (ReportedOutcome reported : recentOutcomes) {
+        totalCount += reported.count();
+      }
+      for (ReportedOutcome reported : recentOutcomes) {
+        viewerCounts.merge(reported.outcome(), reported.count() / totalCount, Double::sum);
+      }
+    }
+
+    private void expireOutcomes() {
+      long minMs = account == null ? Long.MAX_VALUE : account.publishedMs - REPORT_TIMEOUT_MS;
+      recentOutcomes.removeIf(reported -> reported.publishedMs() < minMs);
+    }
   }
+
+  private record ReportedOutcome(long publishedMs, Outcome outcome, int count) {}
 
   private static final class Account {
     final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
@@ -90,11 +113,17 @@ public final class PlaybackLedger {
     if (watched != null && !watched.equals(played)) {
       viewer.settledCount = watched.publishedCount;
       viewer.confirmedMs = watched.publishedMs;
+      viewer.recentOutcomes.clear();
     }
   }
 
-  /** Phones are untrusted: each gets one outcome per published segment, the worst ones first. */
-  private static void addOutcomes(Viewer viewer, Account account, PlaybackReport report) {
+  /**
+   * Phones are untrusted: each gets one outcome per published segment, the worst ones first, and
+   * none for a segment whose report is overdue.
+   */
+  private void addOutcomes(Viewer viewer, Account account, PlaybackReport report) {
+    int maxPendingCount = (directory.playoutDelayMs() + REPORT_TIMEOUT_MS) / account.segmentMs + 1;
+    viewer.settledCount = Math.max(viewer.settledCount, account.publishedCount - maxPendingCount);
     Outcome[] outcomes = Outcome.values();
     List<Integer> counts = report.outcomeCounts();
     long reportedWholeCount = 0;
@@ -105,6 +134,9 @@ public final class PlaybackLedger {
         account.outcomeCounts.merge(outcomes[index], count, Long::sum);
         viewer.settledCount += count;
         viewer.confirmedMs = account.publishedMs;
+        viewer.expireOutcomes();
+        viewer.recentOutcomes.add(
+            new ReportedOutcome(account.publishedMs, outcomes[index], (int) count));
       }
       if (outcomes[index].isWhole()) {
         reportedWholeCount += counts.get(index);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gareplay.protocol.testing.TestNetwork.SECOND_US;
 
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -121,6 +122,49 @@ class PlaybackLedgerTest {
     }
     assertThat(getLiveStream(ledger, viewer).outcomeCounts())
         .isEqualTo(Map.of(Outcome.SKIPPED, 1L));
+  }
+
+  @Test
+  void shouldWeighAPhoneThatSavesUpItsReportsAsOneViewer() {
+    PlaybackLedger ledger = new PlaybackLedger();
+    PlaybackLedger.Viewer viewer = new PlaybackLedger.Viewer();
+    ledger.addRecord(network.origin.publishDirectory(false));
+    ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(), 0));
+    for (int index = 0; index < 30; index++) {
+      ledger.addRecord(network.origin.signRecord(network.origin.captureSegment().getManifest()));
+    }
+    for (int index = 0; index < 5; index++) {
+      ledger.addReport(viewer, new PlaybackReport(TestOrigin.LIVE_ID, List.of(0, 0, 0, 255), 0));
+    }
+
+    assertThat(getLiveStream(ledger, viewer).outcomeCounts())
+        .isEqualTo(Map.of(Outcome.SKIPPED, 9L));
+    Map<Outcome, Double> viewerCounts = new EnumMap<>(Outcome.class);
+    viewer.addRecentShares(viewerCounts);
+    assertThat(viewerCounts).isEqualTo(Map.of(Outcome.SKIPPED, 1.0));
+  }
+
+  @Test
+  void shouldReportEachPhoneOnceInItsBlockAndTheSectorsPhonesAtEveryEdge() {
+    network.enrolViewers(3);
+    network.streamSegments(3);
+    network.runFor(11 * SECOND_US);
+
+    long nowUs = network.getNowUs();
+    assertThat(
+            network
+                .edges
+                .get(0)
+                .node
+                .getStatus(nowUs)
+                .clusters()
+                .get(0)
+                .viewerCounts()
+                .get(Outcome.FULL))
+        .isCloseTo(3, within(1e-9));
+    assertThat(network.edges)
+        .extracting(edge -> edge.node.getStatus(nowUs).sectorPhoneCount())
+        .containsExactly(3, 3);
   }
 
   private static EdgeStatus.Stream getLiveStream(

@@ -3,7 +3,7 @@ import { createCharts } from './charts.js';
 import { renderGuarded } from './click-guard.js';
 import { updatePendingClips, updatePublishedClips } from './clips.js';
 import { bindAction, createDescription, createElement, getElement, updateList } from './elements.js';
-import { describeDegradation, formatShare, getOutcomeShare } from './outcomes.js';
+import { describeCoverage, describeDegradation, formatShare, getOutcomeShare } from './outcomes.js';
 import { drawBlocks, drawSeats } from './seat-map.js';
 import { getStreamTitle, updateStreams } from './streams.js';
 import './tickets.js';
@@ -35,7 +35,7 @@ function showFigures({ health, samples, blocks, emulation }) {
   const seats = emulation?.seats.filter((seat) => seat.online);
   Object.entries({
     'full-share': formatShare(getOutcomeShare(health.playback, 'full')),
-    'outcome-detail': describeDegradation(health.playback).join(' · ') || 'Of all viewers, last 15 s',
+    'outcome-detail': [...describeDegradation(health.playback), ...describeCoverage(health)].join(' · ') || 'Of all viewers, last 15 s',
     'played-bitrate': health.played_mbps === null ? '–' : formatRate(health.played_mbps),
     'motion-share': `${formatShare(getOutcomeShare(health.playback, 'full', 'reduced'))} moving video`,
     'phone-count': formatCount(seats?.length ?? sumField('phone_count')),
@@ -71,9 +71,9 @@ function showServers({ origins, edges, emulation }) {
   getElement('signing-key').textContent = `Signing key ${keyIndexes.length > 0 ? Math.max(...keyIndexes) : 'unknown'}`;
   updateList(getElement('edges'), edges, (edge) => {
     const phones = emulation?.flooding ? '' : `${formatCount(edge.phone_count)} phones · `;
-    const title = `Edge ${edge.id} · ${edge.healthy ? phones + formatRate(edge.tower_mbps) : 'not serving'}`;
+    const title = `Edge ${edge.id} · ${edge.serving ? phones + formatRate(edge.tower_mbps) : 'not serving'}`;
     const label = edges.length <= MAX_DETAILED_EDGE_COUNT ? title : String(edge.id);
-    return Object.assign(createElement('span', `badge ${edge.healthy ? 'full' : 'skipped'}`, label), { title });
+    return Object.assign(createElement('span', `badge ${edge.serving ? 'full' : 'skipped'}`, label), { title });
   });
 }
 

@@ -15,3 +15,10 @@ export function describeDegradation(playback) {
     .filter(([outcome]) => playback[outcome] > 0)
     .map(([outcome, label]) => `${formatShare(getOutcomeShare(playback, outcome))} ${label}`);
 }
+
+/** Marks figures as partial while they leave out a stream whose viewers have not reported yet. */
+export function describeCoverage({ playback, streams }) {
+  const countedCount = Math.round(sumViewers(playback, Object.keys(playback)));
+  const totalCount = streams.reduce((sum, stream) => sum + stream.viewer_count, 0);
+  return countedCount < totalCount ? [`Partial: ${countedCount.toLocaleString('en')} of ${totalCount.toLocaleString('en')} viewers`] : [];
+}
