@@ -89,8 +89,14 @@ class OriginProxyTest {
   void abortedChunkedBodyReachesOriginWithoutLastChunk() throws Exception {
     try (Socket fan = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       String request =
-          "POST /api/origin/feeds/f/data HTTP/1.1\r\nHost: localhost\r\n"
-              + "Transfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n";
+          """
+          POST /api/origin/feeds/f/data HTTP/1.1\r
+          Host: localhost\r
+          Transfer-Encoding: chunked\r
+          \r
+          4\r
+          half\r
+          """;
       fan.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
     }
     try (Socket connection = origin.accept()) {

@@ -14,6 +14,7 @@ public final class LeaderLink {
   private final long timeoutUs;
   private final MatchClock clock = new MatchClock();
   private int replicaId = -1;
+  private int relayId = -1;
   private long heardAtUs;
   private long heardDirectlyAtUs = UNHEARD;
   private long wallOffsetMs;
@@ -31,6 +32,11 @@ public final class LeaderLink {
   /** Returns the replica that leads or relays, or -1 if the leader has not answered recently. */
   public int getReplicaId(long nowUs) {
     return nowUs - heardAtUs < timeoutUs ? replicaId : -1;
+  }
+
+  /** Returns the follower of the latest path that worked, or -1 if that was direct. */
+  int getRelayId() {
+    return relayId;
   }
 
   /** Returns how far {@code wallClockUs}, read at {@code nowUs}, is ahead of the median replica. */
@@ -56,6 +62,7 @@ public final class LeaderLink {
       return;
     }
     replicaId = senderId;
+    relayId = senderId == reply.leaderId() ? -1 : senderId;
     heardAtUs = nowUs;
     wallOffsetMs = reply.wallOffsetMs();
     if (reply.echoedUs() != MatchClock.UNKNOWN) {

@@ -306,7 +306,13 @@ public final class OriginFeed {
     transport.sendToOrigin(
         replicaId,
         new OriginMessage.Subscription(
-                heartbeat, edgeId, matchId, position, clipSequence, outdatedSequence)
+                heartbeat,
+                edgeId,
+                matchId,
+                position,
+                clipSequence,
+                outdatedSequence,
+                link.getRelayId())
             .toBytes());
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class FeedService {
   private static final long SUBSCRIPTION_TIMEOUT_US = 3_000_000;
 
-  /** Short, because an edge that reaches the leader again receives everything twice meanwhile. */
+  /** Short, because an edge that reaches the leader again receives records twice meanwhile. */
   private static final long RELAYED_SUBSCRIPTION_TIMEOUT_US = 400_000;
 
   /**
@@ -34,6 +34,9 @@ final class FeedService {
   private static final class Subscriber {
     int edgeId;
     long expiryUs;
+
+    /** An edge has one such path. Copies would sustain the congestion that made it open others. */
+    boolean carriesVideo;
 
     /** The edge's position and clip sequence that the latest replay answered. */
     List<Integer> replayedState = List.of();
@@ -99,8 +102,9 @@ final class FeedService {
   }
 
   void pushGeneration(SignedRecord announcement, byte[] content) {
-    clients.sendMessage(
-        listSubscribers(EdgeHost.ALL_EDGES), new OriginMessage.Generation(announcement, content));
+    List<Client> receivers = listSubscribers(EdgeHost.ALL_EDGES);
+    receivers.removeIf(client -> !Objects.requireNonNull(subscribers.get(client)).carriesVideo);
+    clients.sendMessage(receivers, new OriginMessage.Generation(announcement, content));
   }
 
   /** Pushes {@code changes}, which cover all entries that were applied since the previous push. */
@@ -138,6 +142,7 @@ final class FeedService {
     Subscriber subscriber = subscribers.computeIfAbsent(client, key -> new Subscriber());
     subscriber.edgeId = subscription.edgeId();
     subscriber.expiryUs = nowUs + timeoutUs;
+    selectVideoPath(subscription.edgeId(), subscription.relayId());
     if (time.isServing()) {
       sendDueReplay(client, subscriber, subscription);
       if (subscription.outdatedSequence() > 0) {
@@ -148,6 +153,16 @@ final class FeedService {
       clients.sendMessage(client, time.createStaleReply(subscription.heartbeat().sentUs()));
       sendDueReplay(client, subscriber, subscription);
     }
+  }
+
+  private void selectVideoPath(int edgeId, int relayId) {
+    subscribers.forEach(
+        (client, subscriber) -> {
+          if (subscriber.edgeId == edgeId) {
+            subscriber.carriesVideo =
+                relayId < 0 ? clients.isLocal(client) : relayId == client.replicaId();
+          }
+        });
   }
 
   /** Returns whether a new edge reaches no leader, and this replica has a state to give it. */

@@ -73,7 +73,8 @@ public sealed interface OriginMessage {
               in.readInt64(),
               in.readInt32(),
               in.readInt32("clip sequence", 0, 1 << 24),
-              in.readInt32("outdated sequence", 0, 1 << 24));
+              in.readInt32("outdated sequence", 0, 1 << 24),
+              in.readInt8());
       case 7 ->
           new Records(
               in.readInt64(),
@@ -313,6 +314,7 @@ public sealed interface OriginMessage {
    * An edge's heartbeat to every replica. The leader answers with what the edge lacks.
    *
    * @param outdatedSequence the edge's clip entries up to this one may have a retired signing key
+   * @param relayId the follower through which the edge wants generations, or -1 for none
    */
   record Subscription(
       Heartbeat heartbeat,
@@ -320,7 +322,8 @@ public sealed interface OriginMessage {
       long matchId,
       int position,
       int clipSequence,
-      int outdatedSequence)
+      int outdatedSequence,
+      int relayId)
       implements OriginMessage {
     @Override
     public void writeTo(WireWriter writer) {
@@ -330,7 +333,8 @@ public sealed interface OriginMessage {
           .writeInt64(matchId)
           .writeInt32(position)
           .writeInt32(clipSequence)
-          .writeInt32(outdatedSequence);
+          .writeInt32(outdatedSequence)
+          .writeInt8(relayId);
     }
   }
 

@@ -1,0 +1,36 @@
+package org.gareplay.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.gareplay.protocol.wire.MalformedMessageException;
+import org.junit.jupiter.api.Test;
+
+class FeedPathTest extends ShortSegmentFixture {
+  /** The leader's direct subscription outlives its answers, as on a congested link. */
+  @Test
+  void shouldSendEachGenerationOverOnePathWhileTwoAreSubscribed() {
+    cluster.cutLinks[VirtualCluster.EDGE][cluster.getLeaderId()] = true;
+    cluster.advanceMs(500);
+    List<ByteBuffer> generations = new ArrayList<>();
+    cluster.messageObserver =
+        message -> {
+          if (isGeneration(message)) {
+            generations.add(ByteBuffer.wrap(message));
+          }
+        };
+    cluster.advanceMs(1000);
+
+    assertThat(generations).isNotEmpty().doesNotHaveDuplicates();
+  }
+
+  private static boolean isGeneration(byte[] message) {
+    try {
+      return OriginMessage.parseMessage(message) instanceof OriginMessage.Generation;
+    } catch (MalformedMessageException betweenReplicas) {
+      return false;
+    }
+  }
+}
